@@ -2,7 +2,8 @@
 //! tables, and without. It does so for rows that were written in key order, as past orders are, and at random, as accounts are.
 
 use clap::Parser;
-use leasehold_core::node::disk::{Disk, Form, Store, StoreId};
+use leasehold_core::node::disk::{Disk, Store, StoreId};
+use leasehold_core::node::holes::Batch;
 use leasehold_core::rows::{HEADER_BYTES, NEWEST, Put, ROWS_PER_STEP, Space};
 use leasehold_store::{DataFolder, Options};
 use rand::prelude::*;
@@ -86,12 +87,12 @@ impl Rows<'_> {
 
     /// As for a replica that is rebuilt.
     fn export(&self, store: &mut dyn Store) -> u64 {
-        let (mut export, mut row) = (store.export(Form::Rows, 256 << 10), 0);
+        let (mut export, mut row) = (store.read_out(None, 256 << 10), 0);
         loop {
             match export.next_batch().map(Result::unwrap) {
                 Poll::Pending => std::thread::sleep(PAUSE),
                 Poll::Ready(None) => return row,
-                Poll::Ready(Some(puts)) => {
+                Poll::Ready(Some(Batch { puts, .. })) => {
                     assert!(puts.iter().zip(row..).all(|(put, row)| is_of(row, &put.value)));
                     row += puts.len() as u64;
                 }

@@ -3,7 +3,8 @@
 //! Invariant: a read returns exactly what some write stored, or an error. A file is a checksum and
 //! then its contents, and is renamed into place only once it is durable.
 
-use crate::error::{At, Result, damaged, unknown};
+use crate::direct::DirectFile;
+use crate::error::{At, Result, damaged, unknown, unless_damaged};
 use serde::{Serialize, de::DeserializeOwned};
 use std::fs::{self, File};
 use std::io::Write;
@@ -16,13 +17,18 @@ pub fn write<T: Serialize + ?Sized>(path: &Path, value: &T) -> Result<()> {
 }
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes = fs::read(path).reading(path)?;
-    match bytes.split_first_chunk() {
-        Some((sum, contents)) if u64::from_le_bytes(*sum) == xxh3_64(contents) => {
-            postcard::from_bytes(contents).map_err(|error| unknown(path, error))
-        }
-        _ => Err(damaged(path, "it fails its checksum")),
-    }
+    postcard::from_bytes(contents(path, &fs::read(path).reading(path)?)?).map_err(|error| unknown(path, error))
+}
+
+/// Whether the disk itself has the file as it was written.
+pub fn is_sound(path: &Path) -> Result<bool> {
+    let check = || contents(path, DirectFile::open(path).reading_rows(path)?.read_all().reading_rows(path)?).map(drop);
+    Ok(unless_damaged(check())?.is_some())
+}
+
+fn contents<'a>(path: &Path, file: &'a [u8]) -> Result<&'a [u8]> {
+    let checked = file.split_first_chunk().filter(|(sum, contents)| u64::from_le_bytes(**sum) == xxh3_64(contents));
+    checked.map(|(_, contents)| contents).ok_or_else(|| damaged(path, "it fails its checksum"))
 }
 
 /// Atomically and durably gives `path` these contents.

@@ -9,6 +9,7 @@
 //! # Ok::<(), leasehold_store::OpenError>(())
 //! ```
 
+mod direct;
 mod error;
 mod file;
 mod folder;
@@ -31,6 +32,7 @@ use report::Reporter;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -46,6 +48,8 @@ pub struct Options {
     pub table_bytes: usize,
     /// The size of the WAL's files.
     pub segment_bytes: usize,
+    /// How often each store's files are read and checked.
+    pub scrub_period: Duration,
 }
 
 impl Default for Options {
@@ -57,6 +61,7 @@ impl Default for Options {
             memtable_bytes: 16 << 20,
             table_bytes: 32 << 20,
             segment_bytes: 8 << 20,
+            scrub_period: Duration::from_secs(24 * 3_600),
         }
     }
 }

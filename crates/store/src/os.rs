@@ -70,6 +70,16 @@ pub fn uncache(file: &File) {
 #[cfg(not(target_os = "linux"))]
 pub fn uncache(_: &File) {}
 
+/// For reads past the page cache. A file system without those, which keeps its files in memory, gives ordinary ones.
+pub fn open_direct(path: &std::path::Path) -> io::Result<File> {
+    #[cfg(target_os = "linux")]
+    match std::os::unix::fs::OpenOptionsExt::custom_flags(File::options().read(true), libc::O_DIRECT).open(path) {
+        Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {}
+        opened => return opened,
+    }
+    File::open(path)
+}
+
 /// How much this thread has read from a disk, as opposed to the page cache.
 #[cfg(target_os = "linux")]
 pub fn bytes_read_by_thread() -> u64 {

@@ -12,18 +12,20 @@
 use super::garbage::{self, Victims};
 use super::part::Part;
 use super::policy;
+use super::quarantine::Holes;
+use super::ranges::{Ranges, spanning};
 use super::run::{Merge, Run};
 use super::table::{Residence, Summary, Table};
 use super::tree::Tree;
 use super::value_writer::Tail;
 use super::values::{Pointer, ValueReader};
 use super::writer::RunWriter;
-use crate::error::Result;
+use crate::error::{Result, unless_damaged};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::expired;
 use leasehold_proto::Timestamp;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::SeqCst;
 
 /// Runs of up to this many tables' worth keep their filters and indexes in memory.
 const PINNED_TABLES: u64 = 8;
@@ -47,10 +49,6 @@ pub struct Compactor {
     flushed_width: u64,
     /// A later one works on newer runs than an earlier one, and ends first.
     compactions: Vec<Compaction>,
-    /// How many of the oldest runs it leaves alone, since one of them is damaged.
-    spared: usize,
-    /// How many runs are older than the ones that it last read.
-    reading_above: usize,
     /// Values that have outlived their file go to files of their own, since they are likely to stay.
     tail: Tail,
 }
@@ -58,49 +56,34 @@ pub struct Compactor {
 impl Compactor {
     pub fn new(part: Part) -> Compactor {
         let flushed_width = rand::random_range(policy::FLUSHED_WIDTHS);
-        Compactor {
-            part,
-            earned: 0,
-            flushed_width,
-            compactions: Vec::new(),
-            spared: 0,
-            reading_above: 0,
-            tail: Tail::default(),
-        }
+        Compactor { part, earned: 0, flushed_width, compactions: Vec::new(), tail: Tail::default() }
     }
 
-    /// After work that met damage. It cannot tell in which input, so it tries again without the oldest.
-    pub fn spare_a_run(&mut self, tree: &Tree) {
+    /// After work that met damage, and before others change the runs. What has been merged stays merged.
+    pub fn abandon(&mut self, tree: &Tree) {
         self.compactions.clear();
-        self.spared = self.reading_above + 1;
         tree.amend(|version| version.runs[self.part as usize].retain(|run| run.bytes() > 0));
     }
 
-    /// Does one bounded piece of work, which `closed` cuts short. Returns whether there was any to do.
-    pub fn work(&mut self, tree: &Tree, retention: &Retention, closed: &AtomicBool) -> Result<bool> {
+    /// Does one bounded piece of work, for as long as it `may_go_on`. Returns whether there was any to do.
+    pub fn work(&mut self, tree: &Tree, retention: &Retention, may_go_on: &dyn Fn() -> bool) -> Result<bool> {
         let (part, expiry) = (self.part as usize, retention.expiry(self.part.space()));
         let version = tree.version();
-        let runs = &version.runs[part];
+        let (runs, holes) = (&version.runs[part], &version.holes[part]);
         if self.compactions.is_empty() {
-            if drop_expired(&mut runs.clone(), retention, expiry) {
-                tree.commit(None, |version| {
-                    let runs = &mut version.runs[part];
-                    let before = runs.len();
-                    drop_expired(runs, retention, expiry);
-                    self.spared = self.spared.saturating_sub(before - runs.len());
-                })?;
+            let may_go = |run: &Run| uncovers_nothing(self.part, holes, &run.span());
+            if drop_expired(&mut runs.clone(), self.part, retention, may_go) {
+                tree.commit(None, |version| _ = drop_expired(&mut version.runs[part], self.part, retention, may_go))?;
                 return Ok(true);
             }
-            if self.spared == 0
-                && let Some(victims) = garbage::worth_collecting(runs, &version.values, retention.safe_point, expiry)
-            {
+            if let Some(victims) = garbage::worth_collecting(runs, &version.values, retention.safe_point, expiry) {
                 if self.tail.is_in(|file| victims.contains(&file)) {
                     self.tail = Tail::default();
                 }
                 self.start(tree, runs, 0, victims)?;
             }
         }
-        let taken = self.compactions.last().map_or(self.spared, |compaction| compaction.below + compaction.inputs + 1);
+        let taken = self.compactions.last().map_or(0, |compaction| compaction.below + compaction.inputs + 1);
         let sizes: Vec<u64> = runs[..runs.len().saturating_sub(taken)].iter().map(Run::bytes).collect();
         let count = match self.part {
             Part::Verdicts => policy::by_age(&sizes, tree.site.table_bytes),
@@ -112,11 +95,10 @@ impl Compactor {
         }
         drop(version);
         let Some(compaction) = self.compactions.pop() else { return Ok(false) };
-        self.step(tree, compaction, retention, closed).map(|()| true)
+        self.step(tree, compaction, retention, may_go_on).map(|()| true)
     }
 
     fn start(&mut self, tree: &Tree, inputs: &[Run], below: usize, victims: Victims) -> Result<()> {
-        self.reading_above = below;
         let bytes: u64 = inputs.iter().map(Run::bytes).sum();
         let residence =
             if bytes <= PINNED_TABLES * tree.site.table_bytes { Residence::Pinned } else { Residence::Cached };
@@ -135,22 +117,21 @@ impl Compactor {
         tree: &Tree,
         mut compaction: Compaction,
         retention: &Retention,
-        closed: &AtomicBool,
+        may_go_on: &dyn Fn() -> bool,
     ) -> Result<()> {
         let Compaction { below, inputs, ref mut merge, residence, ref victims } = compaction;
-        self.reading_above = below;
         // An expired entry may go only if no older run is left for it to uncover.
         let (settled, expiry) = match below {
             0 => (retention.safe_point, retention.expiry(self.part.space())),
             _ => (Timestamp::NONE, Timestamp::NONE),
         };
         let (version, table_bytes) = (tree.version(), tree.site.table_bytes);
-        let runs = &version.runs[self.part as usize];
+        let (runs, holes) = (&version.runs[self.part as usize], &version.holes[self.part as usize]);
         let mut writer = RunWriter::new(&tree.site, self.part, residence, std::mem::take(&mut self.tail))
             .above(&runs[runs.len() - below..], &version.values);
         let (mut values, mut kept, mut read) = (ValueReader::new(version.values.clone()), Vec::new(), 0);
         // Where much is garbage it reads on for a while, so as not to leave tiny tables.
-        while !writer.is_full() && read < 2 * table_bytes && !closed.load(Relaxed) {
+        while !writer.is_full() && read < 2 * table_bytes && may_go_on() {
             let keeps = |table: &&Arc<Table>| {
                 let Summary { bytes, first_expiry, values, .. } = &table.summary;
                 *bytes >= table_bytes / 2
@@ -167,9 +148,16 @@ impl Compactor {
             }
             let Some(mut entry) = merge.advance()? else { break };
             read += entry.bytes();
-            if entry.replaced.is_none_or(|at| retention.needs(entry.version, at)) && !expired(&entry.value, expiry) {
-                if !victims.is_empty() && Pointer::of(&entry)?.is_some_and(|pointer| victims.contains(&pointer.file)) {
-                    entry = entry.clone().holding(values.value(&entry)?, false);
+            let is_over = expired(&entry.value, expiry)
+                && (holes.0.is_empty()
+                    || uncovers_nothing(self.part, holes, &spanning(entry.key(), entry.key()).into()));
+            if entry.replaced.is_none_or(|at| retention.needs(entry.version, at)) && !is_over {
+                // A damaged value stays where it is, until its key has gone to a hole.
+                if !victims.is_empty()
+                    && Pointer::of(&entry)?.is_some_and(|pointer| victims.contains(&pointer.file))
+                    && let Some(value) = unless_damaged(values.value(&entry))?
+                {
+                    entry = entry.clone().holding(value, false);
                 }
                 writer.add(entry)?;
             }
@@ -183,6 +171,9 @@ impl Compactor {
             let runs = &mut version.runs[self.part as usize];
             let output = runs.len() - below - inputs - 1;
             let inputs = output + 1..=output + inputs;
+            if runs[inputs.clone()].iter().flat_map(Run::tables).any(|table| table.is_due.load(SeqCst)) {
+                written.tables().for_each(|table| table.is_due.store(!table.summary.values.is_empty(), SeqCst));
+            }
             runs[output].newest.extend(written.newest.into_iter().chain(kept));
             runs[output].older.extend(written.older);
             if let Some(key) = merge.key() {
@@ -199,14 +190,22 @@ impl Compactor {
     }
 }
 
-/// Drops the tables of old versions that have expired whole, and then the oldest runs that have. Returns whether
+/// Whether what has expired in these ranges may go, although holes lie under the runs. A deletion must hide what is in the
+/// remains, and is an answer where a miss would fail. A verdict has to outlast only the remains, which expire too.
+fn uncovers_nothing(part: Part, holes: &Holes, ranges: &Ranges) -> bool {
+    let mut below = holes.0.iter().filter(|hole| ranges.overlaps(&hole.range));
+    below.all(|hole| part == Part::Verdicts && hole.remains.is_empty())
+}
+
+/// Drops the tables of old versions that have expired whole, and then the oldest runs that have and `may_go`. Returns whether
 /// there were any.
-fn drop_expired(runs: &mut Vec<Run>, retention: &Retention, expiry: Timestamp) -> bool {
+pub fn drop_expired(runs: &mut Vec<Run>, part: Part, retention: &Retention, may_go: impl Fn(&Run) -> bool) -> bool {
+    let expiry = retention.expiry(part.space());
     let is_unseen = |table: &mut Arc<Table>| !retention.needs(table.summary.first_version, table.summary.last_expiry);
     let mut dropped = runs.iter_mut().flat_map(|run| run.older.extract_if(.., is_unseen)).count() > 0;
     let is_over =
         |Summary { expiring, entries, last_expiry, .. }: &Summary| expiring == entries && *last_expiry < expiry;
-    while runs.pop_if(|oldest| oldest.tables().all(|table| is_over(&table.summary))).is_some() {
+    while runs.pop_if(|oldest| oldest.tables().all(|table| is_over(&table.summary)) && may_go(oldest)).is_some() {
         dropped = true;
     }
     dropped

@@ -1,45 +1,45 @@
-//! Reads all of a store's rows for a snapshot, on a thread of its own.
+//! Reads out a store's rows, or those of one range, for a snapshot or a mend.
 //!
-//! Invariant: the batches end without an error only if every row was in one of them, and they have no later write.
+//! Invariant: outside the holes that it names, the batches have every version that a read may need, and no later write. Inside
+//! one, a key has its newest versions with none left out between them, or it has none.
 //!
-//! The thread starts after a flush, so it needs the tables alone. It reads past the block cache, which stays with the
-//! rows that transactions use, and it keeps a few batches ahead of the event loop. Tables that are compacted meanwhile
-//! stay on the disk until it has passed them, and value files until it ends.
+//! It starts after a flush, so it needs the tables alone, and it runs on a thread of its own, a few batches ahead of the
+//! event loop. A whole store is read past the block cache, which stays with the rows that transactions use. Tables that are
+//! compacted meanwhile stay on the disk until it has passed them, and value files until it ends.
 
-use super::file_copy;
-use super::run::Merge;
+use super::part::Part;
+use super::ranges::{self, Range};
+use super::run::{Loss, Merge};
 use super::scheduler::Scheduler;
+use super::table::Probe;
 use super::values::ValueReader;
 use super::version::Version;
-use crate::error::Result;
+use crate::error::{Result, unless_damaged};
 use crate::os;
 use bytes::BytesMut;
-use leasehold_core::node::disk::{Export, Form};
-use leasehold_core::rows::{Put, Space, StoreError};
+use leasehold_core::node::holes::{self, Batch};
+use leasehold_core::retention::Retention;
+use leasehold_core::rows::{Hole, NEWEST, Put, Space, StoreError};
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::task::Poll;
 
 const BATCHES_AHEAD: usize = 8;
 
-const CHECKED_BYTES: usize = 256 << 10;
-
-/// `None` follows the last.
-type Batch = std::result::Result<Option<Vec<Put>>, StoreError>;
-
 pub struct Reader {
-    batches: SyncSender<Batch>,
+    /// `None` follows the last.
+    batches: SyncSender<Result<Option<Batch>>>,
     batch_bytes: usize,
-    form: Form,
+    range: Option<Hole>,
 }
 
 /// Dropping it ends the thread.
-pub struct Batches(Receiver<Batch>);
+pub struct Batches(Receiver<Result<Option<Batch>>>);
 
-pub fn pair(form: Form, batch_bytes: usize) -> (Reader, Batches) {
+pub fn pair(range: Option<Hole>, batch_bytes: usize) -> (Reader, Batches) {
     let (batches, receiver) = sync_channel(BATCHES_AHEAD);
-    (Reader { batches, batch_bytes, form }, Batches(receiver))
+    (Reader { batches, batch_bytes, range }, Batches(receiver))
 }
 
 impl Reader {
@@ -47,69 +47,29 @@ impl Reader {
     pub fn start(self, scheduler: Arc<Scheduler>) -> Result<()> {
         let version = scheduler.tree.version();
         let run = move || {
-            let send = |puts| self.batches.send(Ok(Some(puts))).is_ok();
-            let end = scheduler.reporter.check(scheduler.holding_files(|| match self.form {
-                Form::Rows => read(version, self.batch_bytes, send),
-                Form::Files => {
-                    file_copy::read(&scheduler.tree.site, &version, self.batch_bytes, |piece| send(vec![piece]))
-                }
-            }));
+            let end = scheduler.reporter.check(scheduler.holding_files(|| self.read(&scheduler, version)));
             let _ = self.batches.send(end.map(|()| None));
         };
         os::spawn_in_background("export", run).map(drop)
     }
-}
 
-/// Reads a copy of damaged files through, and takes its mark away if the damage has gone, as when it was in verdicts that
-/// have expired.
-pub fn check_copy(scheduler: Arc<Scheduler>) -> Result<()> {
-    let run = move || {
-        let is_open = || !scheduler.closed.load(SeqCst) && !scheduler.reporter.has_failed();
-        let read = scheduler.holding_files(|| read(scheduler.tree.version(), CHECKED_BYTES, |_| is_open()));
-        if scheduler.reporter.check(read).is_ok() && is_open() {
-            // If it stays, the next start looks again.
-            let _ = std::fs::remove_file(file_copy::mark(&scheduler.tree.site.folder));
-            scheduler.has_copied_damage.store(false, SeqCst);
-        }
-    };
-    os::spawn_in_background("check", run).map(drop)
-}
-
-/// Gives `send` the batches, until it returns `false`.
-fn read(version: Arc<Version>, batch_bytes: usize, send: impl Fn(Vec<Put>) -> bool) -> Result<()> {
-    let streams = Space::ALL.map(|space| (space, version.stream(space)));
-    let mut values = ValueReader::new(version.values.clone());
-    drop(version);
-    for (space, rows) in streams {
-        let mut rows = rows?;
-        while rows.key().is_some() {
-            if !send(batch(space, &mut rows, &mut values, batch_bytes)?) {
-                return Ok(());
+    fn read(&self, scheduler: &Arc<Scheduler>, version: Arc<Version>) -> Result<()> {
+        let mut rows = Rows::new(&version, self.range.as_ref(), scheduler.retention.lock().unwrap().clone())?;
+        drop(version);
+        while let Some(batch) = rows.batch(self.batch_bytes)? {
+            if !batch.holes.is_empty() {
+                scheduler.examine();
+            }
+            if self.batches.send(Ok(Some(batch))).is_err() {
+                break;
             }
         }
+        Ok(())
     }
-    Ok(())
 }
 
-/// Its rows share one buffer, so the loop has little to free.
-fn batch(space: Space, rows: &mut Merge, values: &mut ValueReader, batch_bytes: usize) -> Result<Vec<Put>> {
-    let (mut buffer, mut puts, mut bytes) = (BytesMut::with_capacity(batch_bytes), Vec::new(), 0);
-    let mut copy = |part: &[u8]| {
-        buffer.extend_from_slice(part);
-        buffer.split().freeze()
-    };
-    while bytes < batch_bytes
-        && let Some(entry) = rows.advance()?
-    {
-        let value = values.value(&entry)?;
-        bytes += entry.key().len() + value.len();
-        puts.push(Put { space, key: copy(entry.key()), value: copy(value) });
-    }
-    Ok(puts)
-}
-
-impl Export for Batches {
-    fn next_batch(&mut self) -> Poll<Batch> {
+impl holes::Batches for Batches {
+    fn next_batch(&mut self) -> Poll<Result<Option<Batch>>> {
         match self.0.try_recv() {
             Ok(batch) => Poll::Ready(batch),
             Err(TryRecvError::Empty) => Poll::Pending,
@@ -118,4 +78,94 @@ impl Export for Batches {
             }
         }
     }
+}
+
+/// All the versions that can be read, in the runs and in the remains of holes.
+pub struct Rows {
+    spaces: VecDeque<(Space, Merge)>,
+    values: ValueReader,
+    retention: Retention,
+    /// Those of the merge that it has not passed.
+    losses: Vec<Loss>,
+    /// Not yet in a batch.
+    holes: Vec<Hole>,
+    /// A version of the merge's last key is lost, so no older one may follow.
+    is_key_cut_short: bool,
+}
+
+impl Rows {
+    pub fn new(version: &Version, range: Option<&Hole>, retention: Retention) -> Result<Rows> {
+        let bounds = range.map(|hole| hole.start.clone()..hole.end.clone());
+        let (mut spaces, mut holes) = (VecDeque::new(), Vec::new());
+        for space in Space::ALL {
+            let mut cursors = Vec::new();
+            let is_wanted = |part: &Part| part.space() == space && range.is_none_or(|hole| hole.part == *part);
+            for part in Part::ALL.into_iter().filter(is_wanted) {
+                cursors.extend(version.runs[part as usize].iter().flat_map(|run| run.salvage(part, bounds.as_ref())));
+                for hole in &version.holes[part as usize].0 {
+                    let within = bounds.as_ref().map_or(hole.range.clone(), |it| ranges::overlap(it, &hole.range));
+                    if !within.is_empty() {
+                        cursors.extend(hole.remains.iter().flat_map(|run| run.salvage(part, Some(&within))));
+                        holes.extend(hole.is_bottomless.then(|| hole_in(part, within)));
+                    }
+                }
+            }
+            spaces.push_back((space, Merge::new(cursors.into_iter())?));
+        }
+        let values = ValueReader::new(version.values.clone());
+        Ok(Rows { spaces, values, retention, losses: Vec::new(), holes, is_key_cut_short: false })
+    }
+
+    /// Its rows share one buffer, so the loop has little to free.
+    pub fn batch(&mut self, batch_bytes: usize) -> Result<Option<Batch>> {
+        let (mut buffer, mut puts, mut bytes) = (BytesMut::with_capacity(batch_bytes), Vec::new(), 0);
+        let mut copy = |part: &[u8]| {
+            buffer.extend_from_slice(part);
+            buffer.split().freeze()
+        };
+        while bytes < batch_bytes
+            && let Some((space, merge)) = self.spaces.front_mut()
+        {
+            let (space, age) = (*space, merge.age());
+            let entry = merge.advance()?;
+            for loss in merge.losses.drain(..) {
+                bytes += loss.range.start.len() + loss.range.end.len();
+                self.holes.push(hole_in(loss.part, loss.range.clone()));
+                self.losses.push(loss);
+            }
+            let Some(entry) = entry else {
+                self.spaces.pop_front();
+                self.losses.clear();
+                continue;
+            };
+            self.is_key_cut_short &= entry.replaced.is_some();
+            self.losses.retain(|loss| *loss.range.end > *entry.key());
+            for loss in self.losses.iter().filter(|loss| loss.age <= age) {
+                self.is_key_cut_short = self.is_key_cut_short || may_have_had(loss, space, entry.key())?;
+            }
+            if self.is_key_cut_short {
+                continue;
+            }
+            match unless_damaged(self.values.value(&entry))? {
+                Some(value) => puts.push(Put { space, key: copy(entry.key()), value: copy(value) }),
+                None if entry.replaced.is_some_and(|at| !self.retention.needs(entry.version, at)) => continue,
+                None => {
+                    self.holes.push(Hole::of_key(space, entry.key()));
+                    self.is_key_cut_short = true;
+                }
+            }
+            bytes += entry.key().len() + puts.last().filter(|_| !self.is_key_cut_short).map_or(1, |it| it.value.len());
+        }
+        Ok(Some(Batch { puts, holes: std::mem::take(&mut self.holes) }).filter(|batch| *batch != Batch::default()))
+    }
+}
+
+/// The damaged table's filter shows that it had none of most keys.
+fn may_have_had(loss: &Loss, space: Space, key: &[u8]) -> Result<bool> {
+    let is_inside = loss.part == Part::of(space, key) && ranges::contains(&loss.range, key);
+    Ok(is_inside && !matches!(unless_damaged(loss.table.get(&Probe::new(key, NEWEST)))?, Some(None)))
+}
+
+pub fn hole_in(part: Part, Range { start, end }: Range) -> Hole {
+    Hole { part, start, end }
 }

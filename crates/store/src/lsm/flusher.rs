@@ -1,10 +1,11 @@
-//! Adds runs to a tree: one for each part of a flush, or of a snapshot. It alone changes what a read can find, so it also
+//! Adds runs to a tree: one for each part of a flush, or of a snapshot. It changes what a read can find, so it also
 //! keeps the [`super::gaps`].
 
 use super::hash_index::UNINDEXED;
 use super::ingest::Ingesting;
 use super::memtable::Writes;
 use super::part::Part;
+use super::quarantine::Holes;
 use super::run::Run;
 use super::table::{Entry, Lineage, Residence};
 use super::tree::Tree;
@@ -16,6 +17,9 @@ use leasehold_core::node::disk::LogEnd;
 use leasehold_core::rows::{NEWEST, Space, expired};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+
+/// Of a snapshot, in each part. More are taken as fewer and wider ones.
+const MAX_HOLES: usize = 1_024;
 
 /// The memtables of one flush.
 pub struct Sealed {
@@ -37,7 +41,10 @@ impl Flusher {
     pub fn flush(&mut self, tree: &Tree, sealed: &Sealed, checkpoint: Option<Bytes>) -> Result<()> {
         if let Some(thread) = self.ingesting.take() {
             let filled = thread.join().expect("a thread that panics ends the node")?;
-            tree.commit(None, |version| (version.runs, version.values) = (filled.runs, filled.values.into()))?;
+            let holes = filled.holes.map(|holes| Holes::bottomless(&holes.coarsened(MAX_HOLES), &tree.site.caches));
+            tree.commit(None, |version| {
+                (version.runs, version.values, version.holes) = (filled.runs, filled.values.into(), holes);
+            })?;
         }
         let (version, index) = (tree.version(), &tree.site.caches.index);
         let stamp = if sealed.is_read { index.new_stamp() } else { UNINDEXED };
@@ -62,8 +69,10 @@ impl Flusher {
             *tail = writer.into_tail();
             runs.extend((run.bytes() > 0).then_some((part, run)));
         }
+        let reshapes = version.reshapes;
         tree.commit(checkpoint, |version| {
-            (version.gaps, version.logged) = (gaps, version.logged.max(sealed.logged));
+            version.set_gaps(gaps, reshapes);
+            version.logged = version.logged.max(sealed.logged);
             extents.into_iter().for_each(|extent| version.add_values(extent));
             runs.into_iter().for_each(|(part, run)| version.runs[part as usize].insert(0, run));
         })
@@ -75,7 +84,7 @@ impl Flusher {
         let starts: BTreeSet<_> =
             starts.iter().flat_map(|start| found.gaps.end_before(start)).chain(starts.clone()).collect();
         starts.into_iter().try_for_each(|start| found.find_gaps(start))?;
-        tree.amend(|version| version.gaps = found.gaps);
+        tree.amend(|version| version.set_gaps(found.gaps, found.reshapes));
         Ok(())
     }
 }

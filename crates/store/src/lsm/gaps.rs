@@ -3,8 +3,9 @@
 //! Invariant: in a gap, no table has a row that a read at or after the gap's timestamp can see.
 //!
 //! Deletions stay for the history window, and a scan would step over each. Compaction changes nothing that a read sees, so
-//! only a flush can end a gap. Gaps live in memory, and are looked for again where scans lose time.
+//! only a flush or a mend can end a gap. Gaps live in memory, and are looked for again where scans lose time.
 
+use super::ranges::just_after;
 use bytes::Bytes;
 use leasehold_proto::Timestamp;
 
@@ -25,10 +26,6 @@ pub struct Gap {
 /// In order, and none overlaps another.
 #[derive(Clone, Default)]
 pub struct Gaps(Vec<Gap>);
-
-pub fn just_after(key: &[u8]) -> Bytes {
-    [key, &[0]].concat().into()
-}
 
 impl Gaps {
     pub fn is_empty(&self) -> bool {

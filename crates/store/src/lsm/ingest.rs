@@ -5,9 +5,9 @@
 //! Nothing waits in a memtable and nothing is compacted. The disk writes each byte once, as evenly as it arrives. No
 //! manifest names the tables before the next flush, which waits for the thread.
 
-use super::file_copy;
 use super::manifest::Runs;
 use super::part::Part;
+use super::ranges::{Range, Ranges};
 use super::run::Run;
 use super::scheduler::Scheduler;
 use super::table::{Entry, Lineage, Residence};
@@ -16,7 +16,7 @@ use super::values::ValueFiles;
 use super::writer::{RunWriter, Site};
 use crate::error::Result;
 use crate::os;
-use leasehold_core::node::disk::Form;
+use leasehold_core::node::holes::Batch;
 use leasehold_core::rows::{Put, Space, StoreError};
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -30,23 +30,19 @@ pub type Ingesting = JoinHandle<Result<Filled>>;
 pub struct Filled {
     pub runs: Runs,
     pub values: ValueFiles,
+    pub holes: [Ranges; 3],
 }
 
 pub fn bytes(puts: &[Put]) -> usize {
     puts.iter().map(|put| put.key.len() + put.value.len()).sum()
 }
 
-pub fn start(scheduler: Arc<Scheduler>, form: Form, batches: Receiver<Vec<Put>>) -> Result<Ingesting> {
+pub fn start(scheduler: Arc<Scheduler>, batches: Receiver<Batch>) -> Result<Ingesting> {
     os::spawn_in_background("ingest", move || {
         let wanted = batches.iter().take_while(|_| !scheduler.closed.load(SeqCst));
-        let mut puts = wanted.inspect(|puts| _ = scheduler.ingesting.fetch_sub(bytes(puts), SeqCst)).flatten();
-        let filled = match form {
-            Form::Rows => {
-                let mut filling = Filling::new(&scheduler.tree.site);
-                puts.try_for_each(|put| filling.add(put.space, &put.key, &put.value)).and_then(|()| filling.finish())
-            }
-            Form::Files => file_copy::write(&scheduler.tree.site, puts),
-        };
+        let mut wanted = wanted.inspect(|batch| _ = scheduler.ingesting.fetch_sub(bytes(&batch.puts), SeqCst));
+        let mut filling = Filling::new(&scheduler.tree.site);
+        let filled = wanted.try_for_each(|batch| filling.add_batch(batch)).and_then(|()| filling.finish());
         let runs = filled.inspect_err(|fault| scheduler.fail(fault.clone()))?;
         if scheduler.closed.load(SeqCst) {
             Err(StoreError::Damaged("it was closed before its end".into()))
@@ -59,16 +55,23 @@ pub fn start(scheduler: Arc<Scheduler>, form: Form, batches: Receiver<Vec<Put>>)
 pub struct Filling {
     parts: [(RunWriter, Run); 3],
     values: ValueFiles,
+    holes: [Vec<Range>; 3],
     space: Space,
     lineage: Lineage,
 }
 
 impl Filling {
     pub fn new(site: &Site) -> Filling {
-        let site = &Site { pacer: None, ..site.clone() };
+        let site = &site.unpaced();
         let parts =
             Part::ALL.map(|part| (RunWriter::new(site, part, Residence::Cached, Tail::default()), Run::default()));
-        Filling { parts, values: ValueFiles::new(), space: Space::ALL[0], lineage: Lineage::default() }
+        let (values, holes, lineage) = Default::default();
+        Filling { parts, values, holes, space: Space::ALL[0], lineage }
+    }
+
+    pub fn add_batch(&mut self, Batch { puts, holes }: Batch) -> Result<()> {
+        holes.into_iter().for_each(|hole| self.holes[hole.part as usize].push(hole.start..hole.end));
+        puts.iter().try_for_each(|put| self.add(put.space, &put.key, &put.value))
     }
 
     pub fn add(&mut self, space: Space, key: &[u8], value: &[u8]) -> Result<()> {
@@ -90,7 +93,7 @@ impl Filling {
     pub fn finish(mut self) -> Result<Filled> {
         Part::ALL.into_iter().try_for_each(|part| self.end_tables(part))?;
         let runs = self.parts.map(|(_, run)| Vec::from_iter(Some(run).filter(|run| run.bytes() > 0)));
-        Ok(Filled { runs, values: self.values })
+        Ok(Filled { runs, values: self.values, holes: self.holes.map(Ranges::from_iter) })
     }
 
     fn end_tables(&mut self, part: Part) -> Result<()> {

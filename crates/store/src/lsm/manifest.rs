@@ -1,57 +1,105 @@
-//! The file that says which tables and which checkpoint make up a store. Its value files are those that the tables list.
+//! The file that says which tables, holes and checkpoint make up a store. Its value files are those that the tables list.
 
 use super::hash_index::UNINDEXED;
+use super::quarantine::{Holes, Quarantine};
+use super::ranges::{Range, Ranges};
 use super::run::Run;
+use super::scrubber::Passes;
 use super::table::{Summary, Table};
+use super::version::Version;
+use super::writer::Site;
 use crate::error::Result;
 use leasehold_core::node::disk::LogEnd;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// The runs of each [`super::part::Part`].
 pub type Runs = [Vec<Run>; 3];
 
 #[derive(Serialize, Deserialize)]
-pub struct Manifest<Listed = ListedRun, Logged = Option<LogEnd>> {
+pub struct Manifest {
     pub last_number: u64,
     pub checkpoint: Option<u64>,
-    pub parts: [Vec<Listed>; 3],
+    /// By number, each with whether it is due to be scrubbed.
+    tables: BTreeMap<u64, (Summary, bool)>,
+    runs: [Vec<ListedRun>; 3],
+    holes: [Vec<ListedHole>; 3],
     /// No row is of a later entry.
-    pub logged: Logged,
+    logged: Option<LogEnd>,
+    passes: Passes,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct ListedRun {
-    pub from: Vec<u8>,
-    pub newest: Vec<Summary>,
-    pub older: Vec<Summary>,
+struct ListedRun {
+    from: Vec<u8>,
+    cuts: Ranges,
+    newest: Vec<u64>,
+    older: Vec<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListedHole {
+    range: Range,
+    remains: Vec<ListedRun>,
+    is_bottomless: bool,
 }
 
 pub fn path(folder: &Path) -> PathBuf {
-    folder.join("manifest-4")
+    folder.join("manifest-5")
+}
+
+fn list(runs: &[Run]) -> Vec<ListedRun> {
+    let list = |run: &Run| {
+        let [newest, older] =
+            [&run.newest, &run.older].map(|tables| tables.iter().map(|table| table.summary.number).collect());
+        ListedRun { from: run.from.clone(), cuts: run.cuts.clone(), newest, older }
+    };
+    runs.iter().filter(|run| run.bytes() > 0).map(list).collect()
 }
 
 impl Manifest {
-    pub fn new(last_number: u64, checkpoint: Option<u64>, runs: &Runs) -> Manifest {
-        let lines = |tables: &[Arc<Table>]| tables.iter().map(|table| table.summary.clone()).collect();
-        let list =
-            |run: &Run| ListedRun { from: run.from.clone(), newest: lines(&run.newest), older: lines(&run.older) };
-        let parts = runs.each_ref().map(|runs| runs.iter().filter(|run| run.bytes() > 0).map(list).collect());
-        Manifest { last_number, checkpoint, parts, logged: None }
-    }
-}
-
-impl<Listed: Into<ListedRun>, Logged> Manifest<Listed, Logged> {
-    pub fn runs(self, mut table: impl FnMut(Summary) -> Result<Table>) -> Result<Runs> {
-        let mut tables =
-            |lines: Vec<Summary>| -> Result<_> { lines.into_iter().map(|line| table(line).map(Arc::new)).collect() };
-        let mut runs = Runs::default();
-        for (runs, listed) in runs.iter_mut().zip(self.parts) {
-            for ListedRun { from, newest, older } in listed.into_iter().map(Into::into) {
-                runs.push(Run { from, newest: tables(newest)?, older: tables(older)?, stamp: UNINDEXED });
-            }
+    pub fn new(last_number: u64, checkpoint: Option<u64>, version: &Version) -> Manifest {
+        let line = |table: &Arc<Table>| (table.summary.number, (table.summary.clone(), table.is_due.load(SeqCst)));
+        let hole = |hole: &Arc<Quarantine>| ListedHole {
+            range: hole.range.clone(),
+            remains: list(&hole.remains),
+            is_bottomless: hole.is_bottomless,
+        };
+        Manifest {
+            last_number,
+            checkpoint,
+            tables: version.tables().map(line).collect(),
+            runs: version.runs.each_ref().map(|runs| list(runs)),
+            holes: version.holes.each_ref().map(|holes| holes.0.iter().map(hole).collect()),
+            logged: version.logged,
+            passes: version.passes,
         }
-        Ok(runs)
+    }
+
+    /// Of the files in the site's folder.
+    pub fn into_version(self, site: &Site) -> Result<Version> {
+        let table = |(number, (summary, is_due))| {
+            let table = Table::new(site, summary);
+            table.is_due.store(is_due, SeqCst);
+            (number, Arc::new(table))
+        };
+        let tables = BTreeMap::from_iter(self.tables.into_iter().map(table));
+        let run = |ListedRun { from, cuts, newest, older }| {
+            let [newest, older] = [newest, older].map(|numbers| numbers.iter().map(|it| tables[it].clone()).collect());
+            Run { from, cuts, newest, older, stamp: UNINDEXED }
+        };
+        let runs = |listed: Vec<ListedRun>| listed.into_iter().map(run).collect();
+        let hole = |ListedHole { range, remains, is_bottomless }| {
+            Arc::new(Quarantine { range, remains: runs(remains), is_bottomless, serial: site.caches.new_id() })
+        };
+        let mut version = Version::new(site.caches.clone());
+        version.runs = self.runs.map(runs);
+        version.holes = self.holes.map(|holes| Holes(holes.into_iter().map(hole).collect()));
+        (version.logged, version.passes) = (self.logged, self.passes);
+        version.find_values(site)?;
+        Ok(version)
     }
 }

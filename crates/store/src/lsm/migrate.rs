@@ -1,21 +1,54 @@
-//! Reads the stores of earlier formats. One of format 2 or 3 needs only a new manifest. One of format 1 is rewritten: it kept
+//! Reads the stores of earlier formats. One of formats 2 to 4 needs only a new manifest. One of format 1 is rewritten: it kept
 //! the newest versions, the replaced ones and the verdicts apart. Large values leave old tables as those are compacted.
 //!
 //! Invariant: the old files stay as they are until a new manifest is durable, so a crash only repeats the work.
 
 use super::ingest::Filling;
-use super::manifest::{self, ListedRun, Manifest};
+use super::manifest::{self, Manifest, Runs};
 use super::run::{Merge, Run};
 use super::table::{Entry, Summary, Table};
+use super::version::Version;
 use super::writer::Site;
-use crate::error::{At, Result, damaged};
+use crate::error::{At, Result, damaged, fatal_if_unreadable};
 use crate::file;
 use bytes::Bytes;
+use leasehold_core::node::disk::LogEnd;
 use leasehold_core::rows::{EXPIRES, HEADER_BYTES, REPLACES, Space, header};
 use leasehold_proto::Timestamp;
 use serde::Deserialize;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+
+#[derive(Deserialize)]
+struct OldManifest<Listed, Logged = ()> {
+    last_number: u64,
+    checkpoint: Option<u64>,
+    parts: [Vec<Listed>; 3],
+    logged: Logged,
+}
+
+impl<Listed: Into<ListedRun>, Logged> OldManifest<Listed, Logged> {
+    fn runs(self, mut table: impl FnMut(Summary) -> Result<Table>) -> Result<Runs> {
+        let mut tables =
+            |lines: Vec<Summary>| -> Result<_> { lines.into_iter().map(|line| table(line).map(Arc::new)).collect() };
+        let mut runs = Runs::default();
+        for (runs, listed) in runs.iter_mut().zip(self.parts) {
+            for ListedRun { from, newest, older } in listed.into_iter().map(Into::into) {
+                runs.push(Run { from, newest: tables(newest)?, older: tables(older)?, ..Run::default() });
+            }
+        }
+        Ok(runs)
+    }
+}
+
+/// A run of format 4.
+#[derive(Deserialize)]
+struct ListedRun {
+    from: Vec<u8>,
+    newest: Vec<Summary>,
+    older: Vec<Summary>,
+}
 
 /// Each table has its number, size and footer's checksum, and then four figures for choosing compactions.
 #[derive(Deserialize)]
@@ -74,22 +107,35 @@ impl<Line: Into<Summary>> From<RunOf<Line>> for ListedRun {
 
 /// Does nothing to a store of the current format.
 pub fn upgrade(site: &Site) -> Result<()> {
-    let [first, second, third] = ["manifest", "manifest-2", "manifest-3"].map(|name| site.folder.join(name));
+    let [first, second, third, fourth] =
+        ["manifest", "manifest-2", "manifest-3", "manifest-4"].map(|name| site.folder.join(name));
     let (current, exists) = (manifest::path(&site.folder), |path: &PathBuf| path.try_exists().reading(path));
+    let listed = |line| Ok(Table::new(site, line));
     let manifest = if exists(&current)? {
         return Ok(());
+    } else if exists(&fourth)? {
+        let old: OldManifest<ListedRun, Option<LogEnd>> = file::read(&fourth)?;
+        Ok(list(site, old.last_number, old.checkpoint, old.logged, old.runs(listed)?))
     } else if exists(&third)? {
-        let old: Manifest<RunOf<LineV3>, ()> = file::read(&third)?;
-        Manifest::new(old.last_number, old.checkpoint, &old.runs(|line| Ok(Table::new(site, line)))?)
+        let old: OldManifest<RunOf<LineV3>> = file::read(&third)?;
+        Ok(list(site, old.last_number, old.checkpoint, None, old.runs(listed)?))
     } else if exists(&second)? {
-        let old: Manifest<RunOf<LineV2>, ()> = file::read(&second)?;
-        Manifest::new(old.last_number, old.checkpoint, &old.runs(|line| open(site, line))?)
+        let old: OldManifest<RunOf<LineV2>> = file::read(&second)?;
+        let (last_number, checkpoint) = (old.last_number, old.checkpoint);
+        old.runs(|line| open(site, line)).map(|runs| list(site, last_number, checkpoint, None, runs))
     } else if exists(&first)? {
-        rewrite(site, file::read(&first)?)?
+        rewrite(site, file::read(&first)?)
     } else {
         return Err(damaged(&current, "it is missing"));
     };
-    file::write(&current, &manifest)
+    file::write(&current, &manifest.map_err(fatal_if_unreadable)?)
+}
+
+/// It has never been scrubbed, so a pass begins at once.
+fn list(site: &Site, last_number: u64, checkpoint: Option<u64>, logged: Option<LogEnd>, runs: Runs) -> Manifest {
+    let mut version = Version::new(site.caches.clone());
+    (version.runs, version.logged) = (runs, logged);
+    Manifest::new(last_number, checkpoint, &version)
 }
 
 /// The manifests of formats 1 and 2 did not have the tables' keys.
@@ -99,7 +145,7 @@ fn open(site: &Site, line: Summary) -> Result<Table> {
     Ok(table)
 }
 
-fn rewrite(site: &Site, old: Manifest<OldRun, ()>) -> Result<Manifest> {
+fn rewrite(site: &Site, old: OldManifest<OldRun>) -> Result<Manifest> {
     let (folder, checkpoint) = (&site.folder, old.checkpoint);
     tracing::info!("rewriting {} in the current disk format", folder.display());
     // An attempt that was interrupted has left files with higher numbers.
@@ -122,7 +168,7 @@ fn rewrite(site: &Site, old: Manifest<OldRun, ()>) -> Result<Manifest> {
         }
     }
     let runs = ingest.finish()?.runs;
-    Ok(Manifest::new(site.last_number.load(SeqCst), checkpoint, &runs))
+    Ok(list(site, site.last_number.load(SeqCst), checkpoint, None, runs))
 }
 
 /// The versions that came before a row, newest first.

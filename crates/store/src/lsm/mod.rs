@@ -3,8 +3,8 @@
 mod compactor;
 mod deletions;
 mod disk_waits;
+mod examiner;
 mod export;
-mod file_copy;
 mod flush_plan;
 mod flusher;
 mod gaps;
@@ -13,20 +13,26 @@ mod hash_index;
 mod ingest;
 mod manifest;
 mod memtable;
+mod mend;
 mod migrate;
 mod miss_detector;
 mod pacer;
 mod part;
 mod policy;
+mod quarantine;
+mod ranges;
 mod read_ahead;
 mod reorder;
 mod run;
+mod salvage;
 mod scheduler;
+mod scrubber;
 mod store;
 mod table;
 mod tree;
 mod value_writer;
 mod values;
+mod verify;
 mod version;
 mod workers;
 mod writer;
@@ -37,9 +43,10 @@ use crate::{Options, file};
 use flush_plan::{FlushPlan, Gauges};
 use leasehold_core::node::disk::{Opened, StoreId};
 use scheduler::{Queues, Scheduler, Task};
+use scrubber::Scrubber;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use store::TableStore;
 use table::Caches;
@@ -63,11 +70,12 @@ pub struct Stores {
     caches: Arc<Caches>,
     gauges: Arc<Gauges>,
     schedulers: Schedulers,
-    met_damage: BTreeMap<StoreId, Arc<AtomicBool>>,
     reporter: Arc<Reporter>,
     pacer: Arc<Pacer>,
     flushers: Workers,
     compactors: Workers,
+    mender: Workers,
+    scrubber: Scrubber,
 }
 
 impl Stores {
@@ -82,17 +90,19 @@ impl Stores {
         file::create_folder(&folder)?;
         let start = |name| Workers::start(name, options.background_threads.max(1), Priority::Low).writing(&folder);
         let (flushers, compactors) = (start("flush")?, start("compact")?);
+        let (mender, schedulers) = (Workers::start("mend", 1, Priority::Low).writing(&folder)?, Schedulers::default());
         let stores = Stores {
             folder,
             options: options.clone(),
             caches: Arc::new(Caches::new(options.memory_bytes / 2)),
             gauges: Arc::new(Gauges { memtable_bytes: 0.into(), segment }),
-            schedulers: Schedulers::default(),
-            met_damage: BTreeMap::new(),
+            scrubber: Scrubber::start(schedulers.clone(), options.scrub_period)?,
+            schedulers,
             reporter,
             pacer,
             flushers,
             compactors,
+            mender,
         };
         for path in file::list(&stores.folder)?.iter().filter(|path| path.extension() == Some("old".as_ref())) {
             std::fs::remove_dir_all(path).writing(path)?;
@@ -127,23 +137,20 @@ impl Stores {
         let exists = tree.exists()?;
         let checkpoint = if exists { tree.load()? } else { None };
         let logged = tree.version().logged;
-        let queues = Queues { flushes: self.flushers.queue.clone(), compactions: self.compactors.queue.clone() };
-        let is_first_time = !self.met_damage.contains_key(&id);
-        let met_damage = self.met_damage.entry(id).or_default().clone();
-        let scheduler = Arc::new(Scheduler::new(tree, queues, self.reporter.clone(), met_damage));
+        let [flushes, compactions, mends] = [&self.flushers, &self.compactors, &self.mender].map(|it| it.queue.clone());
+        let queues = Queues { flushes, compactions, mends, scrubber: self.scrubber.thread() };
+        let scheduler = Arc::new(Scheduler::new(tree, queues, self.reporter.clone()));
         if exists {
             scheduler.compact()
         } else {
             scheduler.submit(Task::Create)
         }
-        let mark = file_copy::mark(&self.path(id));
-        if mark.try_exists().reading(&mark)? {
-            scheduler.has_copied_damage.store(true, Ordering::SeqCst);
-            if is_first_time {
-                export::check_copy(scheduler.clone())?;
-            }
+        // A value file has been lost, and only a pass can tell whose values it had.
+        if scheduler.tree.version().values.values().any(|extent| extent.bytes == 0) {
+            scheduler.scrubbing.hurry();
         }
         self.schedulers.lock().unwrap().insert(id, Arc::downgrade(&scheduler));
+        self.scrubber.thread().unpark();
         self.share_memory();
         Ok(Opened {
             store: Box::new(TableStore::new(scheduler, FlushPlan::new(self.gauges.clone()), self.pacer.clone())),
@@ -157,7 +164,6 @@ impl Stores {
     }
 
     pub fn destroy(&mut self, id: StoreId) {
-        self.met_damage.remove(&id);
         let (scheduler, path, reporter) =
             (self.schedulers.lock().unwrap().remove(&id), self.path(id), self.reporter.clone());
         self.share_memory();

@@ -77,7 +77,8 @@ impl Pacer {
         }
     }
 
-    fn pause(&self) -> Duration {
+    /// For how long background work should stand back.
+    pub fn pause(&self) -> Duration {
         if self.bytes_per_sec.load(Relaxed) >= URGENT_BYTES_PER_SEC {
             return Duration::ZERO;
         }

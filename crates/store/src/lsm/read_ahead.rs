@@ -242,8 +242,8 @@ fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::er
         version.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
     }
     if let Request::Scan(scan) = request {
-        let end = scan.end.as_deref();
-        let mut rows = version.scan(Space::Rows, &scan.start, end, NEWEST)?;
+        let stretch = version.stretch(Space::Rows, &scan.start, scan.end.as_deref());
+        let (mut rows, end) = (version.scan(&stretch, &scan.start, NEWEST)?, stretch.end);
         // A page, and the row that the next one starts at.
         let (mut values, mut bytes) = (ValueReader::new(version.values.clone()), 0);
         for _ in 0..=ROWS_PER_STEP.min(scan.limit as usize) {

@@ -1,36 +1,50 @@
-//! Gives one store's flusher and compactors their turns on the node's threads.
+//! Gives one store's flusher, compactors and mends their turns on the node's threads.
 //!
-//! Invariant: the event loop never waits here, and a flush never waits for a compaction. Each has threads of its own, and
-//! they share only the writing of the manifest.
+//! Invariant: the event loop never waits here, and a flush waits for a compaction only behind an erasure. Each has threads
+//! of its own, and they share only the writing of the manifest.
 
 use super::compactor::Compactor;
+use super::examiner;
 use super::export::Reader;
 use super::flusher::{Flusher, Sealed};
 use super::ingest;
 use super::memtable::Memtable;
+use super::mend;
 use super::pacer::Pressures;
 use super::part::Part;
+use super::quarantine::Holes;
+use super::run::Run;
+use super::scrubber::Scrubbing;
+use super::table::Table;
 use super::tree::Tree;
+use super::values::ValueFiles;
 use super::workers::Queue;
-use crate::error::Result;
+use crate::error::{Result, unless_damaged};
 use crate::report::Reporter;
 use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
-use leasehold_core::node::disk::Form;
+use leasehold_core::node::disk::LogEnd;
+use leasehold_core::node::holes::Batch;
 use leasehold_core::retention::Retention;
-use leasehold_core::rows::{Put, StoreError};
+use leasehold_core::rows::{Hole, Put, StoreError};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
+use std::thread::Thread;
+use std::time::{Duration, Instant};
+
+/// A store tries its holes again after a wait that doubles between these.
+const HEALING_WAITS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(30)];
 
 /// For the flusher, which does them in order.
 pub enum Task {
     Create,
     /// With the checkpoint's log index and contents, if there is one.
     Flush(Sealed, Option<(u64, Checkpoint)>, Pressures),
-    Ingest(Form, Receiver<Vec<Put>>),
+    Ingest(Receiver<Batch>),
+    /// Follows a flush.
+    Erase(Hole, Vec<Put>),
     /// Follows a flush, and looks from each of these keys.
     FindGaps(Vec<Bytes>),
     /// Follows a flush, so the tables hold every write that came before it.
@@ -43,6 +57,18 @@ pub enum Task {
 pub struct Queues {
     pub flushes: Arc<Queue>,
     pub compactions: Arc<Queue>,
+    /// One thread takes these, so they are done in order.
+    pub mends: Arc<Queue>,
+    pub scrubber: Thread,
+}
+
+/// One part, while its holes are being opened or closed.
+pub struct Shape {
+    pub runs: Vec<Run>,
+    pub holes: Holes,
+    /// New files, whether or not the change has a use for them.
+    pub written: Vec<Arc<Table>>,
+    pub values: ValueFiles,
 }
 
 pub struct Scheduler {
@@ -71,20 +97,30 @@ pub struct Scheduler {
     holders: AtomicU64,
     pub closed: AtomicBool,
     pub fault: OnceLock<StoreError>,
-    /// Whether the compactors have met damage. It outlasts a reopening.
-    met_damage: Arc<AtomicBool>,
-    /// Whether its folder has [`super::file_copy::mark`].
-    pub has_copied_damage: AtomicBool,
+    /// The last that the node has given.
+    pub logged: Mutex<Option<LogEnd>>,
+    pub erased: AtomicU64,
+    pub scrubbing: Scrubbing,
+    /// Held by whoever opens or closes holes, and by the scrubber while it changes the folder.
+    folder_turn: Mutex<()>,
+    /// How many wait for the compactors to stand back.
+    reshapers: AtomicU64,
+    /// How often the examiner has been called for, and how many of those calls it has dealt with.
+    alarms: AtomicU64,
+    examined: AtomicU64,
+    /// When it next tries to close its holes by itself, and how long it waited for that.
+    healing: Mutex<(Instant, Duration)>,
 }
 
 impl Scheduler {
-    pub fn new(tree: Tree, queues: Queues, reporter: Arc<Reporter>, met_damage: Arc<AtomicBool>) -> Scheduler {
+    pub fn new(tree: Tree, queues: Queues, reporter: Arc<Reporter>) -> Scheduler {
         Scheduler {
             tree,
             flusher: Mutex::default(),
             tasks: Mutex::default(),
             compactors: Mutex::new(Part::ALL.map(Compactor::new)),
             calls: AtomicU64::new(0),
+            scrubbing: Scrubbing::new(queues.scrubber.clone()),
             queues,
             reporter,
             flushed: AtomicU64::new(0),
@@ -97,8 +133,13 @@ impl Scheduler {
             holders: AtomicU64::new(0),
             closed: AtomicBool::new(false),
             fault: OnceLock::new(),
-            met_damage,
-            has_copied_damage: AtomicBool::new(false),
+            logged: Mutex::default(),
+            erased: AtomicU64::new(0),
+            folder_turn: Mutex::default(),
+            reshapers: AtomicU64::new(0),
+            alarms: AtomicU64::new(0),
+            examined: AtomicU64::new(0),
+            healing: Mutex::new((Instant::now(), HEALING_WAITS[0])),
         }
     }
 
@@ -121,6 +162,88 @@ impl Scheduler {
         }
     }
 
+    /// Queues work for the node's mending thread.
+    fn mend(self: &Arc<Self>, work: impl FnOnce(&Arc<Scheduler>) -> Result<()> + Send + 'static) {
+        let mut task = Some((self.clone(), work));
+        self.queues.mends.push(Box::new(move || {
+            let (scheduler, work) = task.take().expect("the task runs once");
+            // It may find a table damaged that it has only just written.
+            let work = || scheduler.unless_damaged(scheduler.touching_folder(|| work(&scheduler)));
+            scheduler.attempt(|| scheduler.holding_files(work));
+            false
+        }));
+    }
+
+    /// Has the examiner look at the tables and values that have failed a read.
+    pub fn examine(self: &Arc<Self>) {
+        let alarm = self.alarms.fetch_add(1, SeqCst) + 1;
+        self.mend(move |scheduler| {
+            let (alarms, found) = (scheduler.alarms.load(SeqCst), scheduler.scrubbing.found.load(SeqCst));
+            if scheduler.examined.load(SeqCst) < alarm {
+                examiner::examine(scheduler)?;
+                if scheduler.scrubbing.found.load(SeqCst) > found {
+                    scheduler.heal_now()?;
+                }
+                scheduler.examined.store(alarms, SeqCst);
+            }
+            Ok(())
+        });
+    }
+
+    pub fn is_examining(&self) -> bool {
+        self.examined.load(SeqCst) < self.alarms.load(SeqCst)
+    }
+
+    /// After new damage.
+    pub fn heal_now(self: &Arc<Self>) -> Result<()> {
+        *self.healing.lock().unwrap() = (Instant::now() + HEALING_WAITS[0], HEALING_WAITS[0]);
+        examiner::heal(self)
+    }
+
+    pub fn heal_if_due(self: &Arc<Self>) {
+        let (due, wait) = &mut *self.healing.lock().unwrap();
+        if *due <= Instant::now() && self.tree.version().has_holes() {
+            *wait = HEALING_WAITS[1].min(*wait * 2);
+            *due = Instant::now() + *wait;
+            self.mend(examiner::heal);
+        }
+    }
+
+    /// Makes a change to a part's runs and holes durable. Compactions stand back meanwhile, and flushes go on.
+    pub fn reshape(self: &Arc<Self>, part: Part, change: impl FnOnce(&mut Shape) -> Result<()>) -> Result<()> {
+        self.reshapers.fetch_add(1, SeqCst);
+        let mut compactors = self.compactors.lock().unwrap();
+        compactors[part as usize].abandon(&self.tree);
+        let version = self.tree.version();
+        let (runs, holes) = (version.runs[part as usize].clone(), version.holes[part as usize].clone());
+        let (count, mut shape) = (runs.len(), Shape { runs, holes, written: Vec::new(), values: ValueFiles::new() });
+        let changed = change(&mut shape).and_then(|()| {
+            self.tree.adopt(shape.written.iter(), &shape.values);
+            let logged = *self.logged.lock().unwrap();
+            self.tree.commit(None, |version| {
+                let runs = &mut version.runs[part as usize];
+                runs.splice(runs.len() - count.., shape.runs.into_iter().filter(|run| run.bytes() > 0));
+                shape.values.into_values().for_each(|extent| version.add_values(extent));
+                (version.holes[part as usize], version.logged) = (shape.holes, version.logged.max(logged));
+                (version.gaps, version.reshapes) = (Arc::default(), version.reshapes + 1);
+            })
+        });
+        drop((compactors, version, shape.written));
+        self.reshapers.fetch_sub(1, SeqCst);
+        self.compact();
+        changed
+    }
+
+    /// Fails once the store has stopped.
+    pub fn touching_folder(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let _turn = self.folder_turn.lock().unwrap();
+        if self.is_open() { work() } else { Err(StoreError::Damaged("it has been closed".into())) }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.closed.load(SeqCst) && self.fault.get().is_none() && !self.reporter.has_failed()
+    }
+
     /// For work that keeps a version for long. The files that are replaced meanwhile go after it.
     pub fn holding_files<T>(self: &Arc<Self>, work: impl FnOnce() -> T) -> T {
         self.holders.fetch_add(1, SeqCst);
@@ -134,6 +257,7 @@ impl Scheduler {
     pub fn wait_until_still(&self) {
         // A fault has been reported already.
         let _ = self.flusher.lock().unwrap().ingesting.take().map(|thread| thread.join());
+        drop(self.folder_turn.lock());
         drop(self.compactors.lock());
     }
 
@@ -142,8 +266,8 @@ impl Scheduler {
     }
 
     /// `None` if the store has stopped, or does so now.
-    fn attempt<T>(&self, work: impl FnOnce() -> Result<T>) -> Option<T> {
-        if self.closed.load(SeqCst) || self.fault.get().is_some() || self.reporter.has_failed() {
+    pub fn attempt<T>(&self, work: impl FnOnce() -> Result<T>) -> Option<T> {
+        if !self.is_open() {
             return None;
         }
         work().map_err(|fault| self.fail(fault)).ok()
@@ -170,42 +294,47 @@ impl Scheduler {
                 self.flushed.fetch_add(1, SeqCst);
                 self.checkpointed.fetch_max(index.unwrap_or(0), SeqCst);
             }
-            Task::Ingest(form, batches) => {
-                // No peer had a better store.
-                self.met_damage.fetch_or(form == Form::Files, SeqCst);
-                self.has_copied_damage.store(form == Form::Files, SeqCst);
-                flusher.ingesting = Some(ingest::start(self.clone(), form, batches)?);
+            Task::Ingest(batches) => flusher.ingesting = Some(ingest::start(self.clone(), batches)?),
+            Task::Erase(range, puts) => {
+                self.touching_folder(|| mend::erase(self, range, puts))?;
+                self.erased.fetch_add(1, SeqCst);
             }
-            Task::FindGaps(starts) => self.holding_files(|| flusher.find_gaps(&self.tree, starts))?,
+            Task::FindGaps(starts) => {
+                _ = self.unless_damaged(self.holding_files(|| flusher.find_gaps(&self.tree, starts)))?
+            }
             Task::Export(reader) => reader.start(self.clone())?,
             Task::Free(_) => {}
         }
         Ok(())
     }
 
-    fn compaction_turn(&self) -> bool {
-        let (mut compactors, calls) = (self.compactors.lock().unwrap(), self.calls.load(SeqCst));
-        self.attempt(|| self.compact_once(&mut compactors)) == Some(true) || self.calls.fetch_sub(calls, SeqCst) > calls
+    fn compaction_turn(self: &Arc<Self>) -> bool {
+        let calls = self.calls.load(SeqCst);
+        // Whoever keeps them waiting calls for them afterwards.
+        let may_work = self.reshapers.load(SeqCst) == 0 && !self.is_examining();
+        let mut compactors = may_work.then(|| self.compactors.lock().unwrap());
+        let work = compactors.as_mut().and_then(|compactors| self.attempt(|| self.compact_once(compactors)));
+        work == Some(true) || self.calls.fetch_sub(calls, SeqCst) > calls
     }
 
     /// Returns whether there may be more to do.
-    fn compact_once(&self, compactors: &mut [Compactor; 3]) -> Result<bool> {
-        self.unless_damaged(self.tree.version().check_values())?;
-        if self.unless_damaged(self.tree.version().open_next_table())? == Some(true) {
+    fn compact_once(self: &Arc<Self>, compactors: &mut [Compactor; 3]) -> Result<bool> {
+        if self.unless_damaged(self.tree.version().open_next_table())? != Some(false) {
             return Ok(true);
         }
+        let may_go_on = || !self.closed.load(SeqCst) && self.reshapers.load(SeqCst) == 0;
         let (retention, mut changed) = (self.retention.lock().unwrap().clone(), false);
         let runs = self.runs.load(SeqCst);
         let _pressure = self.tree.site.pacer.as_ref().map(|pacer| pacer.compacting(runs));
         for (compactor, earned) in compactors.iter_mut().zip(&self.earned) {
             compactor.earned += earned.swap(0, SeqCst);
-            match self.unless_damaged(compactor.work(&self.tree, &retention, &self.closed))? {
+            match self.unless_damaged(compactor.work(&self.tree, &retention, &may_go_on))? {
                 Some(worked) => changed |= worked,
-                None => {
-                    compactor.spare_a_run(&self.tree);
-                    changed = true;
-                }
+                None => compactor.abandon(&self.tree),
             }
+        }
+        if self.tree.version().has_unexamined_damage() {
+            self.examine();
         }
         self.count_runs();
         let in_use = self.tree.remove_unused()? && self.holders.load(SeqCst) == 0;
@@ -216,12 +345,8 @@ impl Scheduler {
         Ok(changed || in_use)
     }
 
-    /// The first damage fails the store, so that it is rebuilt. If it is opened again instead, no peer had a better one.
-    fn unless_damaged<T>(&self, result: Result<T>) -> Result<Option<T>> {
-        match result {
-            Err(StoreError::Damaged(_)) if self.met_damage.swap(true, SeqCst) => Ok(None),
-            result => result.map(Some),
-        }
+    fn unless_damaged<T>(self: &Arc<Self>, result: Result<T>) -> Result<Option<T>> {
+        unless_damaged(result).inspect(|read| _ = read.is_none().then(|| self.examine()))
     }
 
     fn count_runs(&self) {

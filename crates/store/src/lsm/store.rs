@@ -7,21 +7,24 @@ use super::deletions::Deletions;
 use super::flush_plan::FlushPlan;
 use super::flusher::Sealed;
 use super::memtable::Memtable;
+use super::mend::Mend;
 use super::pacer::Pacer;
 use super::part::Part;
 use super::policy::{MAX_RUNS, SEEK_BYTES};
 use super::scheduler::{Scheduler, Task};
 use super::values::ValueReader;
-use super::{disk_waits, export, ingest};
-use crate::error::Result;
+use super::version::{Stretch, Version};
+use super::{disk_waits, export, ingest, scrubber};
+use crate::error::{Result, unless_damaged};
 use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
-use leasehold_core::node::disk::{Export, Form, LogEnd, Store};
+use leasehold_core::node::disk::{LogEnd, Store};
+use leasehold_core::node::holes::{self, Batch, Batches, Holes, Scrub};
 use leasehold_core::retention::Retention;
-use leasehold_core::rows::{EXPIRES, NEWEST, Put, REPLACES, Rows, Space, header};
+use leasehold_core::rows::{EXPIRES, Hole, NEWEST, Put, REPLACES, Rows, Space, StoreError, header};
 use leasehold_proto::Timestamp;
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Sender, channel};
@@ -57,7 +60,9 @@ pub struct TableStore {
     /// For each part, the bytes of compaction that scans have earned.
     earned: Cell<[u64; 3]>,
     /// From a snapshot's first batch until the next flush. The backlog bounds what it holds.
-    ingest: Option<Sender<Vec<Put>>>,
+    ingest: Option<Sender<Batch>>,
+    /// The entry of each erasure since the store was opened.
+    erasures: Vec<u64>,
 }
 
 impl TableStore {
@@ -78,6 +83,7 @@ impl TableStore {
             deletions: RefCell::default(),
             earned: Cell::default(),
             ingest: None,
+            erasures: Vec::new(),
         }
     }
 
@@ -153,6 +159,15 @@ impl TableStore {
         self.scheduler.tree.version().get(part, key, at)
     }
 
+    /// Names the place of a read that has met damage, and has that examined.
+    fn in_hole(&self, part: Part, key: &[u8], error: StoreError) -> StoreError {
+        let StoreError::Damaged(why) = error else { return error };
+        if self.scheduler.tree.version().holes[part as usize].holding(key).is_none() {
+            self.scheduler.examine();
+        }
+        StoreError::Hole { part, key: Bytes::copy_from_slice(key), why }
+    }
+
     fn try_scan(
         &self,
         space: Space,
@@ -161,7 +176,39 @@ impl TableStore {
         at: Timestamp,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        let (parts, version) = (Part::of_range(space, start, end).iter(), self.scheduler.tree.version());
+        let version = self.scheduler.tree.version();
+        let mut start = start;
+        loop {
+            let stretch = version.stretch(space, start, end);
+            let scanned = match stretch.holes.first() {
+                None => self
+                    .scan_stretch(&version, &stretch, start, at, visit)
+                    .map_err(|error| self.in_hole(stretch.parts[0], start, error)),
+                Some(&(part, _)) => {
+                    let mut last = start.to_vec();
+                    let mut visit = |key: &[u8], value: &[u8]| (key.clone_into(&mut last), visit(key, value)).1;
+                    let scanned = self.scan_stretch(&version, &stretch, start, at, &mut visit);
+                    scanned.map_err(|error| self.in_hole(part, &last, error))
+                }
+            };
+            let wants_more = scanned?;
+            match stretch.end.filter(|_| wants_more && stretch.end != end) {
+                Some(next) => start = next,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Returns whether `visit` wants more.
+    fn scan_stretch(
+        &self,
+        version: &Version,
+        stretch: &Stretch,
+        start: &[u8],
+        at: Timestamp,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<bool> {
+        let (parts, end) = (stretch.parts.iter(), stretch.end);
         let mut earned = self.earned.get();
         parts.clone().for_each(|&part| earned[part as usize] += version.runs[part as usize].len() as u64 * SEEK_BYTES);
         self.earned.set(earned);
@@ -169,7 +216,7 @@ impl TableStore {
         let ordered: Vec<_> =
             memtables.iter().flat_map(|it| it.iter()).filter_map(|memtable| memtable.ordered(start, end)).collect();
         let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.from(start).peekable()).collect();
-        let (mut stored, mut values) = (version.scan(space, start, end, at)?, ValueReader::new(version.values.clone()));
+        let (mut stored, mut values) = (version.scan(stretch, start, at)?, ValueReader::new(version.values.clone()));
         let is_past = |key: &[u8]| end.is_some_and(|end| key >= end);
         loop {
             // Of equal keys this takes the first, which is the newest.
@@ -186,13 +233,13 @@ impl TableStore {
                     (key, value)
                 }
                 None => {
-                    let Some(entry) = stored.advance()?.filter(|entry| !is_past(entry.key())) else { return Ok(()) };
+                    let Some(entry) = stored.advance()?.filter(|entry| !is_past(entry.key())) else { return Ok(true) };
                     from_table = entry;
                     (from_table.key(), values.value(&from_table)?)
                 }
             };
             if is_past(key) || !visit(key, value) {
-                return Ok(());
+                return Ok(is_past(key));
             }
         }
     }
@@ -200,7 +247,8 @@ impl TableStore {
 
 impl Rows for TableStore {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
-        self.scheduler.reporter.check(disk_waits::timed(|| self.try_get(space, key, at)))
+        let found = disk_waits::timed(|| self.try_get(space, key, at));
+        self.scheduler.reporter.check(found.map_err(|error| self.in_hole(Part::of(space, key), key, error)))
     }
 
     fn scan(
@@ -239,7 +287,95 @@ impl Rows for TableStore {
     }
 
     fn visible(&self) -> u64 {
-        self.visible
+        if self.erasures.is_empty() {
+            return self.visible;
+        }
+        let pending = self.erasures.get(self.scheduler.erased.load(SeqCst) as usize);
+        // The memtables from before an erasure have what it erased.
+        self.free_flushed();
+        pending.map_or(self.visible, |index| index - 1)
+    }
+}
+
+impl Holes for TableStore {
+    fn holes(&self) -> Vec<Hole> {
+        let version = self.scheduler.tree.version();
+        let of_part =
+            |part| Vec::from_iter(version.holes[part as usize].ranges().iter().map(|it| export::hole_in(part, it)));
+        Part::ALL.into_iter().flat_map(of_part).collect()
+    }
+
+    fn is_examining(&self) -> bool {
+        self.scheduler.is_examining()
+    }
+
+    fn scan_readable(&self, range: &Hole, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
+        let mut scan = || {
+            let mut keys = BTreeSet::new();
+            for memtable in self.memtables[range.part as usize].borrow().iter() {
+                let writes = memtable.ordered(&range.start, Some(&range.end));
+                let fresh = writes.iter().flat_map(|writes| writes.from(&range.start)).map(|(key, _)| key);
+                keys.extend(fresh.take_while(|key| **key < *range.end).map(Bytes::copy_from_slice));
+            }
+            let mut stored = export::Rows::new(&self.scheduler.tree.version(), Some(range), Retention::default())?;
+            let mut done = None;
+            loop {
+                let batch = stored.batch(1)?.map(|batch| batch.puts);
+                let known_until = batch.as_ref().map(|puts| puts.last().map(|put| put.key.clone()));
+                keys.extend(batch.into_iter().flatten().map(|put| put.key).filter(|key| Some(key) > done.as_ref()));
+                while keys.first().is_some_and(|key| known_until.as_ref().is_none_or(|last| Some(key) <= last.as_ref()))
+                {
+                    let key = done.insert(keys.pop_first().expect("it has a first"));
+                    let value = unless_damaged(self.try_get(range.part.space(), key, NEWEST))?.flatten();
+                    if value.is_some_and(|value| !visit(key, &value)) {
+                        return Ok(());
+                    }
+                }
+                if known_until.is_none() {
+                    return Ok(());
+                }
+            }
+        };
+        self.scheduler.reporter.check(scan())
+    }
+
+    fn read_out(&mut self, range: Option<Hole>, batch_bytes: usize) -> Box<dyn Batches> {
+        let (reader, batches) = export::pair(range, batch_bytes);
+        self.flush(None);
+        self.submit(Task::Export(reader));
+        Box::new(batches)
+    }
+
+    fn fill(&mut self, batch: Batch) {
+        let batches = self.ingest.get_or_insert_with(|| {
+            let (batches, receiver) = channel();
+            self.scheduler.submit(Task::Ingest(receiver));
+            batches
+        });
+        self.scheduler.ingesting.fetch_add(ingest::bytes(&batch.puts), SeqCst);
+        // The thread leaves early only after a fault.
+        let _ = batches.send(batch);
+    }
+
+    fn begin_mend(&mut self, range: Hole) -> Box<dyn holes::Mend> {
+        Box::new(Mend::begin(self.scheduler.clone(), range))
+    }
+
+    fn erase(&mut self, index: u64, range: Hole, puts: Vec<Put>) {
+        let (inside, others) =
+            puts.into_iter().partition(|put| range.contains(Part::of(put.space, &put.key), &put.key));
+        self.write(index, others);
+        self.erasures.push(index);
+        self.flush(None);
+        self.submit(Task::Erase(range, inside));
+    }
+
+    fn scrub_now(&mut self) {
+        self.scheduler.scrubbing.hurry();
+    }
+
+    fn scrub(&self) -> Scrub {
+        scrubber::progress(&self.scheduler)
     }
 }
 
@@ -263,33 +399,12 @@ impl Store for TableStore {
 
     fn set_logged(&mut self, end: LogEnd) {
         self.logged = Some(end);
+        *self.scheduler.logged.lock().unwrap() = self.logged;
         self.release();
-    }
-
-    fn ingest(&mut self, form: Form, puts: Vec<Put>) {
-        let batches = self.ingest.get_or_insert_with(|| {
-            let (batches, receiver) = channel();
-            self.scheduler.submit(Task::Ingest(form, receiver));
-            batches
-        });
-        self.scheduler.ingesting.fetch_add(ingest::bytes(&puts), SeqCst);
-        // The thread leaves early only after a fault.
-        let _ = batches.send(puts);
-    }
-
-    fn export(&mut self, form: Form, batch_bytes: usize) -> Box<dyn Export> {
-        let (reader, batches) = export::pair(form, batch_bytes);
-        self.flush(None);
-        self.submit(Task::Export(reader));
-        Box::new(batches)
     }
 
     fn checkpoint(&mut self, index: u64, blob: Checkpoint) {
         self.flush(Some((index, blob)));
-    }
-
-    fn has_copied_damage(&self) -> bool {
-        self.scheduler.has_copied_damage.load(SeqCst)
     }
 
     fn checkpointed(&self) -> Result<u64> {
@@ -302,6 +417,7 @@ impl Store for TableStore {
 
     fn wants_checkpoint(&self) -> bool {
         self.plan.wants_checkpoint(self.scheduler.checkpoint_bytes.load(SeqCst))
+            || self.scheduler.tree.lacks_checkpoint.load(SeqCst)
     }
 
     fn set_retention(&mut self, retention: &Retention) {

@@ -7,23 +7,23 @@ use super::hash_index::HashIndex;
 use super::part::Part;
 use super::values::Pointer;
 use super::writer::Site;
-use crate::error::{At, Result, damaged};
+use crate::error::{At, Result, damaged, fatal_if_unreadable};
 use crate::os;
 use bytes::Bytes;
-use leasehold_core::rows::NEWEST;
+use leasehold_core::rows::{NEWEST, StoreError};
 use leasehold_proto::Timestamp;
 use lsm_tree::config::BloomConstructionPolicy;
-use lsm_tree::table::{Writer, filter::standard_bloom};
-use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Slice, ValueType};
+use lsm_tree::table::{Block, DataBlock, Scanner, Writer, filter::standard_bloom};
+use lsm_tree::{Cache, Checksum, CompressionType, DescriptorTable, InternalValue, Slice, ValueType};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-const FOOTER_BYTES: u64 = 1024;
+pub const FOOTER_BYTES: u64 = 1024;
 
 /// A block, and a partition of the index, has this size, or room for so many keys if that is more. The top of the index
 /// stays in memory, and has a key for each partition.
@@ -123,6 +123,18 @@ impl From<InternalValue> for Entry {
     }
 }
 
+/// The entries of a data block that point to values. The library keeps its own way of doing this private.
+pub fn pointers_in(block: Block) -> Vec<Entry> {
+    let (bytes, block) = (block.data.clone(), DataBlock::new(block));
+    let pointers = block.iter().filter(|item| item.value_type == ValueType::Indirection).map(|item| {
+        let prefix = item.prefix.map_or(&[][..], |at| &bytes[at.0..at.1]);
+        let stored_key = Slice::from([prefix, &bytes[item.key.0..item.key.1]].concat());
+        let value = Slice::new(item.value.map_or(&[][..], |at| &bytes[at.0..at.1]));
+        Entry { stored_key, version: Timestamp(item.seqno), value, is_pointer: true, replaced: None }
+    });
+    pointers.collect()
+}
+
 /// Follows entries that come in key order, and then newest first.
 #[derive(Default)]
 pub struct Lineage(Option<(Slice, Timestamp)>);
@@ -145,6 +157,10 @@ pub struct Table {
     caches: Arc<Caches>,
     id: u64,
     opened: OnceLock<lsm_tree::Table>,
+    /// A read of it has failed.
+    is_suspect: AtomicBool,
+    /// The scrubber's pass has yet to check it.
+    pub is_due: AtomicBool,
 }
 
 impl Drop for Table {
@@ -192,17 +208,40 @@ pub fn path(folder: &Path, number: u64) -> PathBuf {
 
 /// The file's length, and the checksum of its end.
 fn measure(path: &Path) -> Result<(u64, u64)> {
-    let file = File::open(path).reading(path)?;
-    let bytes = file.metadata().reading(path)?.len();
+    let file = File::open(path).reading_rows(path)?;
+    let bytes = file.metadata().reading_rows(path)?.len();
     let mut footer = vec![0; bytes.min(FOOTER_BYTES) as usize];
-    file.read_exact_at(&mut footer, bytes.saturating_sub(FOOTER_BYTES)).reading(path)?;
+    file.read_exact_at(&mut footer, bytes.saturating_sub(FOOTER_BYTES)).reading_rows(path)?;
     Ok((bytes, xxhash_rust::xxh3::xxh3_64(&footer)))
 }
 
 impl Table {
     pub fn new(site: &Site, summary: Summary) -> Table {
         let (path, id) = (path(&site.folder, summary.number), site.caches.new_id());
-        Table { summary, path, caches: site.caches.clone(), id, opened: OnceLock::new() }
+        let (opened, is_suspect, is_due) = Default::default();
+        Table { summary, path, caches: site.caches.clone(), id, opened, is_suspect, is_due }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect.load(Ordering::SeqCst)
+    }
+
+    pub fn noting_damage<T>(&self, read: Result<T>) -> Result<T> {
+        if let Err(StoreError::Damaged(_)) = read {
+            self.is_suspect.store(true, Ordering::SeqCst);
+        }
+        read
+    }
+
+    /// For every read that the library makes.
+    pub fn check<T>(&self, read: lsm_tree::Result<T>) -> Result<T> {
+        self.noting_damage(read.reading(&self.path))
+    }
+
+    fn check_footer(&self) -> Result<()> {
+        let is_ours = |found| found == (self.summary.bytes, self.summary.footer_sum);
+        let wrong = || damaged(&self.path, "its length or footer is not what the manifest says");
+        self.noting_damage(measure(&self.path).and_then(|found| is_ours(found).then_some(()).ok_or_else(wrong)))
     }
 
     pub fn is_open(&self) -> bool {
@@ -214,13 +253,11 @@ impl Table {
         if let Some(opened) = self.opened.get() {
             return Ok(opened);
         }
-        if measure(&self.path)? != (self.summary.bytes, self.summary.footer_sum) {
-            return Err(damaged(&self.path, "its length or footer is not what the manifest says"));
-        }
+        self.check_footer()?;
         let (blocks, files, unused) =
             (self.caches.blocks.clone(), Some(self.caches.files.clone()), Checksum::from_raw(0));
         let opened = lsm_tree::Table::recover(self.path.clone(), unused, 0, self.id, blocks, files, true, true);
-        opened.map(|opened| self.opened.get_or_init(|| opened)).reading(&self.path)
+        self.check(opened.map(|opened| self.opened.get_or_init(|| opened)))
     }
 
     pub fn path(&self) -> &Path {
@@ -242,7 +279,7 @@ impl Table {
     }
 
     pub fn get(&self, probe: &Probe) -> Result<Option<Entry>> {
-        Ok(self.open()?.get(&probe.stored, probe.below, probe.hash).reading(&self.path)?.map(Entry::from))
+        Ok(self.check(self.open()?.get(&probe.stored, probe.below, probe.hash))?.map(Entry::from))
     }
 
     /// Reads through the block cache.
@@ -252,7 +289,30 @@ impl Table {
 
     /// Reads past the block cache, in large pieces.
     pub fn stream(&self) -> Result<Entries> {
-        Ok(Box::new(self.open()?.scan().reading(&self.path)?))
+        Ok(Box::new(self.check(self.open()?.scan())?))
+    }
+
+    /// The same without its index and filter. It does without a sound footer too, if the entries show the file to be ours.
+    pub fn stream_unopened(&self) -> Result<Entries> {
+        let Summary { entries, first_version, .. } = self.summary;
+        let stream = || -> Result<Entries> {
+            let scanner = self.check(Scanner::new(&self.path, usize::MAX, CompressionType::None, 0))?;
+            Ok(Box::new(scanner.take(entries as usize)))
+        };
+        if let Err(wrong_footer) = self.check_footer() {
+            let (mut ends, mut lowest) = (None::<(Entry, Entry)>, NEWEST);
+            for read in stream()? {
+                let entry = Entry::from(self.check(read)?);
+                lowest = lowest.min(entry.version);
+                ends = Some((ends.map_or_else(|| entry.clone(), |(first, _)| first), entry));
+            }
+            let bytes = self.path.metadata().reading_rows(&self.path)?.len();
+            let found = ends.as_ref().map(|(first, last)| (first.key(), last.key(), lowest, bytes));
+            if found != Some((self.first_key(), self.last_key(), first_version, self.summary.bytes)) {
+                return Err(wrong_footer);
+            }
+        }
+        stream()
     }
 }
 
@@ -269,7 +329,7 @@ pub enum Residence {
 
 pub struct TableWriter {
     site: Site,
-    /// Absent only while its block size changes.
+    /// Absent while its block size changes, and once it is finished.
     writer: Option<Writer>,
     block_bytes: usize,
     path: PathBuf,
@@ -349,10 +409,32 @@ impl TableWriter {
 
     /// Makes the table durable. It must have an entry.
     pub fn finish(mut self) -> Result<Table> {
-        self.writer.expect("it is put back at once").finish().writing(&self.path)?;
-        (self.summary.bytes, self.summary.footer_sum) = measure(&self.path)?;
-        let mut table = Table::new(&self.site, self.summary);
-        (table.summary.first_key, table.summary.last_key) = table.read_key_range()?;
+        self.writer.take().expect("it is put back at once").finish().writing(&self.path)?;
+        (self.summary.bytes, self.summary.footer_sum) = measure(&self.path).map_err(fatal_if_unreadable)?;
+        let mut table = Table::new(&self.site, std::mem::take(&mut self.summary));
+        (table.summary.first_key, table.summary.last_key) = table.read_key_range().map_err(fatal_if_unreadable)?;
         Ok(table)
+    }
+
+    /// For some or all of the entries of `original`, whose figures still hold as bounds.
+    pub fn finish_as_copy_of(self, original: &Table) -> Result<Table> {
+        let (mut copy, of) = (self.finish()?, &original.summary);
+        let summary = &mut copy.summary;
+        summary.expiring = summary.entries.saturating_sub(of.entries - of.expiring);
+        (summary.replacing, summary.replaced_bytes) = (of.replacing, of.replaced_bytes);
+        (summary.first_expiry, summary.last_expiry) = (of.first_expiry, of.last_expiry);
+        copy.is_due.store(original.is_due.load(Ordering::SeqCst), Ordering::SeqCst);
+        Ok(copy)
+    }
+}
+
+impl Drop for TableWriter {
+    fn drop(&mut self) {
+        // The store may have been opened again since, and given the name to another file.
+        let inode = |about: std::io::Result<std::fs::Metadata>| about.ok().map(|about| about.ino());
+        if self.writer.is_some() && inode(self.path.metadata()) == inode(self.file.metadata()) {
+            // If it stays, the next start removes it.
+            let _ = std::fs::remove_file(&self.path);
+        }
     }
 }

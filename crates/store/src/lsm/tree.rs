@@ -3,11 +3,11 @@
 //! Invariant: the manifest names only durable files, and a file is removed or reused only after a manifest
 //! without it is durable. So after a crash the folder holds the last manifest's state, and litter.
 
-use super::file_copy;
 use super::manifest::{self, Manifest};
 use super::migrate;
+use super::scrubber::Passes;
 use super::table::Table;
-use super::values::ValueFile;
+use super::values::{ValueFile, ValueFiles};
 use super::version::Version;
 use super::writer::Site;
 use crate::error::{At, Result, unless_missing};
@@ -16,8 +16,11 @@ use bytes::Bytes;
 use leasehold_core::rows::StoreError;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+
+/// A larger checkpoint is not kept in memory. If its file is damaged, the node is asked for a new one.
+const MAX_KEPT_CHECKPOINT_BYTES: usize = 4 << 20;
 
 pub struct Tree {
     pub site: Site,
@@ -25,6 +28,7 @@ pub struct Tree {
     files: Mutex<Files>,
     /// That of the durable manifest. Held only to move the pointer, so the event loop never waits for the disk here.
     version: Mutex<Arc<Version>>,
+    pub lacks_checkpoint: AtomicBool,
 }
 
 /// All that a manifest has named and that is still there, by number.
@@ -33,14 +37,21 @@ struct Files {
     tables: BTreeMap<u64, Arc<Table>>,
     values: BTreeMap<u64, Arc<ValueFile>>,
     checkpoint: Option<u64>,
+    kept_checkpoint: Option<Bytes>,
+    has_manifest: bool,
     /// After a failed write of the manifest nobody knows what it names.
     fault: Option<StoreError>,
 }
 
 impl Files {
-    fn add(&mut self, version: &Version) {
-        self.tables.extend(version.tables().map(|table| (table.summary.number, table.clone())));
-        self.values.extend(version.values.iter().map(|(&number, extent)| (number, extent.file.clone())));
+    fn add<'a>(&mut self, tables: impl Iterator<Item = &'a Arc<Table>>, values: &ValueFiles) {
+        self.tables.extend(tables.map(|table| (table.summary.number, table.clone())));
+        self.values.extend(values.iter().map(|(&number, extent)| (number, extent.file.clone())));
+    }
+
+    fn set_checkpoint(&mut self, number: u64, contents: &Bytes) -> Option<u64> {
+        self.kept_checkpoint = (contents.len() <= MAX_KEPT_CHECKPOINT_BYTES).then(|| contents.clone());
+        self.checkpoint.replace(number)
     }
 }
 
@@ -48,7 +59,7 @@ impl Tree {
     /// An empty tree. [`Tree::load`] or [`Tree::create`] must come next.
     pub fn new(site: Site) -> Tree {
         let version = Mutex::new(Arc::new(Version::new(site.caches.clone())));
-        Tree { site, files: Mutex::default(), version }
+        Tree { site, files: Mutex::default(), version, lacks_checkpoint: AtomicBool::new(false) }
     }
 
     /// Whether [`Tree::create`] has ever finished here.
@@ -59,7 +70,7 @@ impl Tree {
 
     pub fn create(&self) -> Result<()> {
         file::create_folder(&self.site.folder)?;
-        self.commit(None, |_| ())
+        self.commit(None, |version| version.passes = Passes::of_new_store())
     }
 
     /// Reads the folder, and returns its checkpoint.
@@ -68,13 +79,12 @@ impl Tree {
         let path = manifest::path(&self.site.folder);
         let manifest: Manifest = file::read(&path)?;
         let checkpoint = manifest.checkpoint.map(|number| file::read(&self.checkpoint_path(number))).transpose()?;
-        let (mut files, mut version) = (self.files.lock().unwrap(), Version::clone(&self.version()));
+        let mut files = self.files.lock().unwrap();
         self.site.last_number.store(manifest.last_number, SeqCst);
-        files.checkpoint = manifest.checkpoint;
-        version.logged = manifest.logged;
-        version.runs = manifest.runs(|line| Ok(Table::new(&self.site, line)))?;
-        version.find_values(&self.site)?;
-        files.add(&version);
+        manifest.checkpoint.zip(checkpoint.as_ref()).map(|(number, contents)| files.set_checkpoint(number, contents));
+        let version = manifest.into_version(&self.site)?;
+        files.add(version.tables(), &version.values);
+        files.has_manifest = true;
         self.publish(version);
         // The last process may have died before the manifest's name was durable, and the WAL is trimmed by it.
         file::sync_parent(&path)?;
@@ -88,22 +98,56 @@ impl Tree {
 
     /// Makes a change durable, and with it the checkpoint if there is one. Reads see it from then on.
     pub fn commit(&self, checkpoint: Option<Bytes>, change: impl FnOnce(&mut Version)) -> Result<()> {
-        let checkpoint = checkpoint.map(|contents| self.write_checkpoint(&contents)).transpose()?;
+        let number = checkpoint.as_ref().map(|contents| self.write_checkpoint(contents)).transpose()?;
         let mut files = self.files.lock().unwrap();
         files.fault.clone().map_or(Ok(()), Err)?;
         let mut version = Version::clone(&self.version());
         change(&mut version);
         let numbers = version.value_numbers();
         Arc::make_mut(&mut version.values).retain(|number, _| numbers.contains(number));
-        let manifest =
-            Manifest::new(self.site.last_number.load(SeqCst), checkpoint.or(files.checkpoint), &version.runs);
-        file::write(&manifest::path(&self.site.folder), &Manifest { logged: version.logged, ..manifest })
+        let manifest = Manifest::new(self.site.last_number.load(SeqCst), number.or(files.checkpoint), &version);
+        file::write(&manifest::path(&self.site.folder), &manifest)
             .inspect_err(|fault| files.fault = Some(fault.clone()))?;
-        files.add(&version);
+        files.add(version.tables(), &version.values);
+        files.has_manifest = true;
         self.publish(version);
-        let replaced = checkpoint.and_then(|number| files.checkpoint.replace(number));
+        let replaced = number.zip(checkpoint).and_then(|(number, contents)| files.set_checkpoint(number, &contents));
+        self.lacks_checkpoint.fetch_and(replaced.is_none(), SeqCst);
         drop(files);
         replaced.map(|number| self.checkpoint_path(number)).map_or(Ok(()), remove)
+    }
+
+    pub fn has_manifest(&self) -> bool {
+        self.files.lock().unwrap().has_manifest
+    }
+
+    /// For files that have been written, and that no manifest may come to name. They go once nobody uses them.
+    pub fn adopt<'a>(&self, tables: impl Iterator<Item = &'a Arc<Table>>, values: &ValueFiles) {
+        self.files.lock().unwrap().add(tables, values);
+    }
+
+    /// Replaces a damaged checkpoint, and returns how many of it and the manifest were damaged. A commit must follow.
+    pub fn check_small_files(&self) -> Result<u64> {
+        let files = self.files.lock().unwrap();
+        let mut count = 0;
+        let mut is_damaged = |path: &PathBuf| -> Result<bool> {
+            let is_damaged = !file::is_sound(path)?;
+            if is_damaged {
+                tracing::error!("{} is damaged, and is written anew", path.display());
+                count += 1;
+            }
+            Ok(is_damaged)
+        };
+        is_damaged(&manifest::path(&self.site.folder))?;
+        if let Some(path) = files.checkpoint.map(|number| self.checkpoint_path(number))
+            && is_damaged(&path)?
+        {
+            match &files.kept_checkpoint {
+                Some(contents) => file::write(&path, contents)?,
+                None => self.lacks_checkpoint.store(true, SeqCst),
+            }
+        }
+        Ok(count)
     }
 
     /// For a change to what the manifest does not hold.
@@ -119,18 +163,21 @@ impl Tree {
         let mut files = self.files.lock().unwrap();
         files.fault.clone().map_or(Ok(()), Err)?;
         let tables: Vec<_> = files.tables.extract_if(.., |_, table| Arc::strong_count(table) == 1).collect();
-        let mut emptied = Vec::new();
+        let (mut emptied, mut unfit) = (Vec::new(), Vec::new());
         for (number, file) in std::mem::take(&mut files.values) {
             // A writer may take up its last file again until this very moment.
             match Arc::try_unwrap(file) {
+                Ok(file) if file.has_damage() => unfit.push(file.path.clone()),
                 Ok(file) => emptied.push(file.path.clone()),
                 Err(file) => _ = files.values.insert(number, file),
             }
         }
         let version = self.version();
-        let in_use = files.tables.len() > version.tables().count() || files.values.len() > version.values.len();
+        let listed = BTreeSet::from_iter(version.tables().map(|table| table.summary.number));
+        let in_use = files.tables.len() > listed.len() || files.values.len() > version.values.len();
         drop(files);
         tables.into_iter().try_for_each(|(_, table)| remove(table.path().into()))?;
+        unfit.into_iter().try_for_each(remove)?;
         self.site.spares.keep(emptied, &version.values)?;
         Ok(in_use)
     }
@@ -150,7 +197,7 @@ impl Tree {
     }
 
     fn remove_litter(&self, files: &Files) -> Result<()> {
-        let mut wanted = BTreeSet::from([manifest::path(&self.site.folder), file_copy::mark(&self.site.folder)]);
+        let mut wanted = BTreeSet::from([manifest::path(&self.site.folder)]);
         wanted.extend(files.tables.values().map(|table| table.path().into()));
         wanted.extend(files.values.values().map(|file| file.path.clone()));
         wanted.extend(files.checkpoint.map(|number| self.checkpoint_path(number)));

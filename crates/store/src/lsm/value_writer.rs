@@ -7,7 +7,7 @@
 //! blocks that it has to allocate.
 
 use super::table::{Entry, PIECE_BYTES};
-use super::values::{Extent, Pointer, SUM_BYTES, ValueFile, ValueFiles, checksum};
+use super::values::{Extent, Pointer, SUM_BYTES, ValueFile, ValueFiles, checksum, seed};
 use super::writer::Site;
 use crate::error::{At, Result, damaged, unless_missing};
 use crate::{file, os};
@@ -77,7 +77,9 @@ pub struct ValueWriter {
 impl ValueWriter {
     pub fn open(site: &Site, tail: &Tail, files: &ValueFiles) -> Result<ValueWriter> {
         let full = (total_bytes(files) / FILE_SHARE).max(site.table_bytes).max(tail.allocated);
-        let (file, offset, allocated) = match tail.file.upgrade().filter(|_| tail.end < full) {
+        // A file that has been lost or damaged takes no more.
+        let takes_more = |file: &Arc<ValueFile>| tail.end < full && !file.has_damage() && file.path.exists();
+        let (file, offset, allocated) = match tail.file.upgrade().filter(takes_more) {
             Some(file) => (file, tail.end, tail.allocated),
             None => {
                 let (file, spare) = (ValueFile::new(site, site.new_number()), site.spares.0.lock().unwrap().pop());
@@ -110,7 +112,7 @@ impl ValueWriter {
         let length = postcard::to_slice(&pointer, &mut stored[HEADER_BYTES..]).expect("three numbers fit").len();
         let entry = entry.holding(&stored[..HEADER_BYTES + length], true);
         self.buffer.extend_from_slice(body);
-        self.buffer.extend_from_slice(&checksum(&entry, body));
+        self.buffer.extend_from_slice(&checksum(seed(&entry), body));
         // Pieces end on page boundaries, so no page is written twice or read first.
         while let piece = PIECE_BYTES - self.offset % PIECE_BYTES
             && self.buffer.len() as u64 >= piece

@@ -11,20 +11,27 @@ use super::writer::Site;
 use crate::error::{At, Result, damaged, unknown};
 use bytes::Bytes;
 use hashbrown::HashMap;
-use leasehold_core::rows::HEADER_BYTES;
+use leasehold_core::rows::{HEADER_BYTES, StoreError};
 use lsm_tree::GlobalTableId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const SUM_BYTES: usize = 8;
 
 /// A reader that finds records one after another doubles its reads up to this size.
 const MAX_WINDOW_BYTES: usize = 32 << 10;
+
+/// Once reads have met this many damaged values in one file, all the others are checked.
+const MUCH_DAMAGE: usize = 4;
+
+/// Of one file's that wait for the examiner.
+const MAX_FAILED_KEYS: usize = 1_024;
 
 /// Where a record is. In a table it follows the value's header.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,9 +49,18 @@ impl Pointer {
     }
 }
 
-/// Of a record's value, given the entry that points to it.
-pub fn checksum(entry: &Entry, body: &[u8]) -> [u8; SUM_BYTES] {
-    xxh3_64_with_seed(body, xxh3_64_with_seed(entry.key(), xxh3_64(&entry.value))).to_le_bytes()
+/// For the checksum of the record that an entry points to.
+pub fn seed(entry: &Entry) -> u64 {
+    xxh3_64_with_seed(entry.key(), xxh3_64(&entry.value))
+}
+
+pub fn checksum(seed: u64, body: &[u8]) -> [u8; SUM_BYTES] {
+    xxh3_64_with_seed(body, seed).to_le_bytes()
+}
+
+/// The record's value, if that is sound.
+pub fn checked(seed: u64, record: &[u8]) -> Option<&[u8]> {
+    record.split_last_chunk().filter(|(body, sum)| **sum == checksum(seed, body)).map(|(body, _)| body)
 }
 
 pub struct ValueFile {
@@ -52,19 +68,45 @@ pub struct ValueFile {
     pub path: PathBuf,
     caches: Arc<Caches>,
     id: GlobalTableId,
+    /// Whose values could not be read.
+    failed_keys: Mutex<BTreeSet<Vec<u8>>>,
+    damaged_values: AtomicUsize,
 }
 
 impl ValueFile {
     pub fn new(site: &Site, number: u64) -> ValueFile {
         let (path, id) = (site.folder.join(format!("{number}.values")), (site.caches.new_id(), number).into());
-        ValueFile { number, path, caches: site.caches.clone(), id }
+        let (failed_keys, damaged_values) = Default::default();
+        ValueFile { number, path, caches: site.caches.clone(), id, failed_keys, damaged_values }
+    }
+
+    pub fn has_failed_keys(&self) -> bool {
+        !self.failed_keys.lock().unwrap().is_empty()
+    }
+
+    pub fn take_failed_keys(&self) -> BTreeSet<Vec<u8>> {
+        std::mem::take(&mut self.failed_keys.lock().unwrap())
+    }
+
+    /// Returns `true` once, when there is so much that it must be sought out.
+    pub fn count_damage(&self, values: usize) -> bool {
+        let before = self.damaged_values.fetch_add(values, SeqCst);
+        before < MUCH_DAMAGE && before + values >= MUCH_DAMAGE
+    }
+
+    pub fn has_damage(&self) -> bool {
+        self.damaged_values.load(SeqCst) > 0
+    }
+
+    fn read(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        self.descriptor()?.read_exact_at(buffer, offset).reading_rows(&self.path)
     }
 
     fn descriptor(&self) -> Result<Arc<File>> {
         if let Some(file) = self.caches.files.access_for_blob_file(&self.id) {
             return Ok(file);
         }
-        let file = Arc::new(File::open(&self.path).reading(&self.path)?);
+        let file = Arc::new(File::open(&self.path).reading_rows(&self.path)?);
         self.caches.files.insert_for_blob_file(self.id, file.clone());
         Ok(file)
     }
@@ -111,24 +153,29 @@ impl ValueReader {
     pub fn value<'a>(&'a mut self, entry: &'a Entry) -> Result<&'a [u8]> {
         let Some(pointer) = Pointer::of(entry)? else { return Ok(&entry.value) };
         let Extent { file, bytes: written } = extent(&self.files, pointer)?;
-        if pointer.bytes > MAX_WINDOW_BYTES {
-            self.value = read_one(file, entry, pointer)?;
-            return Ok(&self.value);
-        }
         let (window, end) = (self.windows.entry(pointer.file).or_default(), pointer.offset + pointer.bytes as u64);
-        if pointer.offset < window.offset || end > window.offset + window.bytes.len() as u64 {
+        let has_it =
+            |window: &Window| window.offset <= pointer.offset && end <= window.offset + window.bytes.len() as u64;
+        if !has_it(window) && pointer.bytes <= MAX_WINDOW_BYTES {
             let follows = (window.next..window.next + MAX_WINDOW_BYTES as u64 / 8).contains(&pointer.offset);
             let ahead = if follows { (2 * window.bytes.len()).min(MAX_WINDOW_BYTES) } else { 0 };
             window.offset = pointer.offset;
             window.bytes.resize(ahead.min(written.saturating_sub(pointer.offset) as usize).max(pointer.bytes), 0);
-            let read = file.descriptor()?.read_exact_at(&mut window.bytes, window.offset);
-            read.inspect_err(|_| window.bytes.clear()).reading(&file.path)?;
+            if file.read(&mut window.bytes, window.offset).is_err() {
+                window.bytes.clear();
+            }
         }
         window.next = end;
-        let body =
-            check(&file.path, entry, &window.bytes[(pointer.offset - window.offset) as usize..][..pointer.bytes])?;
-        self.value.clear();
-        [&entry.value[..HEADER_BYTES], body].iter().for_each(|part| self.value.extend_from_slice(part));
+        let record =
+            has_it(window).then(|| &window.bytes[(pointer.offset - window.offset) as usize..][..pointer.bytes]);
+        match record.and_then(|record| checked(seed(entry), record)) {
+            Some(body) => {
+                self.value.clear();
+                [&entry.value[..HEADER_BYTES], body].iter().for_each(|part| self.value.extend_from_slice(part));
+            }
+            // It is large, or damaged, or the window has a neighbour that cannot be read.
+            None => self.value = read_one(file, entry, pointer)?,
+        }
         Ok(&self.value)
     }
 }
@@ -145,22 +192,20 @@ fn read_one(file: &ValueFile, entry: &Entry, pointer: Pointer) -> Result<Vec<u8>
     let mut value = vec![0; HEADER_BYTES + pointer.bytes];
     let (header, record) = value.split_at_mut(HEADER_BYTES);
     header.copy_from_slice(&entry.value[..HEADER_BYTES]);
-    file.descriptor()?.read_exact_at(record, pointer.offset).reading(&file.path)?;
-    check(&file.path, entry, record)?;
+    let wrong = || damaged(&file.path, "a value fails its checksum");
+    let read = file.read(record, pointer.offset).and_then(|()| checked(seed(entry), record).ok_or_else(wrong));
+    if let Err(StoreError::Damaged(_)) = read
+        && let mut keys = file.failed_keys.lock().unwrap()
+        && keys.len() < MAX_FAILED_KEYS
+    {
+        keys.insert(entry.key().into());
+    }
+    read?;
     value.truncate(value.len() - SUM_BYTES);
     Ok(value)
 }
 
-fn extent(files: &ValueFiles, pointer: Pointer) -> Result<&Extent> {
+pub fn extent(files: &ValueFiles, pointer: Pointer) -> Result<&Extent> {
     let unlisted = || damaged("a table".as_ref(), format_args!("it points to the unlisted file {}", pointer.file));
     files.get(&pointer.file).ok_or_else(unlisted)
-}
-
-fn check<'a>(path: &Path, entry: &Entry, record: &'a [u8]) -> Result<&'a [u8]> {
-    let checked = record.split_last_chunk().filter(|(body, sum)| **sum == checksum(entry, body));
-    checked.map(|(body, _)| body).ok_or_else(|| {
-        // Not in the error, which `status` shows to certificates with other prefixes.
-        tracing::error!("the value of \"{}\" in {} is damaged", entry.key().escape_ascii(), path.display());
-        damaged(path, "a value fails its checksum")
-    })
 }

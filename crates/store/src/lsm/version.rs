@@ -1,16 +1,19 @@
 //! A store's tables at one moment, and the reads of them.
 
-use super::gaps::{Gap, Gaps, just_after};
+use super::gaps::{Gap, Gaps};
 use super::manifest::Runs;
-use super::part::Part;
+use super::part::{self, Part};
+use super::quarantine::{Holes, Quarantine};
+use super::ranges::just_after;
 use super::run::{self, Merge, Run};
+use super::scrubber::Passes;
 use super::table::{Caches, Entry, Table};
 use super::values::{self, Extent, ValueFile, ValueFiles};
 use super::writer::Site;
-use crate::error::{At, Result, damaged, unless_missing};
+use crate::error::{At, Result, unless_missing};
 use bytes::Bytes;
 use leasehold_core::node::disk::LogEnd;
-use leasehold_core::rows::{NEWEST, Space, expired};
+use leasehold_core::rows::{NEWEST, Space, StoreError, expired};
 use leasehold_proto::Timestamp;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,12 +27,16 @@ const MAX_GAP_ROWS: u64 = 2_000_000;
 #[derive(Clone)]
 pub struct Version {
     pub runs: Runs,
-    /// Those that the runs point to.
+    pub holes: [Holes; 3],
+    /// Those that the tables point to.
     pub values: Arc<ValueFiles>,
     /// Of [`Space::Rows`].
     pub gaps: Arc<Gaps>,
     /// No row is of a later entry.
     pub logged: Option<LogEnd>,
+    pub passes: Passes,
+    /// How often holes have been opened or closed.
+    pub reshapes: u64,
     caches: Arc<Caches>,
     /// For each part's keys in the hash index.
     seeds: [u64; 3],
@@ -41,7 +48,10 @@ impl Version {
             runs: Runs::default(),
             values: Arc::default(),
             gaps: Arc::default(),
+            holes: Default::default(),
             logged: None,
+            passes: Passes::default(),
+            reshapes: 0,
             caches,
             seeds: rand::random(),
         }
@@ -51,8 +61,25 @@ impl Version {
         self.seeds[part as usize]
     }
 
+    /// One that is in the remains of holes may come several times.
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.runs.iter().flatten().flat_map(Run::tables)
+        let remains = self.holes.iter().flat_map(|holes| &holes.0).flat_map(|hole| &hole.remains);
+        self.runs.iter().flatten().chain(remains).flat_map(Run::tables)
+    }
+
+    /// Whether some read has failed, whose reader could do without it.
+    pub fn has_unexamined_damage(&self) -> bool {
+        self.runs.iter().flatten().flat_map(Run::tables).any(|table| table.is_suspect())
+            || self.values.values().any(|extent| extent.file.has_failed_keys())
+    }
+
+    pub fn has_holes(&self) -> bool {
+        self.holes.iter().any(|holes| !holes.0.is_empty())
+    }
+
+    /// They were found in a version with this many reshapes. A mend since then may have filled any of them.
+    pub fn set_gaps(&mut self, gaps: Arc<Gaps>, reshapes: u64) {
+        self.gaps = if reshapes == self.reshapes { gaps } else { Arc::default() };
     }
 
     /// Of the value files that its tables point to.
@@ -70,40 +97,57 @@ impl Version {
         Ok(())
     }
 
-    /// Fails if a value file has been lost. The rows of the others can still be read.
-    pub fn check_values(&self) -> Result<()> {
-        let lost = self.values.values().find(|extent| extent.bytes == 0);
-        lost.map_or(Ok(()), |extent| Err(damaged(&extent.file.path, "it is missing or empty")))
-    }
-
     pub fn add_values(&mut self, extent: Extent) {
         Arc::make_mut(&mut self.values).insert(extent.file.number, extent);
     }
 
     /// Opens one table that no read has opened yet. Returns whether there was one.
     pub fn open_next_table(&self) -> Result<bool> {
-        self.tables().find(|table| !table.is_open()).map_or(Ok(false), |table| table.open().map(|_| true))
+        let mut tables = self.runs.iter().flatten().flat_map(Run::tables);
+        tables
+            .find(|table| !table.is_open() && !table.is_suspect())
+            .map_or(Ok(false), |table| table.open().map(|_| true))
     }
 
     pub fn get(&self, part: Part, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
         let bound = self.caches.index.bound(self.seed(part), key);
         let runs = self.runs[part as usize].iter().filter(|run| run.stamp <= bound);
-        run::get(runs, key, at)?.map(|entry| values::read(&self.values, &entry)).transpose()
+        let mut entry = run::get(runs, key, at)?;
+        if entry.is_none()
+            && let Some(hole) = self.holes[part as usize].holding(key)
+        {
+            entry = run::get(hole.remains.iter(), key, at)?;
+            if entry.is_none() && hole.is_bottomless {
+                return Err(not_received());
+            }
+        }
+        entry.map(|entry| values::read(&self.values, &entry)).transpose()
     }
 
-    /// The newest version of each key from `start`. It may run past `end`, and may leave out rows that were deleted by `at`.
-    pub fn scan<'a>(&'a self, space: Space, start: &[u8], end: Option<&'a [u8]>, at: Timestamp) -> Result<Scan<'a>> {
-        let gaps = Some(&*self.gaps).filter(|gaps| space == Space::Rows && !gaps.is_empty());
-        let mut scan =
-            Scan { version: self, parts: Part::of_range(space, start, end), end, at, gaps, merge: Merge::default() };
+    /// The beginning of `start..end`, up to where a hole begins or ends.
+    pub fn stretch<'a>(&'a self, space: Space, start: &[u8], end: Option<&'a [u8]>) -> Stretch<'a> {
+        let mut stretch = Stretch { parts: part::of_range(space, start, end), end, holes: Vec::new() };
+        for &part in stretch.parts {
+            let Some(hole) = self.holes[part as usize].from(start).first() else { continue };
+            let is_inside = *hole.range.start <= *start;
+            let edge = if is_inside { &*hole.range.end } else { &*hole.range.start };
+            stretch.end = Some(stretch.end.map_or(edge, |end| end.min(edge)));
+            stretch.holes.extend(is_inside.then_some((part, &**hole)));
+        }
+        stretch
+    }
+
+    /// The newest version of each key from `start`. It may run past the stretch's end, and may leave out rows that were deleted
+    /// by `at`.
+    pub fn scan<'a>(&'a self, stretch: &'a Stretch<'a>, start: &[u8], at: Timestamp) -> Result<Scan<'a>> {
+        if stretch.holes.iter().any(|(_, hole)| hole.is_bottomless) {
+            return Err(not_received());
+        }
+        let has_gaps = stretch.parts != [Part::Verdicts] && stretch.holes.is_empty() && !self.gaps.is_empty();
+        let gaps = has_gaps.then_some(&*self.gaps);
+        let mut scan = Scan { version: self, stretch, at, gaps, merge: Merge::default() };
         scan.seek(gaps.map_or(start, |gaps| gaps.skip(start, at)))?;
         Ok(scan)
-    }
-
-    /// All that the tables have.
-    pub fn stream(&self, space: Space) -> Result<Merge> {
-        let runs = Part::of_range(space, &[], None).iter().flat_map(|&part| &self.runs[part as usize]);
-        Merge::new(runs.flat_map(Run::stream))
     }
 
     /// Notes the deleted rows from `start` up to the next live one.
@@ -111,7 +155,9 @@ impl Version {
         loop {
             start = Bytes::copy_from_slice(self.gaps.skip(&start, NEWEST));
             let next = self.gaps.from(&start).first().map(|gap| gap.start.clone());
-            let mut rows = self.scan(Space::Rows, &start, None, Timestamp::NONE)?;
+            // Gaps are of the runs alone, and no scan uses them in a hole.
+            let runs = Stretch { parts: &[Part::Plain, Part::Tagged], end: None, holes: Vec::new() };
+            let mut rows = self.scan(&runs, &start, Timestamp::NONE)?;
             let (mut last, mut at, mut count) = (None, Timestamp::NONE, 0);
             let end = loop {
                 let Some(row) = rows.advance()? else {
@@ -136,10 +182,20 @@ impl Version {
     }
 }
 
+fn not_received() -> StoreError {
+    StoreError::Damaged("the replica that this one was copied from had lost rows here".into())
+}
+
+/// Keys that all lie in the same holes, or in none.
+pub struct Stretch<'a> {
+    pub parts: &'static [Part],
+    pub end: Option<&'a [u8]>,
+    pub holes: Vec<(Part, &'a Quarantine)>,
+}
+
 pub struct Scan<'a> {
     version: &'a Version,
-    parts: &'static [Part],
-    end: Option<&'a [u8]>,
+    stretch: &'a Stretch<'a>,
     at: Timestamp,
     gaps: Option<&'a Gaps>,
     merge: Merge,
@@ -163,8 +219,10 @@ impl Scan<'_> {
     }
 
     fn seek(&mut self, start: &[u8]) -> Result<()> {
-        let runs = self.parts.iter().flat_map(|&part| &self.version.runs[part as usize]);
-        self.merge = Merge::new(runs.map(|run| run.seek(start, self.end)))?;
+        let Stretch { parts, end, holes } = self.stretch;
+        let runs = parts.iter().flat_map(|&part| &self.version.runs[part as usize]);
+        let remains = holes.iter().flat_map(|(_, hole)| &hole.remains);
+        self.merge = Merge::new(runs.chain(remains).map(|run| run.seek(start, *end)))?;
         Ok(())
     }
 }

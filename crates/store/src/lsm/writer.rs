@@ -1,13 +1,13 @@
 //! Writes entries into the tables of a run, and their large values into a value file.
 
 use super::pacer::Pacer;
-use super::part::Part;
+use super::part::{self, Part};
 use super::run::{self, Run};
 use super::table::{Caches, Entry, Residence, TableWriter};
 use super::value_writer::{Spares, Tail, ValueWriter};
 use super::values::{Extent, Pointer, ValueFiles};
-use crate::error::Result;
-use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, StoreError, header};
+use crate::error::{Result, unless_damaged};
+use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, header};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -32,6 +32,10 @@ pub struct Site {
 }
 
 impl Site {
+    pub fn unpaced(&self) -> Site {
+        Site { pacer: None, ..self.clone() }
+    }
+
     pub fn new_number(&self) -> u64 {
         self.last_number.fetch_add(1, SeqCst) + 1
     }
@@ -72,7 +76,7 @@ impl RunWriter {
 
     /// Entries must come in key order and then newest first, once each.
     pub fn add(&mut self, mut entry: Entry) -> Result<()> {
-        if !entry.is_pointer && self.part.keeps_apart(entry.value.len()) {
+        if !entry.is_pointer && part::keeps_apart(self.part, entry.value.len()) {
             let values = match &mut self.values {
                 Some(values) => values,
                 none => none.insert(ValueWriter::open(&self.site, &self.tail, &self.files)?),
@@ -106,8 +110,7 @@ impl RunWriter {
         let found =
             if rand::random_range(0..stride) == 0 { run::get(self.below.iter(), key, NEWEST) } else { Ok(None) };
         // An estimate can do without a damaged row. Whoever needs that row meets the damage.
-        let found = if let Err(StoreError::Damaged(_)) = found { None } else { found? };
-        let Some(found) = found else { return Ok(0) };
+        let Some(found) = unless_damaged(found)?.flatten() else { return Ok(0) };
         Ok((found.bytes() + Pointer::of(&found)?.map_or(0, |pointer| pointer.bytes as u64)) * stride)
     }
 

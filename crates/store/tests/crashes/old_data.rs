@@ -46,7 +46,7 @@ fn check(root: &Path) {
 #[test]
 fn every_format_opens_and_opens_again() {
     let _alone = System::take();
-    for root in [1, 2, 3].map(unpack) {
+    for root in [1, 2, 3, 4].map(unpack) {
         check(root.path());
         check(root.path());
     }
@@ -112,7 +112,7 @@ fn fail_each_call(thread: &'static str, format: u32, run: impl Fn(&mut Node, &Pa
 #[test]
 fn an_upgrade_that_stops_at_any_sync_or_write_loses_nothing() {
     let opener = &*String::from(std::thread::current().name().unwrap()).leak();
-    for (format, least) in [(1, 5), (2, 1), (3, 1)] {
+    for (format, least) in [(1, 5), (2, 1), (3, 1), (4, 1)] {
         let refusals = fail_each_call(opener, format, |node, _| open_shard(node).is_none());
         assert!(refusals.iter().all(|&count| count >= least), "only {refusals:?} failures fell in the upgrade");
     }
@@ -125,7 +125,7 @@ fn an_upgrade_beside_a_recycler_that_fails_at_any_sync_or_write_loses_nothing() 
         let names = std::fs::read_dir(root.join("data/log")).unwrap().map(|entry| entry.unwrap().file_name());
         names.filter(|name| name != "next").count()
     };
-    for format in [1, 2, 3] {
+    for format in [1, 2, 3, 4] {
         let stops = fail_each_call("recycler", format, |node, root| {
             open_shard(node);
             eventually("the recycler has failed or is done", || System::has_failed() || segments(root) > 3);

@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::{Change, Disk, Entry, Form, Store, StoreId};
+use leasehold_core::node::disk::{Change, Disk, Entry, Store};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{NEWEST, Put, Space, StoreError};
 use leasehold_proto::Timestamp;
@@ -150,7 +150,8 @@ fn a_harmed_store_is_right_or_refuses_even_after_merging() {
                 (WRITES + 1..=2 * WRITES).for_each(|index| store.write(index, entry(SEED, index)));
                 store.checkpoint(2 * WRITES, [].into());
                 eventually("the flush ends", || !matches!(store.checkpointed(), Ok(0)));
-                assert!(!after.check_all(&*store) || store.checkpointed().is_ok());
+                after.check_keys(&*store);
+                assert!(store.checkpointed().is_ok());
             }
             sound
         });
@@ -161,7 +162,7 @@ fn a_harmed_store_is_right_or_refuses_even_after_merging() {
 }
 
 #[test]
-fn a_store_that_is_opened_again_after_damage_goes_on_merging_its_new_rows() {
+fn a_store_with_a_hole_goes_on_merging_its_new_rows() {
     let row = |index: u64| Put { space: Space::Rows, key: key(index), value: value(false, index, &[7; 100]) };
     fn key(index: u64) -> bytes::Bytes {
         format!("{:03} {index}", index * 37 % 1_000).into()
@@ -181,14 +182,14 @@ fn a_store_that_is_opened_again_after_damage_goes_on_merging_its_new_rows() {
 
     let mut node = Node::open(root.path());
     let (mut store, _) = node.open_store().unwrap();
-    (2..=20).for_each(|index| _ = write(&mut *store, index));
-    eventually("a compaction meets the damage", || store.checkpointed().is_err());
-    // Reads of the damaged rows have it opened again and again, for more flushes than a store may have runs.
+    assert!((2..=20).all(|index| write(&mut *store, index)));
+    eventually("a compaction meets the damage", || !store.holes().is_empty());
+    // For more flushes than a store may have runs.
     let mut last = 0;
     while last < 200 {
         drop(store);
         (store, last) = node.open_store().unwrap();
-        assert!((last + 1..=last + 3).all(|index| write(&mut *store, index)), "it has failed again");
+        assert!((last + 1..=last + 3).all(|index| write(&mut *store, index)), "it has failed");
     }
     eventually("the new runs are merged", || store.backlog() == 0);
     let read = |index| store.get(Space::Rows, &key(index), NEWEST);
@@ -218,38 +219,6 @@ fn entries_harmed_while_the_node_runs_are_refused() {
     assert!(node.disk.entries(99, 1, 2, 100).is_err());
 }
 
-#[test]
-fn a_copy_of_files_stays_marked_until_a_start_finds_it_sound() {
-    const COPY: StoreId = StoreId { generation: 2, ..STORE };
-    let root = tempfile::tempdir().unwrap();
-    let mut node = Node::open(root.path());
-    let (mut store, mut copy) = (node.disk.open(STORE).unwrap().store, node.disk.open(COPY).unwrap().store);
-    store.write(1, vec![Put { space: Space::Rows, key: "seat".into(), value: value(false, 1, &[7; 200]) }]);
-    let mut export = store.export(Form::Files, 1_000);
-    while let Some(pieces) = next_batch(&mut *export).unwrap() {
-        copy.ingest(Form::Files, pieces);
-    }
-    checkpoint(&mut *copy, 1);
-    assert!(copy.has_copied_damage() && !store.has_copied_damage());
-    drop((export, copy, store, node));
-
-    let folder = root.path().join(format!("data/stores/{}-2", COPY.group));
-    let (values, _) = files(&folder).into_iter().find(|(path, _)| path.extension() == Some("values".as_ref())).unwrap();
-    let sound = fs::read(&values).unwrap();
-    fs::write(&values, Vec::from_iter(sound.iter().map(|&byte| if byte == 7 { 6 } else { byte }))).unwrap();
-    for _ in 0..2 {
-        let mut node = Node::open(root.path());
-        let mut copy = node.disk.open(COPY).unwrap().store;
-        assert!(next_batch(&mut *copy.export(Form::Rows, 1_000)).is_err() && copy.has_copied_damage());
-    }
-
-    fs::write(&values, sound).unwrap();
-    let mut node = Node::open(root.path());
-    let copy = node.disk.open(COPY).unwrap().store;
-    eventually("it is found sound", || !copy.has_copied_damage());
-    assert!(!folder.join("damaged-copy").exists());
-}
-
 /// A store that has lost the value file of a large row, or the table of a verdict, and has been opened again.
 fn store_without(kind: &str) -> (tempfile::TempDir, Node, Box<dyn Store>) {
     let root = tempfile::tempdir().unwrap();
@@ -272,9 +241,7 @@ fn store_without(kind: &str) -> (tempfile::TempDir, Node, Box<dyn Store>) {
 
     let mut node = Node::open(root.path());
     let (store, _) = node.open_store().unwrap();
-    eventually("it fails once, so that a peer rebuilds it", || store.checkpointed().is_err());
-    drop(store);
-    let (store, _) = node.open_store().unwrap();
+    eventually("it finds that unasked", || store.holes().len() == 1);
     assert!(store.get(Space::Rows, b"{small}", NEWEST).unwrap().is_some());
     (root, node, store)
 }
@@ -289,7 +256,7 @@ fn await_collection(node: Node, mut store: Box<dyn Store>, is_gone: impl Fn(&dyn
         eventually("the flush ends", || !store.checkpointed().is_ok_and(|done| done < index));
         assert_eq!(store.checkpointed(), Ok(index));
     };
-    eventually("it is collected", || (step(&mut *store), is_gone(&*store)).1);
+    eventually("it is collected", || (step(&mut *store), is_gone(&*store) && store.holes().is_empty()).1);
     (0..20).for_each(|_| step(&mut *store));
     assert!(node.events.try_recv().is_err(), "damage must not stop the node");
 }
@@ -297,7 +264,7 @@ fn await_collection(node: Node, mut store: Box<dyn Store>, is_gone: impl Fn(&dyn
 #[test]
 fn a_missing_value_file_costs_only_its_rows_and_can_be_collected() {
     let (_root, node, mut store) = store_without("values");
-    assert!(matches!(store.get(Space::Rows, b"large", NEWEST), Err(StoreError::Damaged(_))));
+    assert!(matches!(store.get(Space::Rows, b"large", NEWEST), Err(StoreError::Hole { .. })));
     store.write(3, vec![Put { space: Space::Rows, key: "large".into(), value: value(true, 3, &[]) }]);
     await_collection(node, store, |store| store.get(Space::Rows, b"large", Timestamp(1)).is_ok());
 }
@@ -310,7 +277,7 @@ fn a_missing_table_that_expires_does_not_stop_the_node() {
 }
 
 #[test]
-fn a_value_file_that_is_lost_while_it_is_being_filled_fails_only_its_store() {
+fn a_value_file_that_is_lost_while_it_is_being_filled_costs_only_its_rows() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
     let (mut store, _) = node.open_store().unwrap();
@@ -320,8 +287,8 @@ fn a_value_file_that_is_lost_while_it_is_being_filled_fails_only_its_store() {
     let paths = files(&root.path().join("data/stores")).into_iter().map(|(path, _)| path);
     paths.filter(|path| path.extension() == Some("values".as_ref())).for_each(|path| fs::remove_file(path).unwrap());
     store.write(2, large(2));
-    store.checkpoint(2, 2u64.to_le_bytes().into());
-    eventually("the flush fails", || store.checkpointed().is_err());
-    assert!(matches!(store.checkpointed(), Err(StoreError::Damaged(_))));
+    checkpoint(&mut *store, 2);
+    let read = |key: &[u8]| store.get(Space::Rows, key, NEWEST);
+    assert!(read(b"1").is_err() && read(b"2") == Ok(Some(large(2).remove(0).value)));
     assert!(node.events.try_recv().is_err(), "damage must not stop the node");
 }

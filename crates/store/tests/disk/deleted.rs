@@ -1,7 +1,8 @@
 //! Scans jump over deleted rows, and over nothing else.
 
 use crate::harness::*;
-use leasehold_core::node::disk::{Form, Store};
+use leasehold_core::node::disk::Store;
+use leasehold_core::node::holes::Batch;
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{NEWEST, Put, Space, expired};
 use leasehold_proto::Timestamp;
@@ -111,7 +112,7 @@ fn long_keys_do_not_fill_a_tables_index() {
     let put = |key: &bytes::Bytes| Put { space: Space::Verdicts, key: key.clone(), value: value(true, 1, b"") };
     let mut sorted = Vec::from_iter(keys.iter().map(put));
     sorted.sort_by(|one, other| one.key.cmp(&other.key));
-    store.ingest(Form::Rows, sorted);
+    store.fill(Batch { puts: sorted, holes: Vec::new() });
     checkpoint(&mut *store, 1);
     assert!(keys.iter().all(|key| store.get(Space::Verdicts, key, NEWEST).unwrap().is_some()));
     let tables = files(&root.path().join("data/stores"));

@@ -1,8 +1,9 @@
 //! A data folder with tiny files, so that a short test passes through many of them.
 
 use bytes::Bytes;
-use leasehold_core::node::disk::{Change, Disk, Export, LogWrite, Position, Recovered, Store, StoreId};
-use leasehold_core::rows::{EXPIRES, Put, REPLACES, Space, StoreError};
+use leasehold_core::node::disk::{Change, Disk, LogWrite, Position, Recovered, Store, StoreId};
+use leasehold_core::node::holes::{Batch, Batches, Mend};
+use leasehold_core::rows::{EXPIRES, Hole, REPLACES, Space, StoreError};
 use leasehold_store::{DataFolder, Event, OpenError, Options};
 use rand::prelude::*;
 use std::path::{Path, PathBuf};
@@ -20,6 +21,18 @@ pub struct Node {
     pub sequence: u64,
 }
 
+pub fn options(root: &Path) -> Options {
+    Options {
+        markers: root.into(),
+        // The hash index has to forget keys.
+        memory_bytes: 128 << 10,
+        memtable_bytes: 24 << 10,
+        table_bytes: 16 << 10,
+        segment_bytes: 64 << 10,
+        ..Options::default()
+    }
+}
+
 impl Node {
     /// The data folder is `root/data`, and the markers are beside it.
     pub fn try_open(root: &Path) -> Result<Node, OpenError> {
@@ -27,15 +40,10 @@ impl Node {
     }
 
     pub fn try_open_named(root: &Path, name: &str) -> Result<Node, OpenError> {
-        let options = Options {
-            markers: root.into(),
-            // The hash index has to forget keys.
-            memory_bytes: 128 << 10,
-            memtable_bytes: 24 << 10,
-            table_bytes: 16 << 10,
-            segment_bytes: 64 << 10,
-            ..Options::default()
-        };
+        Node::try_open_with(root, name, options(root))
+    }
+
+    pub fn try_open_with(root: &Path, name: &str, options: Options) -> Result<Node, OpenError> {
         let (sender, events) = mpsc::channel();
         let mut disk = DataFolder::open(&root.join(name), options, move |event| drop(sender.send(event)))?;
         let recovered = disk.recover().unwrap();
@@ -81,14 +89,33 @@ pub fn checkpoint(store: &mut dyn Store, index: u64) {
     eventually("the checkpoint is durable", || store.checkpointed().unwrap() == index);
 }
 
-pub fn next_batch(export: &mut dyn Export) -> Result<Option<Vec<Put>>, StoreError> {
-    let mut batch = Poll::Pending;
-    eventually("a batch is ready", || {
-        batch = export.next_batch();
-        batch.is_ready()
+fn when_ready<T>(what: &str, mut poll: impl FnMut() -> Poll<T>) -> T {
+    let mut outcome = Poll::Pending;
+    eventually(what, || {
+        outcome = poll();
+        outcome.is_ready()
     });
-    let Poll::Ready(batch) = batch else { unreachable!() };
-    batch
+    let Poll::Ready(outcome) = outcome else { unreachable!() };
+    outcome
+}
+
+pub fn next_batch(batches: &mut dyn Batches) -> Option<Batch> {
+    when_ready("a batch is ready", || batches.next_batch()).unwrap()
+}
+
+pub fn read_out(store: &mut dyn Store, range: Option<Hole>) -> Vec<Batch> {
+    let mut batches = store.read_out(range, 4 << 10);
+    std::iter::from_fn(|| next_batch(&mut *batches)).collect()
+}
+
+pub fn finish(mend: &mut dyn Mend) -> Result<(), StoreError> {
+    mend.commit();
+    when_ready("the mend has ended", || mend.poll())
+}
+
+pub fn scrub(store: &mut dyn Store) {
+    store.scrub_now();
+    eventually("the pass has ended", || !store.scrub().is_hurried && !store.is_examining());
 }
 
 pub fn noise(rng: &mut SmallRng, bytes: usize) -> Bytes {

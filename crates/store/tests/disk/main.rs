@@ -5,6 +5,7 @@ mod deleted;
 mod export;
 mod folder;
 mod harness;
+mod holes;
 mod model;
 mod sales;
 mod stores;

@@ -8,7 +8,7 @@ use leasehold_core::rows::{NEWEST, Put, Space, StoreError, expired};
 use leasehold_proto::{GroupId, Timestamp};
 use leasehold_store::DataFolder;
 use rand::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Some keys repeat, some have tags, some only ascend, one is empty, and two have more versions than fit in a table.
 pub fn draw_key(rng: &mut SmallRng, index: u64) -> Bytes {
@@ -83,6 +83,38 @@ impl StoreModel {
         }
         assert_eq!(found.next(), None);
         true
+    }
+
+    /// Panics at a wrong answer, also in a scan up to where it fails. Returns the keys whose newest version fails to read.
+    #[allow(dead_code, reason = "not every test program has holes")]
+    pub fn check_keys(&self, store: &dyn Store) -> BTreeSet<(Space, Bytes)> {
+        let mut failing = BTreeSet::new();
+        for (space, keys) in Space::ALL.into_iter().zip(&self.spaces) {
+            for (key, versions) in keys {
+                let recent = versions.keys().filter(|&&at| at > self.retention.safe_point);
+                for at in recent.map(|at| Timestamp(at.0 - 1)).chain([NEWEST]) {
+                    let value = versions.range(..=at).next_back().map(|(_, value)| value);
+                    let may_be_gone = value.is_some_and(|value| expired(value, self.retention.expiry(space)));
+                    match store.get(space, key, at) {
+                        Ok(got) => assert!(got.as_ref() == value || got.is_none() && may_be_gone, "{key:?} at {at:?}"),
+                        Err(StoreError::Hole { .. }) if at != NEWEST || may_be_gone => {}
+                        Err(StoreError::Hole { .. }) => _ = failing.insert((space, key.clone())),
+                        Err(error) => panic!("{error}"),
+                    }
+                }
+            }
+            for start in std::iter::once(Bytes::new()).chain(store.holes().into_iter().map(|hole| hole.end)) {
+                let mut wanted = keys.range(start.clone()..).map(|(key, it)| (key, it.values().last().unwrap()));
+                let is_gone = |value: &Bytes| expired(value, self.retention.expiry(space));
+                let scanned = store.scan(space, &start, None, &mut |key, value| {
+                    let next = wanted.find(|(other, value)| ***other == *key || !is_gone(value)).unwrap();
+                    assert!(**next.0 == *key && **next.1 == *value, "a scan is wrong at {:?}", next.0);
+                    true
+                });
+                assert!(scanned.is_err() || wanted.all(|(_, value)| is_gone(value)));
+            }
+        }
+        failing
     }
 
     pub fn check_all(&self, store: &dyn Store) -> bool {

@@ -2,7 +2,6 @@
 
 use crate::harness::*;
 use crate::sales::*;
-use leasehold_core::node::disk::Form;
 use leasehold_core::rows::{NEWEST, Put, Space};
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -65,12 +64,12 @@ fn an_export_keeps_the_values_that_are_collected_meanwhile() {
     let mut node = Node::open(root.path());
     let (mut store, _) = node.open_store().unwrap();
     (1..=300).for_each(|index| sell(&mut *store, index));
-    let mut export = store.export(Form::Rows, 1);
-    let mut exported = next_batch(&mut *export).unwrap().unwrap();
+    let mut export = store.read_out(None, 1);
+    let mut exported = next_batch(&mut *export).unwrap().puts;
     let held = files_of(root.path(), "values");
     (301..=1_500).for_each(|index| sell(&mut *store, index));
     checkpoint(&mut *store, 1_500);
-    exported.extend(std::iter::from_fn(|| next_batch(&mut *export).unwrap()).flatten());
+    exported.extend(std::iter::from_fn(|| next_batch(&mut *export)).flat_map(|batch| batch.puts));
     assert!(exported.iter().all(|put| sale(put.space.version(&put.value).0).contains(put)));
     assert_eq!(exported.iter().filter(|put| put.key.starts_with(b"order")).count(), 300);
     eventually("they have gone after it", || held.iter().any(|(path, _)| !path.exists()));
