@@ -7,12 +7,14 @@ import queue
 import subprocess
 import threading
 import time
+from typing import Any
 
 import pytest
 from conftest import BINARY, Cluster, Gateway, MeteredGateway, Spawn, eventually
 from proxy import Proxy
 
 import leasehold
+from leasehold._channel import Channel
 from leasehold._stream import Stream
 from leasehold.v1 import gateway_pb2 as pb
 
@@ -286,14 +288,27 @@ def lose_answers(monkeypatch: pytest.MonkeyPatch, kind: str, count: int) -> None
     monkeypatch.setattr(Stream, "receive", lose)
 
 
+def lose_finishes(monkeypatch: pytest.MonkeyPatch, count: int) -> None:
+    async def lose(channel: Channel, name: str, *arguments: Any) -> Any:
+        nonlocal count
+        answer = await ask(channel, name, *arguments)
+        if count and name == "Finish":
+            count -= 1
+            raise leasehold.Unavailable("the connection broke")
+        return answer
+
+    ask = Channel.ask
+    monkeypatch.setattr(Channel, "ask", lose)
+
+
 @pytest.mark.parametrize("lost", [1, 3])
-def test_a_sole_resumer_ends_its_hold_though_the_answer_to_a_resume_is_lost(
+def test_a_sole_resumer_ends_its_hold_though_the_answers_are_lost(
     db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch, lost: int
 ) -> None:
     txn = db.resume(paid_hold(db, key))
-    # With its stream gone, `rollback` must resume again.
+    # With its stream gone, `rollback` must go through `Finish`.
     txn.give_back()
-    lose_answers(monkeypatch, "resumed", lost)
+    lose_finishes(monkeypatch, lost)
     txn.rollback()
     assert db.held(prefix=key) == []
 
@@ -380,9 +395,9 @@ def test_a_resumers_rollback_raises_detached_if_its_unanswered_detach_took_effec
 ) -> None:
     txn = db.resume(paid_hold(db, key, lease=600))
     lose_answers(monkeypatch, "handle", 1)
-    # One as `detach` tries the new handle, and one as `rollback` does.
-    lose_answers(monkeypatch, "resumed", 2)
-    with pytest.raises(leasehold.Unavailable):
+    with monkeypatch.context() as patch, pytest.raises(leasehold.Unavailable):
+        lose_finishes(patch, 10**6)
+        patch.setattr(db._inner._gateways, "timeout", 2)
         txn.detach(60)
     for _ in range(2):
         with pytest.raises(leasehold.Detached):
@@ -447,7 +462,7 @@ def test_a_first_detach_that_gives_no_handle_keeps_nothing(
 
     receive, detached, broken = Stream.receive, asyncio.Event(), asyncio.Event()
     monkeypatch.setattr(Stream, "receive", withhold)
-    monkeypatch.setattr("leasehold._gateways.ROLLBACK_SECONDS", 30)
+    monkeypatch.setattr("leasehold._gateways._CLOSE_SECONDS", 30)
     asyncio.run(main())
 
 

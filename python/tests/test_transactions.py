@@ -278,10 +278,12 @@ def test_a_block_settles_a_commit_that_was_given_up(
             txn.put(key, "ann")
             getattr(proxy, lost).clear()
             commit = asyncio.create_task(txn.commit())
-            await asyncio.to_thread(eventually, lambda: txn._in_doubt and (lost == "requests" or db.get(key)))
+            await asyncio.to_thread(
+                eventually, lambda: txn._state.name == "IN_DOUBT" and (lost == "requests" or db.get(key))
+            )
             commit.cancel()
             await asyncio.wait([commit])
-            await asyncio.to_thread(db.settle, txn._token)
+            await asyncio.to_thread(db.settle, txn._link.token)
             proxy.heal()
 
     ending = pytest.raises(leasehold.RolledBack) if lost == "requests" else contextlib.nullcontext()

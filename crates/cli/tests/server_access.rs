@@ -144,7 +144,6 @@ fn keyless(txn: Txn) -> Vec<Request> {
             secret: 1,
             txn: txn.id,
             nonce: None,
-            repeats_turn: None,
             reading: 1,
             part: 0,
             address: None,
@@ -397,17 +396,7 @@ async fn a_node_sends_a_limited_resumer_no_key_beyond_its_limits() {
     let txn = TxnId { number: hold.number + 1, ..hold };
     // It names prefixes that its certificate lacks.
     let prefixes = vec!["seat/".into(), "account/".into()];
-    let resume = Request::Resume(Resume {
-        hold,
-        secret,
-        txn,
-        nonce: None,
-        repeats_turn: None,
-        reading,
-        part: 0,
-        address: None,
-        prefixes,
-    });
+    let resume = Request::Resume(Resume { hold, secret, txn, nonce: None, reading, part: 0, address: None, prefixes });
     let saved = until(async || match shop.session("seats").call(handle.primary, resume.clone()).unwrap() {
         Response::Resumed(Resumed { saved, .. }) => Some(saved),
         Response::BeyondPrefixes => Some(Bytes::new()),

@@ -24,7 +24,6 @@ pub struct TxnOptions {
     max_hold: Option<Duration>,
     address: Option<SocketAddr>,
     nonce: Option<Nonce>,
-    repeats_turn: Option<u32>,
     pinned: bool,
     start_now: bool,
 }
@@ -57,12 +56,6 @@ impl TxnOptions {
         TxnOptions { nonce: Some(Nonce { random: run_id, attempt }), ..self }
     }
 
-    /// The resume fails if any other nonce has had the hold since that [`Transaction::turn`].
-    #[doc(hidden)]
-    pub fn resume_turn(self, turn: u32) -> Self {
-        TxnOptions { repeats_turn: Some(turn), ..self }
-    }
-
     /// The start timestamp never moves, so locking a row that changed after it is a conflict.
     pub fn pinned(self) -> Self {
         TxnOptions { pinned: true, ..self }
@@ -80,7 +73,6 @@ impl TxnOptions {
             max_hold_ms: self.max_hold.or(settings.max_hold).map(|max_hold| micros(max_hold) / 1_000),
             address: self.address,
             nonce: self.nonce,
-            repeats_turn: self.repeats_turn,
             pinned: self.pinned,
             ..Options::default()
         }

@@ -52,8 +52,6 @@ pub struct Options {
     pub address: Option<std::net::SocketAddr>,
     /// For a resume, or an attempt at some work, that may be repeated through any coordinator.
     pub nonce: Option<Nonce>,
-    /// As in [`leasehold_proto::Resume::repeats_turn`].
-    pub repeats_turn: Option<u32>,
     /// Those of the certificate that it runs for, if they are limited.
     pub permissions: Option<Arc<Permissions>>,
 }
@@ -68,7 +66,6 @@ impl Default for Options {
             max_hold_ms: None,
             address: None,
             nonce: None,
-            repeats_turn: None,
             permissions: None,
         }
     }

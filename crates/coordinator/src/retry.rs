@@ -36,6 +36,10 @@ impl Retry {
         self.failures
     }
 
+    pub fn contested(&self) -> impl Iterator<Item = &Key> {
+        self.contested.iter()
+    }
+
     /// Notes an attempt's failure. Gives the pause before the next, or `None` if there must be none.
     pub fn after(&mut self, error: &Error, random: u64) -> Option<Micros> {
         let longest = FIRST_PAUSE << self.failures.min(DOUBLINGS);

@@ -4,7 +4,7 @@ use crate::api::response::Kind;
 use crate::api::{self, Empty, Response, Row, Rows, lock_key, request::Call};
 use crate::kept::Kept;
 use crate::link::Outbox;
-use leasehold::{Client, Error, Expect, Key, Range, Result, Token, Transaction, Value};
+use leasehold::{Client, Error, Expect, Key, Range, Result, Retry, Token, Transaction, Value};
 use std::time::Duration;
 
 /// One row can take a message past this. A ping waits behind a few of them.
@@ -74,10 +74,31 @@ pub async fn execute(
             Kind::Handle(txn.detach(Duration::from_millis(ttl_ms.into())).await?.to_string()).into()
         }
         Call::Resume(_) => return Err(Error::Invalid("a resume belongs in a stream's first message".into())),
+        Call::Rerun(_) => return Err(Error::Invalid("a rerun must be a stream's first call, with no writes".into())),
         Call::StartTs(_) => Kind::StartTs(txn.take_start_ts().await?.0).into(),
         Call::Token(_) => Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() },
         Call::Commit(_) | Call::Rollback(_) | Call::GiveBack(_) => unreachable!("the stream runs those that end it"),
     })
+}
+
+/// `retry` becomes what the earlier attempts have learnt.
+pub async fn rerun(txn: &mut Transaction, call: api::Rerun, retry: &mut Retry, kept: &mut Kept) -> Result<Response> {
+    *retry = Retry::decode(&call.state)?;
+    let last = (!call.token.is_empty()).then(|| call.token.parse()).transpose()?;
+    let keys = Vec::from_iter(retry.contested().map(|key| api::LockKey { key: key.clone(), expect: None }));
+    kept.begin_lock(&keys)?;
+    txn.follow(retry, last).await?;
+    kept.end_lock(retry.contested());
+    let token = if keys.is_empty() { String::new() } else { txn.token().await?.to_string() };
+    Ok(Response { token, ..Kind::Done(Empty {}).into() })
+}
+
+/// With the advice for the next attempt, if there may be one.
+pub fn advised(error: Error, retry: &Retry) -> api::Error {
+    let mut next = retry.clone();
+    let pause = next.after(&error, rand::random());
+    let retry = pause.map(|micros| api::Retry { after_ms: micros.div_ceil(1_000) as u32, state: next.encode().into() });
+    api::Error { retry, ..error.into() }
 }
 
 /// A take from the transaction's own write asks no shard, so its token may have to. The take stands if that fails, unless
@@ -156,6 +177,7 @@ impl From<Error> for api::Error {
             message: error.to_string(),
             transient: error.is_transient(),
             keys,
+            retry: None,
         }
     }
 }

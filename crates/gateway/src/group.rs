@@ -71,15 +71,14 @@ impl Groups {
             _ = outbox.try_send(Err(Status::already_exists("the group already has a stream")));
             return;
         }
-        self.ping(group, Some(elsewhere).filter(|it| !it.is_empty()), inbox, &outbox).await;
+        self.ping(group, elsewhere, inbox, &outbox).await;
         locked(&self.pinged).remove(&group);
     }
 
-    /// `named` is set for a stream that stands in for another connection.
     async fn ping(
         &self,
         group: u64,
-        mut named: Option<Vec<u64>>,
+        mut named: Vec<u64>,
         inbox: &mut Streaming<GroupEcho>,
         outbox: &mpsc::Sender<Result<GroupPing, Status>>,
     ) {
@@ -92,16 +91,16 @@ impl Groups {
                 () = sleep_until(look_at) => {}
                 message = inbox.message() => {
                     let Ok(Some(GroupEcho { pong, elsewhere, .. })) = message else { return };
-                    named = named.and(Some(elsewhere));
+                    named = elsewhere;
                     let is_new = pong > pings.echoed;
                     if let Some(age) = pings.receive(pong).filter(|_| is_new) {
                         let read_at = Instant::now();
-                        self.members(group, named.as_deref()).iter().for_each(|(_, lease)| lease.echo(age + read_at.elapsed()));
+                        self.members(group, &named).iter().for_each(|(_, lease)| lease.echo(age + read_at.elapsed()));
                     }
                     continue;
                 }
             }
-            let (members, now) = (self.members(group, named.as_deref()), Instant::now());
+            let (members, now) = (self.members(group, &named), Instant::now());
             look_at = now + LOOK;
             let Some(between) = members.iter().map(|(_, lease)| lease.between_pings()).min() else {
                 if now >= pinged_at.unwrap_or(opened_at) + IDLE {
@@ -113,10 +112,9 @@ impl Groups {
                 pinged_at = Some(now);
                 if let Ok(room) = outbox.try_reserve() {
                     // By its own pings the application learns that a member's connection works again.
-                    if named.is_none() {
-                        members.iter().for_each(|(_, lease)| lease.note_ping(true));
-                    }
-                    let leases = members.iter().map(|(number, lease)| (*number, lease.report(&pings))).collect();
+                    let own = members.iter().filter(|((_, connection), _)| *connection == self.connection);
+                    own.for_each(|(_, lease)| lease.note_ping(true));
+                    let leases = members.iter().map(|((number, _), lease)| (*number, lease.report(&pings))).collect();
                     room.send(Ok(GroupPing { number: pings.next_number(), leases }));
                 }
             }
@@ -124,16 +122,14 @@ impl Groups {
         }
     }
 
-    /// Those that are `named`, on any connection with the same access. Without names, those on this connection.
-    fn members(&self, group: u64, named: Option<&[u64]>) -> Vec<(u64, Arc<Lease>)> {
-        let named: Option<BTreeSet<_>> = named.map(|numbers| numbers.iter().copied().collect());
-        let leases = locked(&self.members.leases);
+    /// Those on this connection, and those that are `named` on any with the same access. Each with its number and connection.
+    fn members(&self, group: u64, named: &[u64]) -> Vec<((u64, u64), Arc<Lease>)> {
+        let (named, leases) = (BTreeSet::from_iter(named), locked(&self.members.leases));
         let members = leases.range((group, 0, 0)..=(group, u64::MAX, u64::MAX));
-        let members = members.filter(|((_, number, connection), (access, _))| match &named {
-            Some(named) => named.contains(number) && *access == self.access,
-            None => *connection == self.connection,
+        let members = members.filter(|((_, number, connection), (access, _))| {
+            *connection == self.connection || named.contains(number) && *access == self.access
         });
-        members.map(|(&(_, number, _), (_, lease))| (number, lease.clone())).collect()
+        members.map(|(&(_, number, connection), (_, lease))| ((number, connection), lease.clone())).collect()
     }
 }
 
@@ -149,8 +145,8 @@ mod tests {
         let stranger = Groups::new(members, Access { role: Role::Client, ..access.clone() });
         let join = |number| own.join(Member { group: 7, number }, Lease::new(&Default::default()).into()).unwrap();
         let _joined = [1, 2].map(join);
-        let reached = |from: &Groups, named| Vec::from_iter(from.members(7, named).into_iter().map(|it| it.0));
-        assert_eq!((reached(&own, None), reached(&other, None)), (vec![1, 2], vec![]));
-        assert_eq!((reached(&other, Some(&[2, 3])), reached(&stranger, Some(&[2]))), (vec![2], vec![]));
+        let reached = |from: &Groups, named| Vec::from_iter(from.members(7, named).into_iter().map(|it| it.0.0));
+        assert_eq!((reached(&own, &[]), reached(&other, &[])), (vec![1, 2], vec![]));
+        assert_eq!((reached(&other, &[2, 3]), reached(&stranger, &[2])), (vec![2], vec![]));
     }
 }

@@ -9,6 +9,7 @@ mod calls;
 pub mod command;
 mod connection;
 mod encoded;
+mod finish;
 mod group;
 mod kept;
 mod lease;

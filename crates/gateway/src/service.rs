@@ -4,12 +4,13 @@ use crate::api::outcome::State;
 use crate::api::{self, GetOutcomeRequest, Response, WatchRequest};
 use crate::connection::Caller;
 use crate::encoded::Encoded;
+use crate::finish::finish;
 use crate::metrics::Metrics;
 use crate::server::gateway_server::{Gateway, GatewayServer};
 use crate::transact::{read_to_end, transact};
 use crate::watch::{acknowledge, watch};
 use leasehold::limits::MAX_FRAME_BYTES;
-use leasehold::{Client, Error, Outcome, WatchMemory};
+use leasehold::{Client, Error, Outcome, Token, WatchMemory};
 use leasehold_net::Role;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -119,24 +120,41 @@ impl Gateway for Methods {
         Ok(tonic::Response::new(ReceiverStream::new(pings)))
     }
 
+    async fn finish(&self, request: tonic::Request<api::FinishRequest>) -> Result<tonic::Response<Response>, Status> {
+        let (db, request) = (self.on_behalf_of(&request)?.db, request.into_inner());
+        let answer = finish(&db, parse_token(&request.token)?, request).await.map_err(unanswered)?;
+        Ok(tonic::Response::new(answer.into()))
+    }
+
     async fn get_outcome(
         &self,
         request: tonic::Request<GetOutcomeRequest>,
     ) -> Result<tonic::Response<api::Outcome>, Status> {
         let db = self.on_behalf_of(&request)?.db;
         let GetOutcomeRequest { token, settle } = request.into_inner();
-        let token = token.parse().map_err(|_| Status::invalid_argument("that is not a transaction's token"))?;
+        let token = parse_token(&token)?;
         let outcome = if settle { db.settle(token).await } else { db.outcome(token).await };
         let (state, timestamp, cause) = match outcome {
             Ok(Outcome::Committed(at)) => (State::Committed, at.0, None),
             Ok(Outcome::RolledBack(reason)) => (State::RolledBack, 0, Some(Error::RolledBack(reason).into())),
             Ok(Outcome::Undecided) => (State::Undecided, 0, None),
             Err(Error::TooOld) => (State::TooOld, 0, None),
-            Err(error @ Error::ForeignToken { .. }) => return Err(Status::invalid_argument(error.to_string())),
-            Err(Error::Forbidden(why)) => return Err(Status::permission_denied(why)),
-            Err(Error::Incompatible(why)) => return Err(Status::failed_precondition(why)),
-            Err(error) => return Err(Status::unavailable(error.to_string())),
+            Err(error) => return Err(unanswered(error)),
         };
         Ok(tonic::Response::new(api::Outcome { state: state.into(), timestamp, cause }))
+    }
+}
+
+fn parse_token(text: &str) -> Result<Token, Status> {
+    text.parse().map_err(|_| Status::invalid_argument("that is not a transaction's token"))
+}
+
+/// For a question about a transaction.
+fn unanswered(error: Error) -> Status {
+    match error {
+        Error::ForeignToken { .. } | Error::Invalid(_) => Status::invalid_argument(error.to_string()),
+        Error::Forbidden(why) => Status::permission_denied(why),
+        Error::Incompatible(why) => Status::failed_precondition(why),
+        error => Status::unavailable(error.to_string()),
     }
 }

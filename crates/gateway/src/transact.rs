@@ -22,7 +22,7 @@ use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
 use crate::service::Service;
 use leasehold::limits::{DEFAULT_LEASE_MS, MIN_LEASE_MS};
-use leasehold::{AbortReason, Client, Error, Transaction, TxnOptions};
+use leasehold::{AbortReason, Client, Error, Retry, Transaction, TxnOptions};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -120,6 +120,7 @@ async fn run(
     let mut long_lock = LongLock::new(write_room.clone());
     // The latest error, and the ping in front of it.
     let mut failed: Option<(api::Error, u64)> = None;
+    let (mut retry, mut is_fresh) = (Retry::default(), !resumes);
     loop {
         let Received { request, echoed } = match link.next().await {
             Ok(received) => received,
@@ -132,19 +133,29 @@ async fn run(
             );
             return ended(api::Error { message, ..error });
         }
-        let after = request.after;
+        let (after, is_first) = (request.after, std::mem::take(&mut is_fresh) && request.writes.is_empty());
         let call = match apply_writes(&mut txn, request, &mut kept).and_then(|call| long_lock.join(call)) {
             Ok(Some(call)) => call,
             Ok(None) => continue,
             Err(error) => return ended(error.into()),
         };
         let answer = |result: leasehold::Result<Response>| {
-            result.unwrap_or_else(|error| Kind::Error(metrics.failure(error.into())).into())
+            result.unwrap_or_else(|error| Kind::Error(metrics.failure(calls::advised(error, &retry))).into())
         };
         let started = Instant::now();
         match call {
             Call::Rollback(_) => return Some(answer(txn.rollback().await.map(|()| Kind::Done(Empty {}).into()))),
             Call::GiveBack(_) => return Some(answer(txn.give_back().await.map(|()| Kind::Done(Empty {}).into()))),
+            Call::Rerun(call) if is_first => {
+                let sent = match link.during(calls::rerun(&mut txn, call, &mut retry, &mut kept)).await {
+                    Ok(Ok(done)) => link.send(done).await,
+                    Ok(Err(error)) => return ended(calls::advised(error, &retry)),
+                    Err(why) => Err(why),
+                };
+                if let Err(why) = sent {
+                    return gone(why);
+                }
+            }
             Call::Commit(_) => {
                 let Ok(result) = link.during(commit(service, &mut txn, after)).await else {
                     let message = "the stream failed during the commit; ask for its outcome".into();
@@ -189,6 +200,10 @@ async fn open(
     asked: &api::Options,
     handle: Option<String>,
 ) -> leasehold::Result<(Transaction, Option<Response>)> {
+    #[expect(deprecated, reason = "it is refused")]
+    if asked.resume_turn.is_some() {
+        return Err(Error::Invalid("`resume_turn` is gone: end the hold with `Finish`, or upgrade the client".into()));
+    }
     let options = TxnOptions::default().name(&asked.name).lease(Duration::from_millis(asked.lease_ms.into()));
     let options = asked
         .max_hold_ms
@@ -197,11 +212,10 @@ async fn open(
         .fold(options.address(caller.address), TxnOptions::max_hold);
     let lock_wait = asked.lock_wait_ms.map(|ms| Duration::from_millis(ms.into()));
     let options = lock_wait.into_iter().fold(options, TxnOptions::lock_wait);
+    let options = asked.run_id.into_iter().fold(options, |it, run_id| it.attempt(run_id, asked.attempt));
     let Some(handle) = handle else {
         return Ok((db.begin_with(if asked.pinned { options.pinned() } else { options }).await?, None));
     };
-    let options = asked.resume_nonce.into_iter().fold(options, |it, nonce| it.attempt(nonce, asked.resume_attempt));
-    let options = asked.resume_turn.into_iter().fold(options, TxnOptions::resume_turn);
     let mut txn = db.resume_with(handle.parse()?, options).await?;
     let (next_handle, turn) = txn.next_handle().zip(txn.turn()).expect("it has resumed a hold");
     let lease_ms = txn.lease_length().as_millis() as u32;

@@ -86,8 +86,6 @@ pub struct Resume {
     pub secret: u128,
     pub txn: TxnId,
     pub nonce: Option<Nonce>,
-    /// A turn that this nonce has had. The resume is refused if another has had one since.
-    pub repeats_turn: Option<u32>,
     pub reading: LeaseTime,
     pub part: u32,
     /// As in [`crate::Open::address`].

@@ -177,7 +177,6 @@ impl Permissions {
                 txn,
                 secret: _,
                 nonce: _,
-                repeats_turn: _,
                 reading: _,
                 part: _,
                 address: _,

@@ -192,7 +192,7 @@ class Transaction:
         """
         # An interrupt can cancel the call before its first step.
         self._inner._given_up = True
-        (_finish if self._inner._handle else _clean_up)(self._inner.rollback(), self._inner)
+        (_finish if self._inner._link.resumed else _clean_up)(self._inner.rollback(), self._inner)
 
     def give_back(self) -> None:
         """Leaves a hold that it has resumed as it was detached. Any other transaction is rolled back."""
@@ -327,9 +327,8 @@ class Client:
         while True:
             try:
                 with self.transaction() as txn:
-                    retries.begin(txn._inner)
-                    if retries.contested:
-                        txn.lock(retries.contested)
+                    if retries.has_failed:
+                        _finish(retries.follow(txn._inner), txn._inner)
                     return work(txn)
             except errors.Error as error:
                 if not _finish(retries.prepare(txn._inner, error)):

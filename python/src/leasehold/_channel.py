@@ -20,7 +20,7 @@ _Transact: TypeAlias = "grpc.aio.StreamStreamMultiCallable[pb.Request, pb.Respon
 _Call: TypeAlias = "grpc.aio.StreamStreamCall[pb.Request, pb.Response]"
 _Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.WatchRequest, pb.Commits]"
 WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.WatchRequest, pb.Commits]"
-_Answer = TypeVar("_Answer", bound=Message)
+Answer = TypeVar("Answer", bound=Message)
 _State = grpc.ChannelConnectivity
 
 _OPTIONS: list[tuple[str, int | str]] = [
@@ -150,24 +150,23 @@ class Channel:
         watch: _Watch = self._connect().unary_stream(method, pb.WatchRequest.SerializeToString, pb.Commits.FromString)
         return _process.track(watch(request))
 
-    async def get_outcome(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
-        if isinstance(answer := await self._ask("GetOutcome", request, pb.Outcome, seconds), errors.Error):
+    async def ask(self, name: str, request: Message, kind: type[Answer], seconds: float) -> Answer:
+        if isinstance(answer := await self._ask(name, request, kind, seconds), errors.Error):
             raise answer
         return answer
 
     async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> float:
         """Says how soon to do so again. Its answer may wait behind the watch's commits, so it proves no silence."""
-        if isinstance(answer := await self._ask("Acknowledge", request, pb.Acknowledged, seconds), errors.Error):
-            raise answer
+        answer = await self.ask("Acknowledge", request, pb.Acknowledged, seconds)
         if answer.HasField("error"):
             raise errors._from_message(answer.error)
         return answer.again_ms / 1000
 
-    async def _ask(self, name: str, request: Message, kind: type[_Answer], seconds: float) -> _Answer | errors.Error:
+    async def _ask(self, name: str, request: Message, kind: type[Answer], seconds: float) -> Answer | errors.Error:
         """Returns its error: a traceback through this frame would keep the call, and so gRPC, alive."""
         deadline, method = now() + seconds, f"/leasehold.v1.Gateway/{name}"
         await self.check(seconds)
-        ask: grpc.aio.UnaryUnaryMultiCallable[Message, _Answer]
+        ask: grpc.aio.UnaryUnaryMultiCallable[Message, Answer]
         ask = self._connect().unary_unary(method, type(request).SerializeToString, kind.FromString)
         self._questions.add(call := _process.track(ask(request, timeout=deadline - now())))
         try:

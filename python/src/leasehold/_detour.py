@@ -82,7 +82,7 @@ class Detours:
 
     async def _probe(self, channel: "Channel") -> None:
         try:
-            await channel.get_outcome(pb.GetOutcomeRequest(), _PATIENCE)
+            await channel.ask("GetOutcome", pb.GetOutcomeRequest(), pb.Outcome, _PATIENCE)
         except errors.Invalid:
             # A gateway that has only stood still answers on both connections.
             await asyncio.sleep(2 * _BETWEEN_DIALS)

@@ -8,9 +8,11 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
+from google.protobuf.message import Message
+
 from leasehold import _order, _process, errors
 from leasehold._bookmark import Bookmark
-from leasehold._channel import Channel
+from leasehold._channel import Answer, Channel
 from leasehold._endpoint import Endpoint, Tls
 from leasehold._stream import now
 from leasehold.v1 import gateway_pb2 as pb
@@ -21,8 +23,8 @@ if TYPE_CHECKING:
 # Not the module's generator, which applications seed alike.
 _shuffle = random.SystemRandom().shuffle
 
-ROLLBACK_SECONDS = 1.0
-"""How long a rollback waits for its own gateway, and then for the others."""
+_CLOSE_SECONDS = 1.0
+"""How long closing waits for the rollbacks that are under way."""
 MAY_BE_THE_GATEWAYS = (errors.Unavailable, errors.Overloaded, errors.Forbidden, errors.Incompatible)
 """Errors that another gateway may not give. `Forbidden` is one, since the nodes may refuse a gateway's certificate."""
 _LONGEST_TIMEOUT = 1e8
@@ -101,22 +103,19 @@ class Gateways:
             closing.add_done_callback(self._replaced.pop)
 
     async def outcome(self, token: str, *, settle: bool) -> pb.Outcome:
-        """Asks each gateway in turn until the timeout. No error of this is transient: the work may have committed."""
-        self.enter()
-        deadline = now() + self.timeout
-        while True:
-            try:
-                answer = await self._ask_each(pb.GetOutcomeRequest(token=token, settle=settle), deadline)
-            except errors.Error as error:
-                if not error.transient or now() + 0.05 >= deadline:
-                    error.transient = False
-                    raise
-                await asyncio.sleep(0.05)
-                continue
-            if answer.state == pb.Outcome.TOO_OLD:
-                raise errors.TooOld("the store no longer remembers that transaction")
-            _order.note_commit(answer.timestamp)
-            return answer
+        """No error of this is transient: the work may have committed."""
+        try:
+            answer = await self._ask("GetOutcome", pb.GetOutcomeRequest(token=token, settle=settle), pb.Outcome)
+        except errors.Error as error:
+            error.transient = False
+            raise
+        if answer.state == pb.Outcome.TOO_OLD:
+            raise errors.TooOld("the store no longer remembers that transaction")
+        _order.note_commit(answer.timestamp)
+        return answer
+
+    async def finish(self, request: pb.FinishRequest) -> pb.Response:
+        return await self._ask("Finish", request, pb.Response)
 
     async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> float:
         """Says how soon to do so again. After a failure the next gateway is used."""
@@ -131,32 +130,31 @@ class Gateways:
     async def flush_bookmarks(self, name: str | None = None) -> None:
         await asyncio.gather(*(one.flush() for one in list(self.bookmarks) if name in (None, one.name)))
 
-    def roll_back(self, token: str) -> asyncio.Task[None]:
-        """Frees, in the background, the locks of a transaction whose own stream cannot."""
-
-        async def settle() -> None:
+    def finish_later(self, request: pb.FinishRequest) -> asyncio.Task[None]:
+        async def finish() -> None:
             with contextlib.suppress(errors.Error):
-                await self._ask_each(pb.GetOutcomeRequest(token=token, settle=True), now() + self.timeout)
+                await self.finish(request)
 
         self.enter()
-        task = asyncio.create_task(settle())
+        task = asyncio.create_task(finish())
         self._settling.add(task)
         task.add_done_callback(self._settling.discard)
         return task
 
-    async def _ask_each(self, request: pb.GetOutcomeRequest, deadline: float) -> pb.Outcome:
-        for _ in self._endpoints[1:]:
-            with contextlib.suppress(*MAY_BE_THE_GATEWAYS):
-                return await self._ask(request, (deadline - now()) / 2)
-        return await self._ask(request, deadline - now())
-
-    async def _ask(self, request: pb.GetOutcomeRequest, seconds: float) -> pb.Outcome:
-        channel = self.current()
-        try:
-            return await channel.get_outcome(request, seconds)
-        except MAY_BE_THE_GATEWAYS as error:
-            self.failed(channel, error)
-            raise
+    async def _ask(self, name: str, request: Message, kind: type[Answer]) -> Answer:
+        """Asks each gateway in turn until the timeout. All but the last of a round get half of what is left."""
+        self.enter()
+        deadline = now() + self.timeout
+        while True:
+            for others in reversed(range(len(self))):
+                channel = self.current()
+                try:
+                    return await channel.ask(name, request, kind, (deadline - now()) / (2 if others else 1))
+                except MAY_BE_THE_GATEWAYS as error:
+                    self.failed(channel, error)
+                    if not others and (not error.transient or now() + 0.05 >= deadline):
+                        raise
+            await asyncio.sleep(0.05)
 
     async def close(self) -> None:
         if _process.is_forked() or self._loop is None:
@@ -168,7 +166,7 @@ class Gateways:
                 self.before_close.pop()()
             await self.flush_bookmarks()
             if self._settling:
-                await asyncio.wait(self._settling, timeout=ROLLBACK_SECONDS)
+                await asyncio.wait(self._settling, timeout=_CLOSE_SECONDS)
         finally:
             self._closed = True
         for task in self._settling:

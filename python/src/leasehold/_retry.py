@@ -1,42 +1,41 @@
-"""When `run` tries again.
-
-Invariant: work runs again only if its last attempt is known not to have committed, and was not ended on purpose.
-"""
+"""Carries what one attempt of `run` was told to the next. The gateway decides whether that may begin."""
 
 import asyncio
-import contextlib
-import math
 import random
 
 from leasehold import errors
 from leasehold._transaction import Transaction
+from leasehold.v1 import gateway_pb2 as pb
 
 
 class Retries:
     def __init__(self, attempts: int) -> None:
-        self._attempts = attempts
-        self._failures = 0
-        self.contested: set[bytes] = set()
-        """The keys to lock first, so that the next attempt waits in line and does not conflict again."""
-        self._copy = -math.inf, set[bytes]()
+        self._attempts, self._failures = attempts, 0
+        self._last: pb.Options | None = None
+        self._rerun = pb.Rerun()
 
-    def begin(self, txn: Transaction) -> None:
-        """An earlier attempt that was cut off may still hold rows."""
-        txn._copy_left_at, txn._copy_keys = self._copy
+    @property
+    def has_failed(self) -> bool:
+        return self._last is not None
+
+    async def follow(self, txn: Transaction) -> None:
+        """Comes before the work, in every attempt but the first."""
+        assert self._last is not None
+        txn._link.options.run_id, txn._link.options.attempt = self._last.run_id, self._last.attempt
+        if self._rerun.ByteSize():
+            await txn._call(pb.Request(rerun=self._rerun))
+            self._rerun.token = ""
 
     async def prepare(self, txn: Transaction, error: errors.Error) -> bool:
         """Waits until the next attempt may begin. False if there must be none."""
-        self._copy = txn._copy_for_next_attempt()
-        if txn._may_have_committed or txn._detached:
-            error.transient = False
-        while error.transient and (failures := self._failures + 1) < self._attempts:
-            self._failures = failures
-            if isinstance(error, errors.Conflict):
-                self.contested.update(error.keys)
-            else:
-                await asyncio.sleep(random.uniform(0, 0.002 * 2 ** min(failures, 9)))
-            # An answer that does not come costs an attempt.
-            with contextlib.suppress(errors.Unavailable, errors.Overloaded):
-                await txn._check_not_ended_on_purpose()
-                return True
-        return False
+        error.transient &= txn._may_run_again
+        self._failures += 1
+        if not error.transient or self._failures >= self._attempts:
+            return False
+        self._last, self._rerun.token = txn._link.options, self._rerun.token or txn._link.token
+        if error._retry is None:
+            await asyncio.sleep(random.uniform(0, 0.002 * 2 ** min(self._failures, 9)))
+        else:
+            self._rerun.state = error._retry.state
+            await asyncio.sleep(error._retry.after_ms / 1000)
+        return True

@@ -48,7 +48,6 @@ class _Outbox(Generic[_Message]):
         self._news = asyncio.Event()
         self._left_at: collections.deque[float] = collections.deque()
         self._forgotten = 0
-        self.has_sent = False
 
     def send(self, message: _Message) -> None:
         self._waiting.append(message)
@@ -84,7 +83,6 @@ class _Outbox(Generic[_Message]):
                 continue
             self._left_at.append(now())
             yield message
-            self.has_sent = True
 
 
 class Stream:
@@ -111,11 +109,6 @@ class Stream:
     def interval(self) -> float:
         """The longest time between the gateway's pings."""
         return min(self._lease / 5, 1)
-
-    @property
-    def has_sent(self) -> bool:
-        """A gateway may have had its first message. Not so if no connection has come about."""
-        return self._outbox.has_sent or self.spoke_at > -math.inf
 
     def is_stuck(self, at: float) -> bool:
         """Its echoes do not seem to arrive, but it can still be saved.

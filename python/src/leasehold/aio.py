@@ -68,9 +68,8 @@ class Client:
         while True:
             try:
                 async with self.transaction() as txn:
-                    retries.begin(txn)
-                    if retries.contested:
-                        await txn.lock(retries.contested)
+                    if retries.has_failed:
+                        await retries.follow(txn)
                     return await work(txn)
             except errors.Error as error:
                 if not await retries.prepare(txn, error):

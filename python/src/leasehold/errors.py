@@ -14,6 +14,8 @@ class Error(Exception):
     transient = False
     """Running the transaction again is safe, and may well succeed."""
 
+    _retry: pb.Retry | None = None
+
     def __init__(self, message: str, keys: Iterable[bytes] = (), *, transient: bool | None = None) -> None:
         super().__init__(message)
         if transient is not None:
@@ -86,6 +88,10 @@ class TooOld(Error):
     """The timestamp or outcome is older than the history that the store keeps."""
 
 
+class Damaged(Error):
+    """The row, which is in `keys`, is damaged on every replica that answers."""
+
+
 class Forbidden(Error):
     """The certificate does not allow the call, or the nodes refuse the gateway's."""
 
@@ -143,6 +149,8 @@ _KINDS: dict[str, type[Error]] = {
     "already_resumed": AlreadyResumed,
     "committed": AlreadyCommitted,
     "replaced": HandleReplaced,
+    "detached": Detached,
+    "damaged": Damaged,
     "forbidden": Forbidden,
     "incompatible": Incompatible,
 }
@@ -152,4 +160,5 @@ def _from_message(error: pb.Error) -> Error:
     raised = _KINDS.get(error.kind, Error)(error.message, error.keys, transient=error.transient)
     raised.holder = error.holder.transaction or None
     raised.holder_name = error.holder.name if error.holder.HasField("name") else None
+    raised._retry = error.retry if error.HasField("retry") else None
     return raised

@@ -219,9 +219,9 @@ impl Resuming {
             let HoldHandle { txn: hold, primary, secret, .. } = self.handle;
             let (reading, address) = (world.router.reading(primary), txn.options.address);
             self.sent = Some((world.now(), reading));
-            let (id, nonce, repeats_turn) = (self.id, txn.options.nonce, txn.options.repeats_turn);
+            let (id, nonce) = (self.id, txn.options.nonce);
             let (reading, part, prefixes) = (reading.clock, self.parts, Vec::new());
-            let resume = Resume { hold, secret, txn: id, nonce, repeats_turn, reading, part, address, prefixes };
+            let resume = Resume { hold, secret, txn: id, nonce, reading, part, address, prefixes };
             txn.call(world, Target::Leader(primary), Request::Resume(resume));
         }
         Ok(progress)

@@ -12,7 +12,7 @@
 //! | `commit`, `rollback`, `give back`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
-//! | `detach 30s`, `resume bob [attempt:2] [turn:1]`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret. Attempts share a nonce, and `turn` is one that it has had |
+//! | `detach 30s`, `resume bob [attempt:2]`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret. Attempts share a nonce |
 //! | `abort bob`, `announce bob to SHARD`, `held SHARD` | `announce` tells a shard of his verdict |
 //! | `follow [from bob] [as NAME]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
@@ -155,7 +155,6 @@ impl Story {
         options.max_hold_ms = words.duration("hold").map(|hold| hold / MS);
         let attempt = words.number("attempt");
         options.nonce = attempt.map(|attempt| Nonce { random: words.number("run").map_or(7, u64::from), attempt });
-        options.repeats_turn = words.number("turn");
         if let [.., "as", "of", other] = words.plain[..] {
             options.start_ts = self.first_read_of(other);
         }

@@ -185,17 +185,8 @@ fn no_detach_from_the_future_hides_a_later_commit() {
         let (saved, secret) = (Bytes::new(), Some(secret));
         Request::Detach(Detach { txn, seq: 2, reading, ttl_ms: 60_000, start_ts, part: 0, saved, secret })
     };
-    let resume = Resume {
-        hold,
-        secret,
-        txn: txn(2).id,
-        nonce: None,
-        repeats_turn: None,
-        reading,
-        part: 0,
-        address: None,
-        prefixes: Vec::new(),
-    };
+    let resume =
+        Resume { hold, secret, txn: txn(2).id, nonce: None, reading, part: 0, address: None, prefixes: Vec::new() };
     assert!(matches!(cluster.call(1, SHARD, Request::Lock(lock)), Some(Response::Granted(_))));
     assert_eq!(cluster.call(1, SHARD, detach(txn(1), now, secret)), Some(Response::Done));
     assert!(matches!(cluster.call(1, SHARD, Request::Resume(resume)), Some(Response::Resumed(_))));

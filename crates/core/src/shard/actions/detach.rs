@@ -89,7 +89,7 @@ pub fn detach<'a>(s: &Snapshot, detach: &'a Detach, fx: &mut Effects<'a>) -> Act
 }
 
 pub fn resume(s: &Snapshot, call: &Call, resume: &Resume, fx: &mut Effects) -> Act {
-    let &Resume { hold, secret, txn, nonce, repeats_turn, reading, part, address, ref prefixes } = resume;
+    let &Resume { hold, secret, txn, nonce, reading, part, address, ref prefixes } = resume;
     let (state, resumer) = (s.state.holds.get(hold), s.state.holds.resumer_of(hold));
     if let Some(TxnStatus::Overdue) = resumer.map(|resumer| verdict::status(s, resumer)).transpose()? {
         return Err(Until::GraceEnds.into());
@@ -112,8 +112,7 @@ pub fn resume(s: &Snapshot, call: &Call, resume: &Resume, fx: &mut Effects) -> A
     if resumer != Some(txn) {
         let is_repeat = (nonce.zip(state.and_then(|state| state.nonce)))
             .is_some_and(|(new, old)| new.random == old.random && new.attempt >= old.attempt);
-        let is_overtaken = repeats_turn.is_some_and(|turn| !state.is_some_and(|state| state.is_still_with(turn)));
-        if !detached.has_no_owner() || is_overtaken || resumer.is_some() && !is_repeat {
+        if !detached.has_no_owner() || resumer.is_some() && !is_repeat {
             return Err(Response::NotDetached.into());
         } else if s.state.table.get(txn).is_some() || s.rows.verdict(txn)?.is_some() {
             return Err(Response::LockLost.into());

@@ -21,7 +21,8 @@ enum Item<T, L> {
     Prepared(Prepared),
     Hold(TxnId, Hold),
     Repairs(Repairs),
-    Repeats(TxnId, u32),
+    /// Only in the checkpoints of release 0.3.0, and without effect.
+    RepeatsV2(TxnId, u32),
     Unwritten(Unwritten),
     Attempt(Nonce),
     VerdictsErased(Timestamp),
@@ -44,10 +45,7 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         Some(piece)
     });
     let carried = state.carried.clone().into_values().map(|((shard, txn), writes)| Item::Carried(shard, txn, writes));
-    let holds = state.holds.clone().into_items().flat_map(|(txn, hold)| {
-        let repeats = (hold.repeats > 0).then_some(Item::Repeats(txn, hold.repeats));
-        std::iter::once(Item::<(), ()>::Hold(txn, hold)).chain(repeats)
-    });
+    let holds = state.holds.clone().into_items().map(|(txn, hold)| Item::<(), ()>::Hold(txn, hold));
     let last = [
         Item::Repairs(state.repairs.clone()),
         Item::Unwritten(state.unwritten.clone()),
@@ -91,7 +89,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
                 txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.attempt = Some(nonce)));
             }
             Item::Hold(txn, hold) => state.holds.insert(txn, hold),
-            Item::Repeats(txn, repeats) => state.holds.set_repeats(txn, repeats),
+            Item::RepeatsV2(..) => {}
             Item::Repairs(repairs) => state.repairs = repairs,
             Item::Unwritten(unwritten) => state.unwritten = unwritten,
             Item::VerdictsErased(at) => state.verdicts_erased = at,

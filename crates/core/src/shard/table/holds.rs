@@ -42,16 +42,6 @@ pub struct Hold {
     /// At the primary: the resumer's, and the secrets of earlier detaches.
     pub nonce: Option<Nonce>,
     pub spent: Vec<u128>,
-    /// How many turns in a row before the latest had its nonce. A checkpoint has this as an item of its own.
-    #[serde(skip)]
-    pub repeats: u32,
-}
-
-impl Hold {
-    /// Whether all later turns have been repeats of this one.
-    pub fn is_still_with(&self, turn: u32) -> bool {
-        self.turn.checked_sub(turn).is_some_and(|later| later <= self.repeats)
-    }
 }
 
 /// The holds that have been resumed.
@@ -104,19 +94,13 @@ impl Holds {
 
     pub fn resume(&mut self, id: TxnId, resumer: TxnId, turn: u32, nonce: Option<Nonce>) {
         let hold = self.holds.remove(&id).unwrap_or_default();
-        let is_repeat = nonce.zip(hold.nonce).is_some_and(|(new, old)| new.random == old.random);
-        let repeats = if is_repeat { hold.repeats + 1 } else { 0 };
-        self.insert(id, Hold { turn, resumer: Some(resumer), nonce, repeats, ..hold });
-    }
-
-    pub fn set_repeats(&mut self, id: TxnId, repeats: u32) {
-        self.holds.get_mut(&id).into_iter().for_each(|hold| hold.repeats = repeats);
+        self.insert(id, Hold { turn, resumer: Some(resumer), nonce, ..hold });
     }
 
     /// The hold has been detached again, which also ends its resumer's turn.
     pub fn spend(&mut self, id: TxnId, secret: Option<u128>) {
         let Some(hold) = self.holds.get_mut(&id) else { return };
-        (hold.turn, hold.repeats) = (hold.turn + 1, 0);
+        hold.turn += 1;
         hold.spent.extend(secret);
         hold.spent.drain(..hold.spent.len().saturating_sub(SPENT_SECRETS));
     }

@@ -274,37 +274,3 @@ fn a_reading_well_ahead_of_the_clock_opens_no_record_and_turns_nobody_else_away(
         assert!(opens || matches!(lock(2, 0), Response::Granted(_)));
     }
 }
-
-#[test]
-fn a_checkpoint_keeps_whose_turns_at_a_hold_were_repeats() {
-    let (mut rig, hold, secret) = (Rig::new(), txn(1, 0), 1);
-    rig.lock(hold, Expect::Any);
-    rig.settle();
-    let (reading, start_ts, saved) = (rig.now, rig.timestamp(), Bytes::new());
-    let detach = Detach { txn: hold, seq: 2, reading, ttl_ms: 60_000, start_ts, part: 0, saved, secret: Some(secret) };
-    rig.send(1, Request::Detach(detach));
-    assert_eq!(only_reply(&mut rig), Response::Done);
-    let mut attempt = 1;
-    let mut resume = |random, repeats_turn| {
-        attempt += 1;
-        let (hold, txn, nonce) = (hold.id, txn(attempt.into(), 0).id, Some(Nonce { random, attempt }));
-        let (reading, prefixes) = (rig.now, Vec::new());
-        let resume = Resume { hold, secret, txn, nonce, repeats_turn, reading, part: 0, address: None, prefixes };
-        rig.send(1, Request::Resume(resume));
-        let answer = only_reply(&mut rig);
-        rig.send(1, Request::Rollback { txn, start_ts });
-        rig.settle();
-        rig.restart();
-        rig.settle();
-        match answer {
-            Response::Resumed(resumed) => Some(resumed.turn.number),
-            Response::NotDetached => None,
-            other => panic!("{other:?}"),
-        }
-    };
-    let (ann, bob) = (7, 8);
-    assert_eq!([resume(ann, Some(0)), resume(ann, None), resume(ann, Some(2))], [None, Some(1), None]);
-    assert_eq!([resume(ann, Some(1)), resume(ann, Some(1))], [Some(2), Some(3)]);
-    assert_eq!([resume(bob, None), resume(ann, Some(1)), resume(bob, Some(4))], [Some(4), None, Some(5)]);
-    assert_eq!([resume(ann, None), resume(ann, Some(1)), resume(bob, Some(4))], [Some(6), None, None]);
-}

@@ -18,17 +18,7 @@ fn a_hold_whose_resumer_has_just_ended_is_no_sign_of_an_outage() {
     let (hold, txn, prefixes) = (hold.id, resumer.id, Vec::new());
     rig.send(
         1,
-        Request::Resume(Resume {
-            hold,
-            secret: 7,
-            txn,
-            nonce: None,
-            reading,
-            part: 0,
-            address: None,
-            prefixes,
-            repeats_turn: None,
-        }),
+        Request::Resume(Resume { hold, secret: 7, txn, nonce: None, reading, part: 0, address: None, prefixes }),
     );
     assert!(matches!(only_reply(&mut rig), Response::Resumed(_)));
 

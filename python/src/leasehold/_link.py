@@ -1,0 +1,167 @@
+"""A transaction's way to a gateway: one stream, and `Finish` at any gateway once that has failed.
+
+Invariant: every stream that it opens has a higher `attempt`, so the store ends whatever an earlier one left in its way.
+"""
+
+import asyncio
+import contextlib
+import math
+import secrets
+import weakref
+
+from leasehold import errors
+from leasehold._channel import Channel
+from leasehold._gateways import Gateways
+from leasehold._stream import Stream, Stuck, now
+from leasehold._values import milliseconds
+from leasehold.v1 import gateway_pb2 as pb
+
+ROLLBACK_SECONDS = 1.0
+"""How long a rollback waits for its own gateway, and then for the others."""
+_FIRST_BYTES = 1 << 12
+"""A gateway sends no ping until a stream's first message is whole, so a larger one goes behind the options."""
+_MAY_BE_THE_GATEWAYS = {"unavailable", "incompatible", "forbidden"}
+"""It may be cut off, or refused by the nodes."""
+
+
+class Link:
+    def __init__(self, gateways: Gateways, options: pb.Options) -> None:
+        self.gateways, self.options = gateways, options
+        options.run_id = secrets.randbits(64)
+        options.ping_ms = milliseconds(gateways.timeout / (2 if len(gateways) == 1 else 4))
+        # It sends nothing ahead of an answer.
+        options.commit_despite_errors = True
+        self.token = ""
+        self.resumed: pb.Resumed | None = None
+        self.is_decided = False
+        """A gateway has said that the transaction has ended, so nothing is left to roll back."""
+        self._channel: Channel | None = None
+        self._stream: Stream | None = None
+        self._answered = self._closed = False
+        self._spoke_at = -math.inf
+        """The last word on a stream that has broken."""
+
+    @property
+    def lease_lost(self) -> bool:
+        stream = self._stream
+        return self._answered and (stream is None or now() >= stream.good_until)
+
+    async def exchange(self, requests: list[pb.Request]) -> list[pb.Response]:
+        """Gives the messages of the answer. Raises only if the stream broke, which ends the transaction."""
+        # Until a gateway has answered, the application has seen nothing, so another can start afresh.
+        # They share the timeout, from the last word of any: each may be silent for half of what is left.
+        left = timeout = self.gateways.timeout
+        others = 0 if self._answered else len(self.gateways) - 1
+        while True:
+            began = now()
+            share, patience = (left / 2, timeout / 2) if others > 0 else (left, timeout)
+            try:
+                return await self._attempt(requests, share, patience)
+            except errors.Unavailable as error:
+                if others <= 0 and not isinstance(error, Stuck):
+                    raise
+            if self._spoke_at > began:
+                _shorten_wait(requests[-1], self._spoke_at - began)
+                began, left, share = self._spoke_at, timeout, timeout / 2
+            left, others = left - min(now() - began, share), others - 1
+
+    async def finish(self, call: str) -> pb.Response:
+        """What this call gets, or has got unheard. Raises if no gateway can say."""
+        return await self.gateways.finish(self._finishing(call))
+
+    async def end(self, call: str) -> bool:
+        """Says whether its own stream has soon answered `done` to a `rollback` or a `give_back`."""
+        if self._stream is None or self._channel is None or self.is_decided:
+            return False
+        try:
+            async with asyncio.timeout(self._haste):
+                answer = (await self.exchange([pb.Request(**{call: {}})]))[0]  # type: ignore[arg-type]
+        except (errors.Error, TimeoutError):
+            self.gateways.failed(self._channel)
+            return False
+        self.is_decided |= answer.HasField("done")
+        return answer.HasField("done")
+
+    async def give_back_elsewhere(self) -> None:
+        """Waits only for a moment, and then leaves it to the background."""
+        if giving := self.give_back_later():
+            await asyncio.wait([giving], timeout=self._haste)
+
+    def give_back_later(self) -> asyncio.Task[None] | None:
+        if self.token and not self.is_decided:
+            with contextlib.suppress(errors.Error):
+                return self.gateways.finish_later(self._finishing("give_back"))
+        return None
+
+    def close(self) -> None:
+        """Breaks the stream, for good."""
+        self._closed = True
+        if self._stream is not None:
+            self._stream = None
+            self._on_drop()
+
+    @property
+    def _haste(self) -> float:
+        return min(self.gateways.timeout / 2, ROLLBACK_SECONDS)
+
+    def _finishing(self, call: str) -> pb.FinishRequest:
+        return pb.FinishRequest(token=self.token, resumed=self.resumed, **{call: pb.Empty()})
+
+    async def _attempt(self, requests: list[pb.Request], to_accept: float, patience: float) -> list[pb.Response]:
+        if self._stream is None or self._channel is None:
+            self._channel = self.gateways.current()
+            to_accept -= await self._check_channel(self._channel, to_accept)
+            self._stream = self._channel.open(self.options.lease_ms)
+            self._on_drop = weakref.finalize(self, self._stream.cancel)
+            # Or it would end the transaction before an `atexit` handler could commit it.
+            self._on_drop.atexit = False
+            self.options.member.CopyFrom(self._stream.member)
+            if requests[0].ByteSize() > _FIRST_BYTES and not requests[0].HasField("options"):
+                requests.insert(0, pb.Request())
+            requests[0].options.CopyFrom(self.options)
+            self.options.attempt += 1
+        stream = self._stream
+        try:
+            for request in requests:
+                stream.send(request)
+            answers = [await stream.receive(patience, to_accept)]
+            while answers[-1].rows.more:
+                answers.append(await stream.receive(patience, to_accept))
+        except BaseException as error:
+            self._on_drop()
+            self._stream, self._spoke_at = None, stream.spoke_at
+            if isinstance(error, errors.Unavailable):
+                self._check_not_closed_meanwhile()
+                self.gateways.failed(self._channel, error)
+            raise
+        self._answered, answer = True, answers[-1]
+        self.token = answer.token or self.token
+        if answer.HasField("error") or answer.HasField("ended"):
+            self.is_decided |= answer.HasField("ended")
+            if (answer.error.kind or answer.ended.kind) in _MAY_BE_THE_GATEWAYS:
+                self.gateways.failed(self._channel)
+        return answers
+
+    async def _check_channel(self, channel: Channel, seconds: float) -> float:
+        """Says how much of the time that has used up."""
+        began = now()
+        try:
+            await channel.check(seconds)
+        except errors.Unavailable as error:
+            self.gateways.failed(channel, error)
+            self._check_not_closed_meanwhile()
+            raise
+        self._check_not_closed_meanwhile()
+        return min(now() - began, seconds / 2)
+
+    def _check_not_closed_meanwhile(self) -> None:
+        # A resumer has been answered, so it goes nowhere else. And this error would say that its hold has ended.
+        if self._closed and not self.resumed:
+            raise errors.RolledBack("the transaction was ended during this call", transient=False) from None
+
+
+def _shorten_wait(request: pb.Request, seconds: float) -> None:
+    """A wait that has run out still ends as a timeout."""
+    for call in (request.lock, request.take):
+        if call.wait_ms:
+            call.wait_ms = max(call.wait_ms - milliseconds(seconds), 1)
