@@ -1,5 +1,6 @@
 //! The `leasehold` command: parses the arguments and hands them to the subcommand.
 
+mod abandon_shard;
 mod abort;
 mod admin;
 mod backup;
@@ -59,6 +60,7 @@ enum Command {
     Dashboard(dashboard::Args),
     #[command(flatten)]
     Admin(admin::Admin),
+    AbandonShard(abandon_shard::Args),
 }
 
 impl Command {
@@ -102,6 +104,7 @@ fn main() -> ExitCode {
         Command::Dashboard(args) => dashboard::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Admin(command) => admin::run(command),
+        Command::AbandonShard(args) => abandon_shard::run(args),
     };
     result.unwrap_or_else(|error| {
         if !output::is_unread(&error) {

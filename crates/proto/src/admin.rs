@@ -26,12 +26,15 @@ pub enum Command {
     /// To a shard's leader: drops what no replica can read in one of its [`Integrity::lost_ranges`], and the shard's history.
     /// Refused while a replica that is away may have some of it.
     GiveUp(DamagedRange),
+    /// To the first replica of the call's shard: gives up all its rows and verdicts, and starts it empty. Refused unless every
+    /// replica answers that it has no store. The time is on the operator's clock.
+    AbandonShard { unix_micros: u64 },
 }
 
 impl Command {
     /// Whether it is for the node's replica of the call's group.
     pub fn is_for_a_replica(&self) -> bool {
-        matches!(self, Command::Scrub | Command::GiveUp(_))
+        matches!(self, Command::Scrub | Command::GiveUp(_) | Command::AbandonShard { .. })
     }
 }
 

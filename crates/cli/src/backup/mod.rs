@@ -10,6 +10,7 @@ mod load;
 pub mod restore;
 pub mod save;
 mod until;
+mod wanted;
 mod write_behind;
 
 use crate::output;

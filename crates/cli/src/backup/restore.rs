@@ -11,6 +11,7 @@ use super::folder::Record;
 use super::format::{Reader, Summary};
 use super::load::Loader;
 use super::until::Until;
+use super::wanted::Wanted;
 use super::{Progress, report};
 use crate::data::Common;
 use crate::file::FileArg;
@@ -18,7 +19,7 @@ use crate::output;
 use anyhow::{Context, Result, bail, ensure};
 use leasehold::Client;
 use leasehold_local::Interrupts;
-use leasehold_proto::{Key, META, Request, Response, Timestamp, Value};
+use leasehold_proto::{GroupId, Key, META, Request, Response, Timestamp, Value};
 use serde_json::json;
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -54,6 +55,9 @@ pub struct Args {
     /// Load it although the cluster has rows. Those with the same keys are replaced, and the rest stay
     #[arg(long, conflicts_with = "check")]
     overwrite: bool,
+    /// Load only the rows of this shard that the cluster lacks, as after `abandon-shard`. With --overwrite, all its rows
+    #[arg(long, conflicts_with = "check")]
+    shard: Option<GroupId>,
     #[command(flatten)]
     common: Common,
 }
@@ -71,7 +75,7 @@ struct Source {
     changes: Option<(Contents, Timestamp)>,
 }
 
-pub fn run(Args { file: path, until, before, check, overwrite, common }: Args) -> Result<ExitCode> {
+pub fn run(Args { file: path, until, before, check, overwrite, shard, common }: Args) -> Result<ExitCode> {
     let (until, mut progress) = (until.or(before), Progress::start());
     let progress = |bytes| progress.note(|| format!("{} MB checked", bytes / 1_000_000));
     let source = match &path {
@@ -82,10 +86,11 @@ pub fn run(Args { file: path, until, before, check, overwrite, common }: Args) -
     let source = source.with_context(|| format!("{path} is refused, and nothing was written"))?;
     if !check {
         common.target.with_threads(THREADS, Client::builder().name("leasehold restore"), async |db| {
-            let empty = overwrite || db.snapshot().await?.scan(.., 1).await?.is_empty();
+            let wanted = Wanted::find(db, shard, overwrite).await?;
+            let empty = overwrite || shard.is_some() || db.snapshot().await?.scan(.., 1).await?.is_empty();
             ensure!(empty, "the cluster has rows already: restore into a new one, or give --overwrite");
             let open_end = source.changes.as_ref().filter(|_| until.is_none());
-            if let Some((contents, end)) = open_end.filter(|_| overwrite) {
+            if let Some((contents, end)) = open_end.filter(|_| overwrite && shard.is_none()) {
                 source.expect_no_leftovers(db, contents, *end).await?;
             }
             let last = source.changes.as_ref().map_or(source.summary.timestamp, |(contents, _)| contents.followed_to);
@@ -105,13 +110,14 @@ pub fn run(Args { file: path, until, before, check, overwrite, common }: Args) -
                 output::note(format_args!("If this restore is interrupted, run it again with --overwrite{moment}"));
             }
             let loaded = tokio::select! {
-                loaded = source.load(db) => loaded,
+                loaded = source.load(db, |key| wanted.has(key)) => loaded,
                 _ = interrupts.next() => Err(anyhow::anyhow!("interrupted")),
             };
             loaded.with_context(|| format!("the restore is incomplete: run it again with --overwrite{moment}"))
         })?;
     }
-    let verb = if check { "The backup is whole:" } else { "Restored" };
+    let restored = shard.map_or("Restored".into(), |shard| format!("Restored shard {shard}, from a backup of"));
+    let verb = if check { "The backup is whole:" } else { &restored };
     let Some((contents, until)) = source.changes else {
         return Ok(output::line(report(verb, source.summary, common.json)).map(|()| ExitCode::SUCCESS)?);
     };
@@ -169,13 +175,13 @@ impl Source {
         Ok(Source { base: contents.base.try_clone()?, summary: contents.summary, changes: Some((contents, until)) })
     }
 
-    async fn load(&self, db: &Client) -> Result<()> {
-        let Some((contents, until)) = &self.changes else { return self.load_base(db, |_| true).await };
+    async fn load(&self, db: &Client, is_chosen: impl Fn(&[u8]) -> bool) -> Result<()> {
+        let Some((contents, until)) = &self.changes else { return self.load_base(db, is_chosen).await };
         for pass in Pass::all(contents) {
             let deleted = pass.deleted(contents, *until).await?;
             let is_wanted = |key: &[u8]| {
                 let hash = xxh3_128(key);
-                pass.has(hash) && !deleted.contains(&hash)
+                pass.has(hash) && !deleted.contains(&hash) && is_chosen(key)
             };
             self.load_base(db, is_wanted).await?;
             load_changes(db, contents, *until, is_wanted).await?;

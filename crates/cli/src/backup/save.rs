@@ -27,7 +27,7 @@ use tokio::time::Instant;
 /// Each has a page on its way.
 const SHARDS_AT_ONCE: usize = 256;
 /// Few, since a shard serves nothing else while it reads a page. It also ends one at about a megabyte.
-const PAGE_ROWS: u32 = 250;
+pub const PAGE_ROWS: u32 = 250;
 /// How long a shard may refuse before the backup gives up, or a follower says that it waits.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -158,11 +158,12 @@ pub async fn write(
 }
 
 /// A shard's rows, and where the next page starts.
-async fn page(db: &Client, shard: GroupId, scan: &Scan) -> Result<(Vec<(Key, Value)>, Option<Key>)> {
+pub async fn page(db: &Client, shard: GroupId, scan: &Scan) -> Result<(Vec<(Key, Value)>, Option<Key>)> {
     match db.call_leader(shard, Request::Scan(scan.clone())).await?.response {
         Response::Rows { rows, resume, .. } => Ok((rows, resume)),
         Response::TooOld => bail!(Error::TooOld),
         Response::Overloaded => bail!(Error::Overloaded),
+        Response::Damaged { shard, key } => bail!(Error::Damaged { shard, key }),
         Response::Invalid(reason) => bail!(Error::Invalid(reason)),
         _ => bail!("it did not answer with rows"),
     }

@@ -234,9 +234,14 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
     let unopened =
         group.replicas.iter().find(|it| it.waiting.as_ref().is_some_and(|why| why.contains("store is damaged")));
     Some(match (&group.leader, recovering) {
-        (None, _) if let Some(replica) = unopened.filter(|_| has_no_store) => (
+        (None, _) if let Some(replica) = unopened.or(recovering).filter(|_| has_no_store) => (
             format!("not serving, because no replica has a store that opens: {}.", why(replica)),
-            "If this lasts, start a node on a folder that has one. Otherwise restore a backup to a new cluster.".into(),
+            format!(
+                "If this lasts, start a node on a folder that has one. Otherwise {}.",
+                group.id.map_or("restore a backup to a new cluster".into(), |shard| format!(
+                    "give up all its rows with `leasehold abandon-shard --shard {shard}`, and restore them from a backup"
+                ))
+            ),
         ),
         (None, Some(_))
             if let Some((address, damage)) = damaged
@@ -436,10 +441,10 @@ mod tests {
     }
 
     #[test]
-    fn a_last_store_that_does_not_open_needs_a_backup() {
+    fn a_last_store_that_does_not_open_can_be_abandoned() {
         let first =
             || recovering("a", "its store is damaged: its manifest fails its checksum; it waits for a snapshot");
-        assert!(advice(first(), false).contains("restore a backup"));
+        assert!(advice(first(), false).contains("abandon-shard --shard"));
         assert!(advice(first(), true).contains("accept-risk"));
     }
 }

@@ -55,6 +55,10 @@ impl Node {
             Request::Timestamp if self.io.oracle.is_full() => Response::Overloaded,
             Request::Timestamp => return self.io.oracle.wait(Waiter::Call(from)),
             _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
+            Request::Command(ref command) if let Command::AbandonShard { unix_micros } = **command => {
+                let Err(why) = self.abandon_shard(group, from, unix_micros) else { return };
+                Response::Invalid(why)
+            }
             Request::Command(command) if command.is_for_a_replica() => {
                 return self.damage_command(group, from, *command);
             }

@@ -12,10 +12,12 @@
 //! | [`reservations`] | When a large call or answer may be on its way |
 //! | [`snapshot`] | Snapshots on their way out and in |
 //! | [`mend`] | The holes in a replica's store, and their mending from its peers |
+//! | [`abandon`] | An operator's command to start a shard empty |
 //! | [`transport`] | Messages, the table of whom the node can reach, and the way round a link that is down |
 //! | [`reactors`] | Which of the node's threads has which group, and the mail between them |
 //! | [`wal`] | The node's writes to the log that its replicas share |
 
+mod abandon;
 mod admission;
 mod calls;
 mod config;

@@ -1,6 +1,7 @@
 //! One replica of a group: Raft, the execution of what it commits, snapshots and mending. Each owns its state, and this
 //! connects them.
 
+use super::abandon::Abandonment;
 use super::disk::StoreId;
 use super::exec::Executor;
 use super::io::Io;
@@ -19,14 +20,15 @@ pub(super) struct Replica {
     pub sender: snapshot::Sender,
     receiver: snapshot::Receiver,
     pub mender: Mender,
+    pub abandonment: Option<Abandonment>,
 }
 
 impl Replica {
     pub fn open(io: &mut Io, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) -> Replica {
         let mut raft = Consensus::new(io, group, record, last_index);
         let exec = Executor::open(io, &mut raft);
-        let (sender, receiver, mender) = Default::default();
-        let mut replica = Replica { raft, exec, sender, receiver, mender };
+        let (sender, receiver, mender, abandonment) = Default::default();
+        let mut replica = Replica { raft, exec, sender, receiver, mender, abandonment };
         replica.react(io);
         replica.raft.start_election_timer(io);
         replica.raft.persist(io);
@@ -39,6 +41,7 @@ impl Replica {
         self.react(io);
         self.send_messages(io);
         self.receiver.abandon(io);
+        self.abandonment.iter_mut().for_each(|it| it.discard_store(io));
         self.exec.retired().chain(self.raft.store_id()).collect()
     }
 
@@ -52,7 +55,8 @@ impl Replica {
         self.raft.hear_gossip(io, gossip.members, gossip.risked);
         let rest = match body {
             _ if term >= MAX_NUMBER => None,
-            Body::LeaseHeartbeat(_) | Body::Ways { .. } | Body::Load { .. } | Body::Mend(_) => Some(body),
+            Body::LeaseHeartbeat(_) | Body::Ways { .. } | Body::Load { .. } => Some(body),
+            Body::Mend(_) | Body::Abandon(_) => Some(body),
             _ => self.raft.receive(io, from, term, gossip.in_doubt, body),
         };
         if let Some(congestion) = gossip.congestion.filter(|_| term == self.raft.term()) {
@@ -65,6 +69,9 @@ impl Replica {
                 self.exec.front.hear(io, &mut self.raft, from, body)
             }
             Some(Body::Mend(message)) => self.mender.receive(io, &mut self.raft, &self.exec, from, *message),
+            Some(Body::Abandon(message)) => {
+                Abandonment::receive(self.abandonment.as_mut(), io, &mut self.raft, from, message)
+            }
             Some(Body::Chunk { transfer, number, chunk }) => {
                 self.receiver.receive(io, &mut self.raft, from, transfer, number, chunk);
             }
@@ -86,6 +93,7 @@ impl Replica {
             needs.from = 0;
         }
         self.exec.trim_log(io, &mut self.raft, needs);
+        self.abandonment.take_if(|it| heartbeat && it.tick(io, &mut self.raft, &mut self.exec));
         self.react(io);
         self.raft.tick(io, heartbeat);
         self.react(io);

@@ -91,6 +91,13 @@ impl Shard {
         }
     }
 
+    /// In place of one whose rows and verdicts an operator has given up. A repair must follow.
+    pub fn abandoned(id: GroupId, tuning: TableTuning) -> Shard {
+        let mut shard = Shard::new(id, tuning);
+        shard.applied.verdicts_erased = Timestamp(u64::MAX);
+        shard
+    }
+
     fn free_some_garbage(&mut self) {
         self.garbage.retain_mut(|garbage| garbage.nth(GARBAGE_STEP).is_some());
     }

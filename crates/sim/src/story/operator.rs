@@ -3,6 +3,7 @@
 //! | Command | Does |
 //! |---|---|
 //! | `add spare`, `drain NODE`, `accept risk at NODE [intact]` | The first spare is `spare1`, node 13 |
+//! | `abandon SHARD` | As `abandon-shard` does, once no replica waits for `accept risk` |
 //! | `skip 48h` | Sets the oracle forward to there, as a restore does |
 //! | `fill NODE` | Its disk is nearly full |
 //! | `stop NODE` | It transfers its groups, as at SIGTERM |
@@ -33,6 +34,7 @@ impl Story {
                 let node = self.node(who);
                 self.world.accept_risk(node, None, word == ["intact"]);
             }
+            ["abandon", name] => self.world.abandon_shard(words::group(name).expect("a shard")),
             ["skip", time] => {
                 let (leader, past) = (self.world.leader(META).expect("a meta leader"), words::duration(time));
                 self.world.ask(leader, 0, META, Request::SkipPast(Timestamp::from_tick(past)));

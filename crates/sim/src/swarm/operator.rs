@@ -13,6 +13,11 @@ impl Run {
         let gap = self.world.rng.random_range(0..3 * SECOND);
         self.cues.push(self.world.now + gap, Cue::Operate);
         let map = self.world.newest_map().clone();
+        // By mistake: some replica always has a store, though it may be away. So no commit may be lost by it.
+        if self.world.has_bad_disk() {
+            self.world.findings.tally.count("shards abandoned by mistake");
+            map.born().for_each(|shard| self.world.abandon_shard(shard));
+        }
         let (node, spare) = (pick(&mut self.world.rng, &map.nodes), map.last_node + 1);
         let command = match self.world.rng.random_range(0..4) {
             // A node's number is its machine's, so no machine may be added under a second one.

@@ -147,6 +147,12 @@ impl World {
         self.ask(node, 0, META, Request::Command(Command::AcceptRisk(risk).into()));
     }
 
+    /// It is refused unless every replica answers that it has no store.
+    pub fn abandon_shard(&mut self, shard: GroupId) {
+        let command = Command::AbandonShard { unix_micros: 1_800_000_000 * SECOND + self.now };
+        self.ask(self.newest_map().replicas(shard)[0], 0, shard, Request::Command(command.into()));
+    }
+
     /// Whether the group may rightly wait for an operator: one of its own disks is bad, and a second has no proof.
     pub fn may_need_operator(&self, group: GroupId) -> bool {
         let copies = || self.timeline.hosts(group).map(|node| &self.servers[node as usize - 1].copies);

@@ -1,5 +1,6 @@
 //! What nodes promise each other, apart from any coordinator.
 
+mod abandon;
 mod backlog;
 mod balance;
 mod cluster;

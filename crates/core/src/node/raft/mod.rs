@@ -21,6 +21,7 @@ mod members;
 mod read_index;
 mod receive;
 mod recovery;
+mod refound;
 mod roles;
 mod stable;
 mod transfer;
@@ -111,6 +112,8 @@ pub(super) struct Consensus {
     lag: Lag,
     /// The term and the leader that last resigned. Its work may still be on its way, and must put off no election.
     resigned: (u64, NodeId),
+    /// Until then it does not stand without a store.
+    aside_until: u64,
 }
 
 impl Consensus {
@@ -137,6 +140,7 @@ impl Consensus {
             leaders_base: 0,
             lag: Lag::default(),
             resigned: (0, 0),
+            aside_until: 0,
         };
         consensus.begin_incarnation(io);
         consensus

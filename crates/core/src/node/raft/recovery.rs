@@ -46,6 +46,11 @@ const EPOCH: u64 = 1_767_225_600_000_000;
 /// orders two repairs that went on from different disks.
 const LATEST: u64 = 1 << 49;
 
+/// The first term of a repair that an operator has asked for at that time.
+pub(super) fn leap(term: u64, unix_micros: u64, rng: &mut SmallRng) -> u64 {
+    (term + rng.random_range(LEAP..2 * LEAP)).max(unix_micros.saturating_sub(EPOCH).min(LATEST))
+}
+
 pub(super) struct Recovery {
     state: RecoveryState,
     risked: u64,
@@ -228,8 +233,7 @@ impl Recovery {
         let mut term = self.highest_term(own.term);
         if let Some(Risk { unix_micros, .. }) = self.consent.take().filter(|_| weighed.is_err()) {
             // All at once, since its next report may let the others elect a leader, which must know.
-            term = term.max(self.risked) + rng.random_range(LEAP..2 * LEAP);
-            term = term.max(unix_micros.saturating_sub(EPOCH).min(LATEST));
+            term = leap(term.max(self.risked), unix_micros, rng);
             self.gave_up = true;
             // Otherwise nothing is given up, so a bad disk still lacks what it lacked.
             if !is_intact {

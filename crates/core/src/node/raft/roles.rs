@@ -282,7 +282,7 @@ impl Consensus {
 
     pub(super) fn may_lead(&self, io: &Io) -> bool {
         let is_able = self.execution.applied.is_some() && !self.transfer.has_just_yielded(io.now);
-        let needed = is_able || self.election.silence(io.now) >= LAST_RESORT;
+        let needed = is_able || self.election.silence(io.now) >= LAST_RESORT && io.now >= self.aside_until;
         // In a repair a learner's log may be the best. It wins by the voters' votes alone, and then transfers the group.
         let Members { voters, learners, .. } = self.members();
         let is_eligible = voters.contains(&io.id) || learners.contains(&io.id) && self.is_before_repair();

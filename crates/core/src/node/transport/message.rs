@@ -246,6 +246,7 @@ pub(in crate::node) enum Body {
         queue_delay: u32,
         sent_at: u64,
     },
+    Abandon(crate::node::abandon::Message),
     Chunk {
         transfer: u64,
         number: u64,

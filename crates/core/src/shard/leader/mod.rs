@@ -161,7 +161,10 @@ impl Leader {
             }
             Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now)?,
             Request::Activity => self.out.reply(from, Response::Activity(Box::new(self.activity(cx.now)))),
-            _ if self.is_under_repair(cx) => self.out.send_now([Output::Dropped(from)]),
+            // An operator may need to know whose locks it has.
+            _ if self.is_under_repair(cx) && !matches!(request, Request::Locks { .. }) => {
+                self.out.send_now([Output::Dropped(from)])
+            }
             _ => _ = self.serve(cx, Call::new(from, request, cx.micros))?,
         }
         Ok(())

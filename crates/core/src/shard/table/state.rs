@@ -141,7 +141,12 @@ impl State {
                 (self.repairs.fenced_at, self.repairs.since) = (clock, self.repairs.since.max(since));
                 self.table.revoke_leases();
             }
-            Effect::Repaired(repair) => self.repairs.ended = repair,
+            Effect::Repaired(repair) => {
+                self.repairs.ended = repair;
+                // A shard that was abandoned has every verdict from now on.
+                self.verdicts_erased =
+                    self.verdicts_erased.min(header.change_log.since.max(header.retention.safe_point));
+            }
             Effect::Erase { ref range, ref kept } => {
                 header.change_log.since = Timestamp(header.change_log.since.max(header.retention.safe_point).0 + 1);
                 if range.part == Part::Verdicts {

@@ -1,0 +1,81 @@
+//! An operator gives up a shard that has no store left, and the others serve.
+
+mod cli_support;
+
+use cli_support::{Site, eventually};
+use std::fs;
+use std::process::Stdio;
+
+const ROWS: usize = 12;
+
+fn key(row: usize) -> String {
+    format!("order/{row:02}")
+}
+
+#[test]
+fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given_up() {
+    let mut site = Site::start(3, 2);
+    let keys = Vec::from_iter((0..ROWS).map(key));
+    let mut buyer = site.shell(&["--lease", "10m"]);
+    buyer.ok(&["begin", &format!("lock {}", keys.join(" "))]);
+    let locks = site.report(&["locks"])["locks"].as_array().unwrap().clone();
+    let on = |shard: u64| {
+        Vec::from_iter(locks.iter().filter(|it| it["shard"] == shard).map(|it| it["key"].as_str().unwrap()))
+    };
+    let (sound, lost) = (on(0), on(1));
+    buyer.ok(&["rollback"]);
+    // One by one, or the other shard would still have the values that a commit had carried.
+    keys.iter().for_each(|key| _ = buyer.ok(&[&format!("put {key} paid")]));
+    site.ok(&["backup", "before"]);
+    // Her primary is the shard that will be lost.
+    buyer.ok(&[
+        "begin",
+        &format!("lock {}", lost[0]),
+        &format!("lock {}", sound[1]),
+        &format!("put {} late", sound[1]),
+    ]);
+    assert!(site.refused(&["abandon-shard", "--shard", "1", "--yes"]).contains("has a store of shard 1"));
+    assert!(site.refused(&["abandon-shard", "--shard", "2", "--yes"]).contains("0 to 1"));
+
+    // Two disks are lost, and on the third the files of shard 1 are garbage.
+    let nodes = [0, 1, 2].map(|node| site.cluster.node(node).clone());
+    site.cluster.kill(2);
+    // That takes both of the others, so the first then has all of shard 0.
+    eventually(|| site.run(&["put", sound[0], "refunded"]), |ran| ran.code == 0);
+    (0..2).for_each(|node| site.cluster.kill(node));
+    let list = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let store =
+        list(nodes[0].dir.join("stores")).find(|it| it.file_name().unwrap().to_str().unwrap().starts_with("1-"));
+    list(store.unwrap()).for_each(|file| fs::write(file, "garbage").unwrap());
+    nodes[1..].iter().for_each(|node| fs::remove_dir_all(&node.dir).unwrap());
+    (0..2).for_each(|node| site.cluster.restart(node).unwrap());
+    let refusal = || site.refused(&["abandon-shard", "--shard", "1", "--yes"]);
+    eventually(refusal, |said| said.contains(&format!("{} does not answer", nodes[2].address)));
+    site.cluster.restart(2).unwrap();
+    let dry_run = || site.run(&["abandon-shard", "--shard", "1"]);
+    eventually(dry_run, |ran| ran.err.contains("repeat this with --yes"));
+    // It waits in vain for the repair to end.
+    let mut repair = site.command(&["accept-risk", &nodes[1].address, "--yes"]).stdout(Stdio::null()).spawn().unwrap();
+    eventually(|| site.run(&["status"]), |ran| ran.out.contains("abandon-shard --shard 1"));
+    eventually(dry_run, |ran| ran.code != 0 && ran.out.contains(&format!("- \"{}\"", sound[1])));
+
+    assert!(site.ok(&["abandon-shard", "--shard", "1", "--yes"]).contains("Shard 1 is empty now"));
+    eventually(|| site.run(&["status"]), |ran| ran.code == 0);
+    repair.wait().unwrap();
+    assert!(site.refused(&["abandon-shard", "--shard", "1", "--yes"]).contains("has a store of shard 1"));
+    let rows = |keys: &[&str], changed: &[(&str, &str)]| {
+        let value = |key| changed.iter().find(|(it, _)| *it == key).map_or("paid", |(_, value)| value);
+        String::from_iter(keys.iter().map(|&key| format!("{key}\t{}\n", value(key))))
+    };
+    assert_eq!(buyer.ask("commit")["ok"], false);
+    assert_eq!(site.ok(&["scan"]), rows(&sound, &[(sound[0], "refunded")]));
+
+    site.ok(&["put", lost[0], "newer"]);
+    site.ok(&["restore", "before", "--shard", "1"]);
+    (0..3).for_each(|node| site.cluster.kill(node));
+    (1..3).for_each(|node| site.cluster.restart(node).unwrap());
+    site.cluster.restart(0).unwrap();
+    let all = Vec::from_iter(keys.iter().map(String::as_str));
+    let scanned = eventually(|| site.run(&["scan"]), |ran| ran.code == 0).out;
+    assert_eq!(scanned, rows(&all, &[(sound[0], "refunded"), (lost[0], "newer")]));
+}
