@@ -11,7 +11,9 @@ use super::mend::Mend;
 use super::pacer::Pacer;
 use super::part::Part;
 use super::policy::{MAX_RUNS, SEEK_BYTES};
+use super::ranges::just_after;
 use super::scheduler::{Scheduler, Task};
+use super::table::Entry;
 use super::values::ValueReader;
 use super::version::{Stretch, Version};
 use super::{disk_waits, export, ingest, scrubber};
@@ -180,18 +182,7 @@ impl TableStore {
         let mut start = start;
         loop {
             let stretch = version.stretch(space, start, end);
-            let scanned = match stretch.holes.first() {
-                None => self
-                    .scan_stretch(&version, &stretch, start, at, visit)
-                    .map_err(|error| self.in_hole(stretch.parts[0], start, error)),
-                Some(&(part, _)) => {
-                    let mut last = start.to_vec();
-                    let mut visit = |key: &[u8], value: &[u8]| (key.clone_into(&mut last), visit(key, value)).1;
-                    let scanned = self.scan_stretch(&version, &stretch, start, at, &mut visit);
-                    scanned.map_err(|error| self.in_hole(part, &last, error))
-                }
-            };
-            let wants_more = scanned?;
+            let wants_more = self.scan_stretch(&version, &stretch, start, at, visit)?;
             match stretch.end.filter(|_| wants_more && stretch.end != end) {
                 Some(next) => start = next,
                 None => return Ok(()),
@@ -216,32 +207,44 @@ impl TableStore {
         let ordered: Vec<_> =
             memtables.iter().flat_map(|it| it.iter()).filter_map(|memtable| memtable.ordered(start, end)).collect();
         let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.from(start).peekable()).collect();
-        let (mut stored, mut values) = (version.scan(stretch, start, at)?, ValueReader::new(version.values.clone()));
+        let mut values = ValueReader::new(version.values.clone());
         let is_past = |key: &[u8]| end.is_some_and(|end| key >= end);
-        loop {
-            // Of equal keys this takes the first, which is the newest.
-            let newest = fresh.iter_mut().filter_map(|entries| entries.peek().copied()).min_by_key(|&(key, _)| key);
-            let from_table;
-            let (key, value) = match newest.filter(|&(key, _)| stored.key().is_none_or(|other| key <= other)) {
-                Some((key, value)) => {
-                    for entries in &mut fresh {
-                        entries.next_if(|&(other, _)| other == key);
+        // The last rows visited.
+        let (mut last_fresh, mut last_stored) = (None, None::<Entry>);
+        let mut scan = || {
+            let mut stored = version.scan(stretch, start, at)?;
+            loop {
+                // Of equal keys this takes the first, which is the newest.
+                let newest = fresh.iter_mut().filter_map(|entries| entries.peek().copied()).min_by_key(|&(key, _)| key);
+                let wants_more = match newest.filter(|&(key, _)| stored.key().is_none_or(|other| key <= other)) {
+                    Some((key, _)) if is_past(key) => return Ok(true),
+                    Some((key, value)) => {
+                        for entries in &mut fresh {
+                            entries.next_if(|&(other, _)| other == key);
+                        }
+                        if stored.key() == Some(key) {
+                            stored.advance()?;
+                        }
+                        visit(last_fresh.insert(key), value)
                     }
-                    if stored.key() == Some(key) {
-                        stored.advance()?;
+                    None if stored.key().is_none_or(is_past) => return Ok(true),
+                    None => {
+                        let entry = stored.advance()?.expect("it has a key");
+                        let wants_more = visit(entry.key(), values.value(&entry)?);
+                        last_stored = Some(entry);
+                        wants_more
                     }
-                    (key, value)
+                };
+                if !wants_more {
+                    return Ok(false);
                 }
-                None => {
-                    let Some(entry) = stored.advance()?.filter(|entry| !is_past(entry.key())) else { return Ok(true) };
-                    from_table = entry;
-                    (from_table.key(), values.value(&from_table)?)
-                }
-            };
-            if is_past(key) || !visit(key, value) {
-                return Ok(is_past(key));
             }
-        }
+        };
+        scan().map_err(|error| {
+            let last = last_fresh.max(last_stored.as_ref().map(Entry::key));
+            let part = stretch.holes.first().map_or(stretch.parts[0], |&(part, _)| part);
+            self.in_hole(part, &last.map_or(Bytes::copy_from_slice(start), just_after), error)
+        })
     }
 }
 

@@ -106,12 +106,18 @@ impl StoreModel {
             for start in std::iter::once(Bytes::new()).chain(store.holes().into_iter().map(|hole| hole.end)) {
                 let mut wanted = keys.range(start.clone()..).map(|(key, it)| (key, it.values().last().unwrap()));
                 let is_gone = |value: &Bytes| expired(value, self.retention.expiry(space));
+                let mut next_key = start.to_vec();
                 let scanned = store.scan(space, &start, None, &mut |key, value| {
+                    next_key = [key, &[0]].concat();
                     let next = wanted.find(|(other, value)| ***other == *key || !is_gone(value)).unwrap();
                     assert!(**next.0 == *key && **next.1 == *value, "a scan is wrong at {:?}", next.0);
                     true
                 });
-                assert!(scanned.is_err() || wanted.all(|(_, value)| is_gone(value)));
+                let end = scanned.err().map(|error| match error {
+                    StoreError::Hole { key, .. } if key >= next_key => key,
+                    error => panic!("{error:?} comes after {next_key:?}"),
+                });
+                assert!(wanted.all(|(key, value)| is_gone(value) || end.as_ref().is_some_and(|end| key >= end)));
             }
         }
         failing
