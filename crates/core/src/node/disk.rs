@@ -170,6 +170,15 @@ pub trait Store: Rows + Holes + Send {
     /// Called at every tick. The store may drop what this does not keep.
     fn set_retention(&mut self, retention: &Retention);
 
+    /// A new store with every write queued so far and no later one, which shows them when this one does. It takes no longer for a
+    /// larger store. Nothing of it need be durable before its first checkpoint. Either may be destroyed at any time.
+    fn fork(&mut self, _id: StoreId) -> Result<Box<dyn Store>, StoreError> {
+        Err(StoreError::Fatal("this store cannot be forked".into()))
+    }
+
+    /// The store may drop the rows of all other slots. It is told each time that it is opened.
+    fn set_slots(&mut self, _slots: &leasehold_proto::Slots) {}
+
     /// The bytes of writes that wait for the disk beyond the usual. The node begins to refuse new work at
     /// 32 MiB, and stops applying above 128 MiB.
     fn backlog(&self) -> usize;

@@ -52,6 +52,12 @@ struct Args {
     /// Write no seats or orders, so that the live data stays the same size.
     #[arg(long)]
     updates_only: bool,
+    /// Seconds from one scrub of each store to the next.
+    #[arg(long, default_value_t = 86_400)]
+    scrub_secs: u64,
+    /// Scrub all the time, as fast as on demand.
+    #[arg(long)]
+    scrub_now: bool,
     #[arg(long, default_value_t = rand::random())]
     seed: u64,
 }
@@ -75,7 +81,8 @@ fn main() {
     let args = Args::parse();
     let folder = tempfile::tempdir_in(&args.dir).unwrap();
     let (sender, events) = mpsc::channel();
-    let options = Options { memory_bytes: args.memory_mb << 20, ..Options::default() };
+    let scrub_period = Duration::from_secs(args.scrub_secs);
+    let options = Options { memory_bytes: args.memory_mb << 20, scrub_period, ..Options::default() };
     let mut disk =
         DataFolder::open(folder.path(), options, move |event| drop(sender.send((event, Instant::now())))).unwrap();
     let mut rng = SmallRng::seed_from_u64(args.seed);
@@ -123,6 +130,9 @@ fn main() {
                     store.checkpoint(index, NOISE[..500_000].into());
                     replica.checkpoint_index = index;
                 }
+            }
+            if args.scrub_now && index % 1_000 < 2 && !store.scrub().is_hurried {
+                store.scrub_now();
             }
             store.set_retention(&Retention::at(Timestamp(now.as_secs().saturating_sub(args.history_secs) * 1_000_000)));
         }

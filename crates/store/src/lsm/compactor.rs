@@ -9,6 +9,7 @@
 //! It moves pointers, not values. Only a compaction of a whole part has *victims*: value files with much garbage, whose
 //! remaining values it writes anew. A value thus lives exactly as long as its entry, and needs no rule of its own.
 
+use super::fork::is_foreign;
 use super::garbage::{self, Victims};
 use super::part::Part;
 use super::policy;
@@ -76,7 +77,12 @@ impl Compactor {
                 tree.commit(None, |version| _ = drop_expired(&mut version.runs[part], self.part, retention, may_go))?;
                 return Ok(true);
             }
-            if let Some(victims) = garbage::worth_collecting(runs, &version.values, retention.safe_point, expiry) {
+            let mut foreign = runs.iter().flat_map(Run::tables).filter(|table| has_foreign_rows(table)).peekable();
+            let victims = match foreign.peek().and(version.owned.as_ref()) {
+                Some(_) => Some(foreign.flat_map(|table| table.summary.values.keys().copied()).collect()),
+                None => garbage::worth_collecting(runs, &version.values, retention.safe_point, expiry),
+            };
+            if let Some(victims) = victims {
                 if self.tail.is_in(|file| victims.contains(&file)) {
                     self.tail = Tail::default();
                 }
@@ -136,6 +142,7 @@ impl Compactor {
                 let Summary { bytes, first_expiry, values, .. } = &table.summary;
                 *bytes >= table_bytes / 2
                     && *first_expiry >= settled
+                    && !(version.owned.is_some() && has_foreign_rows(table))
                     && !values.keys().any(|file| victims.contains(file))
             };
             if let Some(table) = merge.whole_table().filter(keeps) {
@@ -148,6 +155,9 @@ impl Compactor {
             }
             let Some(mut entry) = merge.advance()? else { break };
             read += entry.bytes();
+            if is_foreign(&version.owned, self.part.space(), entry.key()) {
+                continue;
+            }
             let is_over = expired(&entry.value, expiry)
                 && (holes.0.is_empty()
                     || uncovers_nothing(self.part, holes, &spanning(entry.key(), entry.key()).into()));
@@ -166,13 +176,17 @@ impl Compactor {
         let extent = writer.end_tables(&mut written)?;
         self.tail = writer.into_tail();
 
+        let owned = &version.owned;
         tree.commit(None, |version| {
+            let has_dropped_foreign_rows = owned.is_some() && *owned == version.owned;
             extent.into_iter().for_each(|extent| version.add_values(extent));
             let runs = &mut version.runs[self.part as usize];
             let output = runs.len() - below - inputs - 1;
             let inputs = output + 1..=output + inputs;
-            if runs[inputs.clone()].iter().flat_map(Run::tables).any(|table| table.is_due.load(SeqCst)) {
-                written.tables().for_each(|table| table.is_due.store(!table.summary.values.is_empty(), SeqCst));
+            let marks = runs[inputs.clone()].iter().flat_map(Run::tables).map(|table| table.marks());
+            let [is_due, is_foreign] = marks.fold([false; 2], |any, marks| [any[0] | marks[0], any[1] | marks[1]]);
+            for table in written.tables() {
+                table.set_marks([is_due && !table.summary.values.is_empty(), is_foreign && !has_dropped_foreign_rows]);
             }
             runs[output].newest.extend(written.newest.into_iter().chain(kept));
             runs[output].older.extend(written.older);
@@ -188,6 +202,10 @@ impl Compactor {
         self.compactions.extend(merge.key().is_some().then_some(compaction));
         Ok(())
     }
+}
+
+fn has_foreign_rows(table: &Table) -> bool {
+    table.has_foreign_rows.load(SeqCst)
 }
 
 /// Whether what has expired in these ranges may go, although holes lie under the runs. A deletion must hide what is in the

@@ -86,6 +86,7 @@ fn replace(scheduler: &Arc<Scheduler>, part: Part, table: &Arc<Table>, is_newest
     tracing::error!("{} is damaged, {cost}", table.path().display());
     scheduler.scrubbing.found.fetch_add(1, SeqCst);
     scheduler.reshape(part, |shape| {
+        copy.iter().for_each(|copy| copy.set_marks(table.marks()));
         shape.written.extend(copy.clone());
         // A compaction may have read it through since, or its loss may have been cut out already.
         let Some(run) = shape.runs.iter().find(|run| run.has(table)) else { return Ok(()) };

@@ -7,6 +7,7 @@
 //! event loop. A whole store is read past the block cache, which stays with the rows that transactions use. Tables that are
 //! compacted meanwhile stay on the disk until it has passed them, and value files until it ends.
 
+use super::fork::is_foreign;
 use super::part::Part;
 use super::ranges::{self, Range};
 use super::run::{Loss, Merge};
@@ -20,6 +21,7 @@ use bytes::BytesMut;
 use leasehold_core::node::holes::{self, Batch};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{Hole, NEWEST, Put, Space, StoreError};
+use leasehold_proto::Slots;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
@@ -85,6 +87,7 @@ pub struct Rows {
     spaces: VecDeque<(Space, Merge)>,
     values: ValueReader,
     retention: Retention,
+    owned: Option<Arc<Slots>>,
     /// Those of the merge that it has not passed.
     losses: Vec<Loss>,
     /// Not yet in a batch.
@@ -112,8 +115,8 @@ impl Rows {
             }
             spaces.push_back((space, Merge::new(cursors.into_iter())?));
         }
-        let values = ValueReader::new(version.values.clone());
-        Ok(Rows { spaces, values, retention, losses: Vec::new(), holes, is_key_cut_short: false })
+        let (values, owned) = (ValueReader::new(version.values.clone()), version.owned.clone());
+        Ok(Rows { spaces, values, retention, owned, losses: Vec::new(), holes, is_key_cut_short: false })
     }
 
     /// Its rows share one buffer, so the loop has little to free.
@@ -143,7 +146,7 @@ impl Rows {
             for loss in self.losses.iter().filter(|loss| loss.age <= age) {
                 self.is_key_cut_short = self.is_key_cut_short || may_have_had(loss, space, entry.key())?;
             }
-            if self.is_key_cut_short {
+            if self.is_key_cut_short || is_foreign(&self.owned, space, entry.key()) {
                 continue;
             }
             match unless_damaged(self.values.value(&entry))? {

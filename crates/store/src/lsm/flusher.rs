@@ -44,6 +44,7 @@ impl Flusher {
             let holes = filled.holes.map(|holes| Holes::bottomless(&holes.coarsened(MAX_HOLES), &tree.site.caches));
             tree.commit(None, |version| {
                 (version.runs, version.values, version.holes) = (filled.runs, filled.values.into(), holes);
+                version.slots = Some(Arc::new(filled.slots));
             })?;
         }
         let (version, index) = (tree.version(), &tree.site.caches.index);

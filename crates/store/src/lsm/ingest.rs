@@ -18,6 +18,7 @@ use crate::error::Result;
 use crate::os;
 use leasehold_core::node::holes::Batch;
 use leasehold_core::rows::{Put, Space, StoreError};
+use leasehold_proto::{SLOTS, Slots, slot};
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -31,6 +32,8 @@ pub struct Filled {
     pub runs: Runs,
     pub values: ValueFiles,
     pub holes: [Ranges; 3],
+    /// Of its rows.
+    pub slots: Slots,
 }
 
 pub fn bytes(puts: &[Put]) -> usize {
@@ -56,6 +59,7 @@ pub struct Filling {
     parts: [(RunWriter, Run); 3],
     values: ValueFiles,
     holes: [Vec<Range>; 3],
+    has_slot: Vec<bool>,
     space: Space,
     lineage: Lineage,
 }
@@ -66,7 +70,7 @@ impl Filling {
         let parts =
             Part::ALL.map(|part| (RunWriter::new(site, part, Residence::Cached, Tail::default()), Run::default()));
         let (values, holes, lineage) = Default::default();
-        Filling { parts, values, holes, space: Space::ALL[0], lineage }
+        Filling { parts, values, holes, has_slot: vec![false; SLOTS], space: Space::ALL[0], lineage }
     }
 
     pub fn add_batch(&mut self, Batch { puts, holes }: Batch) -> Result<()> {
@@ -84,6 +88,7 @@ impl Filling {
         if key.len() >= usize::from(u16::MAX) || (self.space, last) >= (space, Some((key, Reverse(version)))) {
             return Err(StoreError::Damaged("its keys are out of order or too long".into()));
         }
+        self.has_slot[slot(key)] |= space == Space::Rows;
         let part = Part::of(space, key);
         let (writer, _) = &mut self.parts[part as usize];
         writer.add(self.lineage.follow(Entry::new(key, version, value)))?;
@@ -93,7 +98,8 @@ impl Filling {
     pub fn finish(mut self) -> Result<Filled> {
         Part::ALL.into_iter().try_for_each(|part| self.end_tables(part))?;
         let runs = self.parts.map(|(_, run)| Vec::from_iter(Some(run).filter(|run| run.bytes() > 0)));
-        Ok(Filled { runs, values: self.values, holes: self.holes.map(Ranges::from_iter) })
+        let slots = (0..SLOTS).filter(|&slot| self.has_slot[slot]).collect();
+        Ok(Filled { slots, runs, values: self.values, holes: self.holes.map(Ranges::from_iter) })
     }
 
     fn end_tables(&mut self, part: Part) -> Result<()> {

@@ -10,11 +10,11 @@ use super::version::Version;
 use super::writer::Site;
 use crate::error::Result;
 use leasehold_core::node::disk::LogEnd;
+use leasehold_proto::Slots;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 /// The runs of each [`super::part::Part`].
 pub type Runs = [Vec<Run>; 3];
@@ -23,13 +23,14 @@ pub type Runs = [Vec<Run>; 3];
 pub struct Manifest {
     pub last_number: u64,
     pub checkpoint: Option<u64>,
-    /// By number, each with whether it is due to be scrubbed.
-    tables: BTreeMap<u64, (Summary, bool)>,
+    /// By number, each with its [`Table::marks`].
+    tables: BTreeMap<u64, (Summary, [bool; 2])>,
     runs: [Vec<ListedRun>; 3],
     holes: [Vec<ListedHole>; 3],
     /// No row is of a later entry.
     logged: Option<LogEnd>,
     passes: Passes,
+    slots: Option<Slots>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +63,7 @@ fn list(runs: &[Run]) -> Vec<ListedRun> {
 
 impl Manifest {
     pub fn new(last_number: u64, checkpoint: Option<u64>, version: &Version) -> Manifest {
-        let line = |table: &Arc<Table>| (table.summary.number, (table.summary.clone(), table.is_due.load(SeqCst)));
+        let line = |table: &Arc<Table>| (table.summary.number, (table.summary.clone(), table.marks()));
         let hole = |hole: &Arc<Quarantine>| ListedHole {
             range: hole.range.clone(),
             remains: list(&hole.remains),
@@ -76,14 +77,15 @@ impl Manifest {
             holes: version.holes.each_ref().map(|holes| holes.0.iter().map(hole).collect()),
             logged: version.logged,
             passes: version.passes,
+            slots: version.slots.as_deref().cloned(),
         }
     }
 
     /// Of the files in the site's folder.
     pub fn into_version(self, site: &Site) -> Result<Version> {
-        let table = |(number, (summary, is_due))| {
+        let table = |(number, (summary, marks))| {
             let table = Table::new(site, summary);
-            table.is_due.store(is_due, SeqCst);
+            table.set_marks(marks);
             (number, Arc::new(table))
         };
         let tables = BTreeMap::from_iter(self.tables.into_iter().map(table));
@@ -98,7 +100,7 @@ impl Manifest {
         let mut version = Version::new(site.caches.clone());
         version.runs = self.runs.map(runs);
         version.holes = self.holes.map(|holes| Holes(holes.into_iter().map(hole).collect()));
-        (version.logged, version.passes) = (self.logged, self.passes);
+        (version.logged, version.passes, version.slots) = (self.logged, self.passes, self.slots.map(Arc::new));
         version.find_values(site)?;
         Ok(version)
     }

@@ -128,6 +128,11 @@ impl Memtable {
         used
     }
 
+    /// Of a sealed one, with indexes of its own.
+    pub fn twin(&self) -> Memtable {
+        Memtable { writes: self.share(), ..Memtable::default() }
+    }
+
     pub fn share(&self) -> Arc<Writes> {
         self.writes.clone()
     }

@@ -20,6 +20,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
+use std::time::Duration;
 
 /// Of a peer's holes, in one mend. More are taken as fewer and wider ones, which the next mends narrow.
 const MAX_HOLES: usize = 64;
@@ -107,11 +108,19 @@ fn run(
     range: Range,
     batches: &mut impl Iterator<Item = Option<Batch>>,
 ) -> Result<()> {
+    let wait_while = |is_early: &dyn Fn() -> bool| {
+        while is_early() && scheduler.is_open() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    };
+    wait_while(&|| !scheduler.tree.has_manifest());
     let error = loop {
         let added = match batches.next() {
             Some(Some(batch)) => scheduler.touching_folder(|| fetched.add(batch)),
             None => Err(StoreError::Damaged("it was abandoned".into())),
             Some(None) => {
+                // The peer may have dropped the rows that are a fork's.
+                wait_while(&|| scheduler.is_tied.load(SeqCst));
                 // With the peer's rows on top, what is left of the hole may have nothing more to hide.
                 let install = || fetched.install(scheduler, &range.into()).and_then(|()| scheduler.heal_now());
                 return scheduler.holding_files(|| scheduler.touching_folder(install));

@@ -7,6 +7,7 @@ use super::compactor::Compactor;
 use super::examiner;
 use super::export::Reader;
 use super::flusher::{Flusher, Sealed};
+use super::fork::{self, Birth};
 use super::ingest;
 use super::memtable::Memtable;
 use super::mend;
@@ -27,6 +28,7 @@ use leasehold_core::node::disk::LogEnd;
 use leasehold_core::node::holes::Batch;
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{Hole, Put, StoreError};
+use leasehold_proto::Slots;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
@@ -49,6 +51,11 @@ pub enum Task {
     FindGaps(Vec<Bytes>),
     /// Follows a flush, so the tables hold every write that came before it.
     Export(Reader),
+    /// Follows a flush, in the parent.
+    Fork(Birth),
+    /// A fork's first.
+    BeBorn(Birth),
+    SetSlots(Slots),
     /// Freeing a large index takes a while.
     Free(#[expect(dead_code, reason = "it is here to be dropped")] Vec<Memtable>),
 }
@@ -100,6 +107,8 @@ pub struct Scheduler {
     /// The last that the node has given.
     pub logged: Mutex<Option<LogEnd>>,
     pub erased: AtomicU64,
+    /// From a fork until it is told its slots. A crash may have the fork made again, so it must keep all that the fork needs.
+    pub is_tied: AtomicBool,
     pub scrubbing: Scrubbing,
     /// Held by whoever opens or closes holes, and by the scrubber while it changes the folder.
     folder_turn: Mutex<()>,
@@ -135,6 +144,7 @@ impl Scheduler {
             fault: OnceLock::new(),
             logged: Mutex::default(),
             erased: AtomicU64::new(0),
+            is_tied: AtomicBool::new(false),
             folder_turn: Mutex::default(),
             reshapers: AtomicU64::new(0),
             alarms: AtomicU64::new(0),
@@ -152,6 +162,16 @@ impl Scheduler {
             let scheduler = self.clone();
             self.queues.flushes.push(Box::new(move || scheduler.flush_turn()));
         }
+    }
+
+    /// The tasks wait for [`Scheduler::begin_with`].
+    pub fn await_first_task(&self) {
+        self.tasks.lock().unwrap().1 = true;
+    }
+
+    pub fn begin_with(self: Arc<Self>, task: Task) {
+        self.tasks.lock().unwrap().0.push_front(task);
+        self.queues.flushes.clone().push(Box::new(move || self.flush_turn()));
     }
 
     /// Has the compactors look for something to merge or drop.
@@ -179,7 +199,7 @@ impl Scheduler {
         let alarm = self.alarms.fetch_add(1, SeqCst) + 1;
         self.mend(move |scheduler| {
             let (alarms, found) = (scheduler.alarms.load(SeqCst), scheduler.scrubbing.found.load(SeqCst));
-            if scheduler.examined.load(SeqCst) < alarm {
+            if scheduler.examined.load(SeqCst) < alarm && scheduler.tree.has_manifest() {
                 examiner::examine(scheduler)?;
                 if scheduler.scrubbing.found.load(SeqCst) > found {
                     scheduler.heal_now()?;
@@ -202,7 +222,7 @@ impl Scheduler {
 
     pub fn heal_if_due(self: &Arc<Self>) {
         let (due, wait) = &mut *self.healing.lock().unwrap();
-        if *due <= Instant::now() && self.tree.version().has_holes() {
+        if *due <= Instant::now() && self.tree.has_manifest() && self.tree.version().has_holes() {
             *wait = HEALING_WAITS[1].min(*wait * 2);
             *due = Instant::now() + *wait;
             self.mend(examiner::heal);
@@ -246,11 +266,19 @@ impl Scheduler {
 
     /// For work that keeps a version for long. The files that are replaced meanwhile go after it.
     pub fn holding_files<T>(self: &Arc<Self>, work: impl FnOnce() -> T) -> T {
-        self.holders.fetch_add(1, SeqCst);
+        self.hold_files();
         let result = work();
+        self.release_files();
+        result
+    }
+
+    pub fn hold_files(&self) {
+        self.holders.fetch_add(1, SeqCst);
+    }
+
+    pub fn release_files(self: &Arc<Self>) {
         self.holders.fetch_sub(1, SeqCst);
         self.compact();
-        result
     }
 
     /// Returns once a closed store has stopped touching its folder.
@@ -303,6 +331,13 @@ impl Scheduler {
                 _ = self.unless_damaged(self.holding_files(|| flusher.find_gaps(&self.tree, starts)))?
             }
             Task::Export(reader) => reader.start(self.clone())?,
+            Task::Fork(birth) => birth.hand_on(),
+            Task::BeBorn(birth) => birth.finish(self)?,
+            Task::SetSlots(slots) => {
+                fork::set_slots(&self.tree, slots)?;
+                self.is_tied.store(false, SeqCst);
+                self.compact();
+            }
             Task::Free(_) => {}
         }
         Ok(())
@@ -311,7 +346,7 @@ impl Scheduler {
     fn compaction_turn(self: &Arc<Self>) -> bool {
         let calls = self.calls.load(SeqCst);
         // Whoever keeps them waiting calls for them afterwards.
-        let may_work = self.reshapers.load(SeqCst) == 0 && !self.is_examining();
+        let may_work = self.reshapers.load(SeqCst) == 0 && !self.is_examining() && self.tree.has_manifest();
         let mut compactors = may_work.then(|| self.compactors.lock().unwrap());
         let work = compactors.as_mut().and_then(|compactors| self.attempt(|| self.compact_once(compactors)));
         work == Some(true) || self.calls.fetch_sub(calls, SeqCst) > calls

@@ -6,13 +6,14 @@
 use super::deletions::Deletions;
 use super::flush_plan::FlushPlan;
 use super::flusher::Sealed;
+use super::fork::Birth;
 use super::memtable::Memtable;
 use super::mend::Mend;
-use super::pacer::Pacer;
 use super::part::Part;
 use super::policy::{MAX_RUNS, SEEK_BYTES};
 use super::ranges::just_after;
 use super::scheduler::{Scheduler, Task};
+use super::shared::Shared;
 use super::table::Entry;
 use super::values::ValueReader;
 use super::version::{Stretch, Version};
@@ -20,11 +21,11 @@ use super::{disk_waits, export, ingest, scrubber};
 use crate::error::{Result, unless_damaged};
 use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
-use leasehold_core::node::disk::{LogEnd, Store};
+use leasehold_core::node::disk::{LogEnd, Store, StoreId};
 use leasehold_core::node::holes::{self, Batch, Batches, Holes, Scrub};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{EXPIRES, Hole, NEWEST, Put, REPLACES, Rows, Space, StoreError, header};
-use leasehold_proto::Timestamp;
+use leasehold_proto::{Slots, Timestamp};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -45,7 +46,7 @@ pub struct TableStore {
     /// For each part, newest first. The first takes the writes, and the others are being flushed.
     memtables: [RefCell<VecDeque<Memtable>>; 3],
     plan: FlushPlan,
-    pacer: Arc<Pacer>,
+    shared: Arc<Shared>,
     /// The sizes of the flushes whose memtables are still here, oldest first.
     sealed_bytes: RefCell<VecDeque<usize>>,
     flushes: u64,
@@ -65,15 +66,17 @@ pub struct TableStore {
     ingest: Option<Sender<Batch>>,
     /// The entry of each erasure since the store was opened.
     erasures: Vec<u64>,
+    /// For a fork of a store that had an erasure to make: what is visible until the fork has its own files.
+    visible_at_fork: Option<u64>,
 }
 
 impl TableStore {
-    pub fn new(scheduler: Arc<Scheduler>, plan: FlushPlan, pacer: Arc<Pacer>) -> TableStore {
+    pub fn new(scheduler: Arc<Scheduler>, shared: Arc<Shared>) -> TableStore {
         TableStore {
             scheduler,
             memtables: std::array::from_fn(|_| RefCell::new([Memtable::default()].into())),
-            plan,
-            pacer,
+            plan: FlushPlan::new(shared.gauges.clone()),
+            shared,
             sealed_bytes: RefCell::default(),
             flushes: 0,
             indexed_until: Cell::new(0),
@@ -86,6 +89,7 @@ impl TableStore {
             earned: Cell::default(),
             ingest: None,
             erasures: Vec::new(),
+            visible_at_fork: None,
         }
     }
 
@@ -96,7 +100,7 @@ impl TableStore {
             memtables.get_mut()[1].share()
         });
         let (bytes, filled_in) = self.plan.flushed(checkpoint.is_some());
-        let pressures = self.pacer.flushing(bytes, filled_in);
+        let pressures = self.shared.pacer.flushing(bytes, filled_in);
         self.sealed_bytes.get_mut().push_back(bytes);
         let sealed = Sealed { writes, is_read: self.flushes < self.indexed_until.get(), logged: None };
         self.flushes += 1;
@@ -290,13 +294,14 @@ impl Rows for TableStore {
     }
 
     fn visible(&self) -> u64 {
-        if self.erasures.is_empty() {
+        if self.erasures.is_empty() && self.visible_at_fork.is_none() {
             return self.visible;
         }
+        let inherited = self.visible_at_fork.filter(|_| self.scheduler.flushed.load(SeqCst) == 0);
         let pending = self.erasures.get(self.scheduler.erased.load(SeqCst) as usize);
         // The memtables from before an erasure have what it erased.
         self.free_flushed();
-        pending.map_or(self.visible, |index| index - 1)
+        inherited.or(pending.map(|index| index - 1)).unwrap_or(self.visible)
     }
 }
 
@@ -436,6 +441,28 @@ impl Store for TableStore {
             self.flush(None);
         }
         self.scheduler.compact();
+    }
+
+    fn fork(&mut self, id: StoreId) -> Result<Box<dyn Store>> {
+        let visible = self.visible();
+        self.flush(None);
+        let tree = self.shared.empty_tree(id);
+        tree.amend(|version| version.clone_from(&self.scheduler.tree.version()));
+        let mut fork = TableStore::new(self.shared.add(id, tree), self.shared.clone());
+        for (theirs, ours) in fork.memtables.iter_mut().zip(&mut self.memtables) {
+            theirs.get_mut().extend(ours.get_mut().iter().skip(1).map(Memtable::twin));
+        }
+        // They count in the parent's backlog.
+        fork.sealed_bytes.get_mut().resize(self.sealed_bytes.get_mut().len(), 0);
+        fork.flushes = self.sealed_bytes.get_mut().len() as u64;
+        (fork.visible, fork.visible_at_fork) = (self.visible, (visible < self.visible).then_some(visible));
+        fork.logged = self.logged.map(|_| LogEnd::default());
+        self.submit(Task::Fork(Birth::new(self.scheduler.clone(), fork.scheduler.clone(), fork.flushes)));
+        Ok(Box::new(fork))
+    }
+
+    fn set_slots(&mut self, slots: &Slots) {
+        self.submit(Task::SetSlots(slots.clone()));
     }
 
     /// Reads see every write, so this counts what waits behind the flush that is running, and for compaction.

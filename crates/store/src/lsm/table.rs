@@ -161,6 +161,8 @@ pub struct Table {
     is_suspect: AtomicBool,
     /// The scrubber's pass has yet to check it.
     pub is_due: AtomicBool,
+    /// It may have rows of slots that have been split off.
+    pub has_foreign_rows: AtomicBool,
 }
 
 impl Drop for Table {
@@ -218,8 +220,25 @@ fn measure(path: &Path) -> Result<(u64, u64)> {
 impl Table {
     pub fn new(site: &Site, summary: Summary) -> Table {
         let (path, id) = (path(&site.folder, summary.number), site.caches.new_id());
-        let (opened, is_suspect, is_due) = Default::default();
-        Table { summary, path, caches: site.caches.clone(), id, opened, is_suspect, is_due }
+        let (opened, is_suspect, is_due, has_foreign_rows) = Default::default();
+        Table { summary, path, caches: site.caches.clone(), id, opened, is_suspect, is_due, has_foreign_rows }
+    }
+
+    /// The same file under another store's name for it. The two share their cached blocks.
+    pub fn linked_in(&self, site: &Site) -> Table {
+        let mut table = Table::new(site, self.summary.clone());
+        table.id = self.id;
+        table.set_marks(self.marks());
+        table
+    }
+
+    pub fn marks(&self) -> [bool; 2] {
+        [&self.is_due, &self.has_foreign_rows].map(|mark| mark.load(Ordering::SeqCst))
+    }
+
+    pub fn set_marks(&self, [is_due, has_foreign_rows]: [bool; 2]) {
+        self.is_due.store(is_due, Ordering::SeqCst);
+        self.has_foreign_rows.store(has_foreign_rows, Ordering::SeqCst);
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -423,7 +442,6 @@ impl TableWriter {
         summary.expiring = summary.entries.saturating_sub(of.entries - of.expiring);
         (summary.replacing, summary.replaced_bytes) = (of.replacing, of.replaced_bytes);
         (summary.first_expiry, summary.last_expiry) = (of.first_expiry, of.last_expiry);
-        copy.is_due.store(original.is_due.load(Ordering::SeqCst), Ordering::SeqCst);
         Ok(copy)
     }
 }

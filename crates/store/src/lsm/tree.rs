@@ -15,7 +15,7 @@ use crate::file;
 use bytes::Bytes;
 use leasehold_core::rows::StoreError;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
@@ -28,6 +28,7 @@ pub struct Tree {
     files: Mutex<Files>,
     /// That of the durable manifest. Held only to move the pointer, so the event loop never waits for the disk here.
     version: Mutex<Arc<Version>>,
+    has_manifest: AtomicBool,
     pub lacks_checkpoint: AtomicBool,
 }
 
@@ -38,7 +39,6 @@ struct Files {
     values: BTreeMap<u64, Arc<ValueFile>>,
     checkpoint: Option<u64>,
     kept_checkpoint: Option<Bytes>,
-    has_manifest: bool,
     /// After a failed write of the manifest nobody knows what it names.
     fault: Option<StoreError>,
 }
@@ -59,7 +59,8 @@ impl Tree {
     /// An empty tree. [`Tree::load`] or [`Tree::create`] must come next.
     pub fn new(site: Site) -> Tree {
         let version = Mutex::new(Arc::new(Version::new(site.caches.clone())));
-        Tree { site, files: Mutex::default(), version, lacks_checkpoint: AtomicBool::new(false) }
+        let (files, has_manifest, lacks_checkpoint) = Default::default();
+        Tree { site, files, version, has_manifest, lacks_checkpoint }
     }
 
     /// Whether [`Tree::create`] has ever finished here.
@@ -70,7 +71,20 @@ impl Tree {
 
     pub fn create(&self) -> Result<()> {
         file::create_folder(&self.site.folder)?;
-        self.commit(None, |version| version.passes = Passes::of_new_store())
+        self.commit(None, |version| version.passes = Passes::of_new_store())?;
+        self.has_manifest.store(true, SeqCst);
+        Ok(())
+    }
+
+    /// Takes over a folder that has this version's files.
+    pub fn create_from(&self, draft: &Path, version: Version) -> Result<()> {
+        file::write(&manifest::path(draft), &Manifest::new(self.site.last_number.load(SeqCst), None, &version))?;
+        std::fs::rename(draft, &self.site.folder).writing(&self.site.folder)?;
+        file::sync_parent(&self.site.folder)?;
+        self.adopt(version.tables(), &version.values);
+        self.publish(version);
+        self.has_manifest.store(true, SeqCst);
+        Ok(())
     }
 
     /// Reads the folder, and returns its checkpoint.
@@ -84,8 +98,8 @@ impl Tree {
         manifest.checkpoint.zip(checkpoint.as_ref()).map(|(number, contents)| files.set_checkpoint(number, contents));
         let version = manifest.into_version(&self.site)?;
         files.add(version.tables(), &version.values);
-        files.has_manifest = true;
         self.publish(version);
+        self.has_manifest.store(true, SeqCst);
         // The last process may have died before the manifest's name was durable, and the WAL is trimmed by it.
         file::sync_parent(&path)?;
         self.remove_litter(&files)?;
@@ -109,7 +123,6 @@ impl Tree {
         file::write(&manifest::path(&self.site.folder), &manifest)
             .inspect_err(|fault| files.fault = Some(fault.clone()))?;
         files.add(version.tables(), &version.values);
-        files.has_manifest = true;
         self.publish(version);
         let replaced = number.zip(checkpoint).and_then(|(number, contents)| files.set_checkpoint(number, &contents));
         self.lacks_checkpoint.fetch_and(replaced.is_none(), SeqCst);
@@ -118,7 +131,7 @@ impl Tree {
     }
 
     pub fn has_manifest(&self) -> bool {
-        self.files.lock().unwrap().has_manifest
+        self.has_manifest.load(SeqCst)
     }
 
     /// For files that have been written, and that no manifest may come to name. They go once nobody uses them.

@@ -13,7 +13,7 @@ use crate::error::{At, Result, damaged, unless_missing};
 use crate::{file, os};
 use leasehold_core::rows::HEADER_BYTES;
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 
@@ -34,8 +34,10 @@ pub struct Spares(Mutex<Vec<(PathBuf, u64)>>);
 impl Spares {
     /// Takes the `emptied` ones, and removes those that are too many beside the files `in_use`.
     pub fn keep(&self, emptied: Vec<PathBuf>, in_use: &ValueFiles) -> Result<()> {
+        // A file with another link is a fork's too, and so counts as too large for any room.
+        let bytes = |about: fs::Metadata| if about.nlink() == 1 { about.len() } else { u64::MAX };
         let measure =
-            |path: PathBuf| Ok(unless_missing(fs::metadata(&path)).writing(&path)?.map(|it| (it.len(), path)));
+            |path: PathBuf| Ok(unless_missing(fs::metadata(&path)).writing(&path)?.map(|it| (bytes(it), path)));
         let emptied = emptied.into_iter().map(measure).collect::<Result<Vec<_>>>()?;
         let (mut spares, mut room) = (self.0.lock().unwrap(), total_bytes(in_use) / SPARE_SHARE);
         spares.extend(emptied.into_iter().flatten().map(|(bytes, path)| (path, bytes)));

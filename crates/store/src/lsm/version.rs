@@ -14,7 +14,7 @@ use crate::error::{At, Result, unless_missing};
 use bytes::Bytes;
 use leasehold_core::node::disk::LogEnd;
 use leasehold_core::rows::{NEWEST, Space, StoreError, expired};
-use leasehold_proto::Timestamp;
+use leasehold_proto::{Slots, Timestamp};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -35,6 +35,10 @@ pub struct Version {
     /// No row is of a later entry.
     pub logged: Option<LogEnd>,
     pub passes: Passes,
+    /// If it is known, the rows of other slots are only in tables that are marked so.
+    pub slots: Option<Arc<Slots>>,
+    /// The rows of other slots may be dropped. The node says so anew after each start.
+    pub owned: Option<Arc<Slots>>,
     /// How often holes have been opened or closed.
     pub reshapes: u64,
     caches: Arc<Caches>,
@@ -51,6 +55,8 @@ impl Version {
             holes: Default::default(),
             logged: None,
             passes: Passes::default(),
+            slots: None,
+            owned: None,
             reshapes: 0,
             caches,
             seeds: rand::random(),

@@ -9,6 +9,7 @@ mod harness;
 mod model;
 mod old_data;
 mod read_errors;
+mod reshaping;
 #[path = "../disk/sales.rs"]
 #[allow(dead_code)]
 mod sales;

@@ -1,4 +1,4 @@
-//! Only bytes that were read and fail their check are damage.
+//! In the WAL, a manifest or a checkpoint, only bytes that were read and fail their check are damage.
 
 use crate::harness::*;
 use crate::system::{Call, System};

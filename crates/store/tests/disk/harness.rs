@@ -113,6 +113,14 @@ pub fn finish(mend: &mut dyn Mend) -> Result<(), StoreError> {
     when_ready("the mend has ended", || mend.poll())
 }
 
+pub fn mend_from(store: &mut dyn Store, peer: &mut dyn Store) {
+    for hole in store.holes() {
+        let mut mend = store.begin_mend(hole.clone());
+        read_out(peer, Some(hole)).into_iter().for_each(|batch| mend.add(batch));
+        finish(&mut *mend).unwrap();
+    }
+}
+
 pub fn scrub(store: &mut dyn Store) {
     store.scrub_now();
     eventually("the pass has ended", || !store.scrub().is_hurried && !store.is_examining());

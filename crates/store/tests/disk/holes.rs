@@ -91,14 +91,6 @@ fn flip_in(kind: &'static str, at: u64) -> impl FnOnce(&Path) {
     move |root| flip(&paths(root, kind)[0], at)
 }
 
-fn mend_from(store: &mut dyn Store, peer: &mut dyn Store) {
-    for hole in store.holes() {
-        let mut mend = store.begin_mend(hole.clone());
-        read_out(peer, Some(hole)).into_iter().for_each(|batch| mend.add(batch));
-        finish(&mut *mend).unwrap();
-    }
-}
-
 #[test]
 fn a_bad_block_costs_only_its_own_rows_and_a_peer_gives_them_back() {
     let (replica, mut peer) =

@@ -4,6 +4,7 @@ mod damage;
 mod deleted;
 mod export;
 mod folder;
+mod forks;
 mod harness;
 mod holes;
 mod model;

@@ -86,7 +86,6 @@ impl StoreModel {
     }
 
     /// Panics at a wrong answer, also in a scan up to where it fails. Returns the keys whose newest version fails to read.
-    #[allow(dead_code, reason = "not every test program has holes")]
     pub fn check_keys(&self, store: &dyn Store) -> BTreeSet<(Space, Bytes)> {
         let mut failing = BTreeSet::new();
         for (space, keys) in Space::ALL.into_iter().zip(&self.spaces) {
