@@ -301,11 +301,14 @@ impl Coordinator {
                 world.router.hint(from, group, term, leader);
             }
             Notice::Committed => world.router.outputs.push_back(Output::FeedNews),
-            Notice::Wanted { group, txn } => {
+            Notice::Wanted { group, txn } | Notice::Written { group, txn } => {
                 let Some(handle) = world.heartbeats.find(txn) else { return };
                 if let Some(acquire) = self.entries.get_mut(&handle).and_then(|entry| entry.running.as_mut()?.acquire())
                 {
-                    acquire.wanted(world, group);
+                    match notice {
+                        Notice::Wanted { .. } => acquire.wanted(world, group),
+                        _ => acquire.written(group),
+                    }
                     self.advance(handle);
                 }
             }

@@ -209,6 +209,11 @@ pub enum Notice {
         group: GroupId,
         txn: TxnId,
     },
+    /// A row of a request with [`Wait::Listen`] may have changed. Advice, sent once.
+    Written {
+        group: GroupId,
+        txn: TxnId,
+    },
     /// Somebody waits for the verdict on what the transaction holds here. Advice, sent once.
     Awaited {
         group: GroupId,

@@ -206,6 +206,9 @@ pub enum Wait {
     Never,
     /// Takes the first of these groups whose keys are all free and as expected, or none.
     First(Box<Groups>),
+    /// Takes nothing, for a call that waits at another shard. It is refused if a row is not as expected. Otherwise the answer is
+    /// [`crate::Response::Done`], and a write to one of the rows within a second or two brings a [`crate::Notice::Written`].
+    Listen,
 }
 
 /// Groups of a request's keys, which may overlap.

@@ -178,9 +178,7 @@ fn a_detach_that_is_refused_as_invalid_changes_nothing() {
     assert!(keeps_the_seat("9223372036854775800"), "the seat has gone");
 }
 
-/// An open bug: journal/lock-if-waited.md.
 #[test]
-#[should_panic(expected = "she still waits")]
 fn a_waiter_hears_at_once_that_a_row_on_another_shard_is_sold() {
     let hears_within = |time: &str| {
         // Each row is on the shard at which she waits once.

@@ -201,6 +201,13 @@ impl Acquire {
         }
     }
 
+    /// A row on `shard` of which it expects something may have changed.
+    pub fn written(&mut self, shard: GroupId) {
+        if let Plan::InOrder(plan) = &mut self.plan {
+            plan.written(shard);
+        }
+    }
+
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         if let Stage::Fetching(read) = &mut self.stage {
             read.reply(txn, world, reply);
@@ -210,7 +217,7 @@ impl Acquire {
             return refresh.reply(txn, world, reply);
         }
         if let Plan::InOrder(plan) = &mut self.plan
-            && let Some(result) = plan.looked(&reply)
+            && let Some(result) = plan.listened(&reply)
         {
             self.reading.failure = self.reading.failure.take().or(result.err());
             return;

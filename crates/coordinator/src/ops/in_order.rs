@@ -7,11 +7,10 @@
 //!
 //! Every shard is tried at once, which is a single round when nobody is in the way. Within a shard,
 //! keys that do not fit in one request are taken in key order. While the call waits it sends nothing,
-//! unless it expects values on higher shards: no line would tell it that those have changed, so it reads them now and then.
+//! unless it expects values on higher shards: no line would tell it that those have changed, so it listens there.
 
 use super::acquire::StartTs;
 use super::{Advance, Progress, by_shard, pending};
-use crate::router::Target;
 use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
@@ -20,8 +19,9 @@ use leasehold_proto::*;
 /// A wait that has run out ends with one more try, whose refusal names the key and its holder. It gets this long.
 const LAST_TRY: Micros = 200 * MS;
 
-/// How often a waiting call reads the rows that it neither holds nor stands in line for, if it expects something of them.
-const LOOK_AGAIN: Micros = 1_000 * MS;
+/// How often a waiting call asks about the rows that it neither holds nor stands in line for, if it expects something of them.
+/// Their shards say when to ask sooner, unless that word is lost.
+const LISTEN_AGAIN: Micros = 1_000 * MS;
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -50,8 +50,9 @@ struct Part {
     /// The key at which its shard has found somebody in the way, since its last grant. Keys that the call has given back, or
     /// has not asked for, are missing without that.
     blocked_at: Option<usize>,
-    /// The open read of its rows, and the key that this or the next one starts at.
-    look: (Option<u64>, usize),
+    /// The open questions about its expected rows, and when to ask again.
+    listening: Vec<u64>,
+    listen_at: Micros,
 }
 
 impl Part {
@@ -71,7 +72,7 @@ impl Part {
         if let State::Asking { call, .. } = self.state {
             txn.close_call(world, call);
         }
-        self.stop_looking(txn, world);
+        self.stop_listening(txn, world);
         if self.asked > 0 {
             txn.release(world, self.shard, &self.keys[..self.asked]);
         }
@@ -88,8 +89,9 @@ impl Part {
         self.keys[self.found.len()..].iter().filter(|(_, expect)| *expect != Expect::Any && expect.share().is_none())
     }
 
-    fn stop_looking(&mut self, txn: &mut Transaction, world: &mut World) {
-        self.look.0.take().into_iter().for_each(|call| txn.close_call(world, call));
+    fn stop_listening(&mut self, txn: &mut Transaction, world: &mut World) {
+        self.listening.drain(..).for_each(|call| txn.close_call(world, call));
+        self.listen_at = 0;
     }
 
     /// A queue says that one of the keys is contended, and only a short request says which.
@@ -113,7 +115,6 @@ pub(super) struct InOrder {
     earlier_seq: Option<u32>,
     /// The first part after the prefix has been found to be held by another.
     is_blocked: bool,
-    look_at: Micros,
 }
 
 impl InOrder {
@@ -128,20 +129,12 @@ impl InOrder {
             state: State::Idle,
             wanted: false,
             blocked_at: None,
-            look: (None, 0),
+            listening: Vec::new(),
+            listen_at: 0,
         };
         let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(part).collect();
         let wait_until = (wait > 0).then(|| world.now().saturating_add(wait));
-        InOrder {
-            parts,
-            prefix: 0,
-            wait_until,
-            last_try: None,
-            earlier,
-            earlier_seq: None,
-            is_blocked: false,
-            look_at: world.now() + LOOK_AGAIN,
-        }
+        InOrder { parts, prefix: 0, wait_until, last_try: None, earlier, earlier_seq: None, is_blocked: false }
     }
 
     pub fn primary(&self, world: &World) -> Option<GroupId> {
@@ -216,35 +209,35 @@ impl InOrder {
         }
     }
 
-    /// Takes the reply if it is to a read of expected rows. Fails if one of them differs.
-    pub fn looked(&mut self, reply: &Reply) -> Option<Result<(), Error>> {
-        let part = self.parts.iter_mut().find(|part| part.look.0 == Some(reply.id))?;
-        part.look.0 = None;
-        let Response::Values { values, .. } = &reply.response else { return Some(Ok(())) };
-        let mut rows = part.expected().skip(part.look.1).zip(values);
-        let differing =
-            rows.find(|((_, expect), value)| !expect.allows(value.as_deref())).map(|((key, _), _)| key.clone());
-        drop(rows);
-        part.look.1 += values.len();
-        Some(differing.map_or(Ok(()), |key| Err(Error::Unexpected { key })))
+    pub fn written(&mut self, shard: GroupId) {
+        self.part(shard).into_iter().for_each(|part| part.listen_at = 0);
     }
 
-    /// Returns when to look again.
-    fn look(&mut self, txn: &mut Transaction, world: &mut World) -> Micros {
-        let (is_due, mut next) = (world.now() >= self.look_at, Micros::MAX);
-        if is_due {
-            self.look_at = world.now() + LOOK_AGAIN;
-        }
+    /// Takes the reply if it is about expected rows. Fails if one of them differs.
+    pub fn listened(&mut self, reply: &Reply) -> Option<Result<(), Error>> {
+        let part = self.parts.iter_mut().find(|part| part.listening.contains(&reply.id))?;
+        part.listening.retain(|&call| call != reply.id);
+        Some(match &reply.response {
+            Response::Unexpected { key } => Err(Error::Unexpected { key: key.clone() }),
+            _ => Ok(()),
+        })
+    }
+
+    /// Returns when to do so again.
+    fn listen(&mut self, txn: &mut Transaction, world: &mut World) -> Micros {
+        let mut next = Micros::MAX;
         for part in self.parts.iter_mut().filter(|part| part.state == State::Missed && part.expected().next().is_some())
         {
-            next = self.look_at;
-            if is_due {
-                part.stop_looking(txn, world);
-                let from = if part.expected().nth(part.look.1).is_some() { part.look.1 } else { 0 };
-                let keys = Vec::from_iter(part.expected().skip(from).map(|(key, _)| key.clone()));
-                let get = Get { at: Timestamp::NONE, keys: chunk::first(&keys).to_vec() };
-                part.look = (Some(txn.call(world, Target::Leader(part.shard), Request::Get(get))), from);
+            if world.now() >= part.listen_at {
+                part.stop_listening(txn, world);
+                part.listen_at = world.now() + LISTEN_AGAIN;
+                for keys in chunk::all(&Vec::from_iter(part.expected().cloned())) {
+                    let request = txn.lock_request(part.shard, Timestamp::NONE, false);
+                    let request = Request::Lock(Lock { keys: keys.to_vec(), wait: Wait::Listen, ..request });
+                    part.listening.push(txn.call_shard(world, part.shard, request));
+                }
             }
+            next = next.min(part.listen_at);
         }
         next
     }
@@ -297,7 +290,7 @@ impl InOrder {
         }
         let queued = self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. }));
         if queued || self.last_try.is_some() && self.held_key().is_some() {
-            return Ok(Progress::Until(wake.min(self.look(txn, world))));
+            return Ok(Progress::Until(wake.min(self.listen(txn, world))));
         }
         pending::<()>(world, give_up_at).map(|_| Progress::Until(wake.min(give_up_at)))
     }
@@ -366,7 +359,7 @@ impl InOrder {
         }
         let yielding = index > self.prefix && !self.earlier && self.wait_until.is_some();
         let part = &mut self.parts[index];
-        part.stop_looking(txn, world);
+        part.stop_listening(txn, world);
         let keys = chunk::first(&part.keys[part.found.len()..]).to_vec();
         part.asked = part.asked.max(part.found.len() + keys.len());
         let lock = Lock { keys, wait, yielding, ..start.request(txn, part.shard) };

@@ -53,6 +53,13 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
         let free = take_first(s, call, ask, usize::MAX, fx)?.rows;
         return Ok(Response::Free(free.into_iter().map(|(index, _)| index as u32).collect()).into());
     }
+    if lock.wait == Wait::Listen {
+        let held: List<_> = lock.keys.iter().map(|(key, _)| s.state.table.find(key)).collect();
+        fx.in_the_way.extend(held.iter().flatten().map(|held| held.holder.txn.id).filter(|&holder| holder != txn.id));
+        check_expectations(s, call, lock, &held)?;
+        fx.listens = Some(lock);
+        return Ok(Outcome::Advice(Response::Done));
+    }
     let (last_seq, waiting) = (holder.map_or(0, |it| it.seq), s.queues.waiter(txn.id).map(|it| &it.request));
     if lock.seq < last_seq.max(waiting.map_or(0, |waiting| waiting.seq)) {
         return Ok(Outcome::Ignore);
@@ -281,7 +288,7 @@ fn check_expectations(s: &Snapshot, call: &Call, lock: &Lock, held: &[Option<Hel
         let adders = s.state.counters.get(key).into_iter().flat_map(|counter| counter.in_doubt(at));
         match read::await_writers(s, writer.into_iter(), adders, at) {
             Ok(()) => return Err(refusal),
-            Err(_) if !matches!(lock.wait, Wait::InLine { .. }) => {}
+            Err(_) if !matches!(lock.wait, Wait::InLine { .. } | Wait::Listen) => {}
             Err(wait) if call.fresh.is_some() => return Err(wait),
             Err(_) if s.oracle.is_prompt(s.cx.micros) => return Err(Until::Timestamp.into()),
             Err(_) => {}

@@ -67,6 +67,8 @@ pub struct Effects<'a> {
     /// It gives up its place in line.
     pub leaves: Option<TxnId>,
     pub given: Option<Given>,
+    /// Its caller is told when one of its rows is written.
+    pub listens: Option<&'a Lock>,
     /// Their verdicts are wanted.
     pub in_the_way: SmallVec<[TxnId; 2]>,
     /// A counter that refused the request, and one that has many deltas waiting to be folded.

@@ -50,6 +50,9 @@ impl Leader {
                 self.questions.may_end(cx.now, txn, None);
             }
         }
+        if let Some((lock, caller)) = effects.listens.zip(caller) {
+            lock.keys.iter().for_each(|(key, _)| self.expectations.add(key, caller, lock.txn.id));
+        }
         effects.in_the_way.dedup();
         effects.in_the_way.iter().for_each(|&txn| self.suspect(txn, cx.now, caller));
         effects.short_of.into_iter().for_each(|key| self.questions.short_of(key, caller));
@@ -110,7 +113,12 @@ impl Leader {
     fn log(&mut self, txn: TxnId, change: &Change) {
         self.state.change(txn, change, &mut self.puts);
         self.out.entry().add_change(txn, change);
-        self.puts.drain().for_each(|put| self.overlay.put(put, self.out.entries()));
+        for put in self.puts.drain() {
+            for (caller, txn) in self.expectations.written(&put.key) {
+                self.out.send_now([Output::Notice(caller, Notice::Written { group: self.id, txn })]);
+            }
+            self.overlay.put(put, self.out.entries());
+        }
     }
 
     fn taken(&mut self, row: &Target) {

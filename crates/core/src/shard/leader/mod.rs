@@ -24,6 +24,7 @@ use super::table::effect::Effect;
 use super::table::state::State;
 use super::timestamps::Timestamps;
 use super::waits::deadlock::{Detector, Remedy};
+use super::waits::expectations::Expectations;
 use super::waits::graph::Graph;
 use super::waits::listeners::Listeners;
 use super::waits::parked::{Event, Parked};
@@ -56,6 +57,7 @@ pub struct Leader {
     parked: Parked,
     withdrawn: Withdrawn,
     listeners: Listeners,
+    expectations: Expectations,
     deadlocks: Detector,
     leases: Leases,
     inquiries: Inquiries,
@@ -95,6 +97,7 @@ impl Leader {
             parked: Parked::default(),
             withdrawn,
             listeners: Listeners::default(),
+            expectations: Expectations::default(),
             deadlocks: Detector::new(id),
             inquiries: Inquiries::default(),
             questions: Questions::new(cx, id),
@@ -550,6 +553,7 @@ impl Leader {
         }
         self.tick_repair(cx);
         self.withdrawn.tick();
+        self.expectations.tick();
         self.parked.tick(cx.micros);
         self.oracle.tick(cx.micros);
         self.questions.want_debtors(cx.now, &self.state);

@@ -13,9 +13,11 @@
 //! | | For a heartbeat, the next entry of renewals | With the [leases](super::lease) |
 //!
 //! All but the first are in the leader's memory alone, and end with its term. A consumer of the feed that finds nothing
-//! does not wait: it is answered, and is then one of the [listeners] for the next commit.
+//! does not wait: it is answered, and is then one of the [listeners] for the next commit. Nor does a lock call
+//! that waits at another shard, and has [expectations] here.
 
 pub mod deadlock;
+pub mod expectations;
 pub mod graph;
 pub mod listeners;
 mod pace;
