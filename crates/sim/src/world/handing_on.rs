@@ -24,7 +24,8 @@ impl World {
                 (detach.answered, detach.handle, record.let_go) = (Some(self.now), Some(handle), None);
                 let unlocked = record.writes.keys().filter(|key| record.locks.iter().all(|(held, _)| held != *key));
                 record.locks.extend(Vec::from_iter(unlocked.map(|key| (key.clone(), self.now))));
-                record.reservations.extend(record.deltas.keys().map(|key| (key.clone(), self.now)));
+                let shares = record.deltas.keys().filter(|key| record.locks.iter().all(|(held, _)| held != *key));
+                record.reservations.extend(shares.map(|key| (key.clone(), self.now)));
             }
             Err(_) if lease != Lease::Lost => (record.detach, record.let_go) = (None, None),
             _ => {}

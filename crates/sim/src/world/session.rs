@@ -346,7 +346,8 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
             txn.refusals.push(Refusal { key, expected, answered: now });
         }
         (Op::Take { key, amount, .. }, Ok(_)) => {
-            txn.reservations.extend((!txn.writes.contains_key(&key)).then(|| (key.clone(), now)));
+            let is_own = txn.writes.contains_key(&key) || txn.locks.iter().any(|(held, _)| *held == key);
+            txn.reservations.extend((!is_own).then(|| (key.clone(), now)));
             txn.count(key, -(amount as i64));
         }
         (Op::Commit { .. }, Ok(Answer::Timestamp(committed))) => {
