@@ -236,6 +236,28 @@ def test_echoes_that_cross_the_last_answer_are_read(cluster: Cluster) -> None:
             assert RESET not in client.read_until(PING, 1)
 
 
+def test_a_burst_of_small_messages_does_not_close_the_connection(cluster: Cluster, spawn: Spawn) -> None:
+    def frame(request: gateway_pb2.Request) -> bytes:
+        body = request.ByteSize().to_bytes(5) + request.SerializeToString()
+        return len(body).to_bytes(3) + bytes([DATA, 0]) + (1).to_bytes(4) + body
+
+    gateway = Gateway(spawn, cluster.endpoints)
+    with contextlib.closing(Frames(gateway.address)) as client:
+        client.read_until(SETTINGS, 1)
+        client.send(SETTINGS, 1, 0, b"")
+        # Frames of an unknown type make TCP's buffers grow, so that the gateway finds all the messages at once.
+        client._socket.sendall(((2**14).to_bytes(3) + bytes([0xFF, 0]) + bytes(4 + 2**14)) * 2_000)
+        client.send(PING, 0, 0, bytes(8))
+        client.read_until(PING, 1)
+        gateway.process.send_signal(signal.SIGSTOP)
+        threading.Timer(0.5, gateway.process.send_signal, [signal.SIGCONT]).start()
+        client.call(1, "Transact")
+        first = frame(gateway_pb2.Request(options=gateway_pb2.Options(lease_ms=60_000)))
+        last = frame(gateway_pb2.Request(rollback=gateway_pb2.Empty()))
+        client._socket.sendall(first + frame(gateway_pb2.Request(pong=1)) * 30_000 + last)
+        assert DATA in client.read_until(HEADERS, 1)
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="only there is the socket's queue kept short")
 def test_another_stream_passes_a_large_row_on_a_slow_link(cluster: Cluster, db: leasehold.Client, key: str) -> None:
     db.put(key, bytes(2**20))

@@ -14,6 +14,10 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::transport::server::Connected;
 
+/// A connection lets its streams read once it has taken in this much. The `h2` crate closes one that has about 17,000 small
+/// frames waiting, and would read on for as long as the socket has any.
+const TURN_BYTES: usize = 32 << 10;
+
 /// What a connection's calls know of it.
 #[derive(Clone)]
 pub struct Caller {
@@ -50,6 +54,8 @@ pub struct Connection<T> {
     socket: T,
     caller: Caller,
     backoff: Backoff,
+    /// Since it last had to wait.
+    read_bytes: usize,
     _place: OwnedSemaphorePermit,
 }
 
@@ -67,6 +73,7 @@ impl<T: AsRawFd + Unpin> Connection<T> {
             socket,
             caller: Caller { address, longest: LongestLease::default(), groups, credential },
             backoff: Backoff::default(),
+            read_bytes: 0,
             _place: place,
         }
     }
@@ -90,7 +97,14 @@ impl<T: AsyncRead + AsRawFd + Unpin> AsyncRead for Connection<T> {
         if self.caller.credential.as_ref().is_some_and(|credential| credential.is_withdrawn()) {
             return Poll::Ready(Err(io::ErrorKind::PermissionDenied.into()));
         }
-        self.tuned(cx).poll_read(cx, buf)
+        if self.read_bytes >= TURN_BYTES {
+            self.read_bytes = 0;
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let (before, polled) = (buf.filled().len(), self.tuned(cx).poll_read(cx, buf));
+        self.read_bytes = if polled.is_ready() { self.read_bytes + buf.filled().len() - before } else { 0 };
+        polled
     }
 }
 
