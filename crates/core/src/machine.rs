@@ -96,6 +96,8 @@ pub enum GroupMessage {
         repair: u64,
         at: Timestamp,
         epoch: u64,
+        /// Here and in the next answer: that of its last split, whose child must be asked too.
+        layout: Layout,
     },
     /// To every primary: shard `from` may have lost entries from before the term `repair` and the timestamp `at`.
     Fence {
@@ -107,6 +109,7 @@ pub enum GroupMessage {
     Fenced {
         from: GroupId,
         repair: u64,
+        layout: Layout,
     },
     /// From the meta group: keep this, and the verdicts of these transactions.
     Retain(Retention, Vec<TxnId>),

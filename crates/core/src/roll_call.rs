@@ -1,7 +1,7 @@
 //! How a repaired group asks every shard's leader, until each has answered.
 
 use crate::machine::{GroupMessage, Output, Route};
-use leasehold_proto::GroupId;
+use leasehold_proto::{GroupId, Layout};
 use std::collections::BTreeSet;
 
 const ASK_AGAIN_MICROS: u64 = 200_000;
@@ -10,12 +10,14 @@ pub struct RollCall {
     /// The first term after the loss. Answers echo it, so none is from before.
     pub term: u64,
     awaited: BTreeSet<GroupId>,
+    /// The shards that are known to have been born.
+    layout: Layout,
     ask_at: u64,
 }
 
 impl RollCall {
-    pub fn new(term: u64, shards: usize) -> RollCall {
-        RollCall { term, awaited: (0..shards as GroupId).collect(), ask_at: 0 }
+    pub fn new(term: u64, layout: Layout) -> RollCall {
+        RollCall { term, awaited: (0..layout).collect(), layout, ask_at: 0 }
     }
 
     /// The questions that are due.
@@ -27,8 +29,10 @@ impl RollCall {
         self.awaited.iter().map(|&shard| Output::Group(shard, Route::Leader, question.clone())).collect()
     }
 
-    /// Returns whether all have answered now.
-    pub fn answered(&mut self, shard: GroupId, term: u64) -> bool {
+    /// Returns whether all have answered now. The answer may tell of a child that is not in the roll yet.
+    pub fn answered(&mut self, shard: GroupId, term: u64, layout: Layout) -> bool {
+        self.awaited.extend(self.layout..layout);
+        self.layout = self.layout.max(layout);
         term == self.term && self.awaited.remove(&shard) && self.awaited.is_empty()
     }
 

@@ -21,6 +21,8 @@ pub enum Command {
     RemoveNode { node: NodeId },
     /// To [`crate::META`]: forgets all parts of a consumer of the feed, and lets its history go.
     DropConsumer { name: String },
+    /// To [`crate::META`]: plans one split. It has ended once the map's layout has risen.
+    Split(Cut),
     /// To one node, for its replica of the call's group: begins to check all its files. The status shows the progress.
     Scrub,
     /// To a shard's leader: drops what no replica can read in one of its [`Integrity::lost_ranges`], and the shard's history.
@@ -36,6 +38,15 @@ impl Command {
     pub fn is_for_a_replica(&self) -> bool {
         matches!(self, Command::Scrub | Command::GiveUp(_) | Command::AbandonShard { .. })
     }
+}
+
+/// Which split is wanted. Nothing is planned if the map has that already.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cut {
+    /// Halves the shard with the most slots, as a step towards so many shards.
+    To(u32),
+    /// Gives this slot a shard of its own.
+    Slot(u16),
 }
 
 /// A node's replicas stop waiting for proof that their disk is current. Commits that only the missing disks hold are lost.

@@ -36,7 +36,15 @@ impl Ranges {
 
     /// In order. `None` if the keys may be on any.
     pub fn shards(&self, map: &ClusterMap) -> Option<Vec<GroupId>> {
-        let shards = self.0.iter().map(|(start, end)| map.shard_of_range(start, end.as_deref()));
+        self.owners(map, map.layout)
+    }
+
+    /// The same under any layout.
+    pub fn owners(&self, map: &ClusterMap, layout: crate::Layout) -> Option<Vec<GroupId>> {
+        let owner = |(start, end): &(Key, Option<Key>)| {
+            map.shard_of_range(start, end.as_deref()).map(|_| map.owner(start, layout))
+        };
+        let shards = self.0.iter().map(owner);
         shards.collect::<Option<BTreeSet<_>>>().map(Vec::from_iter)
     }
 }

@@ -23,6 +23,8 @@ pub fn plus(value: Option<Value>, delta: i64) -> Option<Value> {
 #[derive(Default)]
 pub struct History {
     pub txns: Vec<TxnRecord>,
+    /// The newest that any node has had, also while all that have it are down. It tells who had which key under any layout.
+    pub map: ClusterMap,
     /// Each verdict, and when a replica first applied it. It settles commits whose outcome nobody heard.
     pub verdicts: FxHashMap<TxnId, (Verdict, Micros)>,
     /// Each verdict on it that was logged, and when that was first on two disks.
@@ -161,6 +163,8 @@ pub struct Detach {
 /// All the held keys of one shard, as an application was told them.
 pub struct Listing {
     pub shard: GroupId,
+    /// It was served under this layout, or an earlier one.
+    pub layout: Layout,
     pub asked: Micros,
     pub answered: Micros,
     pub keys: Vec<Key>,
@@ -209,6 +213,7 @@ pub struct Refusal {
 pub struct Inspection {
     pub at: Micros,
     pub shard: GroupId,
+    pub layout: Layout,
     pub answered: Micros,
     /// `None` if no leader answered.
     pub locks: Option<Vec<LockInfo>>,
@@ -241,6 +246,12 @@ impl History {
         };
         let asked = self.asked.entry((txn.id, group)).or_default();
         keys.into_iter().for_each(|key| asked.entry(key.clone()).or_default().push(now));
+    }
+
+    /// The rows that the transaction asked of the shard or its ancestors, each with that shard and the times.
+    pub fn asked_of(&self, txn: TxnId, shard: GroupId) -> impl Iterator<Item = (GroupId, &Key, &[Micros])> {
+        let rows = self.map.lineage(shard).filter_map(move |group| Some((group, self.asked.get(&(txn, group))?)));
+        rows.flat_map(|(group, rows)| rows.iter().map(move |(key, times)| (group, key, &times[..])))
     }
 
     pub fn commit_arrived(&self, txn: &TxnRecord) -> Option<Micros> {

@@ -10,6 +10,7 @@ pub(crate) mod placement;
 mod planner;
 mod repair;
 mod safe_point;
+pub(crate) mod split;
 mod timeline;
 
 pub(crate) use planner::Health;
@@ -26,6 +27,7 @@ use pins::AllPinned;
 use repair::Repair;
 use safe_point::{Absences, SafePoint};
 use serde::{Deserialize, Serialize};
+use split::{Splits, Step};
 use timeline::{Mark, Marks, Timeline};
 
 /// Half of all ticks, which leaves 71 years.
@@ -90,6 +92,7 @@ struct Leader {
     timeline: Timeline,
     safe_point: SafePoint,
     consumers: Consumers,
+    splits: Splits,
     effects: Vec<Effect>,
     batch: Batch,
 }
@@ -126,7 +129,23 @@ impl Meta {
 
     /// For the leader: some node is short of disk.
     pub(crate) fn disk_nearly_full(&mut self, micros: u64) {
-        self.leader.iter_mut().for_each(|leader| leader.consumers.disk_nearly_full(&leader.timeline, micros / 1000));
+        let Some(leader) = &mut self.leader else { return };
+        leader.consumers.disk_nearly_full(&leader.timeline, micros / 1000);
+        leader.splits.disk_nearly_full(micros);
+    }
+
+    /// For the leader.
+    pub(crate) fn hear_of_split(&mut self, micros: u64, step: Step) {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.repair.is_none()) {
+            let (mut splits, health) = (std::mem::take(&mut leader.splits), leader.planned.1.clone());
+            leader.change_map(|map| splits.hear(map, &health, micros, step));
+            leader.splits = splits;
+        }
+    }
+
+    /// For the leader: see [`Splits::next_step`].
+    pub(crate) fn next_step_of_split(&mut self, is_known: bool, micros: u64) -> Option<(GroupId, Step)> {
+        self.leader.as_mut()?.splits.next_step(&self.applied.map, is_known, micros)
     }
 
     /// For the leader: starts the moves that are due.
@@ -173,7 +192,7 @@ impl Leader {
         // Timestamps must not go back even if an operator has wrongly vouched for the disks, and only the term shows that repair.
         let last = self.repair.as_ref().map_or(self.repaired, Repair::term);
         if cx.risked > last || is_leap(last, cx.term) {
-            self.repair = Some(Repair::new(cx.term.max(cx.risked), self.map.shards.len()));
+            self.repair = Some(Repair::new(cx.term.max(cx.risked), self.map.layout));
         }
         // A map from the lost entries, which nodes would prefer to any that this leader makes.
         if cx.map.epoch > self.map.epoch {
@@ -241,6 +260,7 @@ impl Machine for Meta {
             safe_point: SafePoint::new(self.applied.pinned.clone(), self.applied.absences.clone(), timeline.now_ms()),
             timeline,
             consumers: Consumers::new(self.applied.bookmarks.clone(), self.applied.map.history_ms, cx.now),
+            splits: Splits::default(),
             effects: Vec::new(),
             batch: Batch::default(),
         });
@@ -283,6 +303,10 @@ impl Machine for Meta {
                 Response::Done
             }
             Request::Command(_) if leader.repair.is_some() => return Ok(()),
+            Request::Command(ref command) if let Command::Split(cut) = **command => {
+                leader.splits.command(&leader.map, &leader.planned.1, cx.micros, from, cut);
+                return Ok(());
+            }
             Request::Command(command) => leader
                 .change_map(|map| placement::command(map, *command))
                 .map_or_else(Response::Invalid, |()| Response::Done),
@@ -319,8 +343,8 @@ impl Machine for Meta {
             }
             GroupMessage::AdvanceOracle(past) => leader.oracle.advance(past),
             // A newer map is on its way from that shard's leader, who is then asked again.
-            GroupMessage::Highest { from, repair, at, epoch } if epoch <= leader.map.epoch => {
-                if let Some(past) = leader.repair.as_mut().and_then(|it| it.answered(from, repair, at)) {
+            GroupMessage::Highest { from, repair, at, epoch, layout } if epoch <= leader.map.epoch => {
+                if let Some(past) = leader.repair.as_mut().and_then(|it| it.answered(from, repair, at, layout)) {
                     leader.skip_past(cx, past);
                     leader.change_map(|map| repair::leap(map, repair));
                     if cx.risked > leader.repaired {
@@ -363,6 +387,7 @@ impl Machine for Meta {
     fn flush(&mut self, cx: &Context) -> Result<Batch> {
         let Some(leader) = &mut self.leader else { return Ok(Batch::default()) };
         leader.oracle.end_round();
+        leader.batch.after_commit.extend(leader.splits.replies.drain(..).map(|(to, reply)| Output::Reply(to, reply)));
         leader.effects.extend(leader.consumers.take_updates().into_iter().map(Effect::Consumer));
         leader.effects.extend(leader.safe_point.coordinators.take_updates().into_iter().map(Effect::Pins));
         // The oracle's bound makes an entry every half second.
@@ -419,7 +444,8 @@ mod tests {
         let (mut meta, last) = (Meta::new(map.clone()), Timestamp::from_tick(3_600_000_000));
         meta.applied.bound = last.tick();
         meta.lead(&cx);
-        meta.message(&cx, GroupMessage::Highest { from: 0, repair: LEAP, at: last, epoch: map.epoch }).unwrap();
+        meta.message(&cx, GroupMessage::Highest { from: 0, repair: LEAP, at: last, epoch: map.epoch, layout: 0 })
+            .unwrap();
         meta.flush(&cx).unwrap();
         let Leader { timeline, repair, .. } = meta.leader.unwrap();
         assert!(repair.is_none() && timeline.before(timeline.latest(), 600_000) < last);

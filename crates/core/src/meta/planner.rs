@@ -4,6 +4,7 @@
 //! and starts a bounded number of moves.
 
 use super::placement::{replicas_mut, staying_replicas};
+use super::split::pinned_groups;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -126,6 +127,7 @@ pub fn plan(map: &mut ClusterMap, health: &Health) {
     }
     let (mut hosts, most) = (Hosts::new(map, health), map.moves.len() + MOVES_IN_PASS);
     let mut moving: BTreeSet<GroupId> = map.moves.iter().map(|under_way| under_way.group).collect();
+    moving.extend(pinned_groups(map));
     for repairing in [true].into_iter().chain((health.silent == health.dead).then_some(false)) {
         for group in map.groups() {
             if map.moves.len() < most

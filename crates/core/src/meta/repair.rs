@@ -8,7 +8,7 @@
 
 use crate::machine::{GroupMessage, Output};
 use crate::roll_call::RollCall;
-use leasehold_proto::{ClusterMap, GroupId, Timestamp};
+use leasehold_proto::{ClusterMap, GroupId, Layout, Timestamp};
 
 /// More than the lost entries can have used, even if the operator's clock is wrong.
 const LEAP_MICROS: u64 = 7 * 86_400_000_000;
@@ -21,8 +21,8 @@ pub struct Repair {
 }
 
 impl Repair {
-    pub fn new(term: u64, shards: usize) -> Repair {
-        Repair { shards: RollCall::new(term, shards), highest: Timestamp::NONE }
+    pub fn new(term: u64, layout: Layout) -> Repair {
+        Repair { shards: RollCall::new(term, layout), highest: Timestamp::NONE }
     }
 
     pub fn term(&self) -> u64 {
@@ -34,11 +34,11 @@ impl Repair {
     }
 
     /// After the last answer, returns the timestamp to go on above.
-    pub fn answered(&mut self, shard: GroupId, term: u64, highest: Timestamp) -> Option<Timestamp> {
+    pub fn answered(&mut self, shard: GroupId, term: u64, highest: Timestamp, layout: Layout) -> Option<Timestamp> {
         self.highest = self.highest.max(highest);
         // Twice the term, since elections make ticks pass a little faster than time.
         let tick = (self.highest.tick() + LEAP_MICROS).max(self.term().saturating_mul(2));
-        self.shards.answered(shard, term).then(|| Timestamp::from_tick(tick))
+        self.shards.answered(shard, term, layout).then(|| Timestamp::from_tick(tick))
     }
 
     /// For the operator.

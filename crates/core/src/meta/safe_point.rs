@@ -30,6 +30,8 @@ pub type Absences = BTreeMap<GroupId, u64>;
 
 pub struct SafePoint {
     leading_since: u64,
+    /// When it first saw each shard in the map. A child has its parent's locks, so it is awaited from its plan on.
+    listed_at: Vec<u64>,
     /// As its own log will leave them.
     absences: Absences,
     shards: BTreeMap<GroupId, Report>,
@@ -72,6 +74,7 @@ impl SafePoint {
         let ((shards, rounds, summary), coordinators) = (Default::default(), Coordinators::new(pinned));
         SafePoint {
             leading_since: now_ms,
+            listed_at: Vec::new(),
             absences,
             shards,
             coordinators,
@@ -84,16 +87,22 @@ impl SafePoint {
 
     /// To be logged, if they have changed.
     pub fn changed_absences(&mut self, map: &ClusterMap, now_ms: u64) -> Option<Absences> {
+        self.note_children(map, now_ms);
         self.coordinators.set_absence(self.longest_absence(map, now_ms));
         let all = (0..map.shards.len() as GroupId).map(|shard| (shard, self.heard_at(shard)));
         let absences = Absences::from_iter(all.filter(|(_, heard_at)| now_ms >= heard_at + PIN_MS));
         (absences != self.absences).then_some(absences).inspect(|new| self.absences.clone_from(new))
     }
 
+    fn note_children(&mut self, map: &ClusterMap, now_ms: u64) {
+        let since = if self.listed_at.is_empty() { self.leading_since } else { now_ms };
+        self.listed_at.resize(map.shards.len().max(self.listed_at.len()), since);
+    }
+
     /// At the latest, by any leader.
     fn heard_at(&self, shard: GroupId) -> u64 {
         let logged = self.absences.get(&shard).copied();
-        self.shards.get(&shard).map(|report| report.came_at).or(logged).unwrap_or(self.leading_since)
+        self.shards.get(&shard).map(|report| report.came_at).or(logged).unwrap_or(self.listed_at[shard as usize])
     }
 
     fn longest_absence(&self, map: &ClusterMap, now_ms: u64) -> u64 {
@@ -130,6 +139,7 @@ impl SafePoint {
 
     fn summarize(&mut self, map: &ClusterMap, time: &Timeline, window_end: Timestamp) -> Option<Retention> {
         let now_ms = time.now_ms();
+        self.note_children(map, now_ms);
         self.coordinators.forget_lapsed(now_ms);
         let of_shards = || self.shards.values().map(|report| &report.pins);
         let open = self.coordinators.heard(now_ms.saturating_sub(PIN_MS)).filter(|pins| pins.owner != LET_GO);

@@ -54,6 +54,15 @@ impl Node {
             _ if self.io.id == 0 => Response::NotLeader { leader: None, epoch: 0 },
             Request::Timestamp if self.io.oracle.is_full() => Response::Overloaded,
             Request::Timestamp => return self.io.oracle.wait(Waiter::Call(from)),
+            // The caller knows of a child that this node's map has yet to list.
+            _ if self.io.map.replicas(group).is_empty() && group < layout => {
+                Response::NotLeader { leader: None, epoch: self.io.map.epoch }
+            }
+            Request::Command(ref command)
+                if matches!(**command, Command::Split(_)) && !self.io.tuning.allows_splits =>
+            {
+                Response::Invalid("this release cannot split shards".into())
+            }
             _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
             Request::Command(ref command) if let Command::AbandonShard { unix_micros } = **command => {
                 let Err(why) = self.abandon_shard(group, from, unix_micros) else { return };

@@ -37,6 +37,9 @@ pub struct Tuning {
     pub oracle_askers: usize,
     /// Leaders send coordinators to followers at random, as well as when they are busy. It costs time, and is for tests.
     pub shuffles_coordinators: bool,
+    /// It takes [`leasehold_proto::Command::Split`]. Only the simulator turns this on, until the store on disk can fork and
+    /// every client follows a split. See journal/splits.md.
+    pub allows_splits: bool,
 }
 
 impl Default for Tuning {
@@ -53,6 +56,7 @@ impl Default for Tuning {
             dead_after_ms: 300_000,
             oracle_askers: 64,
             shuffles_coordinators: false,
+            allows_splits: false,
         }
     }
 }

@@ -176,7 +176,7 @@ pub trait Store: Rows + Holes + Send {
         Err(StoreError::Fatal("this store cannot be forked".into()))
     }
 
-    /// The store may drop the rows of all other slots. It is told each time that it is opened.
+    /// The store may drop the rows of all other slots. It is told each time that it is opened. A reading that has begun keeps them.
     fn set_slots(&mut self, _slots: &leasehold_proto::Slots) {}
 
     /// The bytes of writes that wait for the disk beyond the usual. The node begins to refuse new work at

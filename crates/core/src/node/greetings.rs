@@ -73,6 +73,11 @@ impl Greetings {
         self.contacts.insert(by, now);
     }
 
+    /// Whether each neighbour has that map, or has fallen silent.
+    pub fn all_have(&self, epoch: u64) -> bool {
+        self.peers.values().all(|peer| peer.epoch >= epoch || peer.has_fallen_silent())
+    }
+
     /// Called every second.
     fn survey(&mut self, dead_after_ms: u64) -> Health {
         let mut health = Health::default();

@@ -104,6 +104,7 @@ impl Node {
             local: Default::default(),
             unrouted: Vec::new(),
             elected: Vec::new(),
+            newborns: Vec::new(),
             outputs: Default::default(),
             alarms: Vec::new(),
             traffic: Traffic::default(),
@@ -127,6 +128,7 @@ impl Node {
             after_sync: Default::default(),
             orphans: Vec::new(),
             maps: Default::default(),
+            early: Default::default(),
             next_tick: micros,
             next_heartbeat: micros,
             next_greeting: micros,
@@ -223,7 +225,8 @@ impl Node {
         let place = self.io.place;
         for group in self.io.map.groups().filter(|&group| id != 0 && place.owns(group)) {
             let listed = self.io.map.replicas(group).contains(&self.io.id);
-            if listed && !self.replicas.contains_key(&group) {
+            // A planned child comes from its parent.
+            if listed && !self.replicas.contains_key(&group) && self.io.map.planned() != Some(group) {
                 self.add_replica(group, ReplicaRecord::empty(), None);
             } else if !listed
                 && !self.replicas.get(&group).is_some_and(|replica| replica.raft.is_member_after(&self.io))

@@ -63,6 +63,8 @@ pub(super) struct Io {
     pub unrouted: Vec<(GroupId, GroupId, Work)>,
     /// Replicas that have begun to serve, which the node announces.
     pub elected: Vec<Leadership>,
+    /// The children of this round's splits, which the node gives to their reactors.
+    pub newborns: Vec<super::split::Newborn>,
     /// Replicas that want a round at a time between two ticks.
     pub alarms: Vec<(u64, GroupId)>,
     pub outputs: Outputs,

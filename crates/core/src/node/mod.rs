@@ -13,6 +13,7 @@
 //! | [`snapshot`] | Snapshots on their way out and in |
 //! | [`mend`] | The holes in a replica's store, and their mending from its peers |
 //! | [`abandon`] | An operator's command to start a shard empty |
+//! | [`split`] | The birth of a shard that is split off another |
 //! | [`transport`] | Messages, the table of whom the node can reach, and the way round a link that is down |
 //! | [`reactors`] | Which of the node's threads has which group, and the mail between them |
 //! | [`wal`] | The node's writes to the log that its replicas share |
@@ -41,6 +42,7 @@ mod replica;
 mod reservations;
 mod shared_disk;
 mod snapshot;
+mod split;
 mod suitors;
 mod transport;
 mod upgrade;
@@ -95,6 +97,7 @@ pub struct Node {
     /// Stores that no record names, and the log write that said so.
     orphans: Vec<(u64, StoreId)>,
     maps: map_history::MapHistory,
+    early: split::Early,
     next_tick: u64,
     next_heartbeat: u64,
     next_greeting: u64,
@@ -240,6 +243,9 @@ impl Node {
             replica.tick(&mut self.io, heartbeat);
             self.woken.push(group);
         }
+        if heartbeat {
+            self.tick_split();
+        }
         if now >= self.next_greeting {
             self.next_greeting = now + GREETING;
             self.begin_greetings();
@@ -268,6 +274,7 @@ impl Node {
                 newer_map = Some(map.clone());
             }
         }
+        self.pass_on_newborns();
         if let Some(map) = newer_map {
             self.adopt_map(map);
             if self.leader_of(META) == Some(self.io.id) {

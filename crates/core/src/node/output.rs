@@ -63,6 +63,10 @@ pub enum Event {
     Superseded {
         group: GroupId,
     },
+    /// A split has made this node's replica of a new shard.
+    Born {
+        group: GroupId,
+    },
     /// A step in a replica's recovery, or in a change of its group's members.
     Replica {
         group: GroupId,
@@ -86,6 +90,7 @@ impl fmt::Display for Event {
             Event::Superseded { group } => {
                 write!(f, "{}: the node has run from another copy of its folder since, so this one is old", name(group))
             }
+            Event::Born { group } => write!(f, "{}: the replica is born of a split", name(group)),
             Event::Replica { group, what } => write!(f, "{}: {what}", name(group)),
         }
     }

@@ -72,11 +72,13 @@ impl Node {
     }
 
     /// `age`: the longest that the part can have been on its way, if that is known.
-    fn receive_part(&mut self, from: NodeId, age: Option<u64>, part: Part) {
+    pub(super) fn receive_part(&mut self, from: NodeId, age: Option<u64>, part: Part) {
         match part {
             Part::Replica { group, term, gossip, body } => {
                 if let Some((replica, io)) = self.wake(group) {
                     replica.receive(io, from, term, gossip, age, body);
+                } else {
+                    self.keep_for_birth(from, group, Part::Replica { group, term, gossip, body });
                 }
             }
             Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),

@@ -34,6 +34,7 @@ mod withdrawn;
 use crate::format::{self, Stored};
 use crate::machine::*;
 use crate::migrate;
+use crate::node::disk::LogEnd;
 use crate::retention::Retention;
 use crate::rows::{Put, StoreError};
 pub use damage::WriteMark;
@@ -44,6 +45,8 @@ pub use mvcc::versions::verdict_in;
 pub use status::{Question, Status};
 use table::budget::Charge;
 pub use table::budget::LockBudget;
+pub use table::lineage::Birth;
+use table::lineage::Child;
 use table::state::State;
 use table::{checkpoint, effect};
 pub use waits::deadlock::Probe;
@@ -74,6 +77,8 @@ pub struct Shard {
     /// For the applied state.
     charge: Charge,
     puts: Puts,
+    /// The last entry that was applied has changed its slots.
+    has_just_split: bool,
     /// What is left of past terms' speculative states. Freeing a large one at once would hold up the node.
     garbage: Vec<Box<dyn Iterator<Item = ()> + Send>>,
 }
@@ -87,6 +92,7 @@ impl Shard {
             legacy: Legacy::default(),
             charge: Charge::new(tuning.budget),
             puts: Puts::default(),
+            has_just_split: false,
             garbage: Vec::new(),
         }
     }
@@ -96,6 +102,36 @@ impl Shard {
         let mut shard = Shard::new(id, tuning);
         shard.applied.verdicts_erased = Timestamp(u64::MAX);
         shard
+    }
+
+    /// `None` if it has had no part in a split.
+    pub fn slots(&self) -> Option<&Slots> {
+        self.applied.lineage.slots.as_ref()
+    }
+
+    pub fn has_just_split(&self) -> bool {
+        self.has_just_split
+    }
+
+    /// After the entry `at`, which has split the shard: the child and its first checkpoint, unless it lives already.
+    pub fn take_child(&mut self, at: LogEnd) -> Option<(GroupId, Checkpoint)> {
+        let Child { id, founders, mut state } = *self.applied.child.take()?;
+        state.header.clock = self.applied.header.clock;
+        self.applied.lineage.last_birth = Some(Birth { child: id, founders, at });
+        Some((id, Checkpoint(Box::new(checkpoint::write(&state)))))
+    }
+
+    pub fn last_birth(&self) -> Option<&Birth> {
+        self.applied.lineage.last_birth.as_ref()
+    }
+
+    /// This and the next are for the leader.
+    pub fn obstacle_to_split(&self, cx: &Context) -> Option<String> {
+        self.leader.as_ref()?.obstacle_to_split(cx)
+    }
+
+    pub fn split(&mut self, cx: &Context, child: GroupId, founders: Bytes) -> Result {
+        self.step_surely(cx, |leader| leader.split(cx, child, founders))
     }
 
     fn free_some_garbage(&mut self) {
@@ -116,6 +152,7 @@ impl Shard {
 
 impl Machine for Shard {
     fn apply(&mut self, entry: &[u8], puts: &mut Vec<Put>) -> Result {
+        let layout = self.applied.lineage.layout;
         let clock = match format::stored(entry)? {
             Stored::V1(body) => migrate::shard_entry(&mut self.applied, body, &mut self.puts)?,
             Stored::V2(body) | Stored::Current(body) => {
@@ -126,6 +163,7 @@ impl Machine for Shard {
         };
         self.applied.header.clock = self.applied.header.clock.max(clock);
         self.applied.header.change_log.end_record(&mut self.puts);
+        self.has_just_split = self.applied.lineage.layout != layout;
         match &mut self.leader {
             Some(leader) => leader.entry_applied(self.applied.header.change_log),
             None => self.applied.table.index_if_large(),

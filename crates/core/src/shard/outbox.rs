@@ -48,6 +48,11 @@ impl Outbox {
         self.open.entry.get_or_insert_with(|| Entry::new((self.entry_bytes * 5 / 4).clamp(1 << 10, 64 << 10)))
     }
 
+    /// Later effects go in another.
+    pub fn end_entry(&mut self) {
+        self.full.push_back(std::mem::take(&mut self.open));
+    }
+
     /// Whole entries wait to be taken.
     pub fn is_behind(&self) -> bool {
         !self.full.is_empty()

@@ -89,7 +89,8 @@ pub enum Status {
         demoted: bool,
         has_record: bool,
     },
-    Delivered,
+    /// For the keys that it has under this layout, which is zero if it has had no part in a split.
+    Delivered(Layout),
 }
 
 struct Guest {
@@ -239,10 +240,17 @@ pub struct Questions {
 
 impl Questions {
     pub fn new(cx: &Context, shard: GroupId) -> Questions {
-        let mut questions = Questions { shard, deliveries: vec![NEVER; cx.map.shards.len()], ..Questions::default() };
-        (0..cx.map.shards.len()).for_each(|to| questions.carries(cx.now, to as GroupId, 0));
+        let mut questions = Questions { shard, ..Questions::default() };
+        questions.follow_map(cx);
         questions.inherited.begin();
         questions
+    }
+
+    /// It may have values for any shard that is new to it.
+    pub fn follow_map(&mut self, cx: &Context) {
+        let new = self.deliveries.len()..cx.map.shards.len();
+        self.deliveries.extend(new.clone().map(|_| NEVER));
+        new.for_each(|to| self.carries(cx.now, to as GroupId, 0));
     }
 
     /// Changes a guest, and sees to its timer. None is far off, so those of guests that have left do not pile up.
@@ -386,7 +394,7 @@ impl Questions {
 
     /// That shard has said that it no longer needs so many values. If it may have had more, it is asked again.
     pub fn delivered(&mut self, shard: GroupId, count: usize) {
-        if count > AT_ONCE / 2 {
+        if count > AT_ONCE / 2 && (shard as usize) < self.deliveries.len() {
             self.ask_about_deliveries(shard, 0);
         }
     }
@@ -511,12 +519,18 @@ impl Answers {
     }
 
     /// Each verdict gets its values here. The messages must wait until all that has been decided is certain.
-    pub fn take(&mut self, from: GroupId, carried: &Carried, mut send: impl FnMut(Output)) -> super::Result {
+    pub fn take(
+        &mut self,
+        from: GroupId,
+        map: &ClusterMap,
+        carried: &Carried,
+        mut send: impl FnMut(Output),
+    ) -> super::Result {
         while let Some(((to, route), statuses)) = self.unsent.pop_first() {
             let (mut txns, mut bytes, count) = (Vec::new(), 0, statuses.len());
             for (sent, (txn, mut status)) in (1..).zip(statuses) {
                 if let Status::Decided(_, values) = &mut status {
-                    *values = carried.get(to, txn)?;
+                    *values = carried.needed_by(map, to, txn)?;
                     bytes += values.iter().map(|write| write.bytes() + LOCK_BYTES).sum::<usize>();
                 }
                 txns.push((txn, status));

@@ -75,10 +75,18 @@ impl ClusterMap {
         shard
     }
 
+    /// The shards that were split off `shard` itself, between these layouts.
+    pub fn children(&self, shard: GroupId, layouts: Range<Layout>) -> impl Iterator<Item = GroupId> {
+        self.born_between(layouts).filter(move |&child| self.parent(child) == Some(shard))
+    }
+
+    fn born_between(&self, layouts: Range<Layout>) -> Range<GroupId> {
+        layouts.start.max(self.founders())..layouts.end.min(self.shards.len() as Layout)
+    }
+
     /// The shards that have got slots which `shard` had under the layout `layouts.start`, until `layouts.end`.
     pub fn heirs(&self, shard: GroupId, layouts: Range<Layout>) -> impl Iterator<Item = GroupId> {
-        let later = layouts.start.max(self.founders())..layouts.end.min(self.shards.len() as Layout);
-        later.filter(move |&heir| self.ancestor(heir, layouts.start) == shard)
+        self.born_between(layouts.clone()).filter(move |&heir| self.ancestor(heir, layouts.start) == shard)
     }
 
     /// The shard of `key` under `layout`, which is at most the number of shards that this map lists.

@@ -96,8 +96,13 @@ impl Run<'_> {
             && it.txn.locks.iter().any(|(held, since)| held == key && *since <= from)
             && it.txn.let_go.is_none_or(|when| when > from);
         let new_from = if held { self.history.undecided_until(it.txn) } else { from };
-        let asked = self.history.asked.get(&(it.id, shard)).and_then(|rows| rows.get(key)).into_iter().flatten();
-        asked.copied().filter(|when| shard != it.primary && (new_from..=at).contains(when)).fold(from, Micros::max)
+        let asked =
+            self.history.asked_of(it.id, shard).filter(|&(group, asked, _)| group != it.primary && asked == key);
+        asked
+            .flat_map(|(.., times)| times)
+            .copied()
+            .filter(|when| (new_from..=at).contains(when))
+            .fold(from, Micros::max)
     }
 
     fn seen_gone(&self, it: &Silenced, findings: &mut Findings) {
@@ -107,15 +112,16 @@ impl Run<'_> {
         let first = self.history.inspections.partition_point(|inspection| inspection.at <= silence.from);
         let timely = || self.history.inspections[first..].iter().take_while(|inspection| inspection.at < due);
         for shard in self.timeline.groups().filter(|_| due <= silence.until) {
-            let Some(rows) = self.history.asked.get(&(id, shard)) else { continue };
-            let looks = || timely().filter(|inspection| inspection.shard == shard);
-            // A run plans inspections for this deadline only if a transaction with this lease was open.
-            if looks().all(|look| look.at != due - LAST_LOOK)
-                || !promised(self.timeline, [primary, shard], silence.from, lease)
-            {
+            let mut keys = self.history.asked_of(id, shard).map(|(_, key, _)| key).peekable();
+            if keys.peek().is_none() || !promised(self.timeline, [primary, shard], silence.from, lease) {
                 continue;
             }
-            for key in rows.keys().filter(|key| self.ran_from(it, shard, key, due) == silence.from) {
+            for key in keys.filter(|key| self.ran_from(it, shard, key, due) == silence.from) {
+                let looks = || timely().filter(|look| self.history.map.owner(key, look.layout) == look.shard);
+                // A run plans inspections for this deadline only if a transaction with this lease was open.
+                if looks().all(|look| (look.at, look.shard) != (due - LAST_LOOK, shard)) {
+                    continue;
+                }
                 if self.history.verdicts.get(&id).is_none_or(|&(_, decided)| decided > silence.from) {
                     findings.tally.count("judged: locks freed on time");
                     if !self.timeline.never(Trouble::Noise, silence.from, due) {

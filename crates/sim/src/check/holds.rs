@@ -7,7 +7,7 @@ use crate::history::{Detach, History, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::{Timeline, Trouble};
 use leasehold_proto::limits::heartbeat_interval_ms;
-use leasehold_proto::{AbortReason, GroupId, TxnId, Verdict};
+use leasehold_proto::{AbortReason, GroupId, Key, TxnId, Verdict};
 use std::collections::BTreeSet;
 
 #[derive(Clone, Copy)]
@@ -167,8 +167,7 @@ impl Hold<'_> {
         let late = self.history.inspections.iter().filter(|look| look.at >= due && promised(look.shard));
         // A request that comes after the verdict takes a new lock.
         let strays = |shard| {
-            let mut asked =
-                self.history.asked.get(&(self.id, shard)).into_iter().flat_map(|rows| rows.values().flatten());
+            let mut asked = self.history.asked_of(self.id, shard).flat_map(|(.., times)| times);
             asked.any(|&arrived| arrived >= self.history.durable_from(self.id))
         };
         let mut seen = late.filter(|look| !strays(look.shard)).flat_map(|look| look.locks.iter().flatten());
@@ -236,8 +235,8 @@ impl Hold<'_> {
         let until = self.history.held_until(self.txn);
         let Some(&(own, _)) = self.txn.identities.last() else { return };
         for listing in self.history.listings.iter().filter(|listing| listing.answered < until) {
-            let asked = self.history.asked.get(&(own, listing.shard));
-            let here = |key| asked.is_some_and(|rows| rows.contains_key(key));
+            let is_asked = |key: &_| self.history.asked_of(own, listing.shard).any(|(_, asked, _)| asked == key);
+            let here = |key: &Key| is_asked(key) && self.history.map.owner(key, listing.layout) == listing.shard;
             for lock @ (key, _) in self.txn.locks.iter().filter(|(key, granted)| *granted < listing.asked && here(key))
             {
                 findings.tally.count("judged: listings");

@@ -37,11 +37,11 @@ pub(super) struct Care {
     scrub_ends_at: Option<Micros>,
     found: u64,
     mends: u64,
-    mending: Option<Mending>,
+    pub mending: Option<Mending>,
 }
 
 #[derive(Clone, Default)]
-struct Mending {
+pub(super) struct Mending {
     holes: RangeSet,
     /// The versions that have been written since it began.
     newer: BTreeSet<(Bytes, Timestamp)>,

@@ -34,6 +34,8 @@ pub struct Medium {
     /// The most that a store's writes take to become visible.
     store_lag: Micros,
     pub stores_stalled: bool,
+    /// Only this group's are.
+    pub stalled_store: Option<GroupId>,
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
     pub is_nearly_full: bool,
@@ -122,8 +124,14 @@ impl Medium {
         self.now = now;
         self.reads.extract_if(.., |read| read.0 <= now).for_each(|(_, to, entries)| drop(to.send(entries)));
         if !self.stores_stalled {
-            self.folder.stores.values_mut().for_each(|files| files.advance(now));
+            let working = self.folder.stores.iter_mut().filter(|(id, _)| Some(id.group) != self.stalled_store);
+            working.for_each(|(_, files)| files.advance(now));
         }
+    }
+
+    /// For a crash that keeps none of them.
+    pub fn lose_unsynced(&mut self) {
+        self.unsynced.clear();
     }
 
     /// The process has gone. Stores lose their part when they are next opened.
@@ -195,6 +203,7 @@ impl MemoryDisk {
             applied: Vec::new(),
             store_lag,
             stores_stalled: false,
+            stalled_store: None,
             unflushed_bytes: 0,
             is_nearly_full: false,
             stopped: None,

@@ -8,7 +8,7 @@ use leasehold_core::machine::Checkpoint;
 use leasehold_core::node::disk::{LogEnd, Store, StoreId};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{Hole, NEWEST, Part, Put, Rows, Space, StoreError, expired};
-use leasehold_proto::{Bytes, Timestamp};
+use leasehold_proto::{Bytes, Slots, Timestamp};
 use rand::{Rng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
@@ -247,6 +247,29 @@ impl Store for MemoryStore {
                     }
                     !versions.is_empty()
                 });
+            }
+        });
+    }
+
+    /// The fork has nothing durable, and lacks what this store has yet to show.
+    fn fork(&mut self, id: StoreId) -> Result<Box<dyn Store>, StoreError> {
+        let mut fork = self.with(|files, _| files.clone());
+        (fork.durable, fork.checkpoint, fork.logged, fork.open.checkpointed) = Default::default();
+        fork.open.jobs.retain(|(.., job)| job.is_write());
+        fork.open.care.mending = None;
+        fork.fragile.clear();
+        for (space, rows) in Space::ALL.into_iter().zip(&fork.open.rows.0) {
+            let all = rows.iter().flat_map(|(key, versions)| versions.values().map(move |value| (key, value)));
+            fork.fragile.extend(all.map(|(key, value)| (0, Put { space, key: key.clone(), value: value.clone() })));
+        }
+        self.disk.medium().folder.stores.insert(id, fork);
+        Ok(Box::new(MemoryStore { disk: self.disk.clone(), id }))
+    }
+
+    fn set_slots(&mut self, slots: &Slots) {
+        self.with(|files, _| {
+            for spaces in [&mut files.durable, &mut files.open.rows] {
+                spaces.0[Space::Rows as usize].retain(|key, _| slots.has_key(key));
             }
         });
     }

@@ -127,11 +127,11 @@ impl Story {
                 let status = self.cast[other].txn.and_then(|txn| self.world.txn_status(txn));
                 let txn = status.and_then(|status| status.identity).expect("a transaction").id;
                 let request = Request::Resolve { txn, verdict: self.world.history.verdicts[&txn].0, carried: None };
-                Op::Raw { group: words::group(shard).expect("a shard"), request }
+                Op::Raw { group: self.group(shard).expect("a shard"), request }
             }
             ["held", shard] => {
                 let request = Request::Held { start: Key::new(), end: None, limit: 100 };
-                Op::Raw { group: words::group(shard).expect("a shard"), request }
+                Op::Raw { group: self.group(shard).expect("a shard"), request }
             }
             ["stop", "at", step] => {
                 let step = Step::ALL.into_iter().find(|it| format!("{it:?}") == step).expect("a step");

@@ -3,6 +3,7 @@
 //! A script is blocks of commands, each followed by `---`, its output and an empty line. The cluster
 //! has the shards `seat`, `account` and `order`, and `meta`. Each has three nodes of its own, such as
 //! `seat1` to `seat3`, and the first leads at the start. A key's first word is its shard, as a tag in `seat/A1` and without one in `account.ann`.
+//! `box` and `balcony` are further tags on the seats' shard, and `wallet` and `voucher` on the accounts', for splitting off.
 //! Unless a script says `own machines`, each shard's leader shares a zone with a follower of each other, so a failover makes
 //! the load uneven. Every character has a coordinator, which never checks a lease itself, and one transaction at a time.
 //! After each command 50 ms pass, unless it ends in `&`.
@@ -20,8 +21,8 @@ use crate::check::Violation;
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Fault, Happening, Setup, World};
 use leasehold_core::node::{Event, Tuning};
-use leasehold_proto::{DEFAULT_HISTORY_MS, NodeId, slot};
-use words::{SHARDS, Words};
+use leasehold_proto::{DEFAULT_HISTORY_MS, GroupId, NodeId, slot};
+use words::Words;
 
 pub struct Telling {
     /// The script, with the output that it really gave.
@@ -52,6 +53,7 @@ pub fn tell(script: &str, trace: bool) -> Telling {
     if script.lines().any(|line| line == "small slices") {
         setup.tuning.lock_table.step_bytes = 256;
     }
+    setup.tuning.allows_splits = true;
     setup.tuning.shuffles_coordinators = script.lines().any(|line| line == "shuffled coordinators");
     if script.lines().any(|line| line == "instant disks") {
         setup.sync = (1, 1);
@@ -91,9 +93,13 @@ impl Story {
         for (at, node) in map.nodes.iter_mut().enumerate().take(if own_machines { 0 } else { 9 }) {
             node.zone = format!("machine{}", (at + at / 3) % 3);
         }
-        (0..).zip(SHARDS).for_each(|(shard, tag)| map.slots[slot(tag.as_bytes())] = shard);
+        words::first_words().for_each(|(tag, shard)| map.slots[slot(tag.as_bytes())] = shard);
         let world = World::new(0, setup, map, trace);
         Story { world, cast: vec![], faults: vec![], counted: Default::default(), log: vec![], output: vec![] }
+    }
+
+    fn group(&self, name: &str) -> Option<GroupId> {
+        words::group(self.world.newest_map(), name)
     }
 
     fn perform(&mut self, line: &str) {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `add spare`, `drain NODE`, `accept risk at NODE [intact]` | The first spare is `spare1`, node 13 |
 //! | `abandon SHARD` | As `abandon-shard` does, once no replica waits for `accept risk` |
+//! | `split box`, `plan box` | Gives that tag a shard of its own. Time passes until the first replica is born, or the map has the plan |
 //! | `skip 48h` | Sets the oracle forward to there, as a restore does |
 //! | `fill NODE` | Its disk is nearly full |
 //! | `stop NODE` | It transfers its groups, as at SIGTERM |
@@ -17,7 +18,7 @@ use super::words::{self, Words};
 use crate::time::{MS, Micros, SECOND};
 use crate::world::address;
 use leasehold_core::node::Event;
-use leasehold_proto::{Command, GroupId, META, NodeId, Request, Timestamp};
+use leasehold_proto::{Command, Cut, GroupId, META, NodeId, Request, Timestamp, slot};
 
 impl Story {
     pub(super) fn operate(&mut self, words: &Words) {
@@ -34,7 +35,8 @@ impl Story {
                 let node = self.node(who);
                 self.world.accept_risk(node, None, word == ["intact"]);
             }
-            ["abandon", name] => self.world.abandon_shard(words::group(name).expect("a shard")),
+            ["abandon", name] => self.world.abandon_shard(self.group(name).expect("a shard")),
+            [verb @ ("split" | "plan"), tag] => self.split(tag, verb == "split"),
             ["skip", time] => {
                 let (leader, past) = (self.world.leader(META).expect("a meta leader"), words::duration(time));
                 self.world.ask(leader, 0, META, Request::SkipPast(Timestamp::from_tick(past)));
@@ -52,20 +54,20 @@ impl Story {
                 self.await_line(node, &text.join(" "));
             }
             ["leaders", name] => {
-                let of = words::group(name).expect("a group");
+                let of = self.group(name).expect("a group");
                 let terms =
                     self.log.iter().filter(|(_, event)| matches!(event, Event::Leading { group, .. } if *group == of));
                 let leaders: Vec<_> = terms.map(|&(node, _)| words::node_name(node)).collect();
                 self.output.push(format!("{name}: led by {}", leaders.join(", then ")));
             }
             ["watch", name, "for", time, "gaps", "under", limit] => {
-                let gap = self.longest_gap(words::group(name).expect("a group"), words::duration(time));
+                let gap = self.longest_gap(self.group(name).expect("a group"), words::duration(time));
                 let gap =
                     if gap < words::duration(limit) { format!("under {limit}") } else { format!("{}ms", gap / MS) };
                 self.output.push(format!("{name}: leaderless for {gap}"));
             }
             ["watch", name, "for", time, "voters"] => {
-                let fewest = self.fewest_voters(words::group(name).expect("a group"), words::duration(time));
+                let fewest = self.fewest_voters(self.group(name).expect("a group"), words::duration(time));
                 self.output.push(format!("{name}: never fewer than {fewest} voters"));
             }
             _ => panic!("no such command: {:?}", words.plain),
@@ -75,6 +77,16 @@ impl Story {
     fn command(&mut self, command: Command) {
         let leader = self.world.leader(META).expect("a meta leader");
         self.world.ask(leader, 0, META, Request::Command(command.into()));
+    }
+
+    fn split(&mut self, tag: &str, until_born: bool) {
+        let (child, deadline) = (self.world.newest_map().shards.len() as GroupId, self.world.now + 15 * SECOND);
+        self.command(Command::Split(Cut::Slot(slot(tag.as_bytes()) as u16)));
+        let is_born = |story: &Story| story.log.iter().rev().any(|(_, event)| *event == Event::Born { group: child });
+        while !if until_born { is_born(self) } else { self.group(tag) == Some(child) } {
+            assert!(self.world.now < deadline, "{tag} was not split off");
+            self.advance(MS / 10);
+        }
     }
 
     fn await_line(&mut self, node: NodeId, text: &str) {

@@ -34,7 +34,7 @@ use crate::time::MS;
 use crate::world::{Damage, Fault, Filter, Message, Packet, Sickness, Way};
 use leasehold_core::rows::{Hole, Part, Space};
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Counters, GroupId, Key, NodeId, Role};
+use leasehold_proto::{Counters, GroupId, Key, NodeId, NodeStatus, Role};
 use std::collections::BTreeMap;
 
 pub(super) type Counts = BTreeMap<(GroupId, String), u64>;
@@ -49,13 +49,18 @@ impl Story {
             return vec![Host::Node(self.world.map.last_node + number.parse::<u64>().expect("a spare's number"))];
         }
         let name = who.trim_end_matches(".leader").trim_end_matches(['1', '2', '3']);
-        let Some(group) = words::group(name) else { return vec![Host::App(self.character(who))] };
-        let replicas = self.world.map.replicas(group);
+        let Some(group) = self.group(name) else { return vec![Host::App(self.character(who))] };
+        let replicas = self.world.map.replicas(self.founder(group));
         match &who[name.len()..] {
             "" => replicas.iter().copied().map(Host::Node).collect(),
             ".leader" => vec![Host::Node(self.world.leader(group).expect("a leader"))],
             place => vec![Host::Node(replicas[place.parse::<usize>().expect("a replica's number") - 1])],
         }
+    }
+
+    /// A child's nodes are named after its parent's.
+    fn founder(&self, group: GroupId) -> GroupId {
+        self.world.newest_map().ancestor(group, 0)
     }
 
     fn strike(&mut self, who: &str, fault: impl Fn(Host) -> Fault) {
@@ -123,7 +128,7 @@ impl Story {
             }
             ["damage", "records", "of", shard, "on", who] => {
                 let all = Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 25].into() };
-                self.damage(words::group(shard).expect("a shard"), all, who);
+                self.damage(self.group(shard).expect("a shard"), all, who);
             }
             ["back", "up", who] => self.hosts(who).into_iter().for_each(|host| self.world.back_up(node(host))),
             [verb @ ("cut" | "deafen" | "mute"), who, ref rest @ ..] => self.cut(verb, who, rest),
@@ -197,7 +202,7 @@ impl Story {
 
     fn catch(&mut self, copies: bool, whose: &str, kind: &str, shard: &str) {
         let from = Host::App(self.character(whose.trim_end_matches("'s")));
-        let (group, kind) = (words::group(shard).expect("a shard"), kind.replace("requests", ""));
+        let (group, kind) = (self.group(shard).expect("a shard"), kind.replace("requests", ""));
         let picks = move |packet: &Packet| match &packet.message {
             Message::Call(_, call) if packet.from == from && call.group == group => {
                 format!("{:?}", call.request).to_lowercase().starts_with(&kind)
@@ -212,7 +217,9 @@ impl Story {
         self.world.inspect();
         self.advance(20 * MS);
         let mut lines = Vec::new();
-        for (inspection, shard) in self.world.history.inspections[first..].iter().zip(words::SHARDS) {
+        for inspection in &self.world.history.inspections[first..] {
+            let mut names = words::first_words().map(|(name, _)| name);
+            let shard = names.find(|name| self.group(name) == Some(inspection.shard)).expect("a shard has a name");
             lines.extend(inspection.locks.is_none().then(|| format!("{shard}: no answer")));
             for lock in inspection.locks.iter().flatten() {
                 let held = lock.reserved.map_or("held".into(), |reserved| format!("{reserved} reserved"));
@@ -234,16 +241,17 @@ impl Story {
 
     /// Does not say which replica leads, since no promise does.
     fn show_status(&mut self, name: &str) {
+        let group = self.group(name).expect("a group");
         let state = |(place, host)| {
-            let status = self.world.status(node(host));
-            let state = match status.as_ref().map(|status| status.replicas.first().map(|replica| replica.role)) {
+            let role = |status: NodeStatus| Some(status.replicas.into_iter().find(|it| it.group == group)?.role);
+            let state = match self.world.status(node(host)).map(role) {
                 None => "is down",
                 Some(Some(Role::Leader | Role::Follower | Role::Candidate)) => "is a member",
                 Some(_) => "is not yet a member",
             };
             format!("{name}{place} {state}")
         };
-        let hosts = self.world.map.replicas(words::group(name).expect("a group")).iter().copied().map(Host::Node);
+        let hosts = self.world.map.replicas(self.founder(group)).iter().copied().map(Host::Node);
         self.output.push((1..).zip(hosts).map(state).collect::<Vec<_>>().join(", "));
     }
 
@@ -258,7 +266,7 @@ impl Story {
         };
         let replicas = self.hosts(shard).into_iter().filter_map(|host| self.world.status(node(host))?.replicas.pop());
         let total: u64 = replicas.map(|replica| read(replica.activity.counters)).sum();
-        total - self.counted.insert((words::group(shard).expect("a shard"), counter.into()), total).unwrap_or(0)
+        total - self.counted.insert((self.group(shard).expect("a shard"), counter.into()), total).unwrap_or(0)
     }
 }
 

@@ -1,9 +1,12 @@
 //! How a story spells things.
 
 use crate::time::Micros;
-use leasehold_proto::{AbortReason, GroupId, Key, META, NodeId, Value, slot};
+use leasehold_proto::{AbortReason, ClusterMap, GroupId, Key, META, NodeId, Value, slot};
 
 pub const SHARDS: [&str; 3] = ["seat", "account", "order"];
+
+/// Further first words of keys, each with a slot of its own on one of those shards until it is split off.
+pub const WINGS: [(&str, GroupId); 4] = [("box", 0), ("balcony", 0), ("wallet", 1), ("voucher", 1)];
 
 /// A command's words, and apart from them its options, such as `wait:3s`.
 pub struct Words<'a> {
@@ -31,8 +34,15 @@ pub fn duration(text: &str) -> Micros {
     humantime::parse_duration(text).unwrap_or_else(|error| panic!("{text:?}: {error}")).as_micros() as Micros
 }
 
-pub fn group(name: &str) -> Option<GroupId> {
-    SHARDS.iter().position(|&shard| shard == name).map(|shard| shard as GroupId).or((name == "meta").then_some(META))
+/// In the order of their shards.
+pub fn first_words() -> impl Iterator<Item = (&'static str, GroupId)> {
+    SHARDS.into_iter().zip(0..).chain(WINGS)
+}
+
+/// The shard that has the keys with this first word, once a planned split is done.
+pub fn group(map: &ClusterMap, name: &str) -> Option<GroupId> {
+    let shard = first_words().find(|&(word, _)| word == name).map(|_| map.slots[slot(name.as_bytes())]);
+    shard.or((name == "meta").then_some(META))
 }
 
 pub fn node_name(node: NodeId) -> String {
@@ -42,8 +52,10 @@ pub fn node_name(node: NodeId) -> String {
 
 /// `seat/A1` is the key `{seat}/A1`. `account.ann` has no tag, and a suffix that puts it on its shard all the same.
 pub fn key(word: &str) -> Key {
-    let (shard, rest) =
-        word.split_once(['/', '.']).filter(|(shard, _)| SHARDS.contains(shard)).expect("a key on a shard");
+    let (shard, rest) = word
+        .split_once(['/', '.'])
+        .filter(|(shard, _)| first_words().any(|(word, _)| word == *shard))
+        .expect("a key on a shard");
     if word.contains('/') {
         return format!("{{{shard}}}/{rest}").into();
     }

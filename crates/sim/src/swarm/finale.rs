@@ -68,7 +68,7 @@ impl Run {
     }
 
     fn may_need_operator(&self) -> bool {
-        self.world.map.groups().any(|group| self.world.may_need_operator(group))
+        self.world.newest_map().groups().any(|group| self.world.may_need_operator(group))
     }
 
     /// A group that asks without cause gets no help, so the run fails unless it goes on by itself.
@@ -85,8 +85,9 @@ impl Run {
         let whole = |run: &mut Run| {
             let world = &run.world;
             world.newest_map().moves.is_empty()
+                && world.newest_map().planned().is_none()
                 && world.nodes().all(|node| world.is_whole(node))
-                && world.map.groups().all(|it| world.leader(it).is_some())
+                && world.newest_map().groups().all(|it| world.leader(it).is_some())
         };
         self.await_that("every replica is a full member", 15 * SECOND, whole).map_err(|evidence| {
             let statuses = self.world.nodes().filter_map(|node| self.world.status(node));

@@ -26,6 +26,8 @@ pub enum Shape {
     Sick,
     /// A small, stormy or echoing run in which most rows hold numbers and most transactions add to them or take from them.
     Counting,
+    /// Shards split during a small, stormy, echoing or counting run, and faults strike as their children are born.
+    Splitting,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -62,6 +64,8 @@ pub struct Mix {
     /// Nodes are added, drained and removed, and dead ones are replaced.
     pub operated: bool,
     pub spares: usize,
+    /// The longest time between two attempts to split a shard, if there are any.
+    pub split_gap: Option<Micros>,
 }
 
 pub fn pick<T: Clone>(rng: &mut SmallRng, choices: &[T]) -> T {
@@ -122,6 +126,12 @@ impl Mix {
                 let kinds = [&base.kinds[..], &counting, &[Kind::Reader, Kind::Erratic]].concat();
                 Mix { kinds, counting: true, think: base.think / pick(rng, &[1, 4]), ..base }
             }
+            Shape::Splitting => {
+                let base = pick(rng, &[Shape::Small, Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Counting]);
+                let base = Mix::draw(rng, base);
+                let setup = Setup { shards: pick(rng, &[1, 1, 2, 3]), ..base.setup };
+                Mix { setup, split_gap: Some(pick(rng, &[500 * MS, 2 * SECOND])), ..base }
+            }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,
@@ -144,6 +154,7 @@ impl Mix {
         let mut tuning = Tuning {
             dead_after_ms: if operated && rng.random() { 2_000 } else { 300_000 },
             shuffles_coordinators: rng.random(),
+            allows_splits: true,
             oracle_askers: pick(rng, &[1, 2, 64]),
             checkpoint_bytes: pick(rng, &[200, 2_000, 20_000, 64 << 20]),
             checkpoint_ms: pick(rng, &[1_000, 300_000]),
@@ -191,6 +202,7 @@ impl Mix {
             noisy: rng.random_ratio(2, 5),
             echoing: false,
             operated,
+            split_gap: None,
             spares: if operated { rng.random_range(1..=2) } else { 0 },
         }
     }

@@ -10,6 +10,7 @@ mod plan;
 mod relapse;
 mod retries;
 mod rot;
+mod splits;
 
 pub use mix::Shape;
 
@@ -18,7 +19,8 @@ use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
 use crate::world::{Fault, Habits, Happening, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, FEED_PAUSE, Op, Options};
-use leasehold_proto::{Key, META, NodeId, Request, Timestamp, prefix_end};
+use leasehold_core::node::Event;
+use leasehold_proto::{GroupId, Key, META, NodeId, Request, Timestamp, prefix_end};
 use mix::Mix;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -48,6 +50,9 @@ enum Cue {
     AppFault,
     Noise,
     Operate,
+    Split,
+    /// A child has been born, and one of its nodes may fail.
+    AfterBirth(GroupId),
     /// A fault that was drawn earlier, and for how long.
     Strike(Fault, Micros),
     Relieve(usize),
@@ -127,6 +132,7 @@ impl Run {
             (*noisy, Cue::Noise),
             (*operated, Cue::Operate),
             (node_faults.contains(&nemesis::NodeFault::Rot), Cue::Rot),
+            (self.mix.split_gap.is_some(), Cue::Split),
         ];
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
             self.cues.push(self.world.now + self.world.rng.random_range(0..2 * SECOND), cue);
@@ -192,6 +198,7 @@ impl Run {
             match self.world.next(limit.min(self.cues.next_at())) {
                 Some(Happening::Done(txn, result)) => self.answered(txn, result),
                 Some(Happening::Stopped(txn)) => self.stopped(txn),
+                Some(Happening::Logged(_, Event::Born { group })) => self.born(group),
                 Some(Happening::Decided(..) | Happening::Logged(..) | Happening::Fed(..)) => {}
                 None => match self.cues.pop(limit) {
                     Some((_, cue)) => self.follow(cue),
@@ -216,6 +223,8 @@ impl Run {
             Cue::GatewayFault(app) => self.gateway_fault(app),
             Cue::Noise => self.noise(),
             Cue::Operate => self.operate(),
+            Cue::Split => self.split(),
+            Cue::AfterBirth(child) => self.fault_in(child),
         }
     }
 

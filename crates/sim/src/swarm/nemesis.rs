@@ -117,7 +117,7 @@ impl Run {
     }
 
     fn group(&mut self) -> (GroupId, Vec<NodeId>) {
-        let group = self.world.map.groups().choose(&mut self.world.rng).expect("a cluster has groups");
+        let group = self.world.newest_map().groups().choose(&mut self.world.rng).expect("a cluster has groups");
         (group, self.world.newest_map().replicas(group).to_vec())
     }
 
@@ -131,7 +131,12 @@ impl Run {
     pub(super) fn node_fault(&mut self) {
         let gap = self.within(self.mix.node_gap);
         self.cues.push(self.world.now + gap, Cue::NodeFault);
-        let (group, replicas) = self.group();
+        let (group, _) = self.group();
+        self.fault_in(group);
+    }
+
+    pub(super) fn fault_in(&mut self, group: GroupId) {
+        let replicas = self.world.newest_map().replicas(group).to_vec();
         let leader = self.world.leader(group).filter(|_| self.world.rng.random_ratio(2, 3));
         let node = leader.unwrap_or_else(|| pick(&mut self.world.rng, &replicas));
         if self.world.rng.random_ratio(1, 3) {

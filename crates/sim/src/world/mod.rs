@@ -152,7 +152,8 @@ pub struct World {
     /// Every message, fault and operation, if it was asked for.
     pub trace: Option<String>,
     pub events: u64,
-    newest_map: ClusterMap,
+    /// The shards that are known to have been born.
+    pub layout: Layout,
     setup: Setup,
     queue: Queue<Event>,
     net: Net,
@@ -173,9 +174,9 @@ impl World {
         let mut world = World {
             now: 0,
             rng: SmallRng::seed_from_u64(seed),
-            newest_map: map.clone(),
+            layout: map.layout,
+            history: History { map: map.clone(), ..History::default() },
             map: Arc::new(map),
-            history: History::default(),
             timeline: Timeline::default(),
             findings: Findings::default(),
             trace: trace.then(String::new),

@@ -70,9 +70,8 @@ impl World {
         self.nodes().filter_map(term).max().map(|(_, node)| node)
     }
 
-    /// The newest map that any node has had, also while all that have it are down.
     pub fn newest_map(&self) -> &ClusterMap {
-        &self.newest_map
+        &self.history.map
     }
 
     pub(super) fn found(&mut self) {
@@ -128,7 +127,7 @@ impl World {
 
     /// Makes a call of the simulator's own.
     pub fn ask(&mut self, node: NodeId, id: u64, group: GroupId, request: Request) {
-        let (host, call) = (Host::Node(node), Call::new(id, group, request));
+        let (host, call) = (Host::Node(node), Call { layout: self.layout, ..Call::new(id, group, request) });
         self.deliver(Packet { from: host, to: host, lane: Lane::Work, message: Message::Call(OWN, call) });
     }
 
@@ -206,7 +205,10 @@ impl World {
         for event in outputs.events {
             self.note(format_args!("{host} # {event}"));
             match event {
-                node::Event::Leading { .. } => self.findings.tally.count("elections"),
+                node::Event::Leading { group, .. } => {
+                    self.findings.tally.count("elections");
+                    self.witness_birth(if group == META { 0 } else { group + 1 });
+                }
                 node::Event::Ended { reason: leasehold_proto::AbortReason::Expired, .. } => {
                     self.findings.tally.count("leases expired")
                 }
@@ -218,8 +220,8 @@ impl World {
                 node::Event::Map { .. } => {
                     let map =
                         self.servers[id as usize - 1].node.as_ref().and_then(Reactors::map).expect("it has a map");
-                    if map.epoch > self.newest_map.epoch {
-                        self.newest_map = map.clone();
+                    if map.epoch > self.history.map.epoch {
+                        self.history.map = map.clone();
                     }
                     let moved = self.timeline.place(map);
                     (0..moved).for_each(|_| self.findings.tally.count("replicas moved"));

@@ -255,7 +255,14 @@ impl World {
                     self.heard_of(txn, Outcome::RolledBack(reason))
                 }
                 (Request::Held { .. }, Response::Held { keys, resume: None }) => {
-                    self.history.listings.push(Listing { shard: group, asked: started, answered: self.now, keys });
+                    let layout = self.newest_map().shards.len() as u32;
+                    self.history.listings.push(Listing {
+                        shard: group,
+                        layout,
+                        asked: started,
+                        answered: self.now,
+                        keys,
+                    });
                 }
                 _ => {}
             },

@@ -180,7 +180,7 @@ impl World {
             let reactors = self.server(message.from).node.as_ref().map_or(1, Reactors::count);
             let is_its =
                 |group: &GroupId| wire::reactor_of(*group, reactors) == usize::from(message.reactor) % reactors;
-            for group in self.map.groups().filter(is_its) {
+            for group in self.history.map.groups().filter(is_its) {
                 self.timeline.add(Trouble::LostWork(node, group), Spell { from: now, until: now });
             }
         }

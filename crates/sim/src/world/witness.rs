@@ -18,15 +18,22 @@ pub(super) struct Logged {
 impl World {
     /// Asks every replica of every shard for its locks. Only a confirmed leader answers.
     pub fn inspect(&mut self) {
-        for shard in 0..self.map.shards.len() as GroupId {
-            self.history.inspections.push(Inspection { at: self.now, shard, answered: NEVER, locks: None });
+        for shard in 0..self.layout {
+            let (at, layout) = (self.now, self.layout);
+            self.history.inspections.push(Inspection { at, shard, layout, answered: NEVER, locks: None });
             self.ask_for_locks(self.history.inspections.len() - 1);
         }
+    }
+
+    pub(super) fn witness_birth(&mut self, layout: Layout) {
+        (self.layout..layout).for_each(|_| self.findings.tally.count("splits"));
+        self.layout = self.layout.max(layout);
     }
 
     /// Asks again for a while, since a leader may be transferring its group.
     pub(super) fn ask_for_locks(&mut self, inspection: usize) {
         let Inspection { at, shard, locks: None, .. } = self.history.inspections[inspection] else { return };
+        self.history.inspections[inspection].layout = self.layout;
         for node in self.newest_map().replicas(shard).to_vec() {
             self.ask(node, inspection as u64 + 1, shard, Request::Locks { prefix: Key::new(), limit: 10_000 });
         }
@@ -35,18 +42,22 @@ impl World {
         }
     }
 
-    /// Whether each shard's replicas hold the same rows. Those that may have expired are left out.
+    /// Whether each shard's replicas hold the same rows. Those that may have expired, or have gone to a child, are left out.
     pub fn replicas_agree(&self) -> bool {
         let map = self.newest_map();
         (0..).zip(&map.shards).all(|(shard, replicas)| {
-            let rows: Vec<_> =
-                replicas.iter().map(|&it| self.servers[it as usize - 1].disk.medium().rows(shard)).collect();
+            let rows = |&node: &NodeId| self.servers[node as usize - 1].disk.medium().rows(shard);
+            let own = |node| Vec::from_iter(rows(node).into_iter().filter(|(key, _)| map.shard_of(key) == shard));
+            let rows = Vec::from_iter(replicas.iter().map(own));
             rows.array_windows().all(|[one, other]| one == other)
         })
     }
 
     pub(super) fn witness_reply(&mut self, notice: Notice) {
-        if let Notice::Reply(Reply { id, response: Response::Locks(locks), .. }) = notice {
+        if let Notice::Reply(Reply { id, response: Response::Moved { layout }, .. }) = notice {
+            self.witness_birth(layout);
+            self.queue.push(self.now, Event::Inspect(id as usize - 1));
+        } else if let Notice::Reply(Reply { id, response: Response::Locks(locks), .. }) = notice {
             let inspection = &mut self.history.inspections[id as usize - 1];
             inspection.answered = inspection.answered.min(self.now);
             inspection.locks.get_or_insert(locks);

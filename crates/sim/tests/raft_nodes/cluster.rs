@@ -33,6 +33,8 @@ pub struct Cluster {
     pub reading: LeaseTime,
     /// From the last reply too. Calls carry it.
     pub issued: Issued,
+    /// Calls are planned under it.
+    pub layout: Layout,
     calls: u64,
 }
 
@@ -59,6 +61,7 @@ impl Cluster {
             cached_bytes: 1_000,
             snapshot_chunk_bytes: 300,
             dead_after_ms: 5_000,
+            allows_splits: true,
             ..Tuning::default()
         };
         let mut cluster = Cluster {
@@ -74,6 +77,7 @@ impl Cluster {
             replies,
             reading: 0,
             issued: Issued::default(),
+            layout: 0,
             calls: 0,
         };
         let nodes = (0..count).map(|_| (cluster.add_host(), String::new())).collect();
@@ -198,8 +202,10 @@ impl Cluster {
     /// A node that does not lead relays it.
     pub fn send(&mut self, id: NodeId, group: GroupId, request: Request) -> u64 {
         self.calls += 1;
-        let (micros, call) =
-            (self.now_ms * 1_000, Call { relay: true, issued: self.issued, ..Call::new(self.calls, group, request) });
+        let (micros, call) = (
+            self.now_ms * 1_000,
+            Call { relay: true, issued: self.issued, layout: self.layout, ..Call::new(self.calls, group, request) },
+        );
         self.node(id).call(micros, 1, call);
         self.calls
     }

@@ -16,6 +16,7 @@ mod repairs;
 mod restarts;
 mod scale;
 mod snapshots;
+mod splits;
 mod timestamps;
 
 use cluster::{Cluster, SHARD};

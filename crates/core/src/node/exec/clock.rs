@@ -63,6 +63,11 @@ impl LeaseClock {
         (std::mem::replace(&mut self.saved, self.set_to) != self.set_to).then_some(self.set_to)
     }
 
+    /// `None` if it has no reading.
+    pub fn setting(&self) -> Option<ClockSetting> {
+        Some(self.set_to).filter(|setting| setting.ms != 0)
+    }
+
     pub fn now(&self, micros: u64) -> LeaseTime {
         time_by(self.set_to, micros)
     }

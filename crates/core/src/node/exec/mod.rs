@@ -13,10 +13,12 @@ mod front;
 mod queue;
 mod room;
 mod serve;
+mod split;
 mod state;
 
 pub(super) use clock::Reading;
 pub(super) use serve::OVERLOAD_BYTES;
+pub(super) use split::Fork;
 pub(super) use state::State;
 
 use super::Event;
@@ -115,7 +117,12 @@ impl Executor {
 
     fn open_store(&mut self, io: &mut Io, raft: &mut Consensus) {
         let Some(id) = raft.store_id() else { return };
-        let opened = io.disk.open(id).and_then(|Opened { store, checkpoint, logged }| {
+        let opened = io.disk.open(id);
+        if opened.as_ref().is_ok_and(|it| it.checkpoint.is_none()) && (io.map.founders()..META).contains(&id.group) {
+            // A crash came before its fork was durable, and its parent will fork again.
+            return;
+        }
+        let opened = opened.and_then(|Opened { store, checkpoint, logged }| {
             let (mut state, at) = State::restore(io, id.group, store, checkpoint.as_deref())?;
             if raft.log().at(at.index) != Some(at) {
                 return Err(StoreError::Damaged(format!(
@@ -199,7 +206,7 @@ impl Executor {
         raft.evict(io, self.state.as_ref().map_or(u64::MAX, State::applied));
     }
 
-    fn try_apply(&mut self, io: &mut Io, raft: &Consensus) -> Result<(), StoreError> {
+    fn try_apply(&mut self, io: &mut Io, raft: &mut Consensus) -> Result<(), StoreError> {
         let (log, committed, Ok(state)) = (raft.log(), raft.committed(), &mut self.state) else { return Ok(()) };
         let next = state.applied() + 1;
         if next > committed || state.is_full() {
@@ -211,11 +218,11 @@ impl Executor {
             old = entries;
         }
         let entries = old.iter().chain((next..).map_while(|index| log.cached(index)));
-        state.apply(entries.take_while(|entry| entry.index <= committed), APPLY_BYTES)?;
+        let has_split = state.apply(entries.take_while(|entry| entry.index <= committed), APPLY_BYTES)?;
         if state.applied() < committed {
             io.wake_at(io.now, raft.group);
         }
-        Ok(())
+        if has_split { self.bear(io, raft) } else { Ok(()) }
     }
 
     pub fn tick(&mut self, io: &mut Io, raft: &mut Consensus) {
@@ -224,6 +231,9 @@ impl Executor {
             self.forwarded.collect(io.now, raft.voted_at());
         }
         self.leader.iter_mut().for_each(Leader::tick);
+        if let Err(error) = self.offer_child(io, raft, None) {
+            self.fail(io, raft, error);
+        }
         let Ok(state) = &mut self.state else { return };
         if let Err(error) = state.tick(io, raft) {
             return self.fail(io, raft, error);

@@ -265,6 +265,7 @@ impl Executor {
             }
             Work::Message(_, message) => _ = self.with_machine(io, raft, |machine, cx| machine.message(cx, message)),
             Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
+            Work::Split(step) => self.take_step_of_split(io, raft, step),
             Work::DiskNearlyFull => _ = self.serving_meta().map(|meta| meta.disk_nearly_full(io.now)),
             Work::Timestamp { .. } if raft.group != META => {}
             Work::Timestamp { asker, id, witness } => {

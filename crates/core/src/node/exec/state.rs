@@ -58,7 +58,7 @@ pub struct State {
     /// The store was opened with rows of the entries up to this one.
     pub flushed: u64,
     /// The last entry that wrote to the store.
-    written: u64,
+    pub(super) written: u64,
     /// The last that it has been told is durable here, and how many ranges it has erased.
     logged: u64,
     erasures: u64,
@@ -70,13 +70,14 @@ pub struct State {
     progress: (u64, u64),
     /// The log applied since the store was opened.
     bytes: u64,
-    checkpointed: u64,
+    pub(super) checkpointed: u64,
     /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
     checkpoints: VecDeque<(u64, u64)>,
     /// A checkpoint that waits for its entry to be durable here.
     unwritten: Option<(u64, Checkpoint)>,
     /// When the next checkpoint is due, in `bytes` and in time.
     due: (u64, u64),
+    pub(super) ties: super::split::Ties,
 }
 
 impl State {
@@ -117,6 +118,7 @@ impl State {
             checkpoints: VecDeque::from([(at.index, 0)]),
             unwritten: None,
             due: (0, 0),
+            ties: Default::default(),
         };
         state.plan_checkpoint(io);
         Ok((state, at))
@@ -143,9 +145,12 @@ impl State {
     /// Looks at the store's progress, and takes a checkpoint if one is due. The store gets that only once its entry is
     /// durable here.
     pub fn tick(&mut self, io: &mut Io, raft: &Consensus) -> Result<(), StoreError> {
-        if let Some(end) = raft.log().at(raft.persisted().min(raft.committed())) {
+        self.tick_ties(io);
+        let barrier = self.ties.barrier();
+        if let Some(end) = raft.log().at(raft.persisted().min(raft.committed()).min(barrier.unwrap_or(u64::MAX))) {
             self.store.set_logged(end);
-            self.logged = end.index;
+            // A peer that has applied the split may have dropped the child's rows, so none of its may fill a hole yet.
+            self.logged = barrier.map_or(end.index, |split| end.index.min(split - 1));
         }
         self.checkpointed = self.checkpointed.max(self.store.checkpointed()?);
         let visible = self.store.visible();
@@ -157,12 +162,12 @@ impl State {
         if !self.is_full() && is_flushing && (visible >= self.written || visible > self.progress.0) {
             self.progress = (visible, io.now);
         }
-        if let Some(retention) = self.machine.retention() {
+        if let Some(retention) = self.machine.retention().filter(|_| barrier.is_none()) {
             self.store.set_retention(retention);
         }
         let idle = self.checkpoints.back().is_none_or(|(index, _)| *index <= self.checkpointed);
         let due = || self.bytes >= self.due.0 || io.now >= self.due.1 || self.store.wants_checkpoint();
-        if idle && self.applied > self.checkpointed && due() {
+        if idle && barrier.is_none() && self.applied > self.checkpointed && due() {
             self.unwritten = Some((self.applied, self.checkpoint(io, raft).1));
             self.checkpoints.push_back((self.applied, self.bytes));
             self.plan_checkpoint(io);
@@ -173,9 +178,10 @@ impl State {
         Ok(())
     }
 
-    /// Applies the first of `entries`, up to about `limit` bytes. They follow what is applied, and are committed.
-    pub fn apply<'a>(&mut self, entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Result<(), StoreError> {
-        let (mut puts, before) = (Vec::new(), self.bytes);
+    /// Applies the first of `entries`, up to about `limit` bytes. They follow what is applied, and are committed. Returns
+    /// whether it has stopped at a split.
+    pub fn apply<'a>(&mut self, entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Result<bool, StoreError> {
+        let (mut puts, before, mut has_split) = (Vec::new(), self.bytes, false);
         for entry in entries {
             if !entry.members && !entry.data.is_empty() {
                 let earlier = puts.len();
@@ -186,15 +192,16 @@ impl State {
                     self.store.erase(entry.index, range, kept);
                     (self.written, self.erasures) = (entry.index, self.erasures + 1);
                 }
+                has_split = self.machine.shard().is_some_and(|shard| shard.has_just_split());
             }
             (self.applied, self.bytes) = (entry.index, self.bytes + raft::size(entry) as u64);
             // A short entry can write many prewritten rows.
-            if self.bytes - before >= limit as u64 || puts.len() >= ROWS_PER_STEP {
+            if self.bytes - before >= limit as u64 || puts.len() >= ROWS_PER_STEP || has_split {
                 break;
             }
         }
         self.write(puts);
-        Ok(())
+        Ok(has_split)
     }
 
     fn write(&mut self, puts: Vec<Put>) {

@@ -121,6 +121,17 @@ impl Incarnations {
         wal.is_synced(self.recorded_in)
     }
 
+    /// The worst that this replica has started with since it was known as in `then`.
+    pub fn disk_since(&self, then: &Known) -> RecoveryState {
+        match find(then, self.id) {
+            then if then.recovery == self.own.recovery => RecoveryState::Proven,
+            then if (0..LEAP / 2).contains(&self.own.start.count.wrapping_sub(then.start.count)) => {
+                RecoveryState::Unproven
+            }
+            _ => RecoveryState::Bad,
+        }
+    }
+
     pub fn is_accepted(&self) -> bool {
         self.accepted
     }

@@ -10,6 +10,7 @@
 //! [`transfer`], [`read_index`] and [`recovery`] each keep their own state and timers, and say what to do.
 //! [`Consensus`] does it, and tells the rest of the replica by an [`Action`].
 
+mod birth;
 mod catch_up;
 mod congestion;
 mod election;
@@ -26,6 +27,7 @@ mod roles;
 mod stable;
 mod transfer;
 
+pub(super) use birth::Founders;
 pub(super) use catch_up::Reader;
 pub(super) use incarnation::Known;
 pub(super) use log::{Log, size};

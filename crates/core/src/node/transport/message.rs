@@ -178,6 +178,8 @@ pub(in crate::node) enum Work {
     Moved(Move),
     /// For the meta group: the sender's disk is nearly full.
     DiskNearlyFull,
+    /// Between the meta group and the shards of a split.
+    Split(crate::meta::split::Step),
     /// Asks the oracle.
     Timestamp {
         asker: NodeId,

@@ -47,7 +47,7 @@ pub fn commit<'a>(
         return Err(Until::RecentTimestamp { last_tick: s.oracle.last_tick_for(patience) }.into());
     }
     let at = s.timestamps.lowest_commit(start_ts).map(|lowest| lowest.max(commit.min_commit));
-    let encode = |writes| carried::encode(writes, at.unwrap_or_default());
+    let encode = |writes| carried::encode(writes, at);
     let carried: Vec<_> = commit.carried.iter().map(|(shard, writes)| (*shard, encode(writes))).collect();
     let memory = carried.iter().map(|(_, writes)| carried::memory(writes)).sum();
     if memory > 0 && !s.has_room(txn, 0, memory, false) {

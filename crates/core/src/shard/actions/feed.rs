@@ -6,6 +6,7 @@
 //! primary's later commits are above it, and no open lock or vote anywhere has a say. It then asks the shards that those
 //! commits wrote for the values. Each first resolves any of them that is still locked there, as for a reader.
 
+use super::layout::shards_under;
 use super::read::await_writers;
 use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, Unfinished};
 use crate::shard::mvcc::change_log::{ChangeLog, Item};
@@ -55,7 +56,7 @@ pub fn list_commits(s: &Snapshot, call: &Call, list: &ListCommits, waited: Optio
         (_, None) => return Err(Until::Timestamp.into()),
     };
     check_history(s, list.after, page.log)?;
-    match (page.fill(s, list)?, call.fresh) {
+    match (page.fill(s, list, call.layout)?, call.fresh) {
         (commits, Some(_)) => Ok(Outcome::Read(fx.read_at, Response::Commits(commits))),
         // It ends below a verdict that has been applied, so it is true under any leader.
         (commits, None) if commits.more => Ok(Outcome::Advice(Response::Commits(commits))),
@@ -106,23 +107,27 @@ pub struct CommitsPage {
 
 impl CommitsPage {
     fn begin(s: &Snapshot, list: &ListCommits, log: ChangeLog, through: Timestamp) -> Act<CommitsPage> {
-        let (next, room) = (log.seek(&s.rows, list.after)?, Room::new(list.page));
+        // Its parent lists the commits from before its birth.
+        let (next, room) = (log.seek(&s.rows, list.after)?.max(s.state.lineage.first_record), Room::new(list.page));
         Ok(CommitsPage { log, through, next, complete: list.after, commits: Vec::new(), room })
     }
 
-    fn fill(mut self, s: &Snapshot, list: &ListCommits) -> Act<Commits> {
-        let (only, mut through, mut more) = (list.ranges.shards(s.cx.map), self.through, false);
+    fn fill(mut self, s: &Snapshot, list: &ListCommits, layout: Layout) -> Act<Commits> {
+        let (only, mut through, mut more) = (list.ranges.owners(s.cx.map, layout), self.through, false);
         while self.next < self.log.records {
             let (record, mut current) = (s.rows.kept_change_record(self.next)?, None);
             self.next += 1;
+            let mut planned = 0;
             for item in record.items() {
                 self.room.spend(ITEM_COST);
                 match (item?, current) {
-                    (Item::Commit(at, txn), _) => current = Some((at, txn)),
+                    (Item::Commit(at, txn), _) => (current, planned) = (Some((at, txn)), 0),
+                    (Item::Planned(layout), _) => planned = layout,
                     (Item::Primary(mut shards), Some((at, txn))) if list.after < at && at <= through => {
                         s.rows.add_work(1);
                         self.room.spend(ITEM_COST * shards.len());
                         shards.push(s.shard);
+                        let mut shards = shards_under(s, shards, planned, layout)?;
                         shards.retain(|shard| only.as_ref().is_none_or(|only| only.binary_search(shard).is_ok()));
                         self.commits.extend((!shards.is_empty()).then_some((at, txn, shards)));
                     }
@@ -203,7 +208,9 @@ impl WritesPage {
                 match (item?, current) {
                     (Item::Commit(at, txn), _) => current = self.wanted.remove_entry(&(at, txn)),
                     (Item::Continued, Some((commit, index))) => _ = self.wanted.insert(commit, index),
-                    (Item::Key(key), Some(((at, _), index))) if is_new && list.ranges.contains(key) => {
+                    (Item::Key(key), Some(((at, _), index)))
+                        if is_new && list.ranges.contains(key) && s.state.lineage.owns(key) =>
+                    {
                         // A counter has no version at a commit's timestamp while others may still add to it below that.
                         let adders = s.state.counters.get(key).into_iter().flat_map(|counter| counter.in_doubt(at));
                         // One that is still open is pushed past all the commits at once.

@@ -12,6 +12,7 @@ mod counter;
 mod detach;
 mod feed;
 pub mod inspect;
+pub mod layout;
 pub mod lock;
 mod prewrite;
 mod read;
@@ -56,6 +57,8 @@ pub struct Snapshot<'a> {
     pub withdrawn: &'a Withdrawn,
     pub out: &'a Outbox,
     pub charge: &'a Charge,
+    /// The number of the leader's entry that has the last split, or zero.
+    pub split_entry: u64,
 }
 
 #[derive(Default)]
@@ -161,6 +164,7 @@ fn invalid(problem: impl Into<String>) -> Outcome {
 }
 
 pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Effects<'a>) -> Act {
+    layout::check(s, call)?;
     let slot = admit(s, call, fx)?;
     let outcome = match &call.request {
         Request::Lock(lock) => match waited {
@@ -171,6 +175,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         },
         Request::Release(release) => release::release(s, release, slot, fx),
         Request::Prewrite(prewrite) => prewrite::prewrite(s, prewrite, slot, fx),
+        Request::Commit(commit) if call.layout < s.state.lineage.layout => layout::stale_commit(s, commit, fx),
         Request::Commit(commit) => commit::commit(s, call, commit, waited, slot, fx),
         Request::Resolve { txn, verdict, carried } => resolve::request(s, *txn, *verdict, carried.as_deref(), fx),
         Request::Answer(answer) => resolve::answer(s, answer, fx),

@@ -145,15 +145,19 @@ impl ScanPage {
     /// After a hole it has every row before that.
     fn read_slice(&mut self, s: &Snapshot, start: &[u8], scan: &Scan, at: Timestamp) -> Result {
         // One buffer for the whole slice, cut up afterwards.
-        let (mut buffer, mut lengths, mut live) = (Vec::new(), Vec::new(), 0);
+        let (mut buffer, mut lengths, mut live, before) = (Vec::new(), Vec::new(), 0, self.looked_at);
         let mut scanned = s.rows.scan(start, scan.end.as_deref(), at, &mut |key, stored| {
-            if !self.has_room(s, scan, live, buffer.len()) || s.is_slice_spent() && !lengths.is_empty() {
+            if !self.has_room(s, scan, live, buffer.len()) || s.is_slice_spent() && self.looked_at > before {
                 self.next = Some(Key::copy_from_slice(key));
                 return false;
             }
+            self.looked_at += 1;
+            // After a split the store has the other side's rows for a while.
+            if !s.state.lineage.owns(key) {
+                return true;
+            }
             // An older version will have to be looked up.
             s.rows.add_work(if Space::Rows.version(stored) > at { LOOKUP_ROWS } else { 0 });
-            self.looked_at += 1;
             live += usize::from(may_show(stored, at));
             buffer.extend_from_slice(key);
             buffer.extend_from_slice(stored);

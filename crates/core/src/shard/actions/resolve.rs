@@ -67,7 +67,7 @@ fn is_doubtful(s: &Snapshot, txn: TxnId, verdict: Verdict) -> bool {
 pub fn from_primary<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a [Mutation], fx: &mut Effects<'a>) {
     let holder = s.state.table.get(txn);
     fx.holds_reads_back = holder.is_some_and(TxnState::awaits_verdict) && is_stand_in(verdict)
-        || carried.is_empty() && may_lack_values(holder, verdict);
+        || !carried.iter().any(|value| s.state.lineage.owns(&value.key)) && may_lack_values(holder, verdict);
     resolve(s, txn, verdict, carried, fx);
 }
 

@@ -10,6 +10,8 @@ type Checked = Result<(), String>;
 const MAX_LOGGED_BYTES: usize = 4 * CHUNK_BYTES;
 
 pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layout) -> Checked {
+    // The primary cannot know which of its keys the shard has passed on since its birth.
+    let layout = if let Request::Answer(_) = request { shard + 1 } else { layout };
     let key_of = |shard: GroupId, key: &Key| {
         require(!key.is_empty(), "a key cannot be empty")?;
         at_most("bytes in a key", key.len(), MAX_KEY_BYTES)?;

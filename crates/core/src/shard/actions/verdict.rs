@@ -106,7 +106,7 @@ pub(super) fn question(s: &Snapshot, txn: TxnId, shard: GroupId, fx: &mut Effect
         return Err(OVERLOADED);
     }
     let fate = match for_shard(s, txn, fx)? {
-        TxnStatus::Decided(verdict) => Fate::Decided(verdict, s.state.carried.get(shard, txn)?),
+        TxnStatus::Decided(verdict) => Fate::Decided(verdict, s.state.carried.needed_by(s.cx.map, shard, txn)?),
         // The coordinator has brought word of that shard's reads, which this one may not have from the oracle.
         TxnStatus::Open { .. } | TxnStatus::Overdue => {
             fx.read_at = s.timestamps.max_read_ts().max(s.cx.issued);

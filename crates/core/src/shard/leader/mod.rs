@@ -6,6 +6,7 @@
 mod apply;
 mod damage;
 mod repair;
+mod split;
 mod status;
 
 use super::actions::inspect::{self, Handoffs};
@@ -18,7 +19,7 @@ use super::mvcc::overlay::Overlay;
 use super::mvcc::versions::Puts;
 use super::oracle::Oracle;
 use super::outbox::Outbox;
-use super::status::{Answers, Questions};
+use super::status::{Answers, Question, Questions};
 use super::table::budget::Charge;
 use super::table::effect::Effect;
 use super::table::state::State;
@@ -65,6 +66,7 @@ pub struct Leader {
     answers: Answers,
     reports: Reports,
     repair: Option<repair::Repair>,
+    splitting: split::Splitting,
     handoffs: Handoffs,
     counters: Counters,
     /// The log index that the store showed at the last flush.
@@ -104,6 +106,7 @@ impl Leader {
             answers: Answers::default(),
             reports: Reports::default(),
             repair: None,
+            splitting: Default::default(),
             handoffs: Handoffs::default(),
             counters,
             visible: 0,
@@ -139,6 +142,7 @@ impl Leader {
             withdrawn,
             out,
             charge,
+            split_entry: self.splitting.entry,
         }
     }
 
@@ -160,7 +164,8 @@ impl Leader {
         self.questions.errands.called(from.caller);
         match request {
             _ if let Err(problem) = validate::request(&request, self.id, cx.map, layout) => {
-                self.out.reply_now(from, Response::Invalid(problem));
+                let behind = (layout as usize > cx.map.shards.len()).then(|| actions::layout::behind(cx));
+                self.out.reply_now(from, behind.unwrap_or(Response::Invalid(problem)));
             }
             Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now)?,
             Request::Activity => self.out.reply(from, Response::Activity(Box::new(self.activity(cx.now)))),
@@ -168,7 +173,7 @@ impl Leader {
             _ if self.is_under_repair(cx) && !matches!(request, Request::Locks { .. }) => {
                 self.out.send_now([Output::Dropped(from)])
             }
-            _ => _ = self.serve(cx, Call::new(from, request, cx.micros))?,
+            _ => _ = self.serve(cx, Call::new(from, request, layout, cx.micros))?,
         }
         Ok(())
     }
@@ -176,7 +181,10 @@ impl Leader {
     /// Returns how much it has read.
     fn serve(&mut self, cx: &Context, mut call: Call) -> Result<usize> {
         match call.request {
-            Request::Commit(_) => self.oracle.expect_commits(cx.micros),
+            Request::Commit(_) => {
+                self.oracle.expect_commits(cx.micros);
+                self.note_commit_layout(cx, call.layout);
+            }
             Request::Answer(ref answer) => self.questions.brought(cx.now, call.from.caller, answer.txn),
             Request::Resume(Resume { hold, .. }) => {
                 self.state.holds.resumer_of(hold).into_iter().for_each(|it| self.expire(cx, it))
@@ -479,6 +487,8 @@ impl Leader {
 
     pub fn message(&mut self, cx: &Context, message: GroupMessage) -> Result {
         match message {
+            // It asks again, and by then this node's map may say what it has inherited.
+            GroupMessage::Question(Question { from, .. }) if cx.map.replicas(from).is_empty() => {}
             GroupMessage::Question(question) => self.asked(cx, question)?,
             GroupMessage::Answer { from, txns } => self.answered(cx, from, txns)?,
             GroupMessage::Retain(wanted, unresolved) => {
@@ -497,11 +507,17 @@ impl Leader {
             }
             GroupMessage::AskHighest { repair } => {
                 let at = self.timestamps.max_read_ts().max(self.state.header.read_ceiling).max(cx.issued);
-                let highest = GroupMessage::Highest { from: self.id, repair, at, epoch: cx.map.epoch };
+                let highest = GroupMessage::Highest {
+                    from: self.id,
+                    repair,
+                    at,
+                    epoch: cx.map.epoch,
+                    layout: self.state.lineage.layout,
+                };
                 self.out.send(Output::Group(META, Route::Leader, highest));
             }
             GroupMessage::Fence { from, repair, at } => self.fence(cx, from, repair, at)?,
-            GroupMessage::Fenced { from, repair } => self.fenced(from, repair),
+            GroupMessage::Fenced { from, repair, layout } => self.fenced(from, repair, layout),
             GroupMessage::Highest { .. } | GroupMessage::Pins { .. } | GroupMessage::AdvanceOracle(_) => {}
         }
         Ok(())
@@ -552,6 +568,7 @@ impl Leader {
             self.parked.wake(Event::GraceEnds);
         }
         self.tick_repair(cx);
+        self.questions.follow_map(cx);
         self.withdrawn.tick();
         self.expectations.tick();
         self.parked.tick(cx.micros);
@@ -626,7 +643,7 @@ impl Leader {
     pub fn flush(&mut self, cx: &Context) -> Result<Batch> {
         self.background_step(cx)?;
         self.read_slice(cx)?;
-        self.answers.take(self.id, &self.state.carried, |answer| self.out.send(answer))?;
+        self.answers.take(self.id, cx.map, &self.state.carried, |answer| self.out.send(answer))?;
         self.overlay.retire(cx.rows);
         self.counters.renewal_entries += u64::from(self.leases.log_in_turn(cx, &mut self.out));
         let [table, carried] = self.state.memory();

@@ -49,8 +49,11 @@ impl Leader {
     }
 
     pub(super) fn tick_repair(&mut self, cx: &Context) {
+        if self.is_under_repair(cx) {
+            self.repeat_lost_splits(cx);
+        }
         if self.is_under_repair(cx) && self.repair.as_ref().is_none_or(|it| it.primaries.term != cx.risked) {
-            let primaries = RollCall::new(cx.risked, cx.map.shards.len());
+            let primaries = RollCall::new(cx.risked, cx.map.layout);
             self.repair = Some(Repair { primaries, ticket: self.oracle.ask(), at: None });
         }
         if let Some(Repair { primaries, at: Some(at), .. }) = &mut self.repair {
@@ -66,19 +69,29 @@ impl Leader {
             self.emit(Effect::Fence { shard, repair, clock: cx.now, since });
             self.leases.expect(0);
         }
-        let mut undelivered = false;
+        // Its ancestors pass on what is kept for them, when they are next asked.
+        let carried = &self.state.carried;
+        let inherited = cx.map.lineage(shard).skip(1).flat_map(|ancestor| carried.txns(ancestor));
+        let mut undelivered = cx.map.replicas(shard).is_empty();
+        for txn in inherited {
+            undelivered = undelivered || !carried.needed_by(cx.map, shard, txn)?.is_empty();
+        }
         for txn in Vec::from_iter(self.state.carried.txns(shard).take(HANDED_OVER)) {
             let status = self.check_txn_status(cx, txn);
             let status = match self.unless_damaged(status)? {
                 Some(TxnStatus::Decided(verdict)) => Some(Status::Decided(verdict, Vec::new())),
                 Some(_) => continue,
-                None => self.carried_verdict(shard, txn),
+                None => self.carried_verdict(cx, shard, txn),
             };
             status.into_iter().for_each(|status| self.answers.tell(shard, Route::Leader, txn, status));
             undelivered = true;
         }
         if !undelivered && !self.state.table.has_revoked_lease() {
-            self.out.send(Output::Group(shard, Route::Leader, GroupMessage::Fenced { from: self.id, repair }));
+            self.out.send(Output::Group(
+                shard,
+                Route::Leader,
+                GroupMessage::Fenced { from: self.id, repair, layout: self.state.lineage.layout },
+            ));
         }
         Ok(())
     }
@@ -95,7 +108,7 @@ impl Leader {
         values: &[Mutation],
     ) -> Result {
         let mut readable = Vec::new();
-        for value in values {
+        for value in values.iter().filter(|value| self.state.lineage.owns(&value.key)).collect::<Vec<_>>() {
             let row = self.overlay.over(cx.rows).newest(&value.key).map(|_| value.clone());
             if row.as_ref().is_err_and(|error| self.damage.awaits(error)) {
                 return Ok(());
@@ -103,13 +116,13 @@ impl Leader {
             readable.extend(self.unless_damaged(row)?);
         }
         if self.act(cx, |s, effects| resolve::without_votes(s, from, txn, at, &readable, effects))? {
-            self.answers.tell(from, Route::Leader, txn, Status::Delivered);
+            self.answers.tell(from, Route::Leader, txn, Status::Delivered(self.state.lineage.layout));
         }
         Ok(())
     }
 
-    pub(super) fn fenced(&mut self, primary: GroupId, repair: u64) {
-        if self.repair.take_if(|it| it.primaries.answered(primary, repair)).is_some() {
+    pub(super) fn fenced(&mut self, primary: GroupId, repair: u64, layout: Layout) {
+        if self.repair.take_if(|it| it.primaries.answered(primary, repair, layout)).is_some() {
             let (max_read_ts, kept) = (self.timestamps.max_read_ts(), &self.state.header.retention);
             // Other shards may have yet to hear its verdicts.
             let retention = Retention { verdicts: kept.verdicts, ..Retention::at(max_read_ts.max(kept.safe_point)) };

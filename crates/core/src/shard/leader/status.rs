@@ -32,19 +32,20 @@ impl Leader {
                     self.suspect(txn, cx.now, None);
                     continue;
                 }
-                Need::Delivery => Ok(Some(Status::Delivered)),
+                Need::Delivery => Ok(Some(Status::Delivered(self.state.lineage.layout))),
                 Need::Promise { above, demote } => self.promise(cx, txn, above, demote).map(Some),
                 Need::Verdict => self.verdict_for_shard(cx, txn, asked_at),
             };
-            let status = self.unless_damaged(status)?.unwrap_or_else(|| self.carried_verdict(from, txn));
+            let status = self.unless_damaged(status)?.unwrap_or_else(|| self.carried_verdict(cx, from, txn));
             status.into_iter().for_each(|status| self.answers.tell(from, route, txn, status));
         }
         Ok(())
     }
 
     /// For a verdict that cannot be read. Values that wait for that shard have their commit's timestamp.
-    pub(super) fn carried_verdict(&self, shard: GroupId, txn: TxnId) -> Option<Status> {
-        Some(Status::Decided(Verdict::Committed(self.state.carried.committed_at(shard, txn)?), Vec::new()))
+    pub(super) fn carried_verdict(&self, cx: &Context, shard: GroupId, txn: TxnId) -> Option<Status> {
+        let at = cx.map.lineage(shard).find_map(|ancestor| self.state.carried.committed_at(ancestor, txn))?;
+        Some(Status::Decided(Verdict::Committed(at), Vec::new()))
     }
 
     /// `None` if this is not its primary.
@@ -106,7 +107,13 @@ impl Leader {
                     }
                     self.take_promise(cx, txn, at, demoted);
                 }
-                Status::Delivered => delivered.extend(self.state.carried.has(from, txn).then_some(txn)),
+                Status::Delivered(layout)
+                    if layout as usize <= cx.map.shards.len() && self.state.carried.has(from, txn) =>
+                {
+                    self.keep_for_heirs(cx, from, layout, txn)?;
+                    delivered.push(txn);
+                }
+                Status::Delivered(_) => {}
             }
         }
         self.questions.delivered(from, delivered.len());

@@ -11,6 +11,7 @@ use super::versions::Puts;
 use crate::format;
 use crate::rows::{self, HEADER_BYTES, NEWEST, Space, StoreError};
 use crate::shard::Result;
+use crate::shard::table::lineage::Lineage;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,8 @@ pub enum Item<'a> {
     Key(#[serde(with = "serde_bytes")] &'a [u8]),
     /// More of its keys follow in a later record.
     Continued,
+    /// Before [`Item::Primary`], if the commit was planned after a split: that layout.
+    Planned(Layout),
 }
 
 pub struct Record {
@@ -64,14 +67,20 @@ impl ChangeLog {
         others: Option<&[GroupId]>,
         keys: impl Iterator<Item = &'a [u8]>,
         (is_first, is_last): (bool, bool),
+        lineage: &Lineage,
         puts: &mut Puts,
     ) {
         let mut keys = keys.peekable();
-        if keys.peek().is_none() && is_first && is_last && others.is_none_or(<[_]>::is_empty) {
+        // After a split a consumer looks for a commit on both sides, and would search to the end of the log.
+        let is_unasked = others.map_or(lineage.layout == 0, <[_]>::is_empty);
+        if keys.peek().is_none() && is_first && is_last && is_unasked {
             return;
         }
         self.high = self.high.max(at);
         format::append(&Item::Commit(at, txn), &mut puts.changes);
+        if others.is_some() && lineage.commit_layout != 0 {
+            format::append(&Item::Planned(lineage.commit_layout), &mut puts.changes);
+        }
         others.into_iter().for_each(|others| format::append(&Item::Primary(others.to_vec()), &mut puts.changes));
         for key in keys {
             if puts.changes.len() >= RECORD_BYTES {

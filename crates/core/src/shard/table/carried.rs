@@ -19,9 +19,10 @@ pub struct Carried {
     memory: Shares,
 }
 
-pub fn encode(writes: &[Mutation], at: Timestamp) -> Blob {
+pub fn encode(writes: &[Mutation], at: Option<Timestamp>) -> Blob {
     let mut bytes = Vec::with_capacity(writes.iter().map(|write| write.bytes() + 8).sum::<usize>() + 10);
-    format::append(&(writes, at), &mut bytes);
+    format::append(&writes, &mut bytes);
+    at.into_iter().for_each(|at| format::append(&at, &mut bytes));
     bytes[..].into()
 }
 
@@ -48,6 +49,19 @@ impl Carried {
 
     pub fn get(&self, shard: GroupId, txn: TxnId) -> Result<Vec<Mutation>> {
         self.values.get(&(shard, txn)).map_or(Ok(Vec::new()), |writes| format::take(&mut &**writes))
+    }
+
+    /// All that `shard` may need. They are kept for its ancestor, if the commit was planned before its birth.
+    /// It may have passed some of the keys on since.
+    pub fn needed_by(&self, map: &ClusterMap, shard: GroupId, txn: TxnId) -> Result<Vec<Mutation>> {
+        for ancestor in map.lineage(shard) {
+            let mut values = self.get(ancestor, txn)?;
+            values.retain(|value| ancestor == shard || map.owner(&value.key, shard + 1) == shard);
+            if !values.is_empty() {
+                return Ok(values);
+            }
+        }
+        Ok(Vec::new())
     }
 
     pub fn committed_at(&self, shard: GroupId, txn: TxnId) -> Option<Timestamp> {

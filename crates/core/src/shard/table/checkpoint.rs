@@ -5,6 +5,7 @@
 
 use super::effect::Prepared;
 use super::holds::Hold;
+use super::lineage::Lineage;
 use super::state::{Repairs, State};
 use super::unwritten::Unwritten;
 use super::{Blob, Lease, RowLock, START, TxnState};
@@ -26,6 +27,7 @@ enum Item<T, L> {
     Unwritten(Unwritten),
     Attempt(Nonce),
     VerdictsErased(Timestamp),
+    Lineage(Box<Lineage>),
 }
 
 /// Each piece is one step's work.
@@ -50,6 +52,7 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         Item::Repairs(state.repairs.clone()),
         Item::Unwritten(state.unwritten.clone()),
         Item::VerdictsErased(state.verdicts_erased),
+        Item::Lineage(state.lineage.clone().into()),
     ];
     let (mut items, step_bytes) = (carried.chain(holds).chain(last), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
@@ -93,6 +96,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             Item::Repairs(repairs) => state.repairs = repairs,
             Item::Unwritten(unwritten) => state.unwritten = unwritten,
             Item::VerdictsErased(at) => state.verdicts_erased = at,
+            Item::Lineage(lineage) => state.lineage = *lineage,
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;
                 state.table.edit(txn, |edit| edit.push(lock));

@@ -88,6 +88,11 @@ impl CounterKeys {
         }
     }
 
+    pub fn retain(&mut self, keep: impl Fn(&[u8]) -> bool) {
+        self.keys.retain(|key| keep(key));
+        self.bytes = self.keys.iter().map(|key| key.len()).sum();
+    }
+
     pub fn memory(&self) -> usize {
         self.keys.len() * SHARE_BYTES + self.bytes
     }
@@ -242,6 +247,11 @@ impl CounterTable {
     /// Of all the counters.
     pub fn unfolded(&self) -> usize {
         self.unfolded
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&[u8]) -> bool) {
+        self.rows = std::mem::take(&mut self.rows).into_iter().filter(|(key, _)| keep(key)).collect();
+        self.unfolded = self.rows.values().map(Counter::unfolded).sum();
     }
 
     /// Gives a transaction a share, or replaces the one that it has. Returns whether it is new.

@@ -53,6 +53,15 @@ pub enum Effect<'a> {
         range: Hole,
         kept: Vec<(Key, Bytes)>,
     },
+    Split(Box<super::lineage::Split>),
+    /// The commits that follow were planned under this.
+    CommitLayout(Layout),
+    /// Keeps values that were carried for that shard's ancestor.
+    Carry {
+        shard: GroupId,
+        txn: TxnId,
+        values: Blob,
+    },
 }
 
 /// An effect on one transaction.

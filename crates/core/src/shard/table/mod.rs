@@ -14,6 +14,7 @@ pub mod counters;
 pub mod effect;
 pub mod holds;
 mod index;
+pub mod lineage;
 mod locks;
 mod ordered;
 pub mod state;

@@ -11,6 +11,7 @@ use super::counters::{CounterTable, Share};
 use super::effect::{Change, Effect, Prepared, Record, Target, Values, Write};
 use super::holds::Detached;
 use super::holds::Holds;
+use super::lineage::{Child, Lineage};
 use super::unwritten::Unwritten;
 use super::{Blob, Kind, LockTable, RowLock, TxnState};
 use crate::migrate;
@@ -66,6 +67,9 @@ pub struct State {
     pub counters: CounterTable,
     pub holds: Holds,
     pub unwritten: Unwritten,
+    pub lineage: Lineage,
+    /// From a split until the node takes it.
+    pub child: Option<Box<Child>>,
     /// Named by the last [`Effect::Txn`].
     selected: Option<TxnId>,
     /// It adds commits to the change log. A speculative state does not.
@@ -83,6 +87,8 @@ impl State {
             counters: CounterTable::default(),
             holds: Holds::default(),
             unwritten: Unwritten::default(),
+            lineage: Lineage::default(),
+            child: None,
             selected: None,
             logs_changes: true,
         }
@@ -99,6 +105,8 @@ impl State {
             counters: self.counters.clone(),
             holds: self.holds.clone(),
             unwritten: self.unwritten.clone(),
+            lineage: self.lineage.clone(),
+            child: None,
             selected: None,
             logs_changes: false,
         }
@@ -154,6 +162,9 @@ impl State {
                 }
                 puts.erase(range, kept);
             }
+            Effect::Split(ref split) => self.split(split, puts),
+            Effect::CommitLayout(layout) => self.lineage.commit_layout = layout,
+            Effect::Carry { shard, txn, ref values } => self.carried.insert(shard, txn, values.clone()),
         }
     }
 
@@ -288,7 +299,8 @@ impl State {
                         let keys = committed(holder, writes, keep).map(|(key, ..)| key);
                         let keys = keys.chain(deltas.iter().map(|delta| delta.key)).chain(added);
                         let step = (holder.is_none_or(|holder| holder.verdict.is_none()), keep == 0);
-                        self.header.change_log.add((at, id), store_verdict.then_some(others), keys, step, puts);
+                        let others = store_verdict.then_some(&others[..]);
+                        self.header.change_log.add((at, id), others, keys, step, &self.lineage, puts);
                     }
                     if let Some(at) = commit_ts {
                         committed(holder, writes, keep).for_each(|(key, old, value)| puts.row(key, old, value, at));

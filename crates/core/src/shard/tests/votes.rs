@@ -55,7 +55,7 @@ fn one_question_and_one_entry_drop_all_the_values_that_a_shard_has_had() {
     questions.retain(|output| matches!(output, Output::Group(1, ..)));
     let (before, txns) = (rig.entries, asked(&questions));
     assert!(questions.len() == 1 && rig.shard.applied.carried.memory().total() > 100 * 500);
-    rig.answer(txns.into_iter().map(|(_, txn, _)| (txn, Status::Delivered)).collect());
+    rig.answer(txns.into_iter().map(|(_, txn, _)| (txn, Status::Delivered(0))).collect());
     rig.advance(10);
     assert_eq!((rig.shard.applied.memory().map(|part| part.total()), rig.entries - before), ([0, 0], 1));
 }

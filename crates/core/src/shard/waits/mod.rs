@@ -30,7 +30,7 @@ use super::table::Keys;
 use crate::machine::ReplyTo;
 use crate::timing::MS;
 use leasehold_proto::frames::Size;
-use leasehold_proto::{Granted, Request, Timestamp, Txn, TxnId};
+use leasehold_proto::{Granted, Layout, Request, Timestamp, Txn, TxnId};
 
 /// What a key or a write takes in memory, beside its bytes.
 const ITEM_BYTES: usize = 128;
@@ -92,6 +92,7 @@ pub enum Until {
 pub struct Call {
     pub from: ReplyTo,
     pub request: Request,
+    pub layout: Layout,
     /// On the node's monotonic clock.
     pub arrived: u64,
     /// A timestamp that the oracle issued after that, if it has waited for one.
@@ -104,8 +105,8 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn new(from: ReplyTo, request: Request, arrived: u64) -> Call {
-        Call { from, request, arrived, fresh: None, waited: None, slices: 0, needs: 0 }
+    pub fn new(from: ReplyTo, request: Request, layout: Layout, arrived: u64) -> Call {
+        Call { from, request, layout, arrived, fresh: None, waited: None, slices: 0, needs: 0 }
     }
 
     pub fn patient_until(&self) -> u64 {

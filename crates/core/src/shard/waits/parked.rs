@@ -120,6 +120,14 @@ impl Parked {
         }
     }
 
+    /// They are served afresh, whatever they were waiting for.
+    pub fn wake_if(&mut self, chosen: impl Fn(&Call) -> bool) {
+        for (call, bytes) in self.asleep.values_mut().flat_map(|calls| calls.extract_if(.., |(call, _)| chosen(call))) {
+            self.woken[usize::from(call.is_read())].push_back((Call { waited: None, ..call }, bytes));
+        }
+        self.asleep.retain(|_, calls| !calls.is_empty());
+    }
+
     pub fn tick(&mut self, micros: u64) {
         for (_, event) in self.alarms.extract_if(.., |&(at, _)| at <= micros) {
             let Some(calls) = self.asleep.get_mut(&event) else { continue };

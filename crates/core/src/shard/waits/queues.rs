@@ -233,6 +233,18 @@ impl WaitQueues {
         Some(waiter)
     }
 
+    /// Takes out those who wait for a key that has `moved`. Nothing is handed on while they return for their other keys.
+    pub fn leave_to_return(&mut self, now: LeaseTime, moved: impl Fn(&Key) -> bool) -> Vec<Waiter> {
+        let leaving = self.waiters().filter(|waiter| waiter.request.keys.iter().any(|(key, _)| moved(key)));
+        let mut leaving = Vec::from_iter(leaving.map(|waiter| (waiter.place, waiter.request.txn.id)));
+        leaving.sort_unstable();
+        let left = Vec::from_iter(leaving.into_iter().filter_map(|(_, txn)| self.leave(txn)));
+        if left.iter().flat_map(|waiter| &waiter.request.keys).any(|(key, _)| !moved(key)) {
+            (self.formed_at, self.is_forming) = (now + FORMING_MS, true);
+        }
+        left
+    }
+
     pub fn send_to_back(&mut self, txn: TxnId) {
         if let Some(Waiter { request, reply, since, .. }) = self.leave(txn) {
             self.join_at(self.last_place(), request, reply, since);

@@ -1,0 +1,169 @@
+//! Execution's part in a [split](crate::node::split): the parent's fork, and the child's first state.
+//!
+//! Invariant: until the child's store and the record that names it are durable, the parent can fork again after a crash.
+//!
+//! So until then nothing of the parent from after the split reaches the disk but its log: no row, no checkpoint and no later
+//! retention. Either store drops the other's rows only once its own checkpoint is past the split.
+
+use super::{Executor, State};
+use crate::format;
+use crate::meta::split::Step;
+use crate::node::disk::{Store, StoreId};
+use crate::node::io::Io;
+use crate::node::raft::{Consensus, Founders};
+use crate::node::record::{self, CheckpointHeader, LogEnd};
+use crate::node::split::Newborn;
+use crate::node::transport::message::Work;
+use crate::rows::StoreError;
+use crate::shard::Birth;
+use leasehold_proto::*;
+use std::sync::{Arc, Weak};
+
+/// A child's rows and state, at its birth.
+pub struct Fork {
+    id: StoreId,
+    store: Box<dyn Store>,
+    checkpoint: Vec<u8>,
+    /// The parent's last entry that wrote to the store.
+    written: u64,
+    need: Arc<()>,
+}
+
+impl std::fmt::Debug for Fork {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.id.fmt(f)
+    }
+}
+
+impl Fork {
+    pub fn discard(self, io: &Io) {
+        drop(self.store);
+        io.disk.destroy(self.id);
+    }
+}
+
+/// A replica's ties to its parent and its children.
+#[derive(Default)]
+pub struct Ties {
+    /// The entry of each split whose child may need another fork. It does until it drops its end of this.
+    children: Vec<(u64, Weak<()>)>,
+    /// That end, and the WAL write that names the store.
+    parent: Option<(Arc<()>, u64)>,
+    /// The last child that has been passed on, with a fork or without.
+    offered: Option<GroupId>,
+    /// The store has been told the slots that it has had since the entry `split`.
+    knows_slots: bool,
+    split: u64,
+}
+
+impl Ties {
+    /// The entry after which nothing of the store may become durable yet.
+    pub fn barrier(&self) -> Option<u64> {
+        self.children.first().map(|&(index, _)| index)
+    }
+}
+
+impl State {
+    /// Whether it would survive a crash.
+    pub fn is_durable(&self) -> bool {
+        self.ties.parent.is_none()
+    }
+
+    pub(super) fn tick_ties(&mut self, io: &Io) {
+        let (checkpointed, ties) = (self.checkpointed(), &mut self.ties);
+        ties.children.retain(|(_, need)| need.strong_count() > 0);
+        ties.parent.take_if(|(_, write)| checkpointed > 0 && io.wal.is_synced(*write));
+        if checkpointed >= ties.split.max(1) && !std::mem::replace(&mut ties.knows_slots, true) {
+            self.machine.shard().and_then(|shard| shard.slots()).into_iter().for_each(|it| self.store.set_slots(it));
+        }
+    }
+
+    /// After an entry that has split the shard, and its writes.
+    fn fork(&mut self, io: &mut Io, at: LogEnd) -> Result<Option<Fork>, StoreError> {
+        (self.ties.split, self.ties.knows_slots) = (at.index, false);
+        self.hasten_checkpoint();
+        let Some((group, state)) = self.machine.shard().and_then(|shard| shard.take_child(at)) else { return Ok(None) };
+        let (id, need) = (StoreId { group, generation: io.new_generation() }, Arc::new(()));
+        let mut checkpoint = record::encode(&CheckpointHeader { cluster: io.map.cluster, group, at });
+        state.0.for_each(|mut piece| checkpoint.append(&mut piece));
+        self.ties.children.push((at.index, Arc::downgrade(&need)));
+        Ok(Some(Fork { id, store: self.store.fork(id)?, checkpoint, written: self.written, need }))
+    }
+}
+
+impl Executor {
+    /// The entry that was applied last has split the shard.
+    pub(super) fn bear(&mut self, io: &mut Io, raft: &mut Consensus) -> Result<(), StoreError> {
+        let Ok(state) = &mut self.state else { return Ok(()) };
+        let at = raft.log().at(state.applied()).expect("the log is trimmed only behind what is applied");
+        let Some(fork) = state.fork(io, at)? else { return Ok(()) };
+        if raft.is_leader() {
+            // The child has a majority only once the followers know that the entry has committed.
+            raft.send_heartbeats();
+        }
+        self.offer_child(io, raft, Some(fork))
+    }
+
+    /// Without a fork it does so only once, and only while the map makes no replica of the child by itself.
+    pub(super) fn offer_child(&mut self, io: &mut Io, raft: &Consensus, fork: Option<Fork>) -> Result<(), StoreError> {
+        let Ok(State { machine, ties, .. }) = &mut self.state else { return Ok(()) };
+        let Some(&Birth { child, ref founders, at }) = machine.shard().and_then(|shard| shard.last_birth()) else {
+            return Ok(());
+        };
+        if fork.is_some() || io.map.planned() == Some(child) && ties.offered != Some(child) {
+            ties.offered = Some(child);
+            let (founders, _): (Founders, _) = record::decode(founders)?;
+            // A later term of the parent's would count for more than the child's own.
+            let clock = self.clock.setting().filter(|_| raft.term() == at.term);
+            let (disk, leads) =
+                (raft.disk_since(&founders), fork.is_some() && raft.is_leader() && raft.term() == at.term);
+            io.newborns.push(Newborn { child, at, founders, disk, leads, clock, fork });
+        }
+        Ok(())
+    }
+
+    /// A child's replica takes the fork if it has no store, and its log begins there.
+    pub fn inherit(&mut self, io: &mut Io, raft: &mut Consensus, at: LogEnd, fork: Fork) {
+        if self.state.is_ok() || raft.log().base() != at {
+            return fork.discard(io);
+        }
+        let Fork { id, store, checkpoint, written, need } = fork;
+        match State::restore(io, id.group, store, Some(&checkpoint)) {
+            Ok((mut state, _)) => {
+                state.store.checkpoint(at.index, checkpoint.into());
+                let old = raft.store_id();
+                let write = raft.install(io, id, at, raft.members().clone());
+                (state.checkpointed, state.written, state.ties.parent) = (0, written, Some((need, write)));
+                self.state = Ok(state);
+                self.retire(write, old);
+            }
+            Err(error) => self.give_up_store(io, id.group, error),
+        }
+    }
+
+    pub(super) fn take_step_of_split(&mut self, io: &mut Io, raft: &mut Consensus, step: Step) {
+        if let Some(meta) = self.serving_meta() {
+            return meta.hear_of_split(io.now, step);
+        }
+        let founders = raft.founders(io);
+        match step {
+            Step::Ask => {
+                let of_replicas = match raft.straggler(io) {
+                    Some(node) => Some(format!("its replica on node {node} is not current")),
+                    None => founders.is_none().then(|| "its members are changing".into()),
+                };
+                let mut fit = None;
+                self.with_shard(io, raft, |shard, cx| {
+                    fit = Some(shard.obstacle_to_split(cx).or(of_replicas));
+                    Ok(())
+                });
+                let fit = fit.map(|obstacle| Work::Split(Step::Fit { shard: raft.group, obstacle }));
+                io.unrouted.extend(fit.map(|fit| (raft.group, META, fit)));
+            }
+            Step::Go { child } if let Some(founders) = founders => {
+                self.with_shard(io, raft, |shard, cx| shard.split(cx, child, format::encode(&founders).into()));
+            }
+            _ => {}
+        }
+    }
+}

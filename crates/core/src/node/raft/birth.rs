@@ -1,0 +1,56 @@
+//! What Raft passes from a parent to the [child](crate::node::split) of a split.
+
+use super::{Consensus, Known};
+use crate::node::io::Io;
+use crate::node::record::{LogEnd, Members, RecoveryState, ReplicaRecord};
+use leasehold_proto::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// The child's first replicas, as the parent's leader has logged them.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::node) struct Founders {
+    leader: NodeId,
+    voters: Vec<NodeId>,
+    /// Of a map that has the plan.
+    epoch: u64,
+    /// Of their replicas of the parent.
+    incarnations: Known,
+}
+
+impl Founders {
+    pub fn record(self, at: LogEnd, recovery: RecoveryState) -> ReplicaRecord {
+        let Founders { leader, voters, epoch, .. } = self;
+        let members = Members { index: at.index, term: at.term, epoch, voters, learners: Vec::new() };
+        ReplicaRecord { term: at.term + 1, vote: leader, recovery, terms: vec![at], members, ..ReplicaRecord::empty() }
+    }
+}
+
+impl Consensus {
+    /// For a leader. `None` while its members are not yet those of the map.
+    pub fn founders(&self, io: &Io) -> Option<Founders> {
+        let Members { voters, learners, .. } = self.members();
+        let is_settled = self.members.proposed.is_empty() && learners.is_empty() && !self.differs_from_map(io);
+        let incarnations = self.incarnations.record();
+        is_settled.then(|| Founders { leader: io.id, voters: voters.clone(), epoch: io.map.epoch, incarnations })
+    }
+
+    /// For a leader: a voter that could not start the child at once.
+    pub fn straggler(&self, io: &Io) -> Option<NodeId> {
+        let mut followers = self.voting_followers();
+        followers.find(|it| !it.is_live(io.now) || !it.last_ack.fit || !self.is_close_behind(it.id)).map(|it| it.id)
+    }
+
+    /// Whether this disk is sure to have all that was written to it since the founders were chosen.
+    pub fn disk_since(&self, founders: &Founders) -> RecoveryState {
+        self.recovery.state().max(self.incarnations.disk_since(&founders.incarnations))
+    }
+
+    /// For a replica that has just been born. All its voters have voted for it, or will be born so.
+    pub fn lead_from_birth(&mut self, io: &mut Io) {
+        self.raft.term -= 1;
+        self.raft.become_candidate();
+        self.raft.become_leader();
+        self.raft.bcast_append();
+        self.note_role(io);
+    }
+}

@@ -1,0 +1,114 @@
+//! The birth of a child's replica, on each node that has one of its parent's.
+//!
+//! Invariant: a child's replica that has ever existed on this node is never replaced by a newborn one that is trusted.
+//!
+//! The parent's replica applies the split, forks its store, and mails the child's state to the reactor of the child. It may do so
+//! again after a crash, or long after the child has voted, moved away and come back. So a replica that exists keeps its term,
+//! its vote and its log, and a new one is trusted only if the disk would still have any earlier one.
+//!
+//! The child needs no election. Each replica is born in the term after the entry's, having voted for the leader that logged
+//! it. That one takes office if it still leads the parent.
+
+use super::disk::ClockSetting;
+use super::exec::Fork;
+use super::raft::Founders;
+use super::reactors::Order;
+use super::record::{LogEnd, RecoveryState};
+use super::replica::Replica;
+use super::transport::message::{Part, Work};
+use super::{Event, Node};
+use crate::meta::split::Step;
+use crate::timing::MS;
+use leasehold_proto::wire::reactor_of;
+use leasehold_proto::*;
+use std::collections::VecDeque;
+
+/// A plan is at least this old at the split, so that busy coordinators have fetched it.
+const NOTICE: u64 = 300 * MS;
+
+/// The messages that are kept for a child that is about to be born.
+const EARLY: usize = 64;
+
+/// From the parent's replica to the child's reactor.
+#[derive(Debug)]
+pub(super) struct Newborn {
+    pub child: GroupId,
+    pub at: LogEnd,
+    pub founders: Founders,
+    /// What the parent's replica knows of the disk, since the entry was written.
+    pub disk: RecoveryState,
+    /// It has led the parent ever since it logged the entry.
+    pub leads: bool,
+    pub clock: Option<ClockSetting>,
+    /// `None` if the parent's replica got a snapshot in place of the entry.
+    pub fork: Option<Fork>,
+}
+
+/// Each with its sender.
+pub(super) type Early = VecDeque<(NodeId, Part)>;
+
+impl Node {
+    /// Called with each Raft heartbeat.
+    pub(super) fn tick_split(&mut self) {
+        let (now, node) = (self.io.now, self.io.id);
+        if let Some(child) = self.io.map.planned()
+            && let Some((replica, _)) = self.wake(child)
+            && replica.exec.state().is_some_and(|state| state.is_durable())
+        {
+            self.io.unrouted.push((child, META, Work::Split(Step::Born { child, node })));
+        }
+        let is_settled = self.io.map.planned().is_some() && now >= self.maps.changed_at + NOTICE;
+        let is_known = is_settled && self.greetings.all_have(self.io.map.epoch);
+        let meta = self.wake(META).and_then(|(replica, _)| replica.exec.serving_meta());
+        if let Some((shard, step)) = meta.and_then(|meta| meta.next_step_of_split(is_known, now)) {
+            self.io.unrouted.push((META, shard, Work::Split(step)));
+        }
+    }
+
+    /// Gives each child that a replica has borne in this round to its reactor.
+    pub(super) fn pass_on_newborns(&mut self) {
+        for newborn in std::mem::take(&mut self.io.newborns) {
+            match reactor_of(newborn.child, self.io.place.reactors) {
+                own if own == self.reactor() => self.bear(newborn),
+                other => self.io.order(other, Order::Bear(Box::new(newborn))),
+            }
+        }
+    }
+
+    pub(super) fn bear(&mut self, Newborn { child, at, founders, disk, leads, clock, fork }: Newborn) {
+        let io = &mut self.io;
+        // An older map than the plan lists nobody.
+        let is_omitted = !io.map.replicas(child).is_empty() && !io.map.replicas(child).contains(&io.id);
+        let is_new = !is_omitted && !self.replicas.contains_key(&child);
+        // Until the split has ended no replica of the child moves, so none can have been removed from here.
+        let disk = if io.map.layout <= child { disk } else { disk.max(RecoveryState::Unproven) };
+        if is_new {
+            clock.into_iter().for_each(|clock| io.disk.set_lease_clock((io.map.cluster, io.id), child, clock));
+            let replica = Replica::open(io, child, founders.record(at, disk), None);
+            self.replicas.insert(child, Box::new(replica));
+            io.outputs.events.push(Event::Born { group: child });
+        }
+        let Some((replica, io)) = self.wake(child) else {
+            return fork.into_iter().for_each(|fork| fork.discard(&self.io));
+        };
+        fork.into_iter().for_each(|fork| replica.exec.inherit(io, &mut replica.raft, at, fork));
+        replica.react(io);
+        if is_new && leads && disk == RecoveryState::Proven {
+            replica.raft.lead_from_birth(io);
+        } else if is_new {
+            replica.raft.start_election_timer(io);
+        }
+        replica.react(io);
+        for (from, part) in std::mem::take(&mut self.early) {
+            self.receive_part(from, None, part);
+        }
+    }
+
+    /// For a group that has no replica here. The child's leader does not wait for its followers to be born.
+    pub(super) fn keep_for_birth(&mut self, from: NodeId, group: GroupId, part: Part) {
+        if self.io.map.planned() == Some(group) {
+            self.early.drain(..self.early.len().saturating_sub(EARLY - 1));
+            self.early.push_back((from, part));
+        }
+    }
+}

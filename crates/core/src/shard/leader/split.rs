@@ -1,0 +1,96 @@
+//! Splits the shard, and follows other shards' splits with the values that it keeps for them.
+//!
+//! Invariant: a carried value is dropped only on the word of the shard that owns its key.
+
+use super::Leader;
+use crate::machine::Context;
+use crate::shard::Result;
+use crate::shard::table::carried;
+use crate::shard::table::effect::Effect;
+use crate::shard::table::lineage::Split;
+use crate::timing::MS;
+use leasehold_proto::*;
+
+/// Dividing the table is one step, which takes about 15 ms at this size: 4,000 checkouts, or 30,000 locks.
+const QUICK_BYTES: usize = 4 << 20;
+
+/// For so long a split waits for a moment at which it makes only a short pause.
+const PATIENCE: u64 = 10_000 * MS;
+
+#[derive(Default)]
+pub struct Splitting {
+    /// When it was first told to split, on the node's clock.
+    told_at: Option<u64>,
+    /// The number of this leader's entry that has the last split, or zero.
+    pub entry: u64,
+}
+
+impl Leader {
+    /// In words for the operator.
+    pub fn obstacle_to_split(&self, cx: &Context) -> Option<String> {
+        self.is_under_repair(cx).then(|| "it is recovering after accept-risk".into())
+    }
+
+    /// Does nothing if the split is in the log, or had better wait.
+    pub fn split(&mut self, cx: &Context, child: GroupId, founders: Bytes) {
+        let is_due = cx.map.planned() == Some(child) && self.next_child(cx, child + 1) == Some(child);
+        if !is_due || self.is_under_repair(cx) || self.state.table.decided().is_some() {
+            return;
+        }
+        let is_small = self.state.table.totals().memory.total() < QUICK_BYTES;
+        // The child commits nothing until the oracle has answered it.
+        let is_quick = is_small && self.oracle.is_prompt(cx.micros);
+        if is_quick || cx.micros >= *self.splitting.told_at.get_or_insert(cx.micros) + PATIENCE {
+            self.log_split(cx, child, Some(founders));
+        }
+    }
+
+    /// Its first child before `layout` that its log does not know of.
+    fn next_child(&self, cx: &Context, layout: Layout) -> Option<GroupId> {
+        cx.map.children(self.id, self.state.lineage.layout..layout).next()
+    }
+
+    /// A repair may have lost the entries of splits whose children live. They get no second birth.
+    pub(super) fn repeat_lost_splits(&mut self, cx: &Context) {
+        while let Some(child) = self.next_child(cx, cx.map.layout) {
+            self.log_split(cx, child, None);
+        }
+    }
+
+    fn log_split(&mut self, cx: &Context, child: GroupId, founders: Option<Bytes>) {
+        let [kept, given] = [self.id, child].map(|shard| cx.map.slots_of(shard, child + 1));
+        self.emit(Effect::Split(Box::new(Split { child, kept, given, founders })));
+        self.splitting = Splitting { told_at: None, entry: self.out.entries() };
+        self.out.end_entry();
+        self.parked.wake_if(|call| call.request.depends_on_layout());
+        let lineage = &self.state.lineage;
+        for waiter in self.queues.leave_to_return(cx.now, |key| !lineage.owns(key)) {
+            self.out.reply_after(self.splitting.entry, waiter.reply, Response::Moved { layout: child + 1 });
+        }
+    }
+
+    /// Before a commit that was planned under `layout`, so that the feed can tell which shards have its keys later.
+    pub(super) fn note_commit_layout(&mut self, cx: &Context, layout: Layout) {
+        let layout = if layout > cx.map.founders() { layout } else { 0 };
+        if layout != self.state.lineage.commit_layout {
+            self.emit(Effect::CommitLayout(layout));
+        }
+    }
+
+    /// `shard` has carried out the commit for the keys that it has under `layout`. The rest are kept for those who have them.
+    pub(super) fn keep_for_heirs(&mut self, cx: &Context, shard: GroupId, layout: Layout, txn: TxnId) -> Result {
+        if layout == 0 {
+            return Ok(());
+        }
+        let owner = |value: &Mutation| cx.map.owner(&value.key, layout);
+        let mut rest = self.state.carried.get(shard, txn)?;
+        rest.retain(|value| owner(value) != shard);
+        rest.sort_by_key(owner);
+        for values in rest.chunk_by(|one, other| owner(one) == owner(other)) {
+            let (heir, at) = (owner(&values[0]), self.state.carried.committed_at(shard, txn));
+            self.emit(Effect::Carry { shard: heir, txn, values: carried::encode(values, at) });
+            self.questions.carries(cx.now, heir, self.state.carried.memory().total());
+        }
+        Ok(())
+    }
+}

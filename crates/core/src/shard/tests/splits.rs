@@ -1,0 +1,141 @@
+//! The seat moves to shard 2, or one of shard 1's keys does.
+
+use super::*;
+use crate::node::disk::LogEnd;
+
+const CHILD: GroupId = 2;
+const AFTER: Layout = 3;
+const STAYS: Key = Key::from_static(b"stays");
+
+impl Rig {
+    fn send_under(&mut self, layout: Layout, id: u64, request: Request) {
+        self.with(|shard, cx| shard.request(cx, reply_to(id), request, layout)).unwrap();
+    }
+
+    fn begin_split(&mut self) {
+        self.map.plan_split(0, [slot(&SEAT)]);
+        self.with(|shard, cx| shard.split(cx, CHILD, Bytes::new())).unwrap();
+    }
+
+    /// Once the split is applied. It leads, and has not heard from the oracle.
+    fn child(&mut self) -> Rig {
+        let (_, state) = self.shard.take_child(LogEnd::default()).expect("a child");
+        let rows = Memory { entries: self.rows.entries.clone(), index: self.rows.index, ..Memory::default() };
+        let shard = Shard::new(CHILD, TableTuning::default());
+        let mut child = Rig { shard, rows, map: self.map.clone(), now: self.now, ..Rig::new() };
+        child.shard.restore(&state.into_bytes()).unwrap();
+        child.with(|shard, cx| shard.lead(cx));
+        child
+    }
+}
+
+fn write(key: Key, delta: Option<i64>) -> Mutation {
+    Mutation { value: delta.is_none().then(|| key.clone()), key, delta, held: delta.is_none() }
+}
+
+#[test]
+fn those_who_wait_for_a_moved_key_are_told_once_the_split_has_committed() {
+    let mut rig = Rig::new();
+    let lock = |rig: &mut Rig, number, keys: &[Key]| {
+        let keys = keys.iter().map(|key| (key.clone(), Expect::Any)).collect();
+        rig.send(number, Request::Lock(rig.lock_request(txn(number, 1), keys, in_line(Holding::Nothing))));
+    };
+    lock(&mut rig, 1, &[SEAT, STAYS]);
+    lock(&mut rig, 2, &[SEAT]);
+    lock(&mut rig, 3, &[STAYS]);
+    rig.advance(10);
+    rig.send(4, Request::Get(Get { at: rig.timestamp(), keys: vec![SEAT] }));
+    rig.settle();
+    rig.begin_split();
+    let batch = rig.with(|shard, cx| shard.flush(cx)).unwrap();
+    assert_eq!(replies(&batch.immediate), []);
+    rig.apply(&batch.entry.unwrap());
+    let moved = Response::Moved { layout: AFTER };
+    assert_eq!(replies(&rig.settle()), [(2, &moved), (4, &moved)]);
+    assert_eq!([&rig.child(), &rig].map(|it| it.shard.applied.table.totals().locks), [1, 1]);
+}
+
+#[test]
+fn a_leader_that_has_not_split_takes_no_request_from_after_the_split() {
+    let (mut rig, ann) = (Rig::new(), txn(1, 1));
+    rig.lock(ann, Expect::Any);
+    rig.advance(10);
+    rig.map.plan_split(0, [slot(&SEAT)]);
+    let verdict = Verdict::Committed(rig.timestamp());
+    rig.send_under(AFTER, 1, Request::Resolve { txn: ann.id, verdict, carried: Some(Vec::new()) });
+    assert!(matches!(only_reply(&mut rig), Response::NotLeader { .. }));
+    assert_eq!(rig.shard.applied.table.totals().locks, 1);
+}
+
+#[test]
+fn a_child_commits_only_above_its_parents_ceiling() {
+    let mut rig = Rig::new();
+    rig.send(1, Request::Get(Get { at: rig.timestamp(), keys: vec![SEAT] }));
+    rig.settle();
+    let ceiling = rig.shard.applied.header.read_ceiling;
+    rig.begin_split();
+    rig.settle();
+    let mut child = rig.child();
+    let writes = vec![Mutation { held: false, ..write(SEAT, None) }];
+    child.send_under(AFTER, 1, Request::Commit(child.commit_request(txn(1, CHILD), writes, true)));
+    assert!(matches!(only_reply(&mut child), Response::Decided(Verdict::Committed(at)) if at > ceiling));
+}
+
+#[test]
+fn a_delta_that_was_prewritten_at_its_primary_stops_the_childs_readers() {
+    let (mut rig, ann) = (Rig::new(), txn(1, 0));
+    rig.send(1, Request::Lock(rig.lock_request(ann, Vec::new(), Wait::No)));
+    rig.prewrite(ann, vec![write(SEAT, Some(5))]);
+    rig.settle();
+    rig.begin_split();
+    rig.settle();
+    let mut child = rig.child();
+    child.advance(1_000);
+    let at = child.timestamp();
+    child.send_under(AFTER, 2, Request::Get(Get { at, keys: vec![SEAT] }));
+    assert_eq!(replies(&child.advance(20)), []);
+    child.send_under(AFTER, 0, Request::Resolve { txn: ann.id, verdict: Verdict::Committed(at), carried: None });
+    assert_eq!(replies(&child.advance(20)), [(2, &Response::Values { at, values: vec![Some("5".into())] })]);
+}
+
+#[test]
+fn a_primary_keeps_each_carried_value_until_the_owner_of_its_key_has_had_it() {
+    let (mut rig, ann, moves) = (Rig::new(), txn(1, 0), Key::from("moves"));
+    [&STAYS, &moves].iter().for_each(|key| rig.map.slots[slot(key)] = 1);
+    rig.lock(ann, Expect::Any);
+    rig.settle();
+    let carried = vec![(1, vec![write(STAYS, None), write(moves.clone(), None)])];
+    rig.send(1, Request::Commit(Commit { carried, ..rig.commit_request(ann, vec![], false) }));
+    rig.settle();
+    rig.map.plan_split(1, [slot(&moves)]);
+    let values_for = |rig: &mut Rig, shard| {
+        rig.send_under(AFTER, 1, Request::Question { txn: ann.id, shard });
+        let Response::Answer(answer) = only_reply(rig) else { panic!("no answer") };
+        Vec::from_iter(answer.fate.values().iter().map(|value| value.key.clone()))
+    };
+    assert_eq!(values_for(&mut rig, CHILD), [&moves]);
+    rig.answer(vec![(ann.id, Status::Delivered(AFTER))]);
+    rig.advance(10);
+    rig.restart();
+    assert_eq!([values_for(&mut rig, 1), values_for(&mut rig, CHILD)], [vec![], vec![moves]]);
+
+    let asks_child = |output: &Output| matches!(output, Output::Group(CHILD, _, GroupMessage::Question(_)));
+    assert!(rig.advance(5_000).iter().any(asks_child));
+    let txns = vec![(ann.id, Status::Delivered(AFTER))];
+    rig.with(|shard, cx| shard.message(cx, GroupMessage::Answer { from: CHILD, txns })).unwrap();
+    rig.advance(10);
+    assert_eq!(rig.shard.applied.carried.memory().total(), 0);
+}
+
+#[test]
+fn a_repair_that_has_lost_a_split_logs_it_again_without_a_birth() {
+    let mut rig = Rig::new();
+    rig.lock(txn(1, 1), Expect::Any);
+    rig.settle();
+    rig.map.plan_split(0, [slot(&SEAT)]);
+    rig.map.layout = AFTER;
+    rig.with(|shard, cx| shard.lead(&Context { risked: 1, ..*cx }));
+    rig.settle();
+    assert!(rig.shard.take_child(LogEnd::default()).is_none());
+    assert_eq!((rig.shard.applied.lineage.layout, rig.shard.applied.table.totals().locks), (AFTER, 0));
+}

@@ -1,0 +1,62 @@
+# Splitting a shard in place
+
+**The problem.** A cluster could not outgrow the shard count that it was created with, except by a backup, a restore and hours of outage.
+A show that turned out to be huge shared its shard for ever.
+
+**The state of the work** is in [the last section](#what-is-built-and-what-remains). Nodes refuse the command unless `Tuning::allows_splits` is set, which only tests do.
+
+## Split, and move afterwards
+
+| | Split in place, then move replicas | Move slots between groups |
+|---|---|---|
+| Who decides | One entry in one log | Two logs, and a failure between them strands the slots |
+| Locks, holds, counters | Already on the right nodes | Shipped during the pause |
+| History and feed | Shared files | Merged into a live store with another safe point |
+| From 12 shards to 13 | Relieves one shard | Evens out all |
+
+Splitting won because a shard then only ever loses slots, and no record moves. Transaction ids, tokens, handles and cursors stay valid, and the newest map
+tells every earlier assignment: climb from a slot's owner to its parent until the shard had been born. That count of born shards is the *layout*, and every
+call names the one that it was planned under. Merging would undo all of this, and is not offered.
+
+The rules for transactions, the feed, the birth of a replica and the order of locks were first checked in small exhaustive models, each with one split and without leases, holds or repairs.
+
+## Decisions
+
+**The child has no election.** The first design had the parent's leader stand in the child at once. That is four syncs in a row before the child serves: its
+record, its own vote, a follower's vote, and its first entry. Instead every replica is born in the term after the split's entry, having voted for the leader that
+logged it. No other can win that term, since any candidate begins above it. That leader takes office only if it still leads the parent when it applies the entry,
+which happens once. One sync is left. Its first messages can reach a node before the child is born there, so the node keeps the last 64 for a planned child.
+
+**The child travels as a checkpoint.** It may belong to another reactor, and its store needs a first checkpoint anyway. So a birth is a local snapshot whose rows
+are not copied. Dividing the table is one step. From the order to split until the child leads, the steps took this long together, in a build with little optimisation:
+
+| Open transactions | Locks each | Time |
+|---:|---:|---:|
+| 1,000 | 4 | 4 ms |
+| 12 | 4,000 | 16 ms |
+| 10,000 | 4 | 50 ms |
+| 25,000 | 1 | 81 ms |
+
+The first limit was 50,000 locks. That was wrong: a transaction costs ten times as much as a lock. The split now waits up to 10 s for a table of under 4 MiB.
+
+**The node orders the two stores, and the engine does not.** The child's store must be durable, and named by a durable record, before the parent's checkpoint
+passes the split. The first design chained tasks in the parent's flusher. But a store already keeps writes in memory until it is told that their entries are logged. So the
+node holds that mark at the split, with the parent's checkpoints and retention, until the child lets go of a token. The engine only has to fork.
+
+**A split ends when every replica is born**, or when the missing one is on a node that has been given up. The first design ended it 10 s after a majority. A replica
+that is born after the end cannot be trusted, since it may have been moved away and back meanwhile, so it needs both peers. A node that was down for a minute, and one
+later failure, would then have stopped the child while its parent went on. The price is that the next split, and moves of these two shards, wait for that node.
+
+**The primary translates the feed.** A commit's record notes the layout that it was planned under, and the primary lists its shards under the consumer's layout.
+The alternative was to send that layout with each commit, and have every consumer work out the heirs. After a split, a shard logs every guest's commit, even
+without keys, so that a consumer finds it on both sides. That needs no mark on the transactions that were open at the split.
+
+**The parent says whether it is fit.** The meta group knows of moves, silent nodes and full disks, but not whether a replica is current. Adding that to the shards'
+reports would have made it up to 2.5 s old. So the command asks the parent's leader once, and the refusal gives that answer.
+
+## What the plain checkout pays
+
+One byte in each call for the layout, and two comparisons where a request is served. A cluster that has never split logs and stores nothing more, but for a few bytes in each checkpoint.
+After a split, a commit's change record has two or three more bytes, and the primary decodes a carried value once more when it drops it.
+
+## What is built, and what remains
