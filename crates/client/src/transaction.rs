@@ -257,7 +257,7 @@ impl Transaction {
     /// for [`Client::resume`]. From then on every call here fails with [`Error::Detached`], and dropping this does nothing.
     ///
     /// It first locks the rows that are written and not yet held, and fails as a commit would. What it accepts can commit.
-    /// After a refused `ttl` or a wait for a lock the transaction is as it was. After any other error it may have been rolled back.
+    /// After [`Error::Invalid`] or a wait for a lock the transaction is as it was. After any other error it may have been rolled back.
     pub async fn detach(&mut self, ttl: Duration) -> Result<HoldHandle> {
         self.token().await?;
         let secret = self.resumed.map_or_else(rand::random, |(_, secret)| secret);

@@ -137,6 +137,9 @@ pub enum Expect {
     /// The same with nothing reserved, if the counter is no more than this below zero. The transaction adds that much.
     #[doc(hidden)]
     Overdraft(u64),
+    /// The same with no more reserved than before, if this much could be added to the counter now.
+    #[doc(hidden)]
+    Adding(i64),
     /// The row has this value once the transaction's own delta is added to it.
     #[doc(hidden)]
     Sum(i64, Box<Value>),
@@ -151,7 +154,7 @@ pub enum Expect {
 impl Expect {
     pub fn allows(&self, value: Option<&[u8]>) -> bool {
         match self {
-            Expect::Any | Expect::Share(_) | Expect::Overdraft(_) => true,
+            Expect::Any | Expect::Share(_) | Expect::Overdraft(_) | Expect::Adding(_) => true,
             Expect::Unchanged { was_present, .. } => value.is_some() || !was_present,
             Expect::Absent => value.is_none(),
             Expect::Equals(expected) => value == Some(expected),
@@ -171,7 +174,8 @@ impl Expect {
         match self {
             Expect::Equals(value) => value.len(),
             Expect::Sum(_, value) => value.len(),
-            Expect::Any | Expect::Absent | Expect::Share(_) | Expect::Overdraft(_) | Expect::Unchanged { .. } => 0,
+            Expect::Any | Expect::Absent | Expect::Unchanged { .. } => 0,
+            Expect::Share(_) | Expect::Overdraft(_) | Expect::Adding(_) => 0,
         }
     }
 
@@ -179,7 +183,7 @@ impl Expect {
     pub fn share(&self) -> Option<u64> {
         match *self {
             Expect::Share(reserved) => Some(reserved),
-            Expect::Overdraft(_) => Some(0),
+            Expect::Overdraft(_) | Expect::Adding(_) => Some(0),
             _ => None,
         }
     }

@@ -161,9 +161,7 @@ fn a_first_lock_call_that_keeps_starting_over_times_out() {
     assert!(ends("seat/A1 order/7"), "the call has not ended");
 }
 
-/// An open bug: journal/invalid-detach-rolls-back.md.
 #[test]
-#[should_panic(expected = "the seat has gone")]
 fn a_detach_that_is_refused_as_invalid_changes_nothing() {
     let keeps_the_seat = |counter: &str| {
         let script = format!(

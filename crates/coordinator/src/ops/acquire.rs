@@ -149,7 +149,9 @@ impl Acquire {
     /// Locks written keys, in key order, for a detach or for a commit that met a holder.
     pub fn for_commit(txn: &Transaction, world: &World, mut keys: Vec<Key>, wait: Micros, pinned: bool) -> Acquire {
         keys.sort();
-        let expect = |key: &Key| txn.delta(key).map_or_else(|| txn.guard(key), |_| Expect::Share(0));
+        // A commit may have prewritten the delta already.
+        let share = |delta| if txn.phase == Phase::Ending { Expect::Share(0) } else { Expect::Adding(delta) };
+        let expect = |key: &Key| txn.delta(key).map_or_else(|| txn.guard(key), share);
         let keys = keys.iter().map(|key| (key.clone(), expect(key))).collect();
         // A commit that has prewritten anything holds rows too, or it would have locked all its keys first.
         let plan = InOrder::new(world, keys, wait, txn.holds_any());

@@ -5,6 +5,7 @@
 //! So a detach first locks all that the transaction writes, and has each shard keep the counters' shares and the memory
 //! that the commit will need. The handle has a secret, and leaves this coordinator in the same step in which it forgets the
 //! identity. So an old owner has nothing left to send, and a detach that fails may roll back: nobody has its handle.
+//! What is prepared cannot be taken back, so all that could be refused as invalid is judged with the locks, which can.
 //!
 //! A resumer is a transaction of its own. Rolling that back, as any failure or drop does, leaves the hold as it was.
 //! If it detaches, each shard gives the hold what it has prepared there, on hearing that verdict.
@@ -20,8 +21,11 @@ use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
 
+/// More than a lock adds to what is saved, beside its key. It may be the first on its shard.
+const SAVED_LOCK_BYTES: usize = 16;
+
 enum Stage {
-    /// The keys that are written, and neither held nor reserved.
+    /// The keys that are written, and neither held nor just taken from.
     Locking(Box<Acquire>),
     Locked,
     Preparing,
@@ -47,8 +51,11 @@ impl Detaching {
             return Err(Error::Invalid("only a transaction that has a lock or a token can be detached".into()));
         }
         let unlocked = txn.writes.keys().filter(|key| !txn.held.contains_key(*key));
-        let unreserved = txn.deltas().map(|(key, _)| key).filter(|key| txn.reserved(key).is_none());
-        let keys = unlocked.chain(unreserved).cloned().collect();
+        let is_taken = |key, delta: i64| delta < 0 && txn.reserved(key) == Some(delta.unsigned_abs());
+        let unreserved = txn.deltas().filter(|&(key, delta)| !is_taken(key, delta)).map(|(key, _)| key);
+        let keys: Vec<Key> = unlocked.chain(unreserved).cloned().collect();
+        let once_locked = txn.saved_bytes() + keys.iter().map(|key| key.len() + SAVED_LOCK_BYTES).sum::<usize>();
+        within("a detached transaction", once_locked, MAX_DETACHED_BYTES)?;
         let stage = Stage::Locking(Acquire::for_commit(txn, world, keys, wait, txn.pinned).into());
         Ok(Detaching { ttl_ms, secret, stage, saved: Bytes::new(), failure: None, give_up_at: Micros::MAX })
     }
@@ -63,6 +70,11 @@ impl Detaching {
             (Stage::Saving(parts, _), Response::Done) => self.stage = Stage::Saving(*parts + 1, None),
             // The reply has brought a fresh reading.
             (_, Response::Stale) => return,
+            // Others have changed a counter since it was locked. The next try is refused there, or gets through.
+            (_, Response::Invalid(why)) => {
+                self.failure =
+                    Some(Error::Unavailable(format!("the transaction was rolled back as it detached: {why}")));
+            }
             (_, response) => self.failure = Some(refusal(response)),
         }
         self.give_up_at = world.give_up_at();
@@ -97,9 +109,7 @@ impl Detaching {
             Stage::Saving(parts, seq) => (parts, seq),
             Stage::Preparing => (0, None),
             Stage::Locking(_) | Stage::Locked => {
-                let saved = txn.save();
-                within("a detached transaction", saved.len(), MAX_DETACHED_BYTES)?;
-                self.saved = saved;
+                self.saved = txn.save();
                 self.prepare(txn, world);
                 return Ok(progress);
             }

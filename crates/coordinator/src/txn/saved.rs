@@ -41,6 +41,14 @@ pub(crate) fn beyond_prefixes() -> Error {
 impl Transaction {
     /// It must be established, with no call or release open.
     pub fn save(&self) -> Bytes {
+        postcard::to_stdvec(&self.saved()).expect("writing to memory cannot fail").into()
+    }
+
+    pub fn saved_bytes(&self) -> usize {
+        postcard::serialize_with_flavor(&self.saved(), postcard::ser_flavors::Size::default()).expect("it only counts")
+    }
+
+    fn saved(&self) -> (Saved<'_>, Footprint) {
         let &Transaction {
             start_ts,
             ref reads,
@@ -94,7 +102,7 @@ impl Transaction {
             met_holder,
             secondaries: identity.as_ref().expect("it is established").all_secondaries(),
         };
-        postcard::to_stdvec(&(saved, footprint)).expect("writing to memory cannot fail").into()
+        (saved, footprint)
     }
 
     /// For a transaction that has done nothing but take the identity over. `own_ts` is as in [`Resumed::start_ts`].

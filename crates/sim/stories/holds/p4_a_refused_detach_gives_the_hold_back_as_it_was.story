@@ -1,26 +1,27 @@
-# Bob's debit would use what Dee has reserved, so his detach is refused. The hold gets neither his seat nor his tickets.
+# Bob's debit would use what Dee has just reserved, so his detach is refused. The hold gets neither his seat nor his tickets.
 dee: put seat/left 10
 dee: put account/shop 5
 dee: commit
-dee: begin
-dee: take 5 from account/shop
 ann: lock seat/A1
 ann: detach 5m
 bob: resume ann
 bob: lock seat/A2
 bob: take 10 from seat/left
 bob: add -1 to account/shop
+hold bob's prepare to account
 bob: detach 5m
+dee: take 5 from account/shop
+deliver
 dee: rollback
 locks
 ---
 dee: committed
-dee: has 5 from account/shop
 ann: holds seat/A1=free
 ann: detached
 bob: resumed
 bob: holds seat/A2=free
 bob: has 10 from seat/left
+dee: has 5 from account/shop
 bob: fails (insufficient)
 dee: rolled back
 seat/A1: held by ann

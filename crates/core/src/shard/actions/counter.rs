@@ -39,6 +39,7 @@ impl Claim {
             Expect::Share(0) => Some(Claim::Join),
             Expect::Share(amount) => Some(Claim::Reserve(amount.into())),
             Expect::Overdraft(credit) => Some(Claim::Reserve(-i128::from(credit))),
+            Expect::Adding(amount) => Some(Claim::Add(amount)),
             _ => None,
         }
     }

@@ -426,7 +426,8 @@ fn grant<'a>(
     granted.wanted = keys.any(|key| s.queues.queue(key).is_some());
     for (index, stored) in counters {
         let (key, expect) = &lock.keys[index];
-        let (reserved, earlier) = (expect.share().unwrap_or(0), s.graph().share(txn.id, key).unwrap_or_default());
+        let earlier = s.graph().share(txn.id, key).unwrap_or_default();
+        let reserved = if let Expect::Adding(_) = expect { earlier.reserved } else { expect.share().unwrap_or(0) };
         fx.change(txn.id, Change::Share { key, stored, share: Share { seq, reserved, ..earlier } });
     }
     fx.given = Some(Given { txn, terms: lock.terms, yields: lock.yielding && !granted.wanted });
