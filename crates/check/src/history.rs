@@ -88,6 +88,19 @@ pub enum Event {
         t: Micros,
         txn: String,
     },
+    /// Any client is about to extend what this transaction has detached.
+    Extend {
+        t: Micros,
+        txn: String,
+        ttl_ms: u32,
+    },
+    /// The call that was `asked` then has ended.
+    Extended {
+        t: Micros,
+        txn: String,
+        asked: Micros,
+        ok: bool,
+    },
     /// An operator is about to abort the transaction.
     Abort {
         t: Micros,

@@ -418,6 +418,23 @@ fn a_detached_hold_lasts_for_its_time_and_no_longer() {
 }
 
 #[test]
+fn an_extended_hold_lasts_for_its_new_time() {
+    let asked = || held().detach("ann", 30_000).at(19_999).step("ann", json!({"type": "extend", "ttl_ms": 60_000}));
+    let extended = |ok| asked().step("ann", json!({"type": "extended", "asked": 20_000_000, "ok": ok}));
+    let lapsed_at = |story: Story, ms| story.at(ms).try_resume("bob", "ann").failed("bob", "lapsed");
+    lapsed_at(extended(true), 70_000).shows(&[Kind::LostLiveLock]);
+    extended(true).at(70_000).lock("bob", 2, "x", "").shows(&[Kind::LostLiveLock]);
+    extended(true).at(79_000).resume("bob", "ann").passes();
+    extended(true).at(84_000).resume("bob", "ann").shows(&[Kind::ZombieCommit]);
+    // One that has failed, or has no answer, may or may not count.
+    for is_answered in [true, false] {
+        let story = || if is_answered { extended(false) } else { asked() };
+        lapsed_at(story(), 40_000).passes();
+        story().at(70_000).resume("bob", "ann").passes();
+    }
+}
+
+#[test]
 fn only_an_operator_or_its_own_limit_ends_a_live_holder() {
     let aborted = || held().step("ann", json!({"type": "abort"})).told("ann", "aborted");
     assert_eq!(aborted().lock("bob", 2, "x", "").commit_is("ann", "aborted").passes().judged.aborts, 1);

@@ -57,7 +57,7 @@ async fn a_large_transaction_is_handed_on_twice_with_its_reads_and_its_old_owner
     let mut first = store.db.begin().await.unwrap();
     first.get("price").await.unwrap();
     rows.iter().for_each(|(key, value)| first.put(key, value));
-    assert!(matches!(first.detach(11 * MINUTE).await, Err(Error::Invalid(_))));
+    assert!(matches!(first.detach(25 * 60 * MINUTE).await, Err(Error::Invalid(_))));
     let old = first.detach(MINUTE).await.unwrap();
     assert_eq!((first.lock(["seat"]).await, first.try_put("a", "b")), (Err(Error::Detached), Err(Error::Detached)));
 
@@ -79,6 +79,22 @@ async fn a_large_transaction_is_handed_on_twice_with_its_reads_and_its_old_owner
     third.commit().await.unwrap();
     let stored = store.db.snapshot().await.unwrap().scan(Range::prefix("row/"), 10).await.unwrap();
     assert!(stored.iter().map(|(_, value)| value).eq(rows.iter().map(|(_, value)| value)));
+}
+
+#[tokio::test]
+async fn an_extended_hold_keeps_its_handle_for_up_to_a_day() {
+    let (store, day) = (Store::small().await, 24 * 60 * MINUTE);
+    let mut basket = store.db.begin().await.unwrap();
+    basket.put("seat", "ann");
+    let handle = basket.detach(15 * MINUTE).await.unwrap();
+    for ttl in [Duration::ZERO, day + MINUTE, Duration::MAX] {
+        assert!(matches!(store.db.extend(handle, ttl).await, Err(Error::Invalid(_))));
+    }
+    assert!(matches!(store.db.extend(handle.with_secret(0), day).await, Err(Error::Invalid(_))));
+    assert!((10 * MINUTE..=15 * MINUTE).contains(&store.db.extend(handle, MINUTE).await.unwrap()));
+    assert!((day - MINUTE..=day).contains(&store.db.extend(handle, day).await.unwrap()));
+    let at = store.db.resume(handle).await.unwrap().commit().await.unwrap();
+    assert_eq!(store.db.extend(handle, day).await, Err(Error::Committed { at }));
 }
 
 #[tokio::test]

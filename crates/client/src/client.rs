@@ -182,7 +182,7 @@ impl Client {
         ask!(self.session()?, Op::Raw { group, request }, Reply).map(|reply| *reply)
     }
 
-    fn session(&self) -> Result<Session> {
+    pub(crate) fn session(&self) -> Result<Session> {
         Session::begin(self, Options::default())
     }
 }

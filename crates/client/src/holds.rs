@@ -1,6 +1,9 @@
-//! What an application can learn of other transactions' locks.
+//! Extends holds, and tells what an application can learn of other transactions' locks.
 
-use crate::{Client, Error, Key, Range, Result};
+use crate::driver::micros;
+use crate::session::ask;
+use crate::{Client, Error, HoldHandle, Key, Range, Result};
+use leasehold_coordinator::Op;
 use leasehold_proto::{GroupId, Request, Response};
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -9,6 +12,15 @@ use tokio::task::JoinSet;
 const NAME_PATIENCE: Duration = Duration::from_millis(200);
 
 impl Client {
+    /// Keeps a detached transaction for at least `ttl` from now, at most a day, under the same handle. It never shortens the
+    /// time, and works while a resumer has the hold. Fails as [`Client::resume`] does once the hold has ended.
+    ///
+    /// Gives the time that is left. That is well under `ttl` only if the transaction's `max_hold` ends sooner.
+    pub async fn extend(&self, handle: HoldHandle, ttl: Duration) -> Result<Duration> {
+        self.before_refusing(Some(handle.cluster)).await?;
+        ask!(self.session()?, Op::Extend { handle, ttl: micros(ttl) }, Extended).map(Duration::from_micros)
+    }
+
     /// The first `limit` keys of the range that are locked, in key order. A range inside one `{tag}` costs one round trip.
     ///
     /// This is advice, and not part of any snapshot. For a seat map, ask this first and scan afterwards: a seat that is sold

@@ -253,7 +253,7 @@ impl Transaction {
         self.note(result)
     }
 
-    /// Keeps the locks and the buffered writes for `ttl`, at most 10 min, with no process to renew them. The handle is
+    /// Keeps the locks and the buffered writes for `ttl`, at most a day, with no process to renew them. The handle is
     /// for [`Client::resume`]. From then on every call here fails with [`Error::Detached`], and dropping this does nothing.
     ///
     /// It first locks the rows that are written and not yet held, and fails as a commit would. What it accepts can commit.

@@ -96,6 +96,11 @@ pub(crate) fn check_key(key: &Key) -> Result<(), Error> {
     within("a key", key.len(), limits::MAX_KEY_BYTES)
 }
 
+pub(crate) fn ttl_ms(ttl: Micros) -> Result<u32, Error> {
+    let ms = u32::try_from(ttl.div_ceil(MS)).ok().filter(|ms| (1..=limits::MAX_TTL_MS).contains(ms));
+    ms.ok_or_else(|| Error::Invalid("a ttl must be from 1 ms to a day".into()))
+}
+
 pub(crate) fn within(what: &str, bytes: usize, limit: usize) -> Result<(), Error> {
     if bytes > limit {
         return Err(Error::Invalid(format!("{what} of {bytes} bytes is over the limit of {limit}")));
@@ -139,6 +144,8 @@ pub enum Op {
     Detach { ttl: Micros, secret: u128, wait: Micros },
     /// As its first operation, makes this the hold's resumer: [`Answer::Done`].
     Resume(HoldHandle),
+    /// Keeps any hold for at least `ttl` from now, or until its `max_hold`: [`Answer::Extended`].
+    Extend { handle: HoldHandle, ttl: Micros },
     /// Asks about any transaction: [`Answer::Outcome`].
     Outcome(Token),
     /// Rolls any transaction back unless it has a verdict: [`Answer::Outcome`], never undecided.
@@ -160,6 +167,8 @@ pub enum Answer {
     Group(Option<(usize, Vec<Option<Value>>)>),
     Token(Token),
     Detached(HoldHandle),
+    /// The time that the hold has left.
+    Extended(Micros),
     Outcome(Outcome),
     Reply(Box<Reply>),
 }

@@ -1,7 +1,7 @@
 //! The name under which any coordinator can resume a detached transaction.
 
 use crate::Error;
-use leasehold_proto::{GroupId, TxnId};
+use leasehold_proto::{ClusterMap, GroupId, TxnId};
 use std::fmt;
 use std::str::FromStr;
 
@@ -20,6 +20,13 @@ impl HoldHandle {
     #[doc(hidden)]
     pub fn with_secret(self, secret: u128) -> HoldHandle {
         HoldHandle { secret, ..self }
+    }
+
+    pub(crate) fn check(&self, map: &ClusterMap) -> Result<(), Error> {
+        if self.cluster != map.cluster || self.primary as usize >= map.shards.len() {
+            return Err(Error::Invalid("the handle is from another cluster".into()));
+        }
+        Ok(())
     }
 }
 

@@ -104,6 +104,7 @@ pub enum Request {
     Resume(Resume),
     /// To the primary: rolls the hold back, unless it has had a later turn. [`Response::Decided`] or [`Response::Undecided`].
     EndHold(Turn),
+    ExtendHold(Box<ExtendHold>),
     Get(Get),
     Scan(Scan),
     /// [`Response::Commits`].
@@ -386,6 +387,10 @@ pub enum Response {
     Undecided,
     Answer(Box<CarriedAnswer>),
     Resumed(Resumed),
+    /// Durable. The hold has less than was asked for only if its `max_hold` ends sooner.
+    Extended {
+        left_ms: u64,
+    },
     /// Another has resumed the hold, and has it still or has had it since.
     NotDetached,
     /// A later detach has given the hold another secret.

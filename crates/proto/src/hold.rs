@@ -68,6 +68,19 @@ pub struct Detach {
     pub secret: Option<u128>,
 }
 
+/// To the primary: keeps the hold for at least so long, whether or not it is resumed. [`crate::Response::Extended`], or as
+/// a [`Resume`] is refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExtendHold {
+    pub hold: TxnId,
+    pub secret: u128,
+    /// As in [`Detach::reading`].
+    pub reading: LeaseTime,
+    pub ttl_ms: u32,
+    /// The application's. A node puts those of its caller's certificate in their place, if that has any.
+    pub prefixes: Vec<Key>,
+}
+
 /// Tells the repeat of a resume or of some work, through any coordinator, from a rival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nonce {

@@ -33,6 +33,8 @@ pub const MAX_NAME_BYTES: usize = 128;
 pub const MIN_LEASE_MS: u32 = 2_000;
 pub const DEFAULT_LEASE_MS: u32 = 5_000;
 pub const MAX_LEASE_MS: u32 = 600_000;
+/// Of a detach or an extension.
+pub const MAX_TTL_MS: u32 = 86_400_000;
 
 /// Keys and values are split into messages of about this size. One row may take a message past it.
 pub const CHUNK_BYTES: usize = 1 << 20;

@@ -182,6 +182,7 @@ impl Permissions {
                 address: _,
                 prefixes: _,
             }) => self.act(*hold, []).and_then(|()| self.observe(*txn)),
+            Request::ExtendHold(extend) => self.act(extend.hold, []),
             Request::EndHold(Turn { hold, number: _, floor: _ }) => self.act(*hold, []),
             Request::Sealed(_) => Err(Forbidden("has brought an envelope that this node cannot open".to_owned())),
             // An old timestamp would do for a new one, and others' reads would miss commits.
@@ -206,6 +207,7 @@ impl Permissions {
         match request {
             Request::Pin(Pins { owner, .. }) => *owner = self.owner(),
             Request::Resume(resume) => resume.prefixes.clone_from(&self.prefixes),
+            Request::ExtendHold(extend) if !self.prefixes.is_empty() => extend.prefixes.clone_from(&self.prefixes),
             Request::Subscribe(subscriber, _) if self.is_limited() => subscriber.owner = self.owner(),
             _ => {}
         }
@@ -249,6 +251,7 @@ impl Permissions {
             | Response::Resumed(_)
             | Response::NotDetached
             | Response::Replaced
+            | Response::Extended { .. }
             | Response::BeyondPrefixes
             | Response::Held { .. }
             | Response::Unexpected { .. }

@@ -1,7 +1,7 @@
 //! The record of a run, which the checks judge once it is over.
 
 use crate::inherited::Inherited;
-use crate::time::{Micros, NEVER};
+use crate::time::{MS, Micros, NEVER};
 use leasehold_coordinator::{Committed, Error, HoldHandle};
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -40,6 +40,8 @@ pub struct History {
     pub detaches_arrived: FxHashMap<TxnId, Vec<Micros>>,
     /// When each application was told to have a transaction rolled back, as its own earlier attempt.
     pub superseded: Vec<(usize, TxnId, Micros)>,
+    /// Each with its ttl.
+    pub extensions_arrived: FxHashMap<TxnId, Vec<(Micros, Micros)>>,
     pub aborts_arrived: FxHashSet<TxnId>,
     /// From an operator's command that may have given commits up, until all nodes were whole again.
     pub repairs: Vec<(Micros, Micros)>,
@@ -149,7 +151,7 @@ pub struct Asked {
     pub given_up: Micros,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Detach {
     pub asked: Micros,
     pub ttl: Micros,
@@ -158,6 +160,8 @@ pub struct Detach {
     pub handle: Option<HoldHandle>,
     /// The places in [`History::txns`] of those that resumed it.
     pub resumers: Vec<usize>,
+    /// When each extension that succeeded was asked for, and its ttl.
+    pub extensions: Vec<(Micros, Micros)>,
 }
 
 /// All the held keys of one shard, as an application was told them.
@@ -241,6 +245,10 @@ impl History {
                 return self.resumes_arrived.entry(resume.hold).or_default().push((resume.txn, now));
             }
             Request::Detach(detach) => return self.detaches_arrived.entry(detach.txn.id).or_default().push(now),
+            Request::ExtendHold(extend) => {
+                let ttl = Micros::from(extend.ttl_ms) * MS;
+                return self.extensions_arrived.entry(extend.hold).or_default().push((now, ttl));
+            }
             Request::Abort { txn } => return self.aborts_arrived.extend([*txn]),
             _ => return,
         };

@@ -141,6 +141,13 @@ impl Session {
         }
     }
 
+    pub async fn extend(&self, txn: &str, handle: HoldHandle, ttl: Duration) -> Result<()> {
+        let asked = now();
+        self.recorder.record(&Event::Extend { t: asked, txn: txn.to_owned(), ttl_ms: ttl.as_millis() as u32 })?;
+        let ok = self.db.extend(handle, ttl).await.is_ok();
+        self.recorder.record(&Event::Extended { t: now(), txn: txn.to_owned(), asked, ok })
+    }
+
     /// Aborts a transaction, as an operator would.
     pub async fn abort(&self, txn: &str, Txn { id, primary, .. }: Txn) -> Result<()> {
         self.recorder.record(&Event::Abort { t: now(), txn: txn.to_owned() })?;

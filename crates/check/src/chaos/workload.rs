@@ -153,7 +153,12 @@ impl<'a> Workload<'a> {
     async fn park(&mut self, mut txn: Recorded<'_>, keys: Vec<String>) -> Result<()> {
         keys.iter().try_for_each(|key| self.write(&mut txn, key))?;
         let (name, own, ttl) = (txn.name().to_owned(), self.own(&txn, 1), self.millis(500..7_000));
-        let Some(handle) = txn.detach(ttl).await? else { return Ok(()) };
+        // Some get their time in two parts.
+        let first = if self.chance(0.3) { ttl / 4 } else { ttl };
+        let Some(handle) = txn.detach(first).await? else { return Ok(()) };
+        if first < ttl {
+            self.session.extend(&name, handle, ttl).await?;
+        }
         if self.chance(0.3) {
             return lock_and_release(self.session, &[own], ttl + LEASE).await.map(drop);
         }

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::model::{
-    Call, Delta, Detach, Fed, Feed, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn, TxnId,
-    Unlock, Value, Write,
+    Call, Delta, Detach, Extension, Fed, Feed, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn,
+    TxnId, Unlock, Value, Write,
 };
 use crate::history::{self, Event, Fault, FaultKind, Micros, Outcome, VERSION};
 
@@ -65,6 +65,7 @@ struct Loader {
     /// These too may name a transaction of a later file.
     resumes: Vec<(String, TxnId)>,
     aborts: Vec<(String, Moment)>,
+    extensions: Vec<(String, Extension)>,
 }
 
 impl Loader {
@@ -142,11 +143,21 @@ impl Loader {
                 resume.answer = Some((at(t)?, None));
             }
             Event::Detach { t, txn, ttl_ms } => {
-                self.idle(&txn)?.detach = Some(Detach { asked: at(t)?, ttl: micros(ttl_ms), answered: None });
+                let (asked, ttl) = (at(t)?, micros(ttl_ms));
+                self.idle(&txn)?.detach = Some(Detach { asked, ttl, answered: None, promised: asked.t + ttl });
             }
             Event::Detached { t, txn } => {
                 let detach = self.begun(&txn)?.detach.as_mut().filter(|detach| detach.answered.is_none());
                 detach.ok_or_else(|| anyhow!("{txn:?} has no detach under way"))?.answered = Some(at(t)?);
+            }
+            Event::Extend { t, txn, ttl_ms } => {
+                self.extensions.push((txn, Extension { asked: at(t)?, ttl: micros(ttl_ms), answer: None }));
+            }
+            Event::Extended { t, txn, asked, ok } => {
+                let open =
+                    |(name, it): &&mut (String, Extension)| *name == txn && it.asked.t == asked && it.answer.is_none();
+                let open = self.extensions.iter_mut().rfind(open);
+                open.ok_or_else(|| anyhow!("{txn:?} has no such extension under way"))?.1.answer = Some((at(t)?.t, ok));
             }
             Event::Abort { t, txn } => self.aborts.push((txn, at(t)?)),
             Event::Get { t, txn, keys } => {
@@ -313,6 +324,15 @@ impl Loader {
             ensure!(old.detach.is_some_and(|it| it.answered.is_some()), "{}: {name:?} was never detached", place(line));
             old.attempts.push(attempt);
             self.history.txns[attempt as usize].resumes = Some(self.txns[&name]);
+        }
+        for (name, extension) in std::mem::take(&mut self.extensions) {
+            let place = || place(extension.asked.line);
+            let detach = self.begun(&name).with_context(place)?.detach.as_mut();
+            ensure!(
+                detach.is_some_and(|it| it.extend(extension).is_some()),
+                "{}: {name:?} was never detached",
+                place()
+            );
         }
         for (name, at) in std::mem::take(&mut self.aborts) {
             let aborted = &mut self.begun(&name).with_context(|| place(at.line))?.aborted;

@@ -148,15 +148,36 @@ pub struct Unlock {
 #[derive(Clone, Copy)]
 pub struct Detach {
     pub asked: Moment,
+    /// The longest that it may last from its answer, with all extensions.
     pub ttl: Micros,
     /// If it succeeded.
     pub answered: Option<Moment>,
+    /// The latest end that the detach or an extension has been granted.
+    pub promised: Micros,
+}
+
+#[derive(Clone, Copy)]
+pub struct Extension {
+    pub asked: Moment,
+    pub ttl: Micros,
+    /// With whether it succeeded.
+    pub answer: Option<(Micros, bool)>,
 }
 
 impl Detach {
     /// A request that was delayed may count from a heartbeat interval earlier.
     pub fn kept_until(&self) -> Micros {
-        (self.asked.t + self.ttl).saturating_sub(SECOND)
+        self.promised.saturating_sub(SECOND)
+    }
+
+    /// `None` if the detach has not succeeded. A copy of the request may count from an interval after it was sent.
+    pub fn extend(&mut self, Extension { asked, ttl, answer }: Extension) -> Option<()> {
+        let latest = answer.map_or(NEVER / 2, |(at, _)| at + SECOND + ttl);
+        self.ttl = self.ttl.max(latest.saturating_sub(self.answered?.t));
+        if let Some((_, true)) = answer {
+            self.promised = self.promised.max(asked.t + ttl);
+        }
+        Some(())
     }
 }
 

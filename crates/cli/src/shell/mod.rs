@@ -169,6 +169,7 @@ fn as_json(answer: &Answer) -> serde_json::Value {
         }
         Answer::Keys(keys) => json!({ "ok": true, "keys": keys.iter().map(spell).collect::<Vec<_>>() }),
         Answer::Detached(handle) => json!({ "ok": true, "handle": handle.to_string() }),
+        Answer::Extended(left) => json!({ "ok": true, "left_ms": left.as_millis() as u64 }),
         Answer::Help(text) => json!({ "ok": true, "value": text }),
     }
 }
@@ -178,6 +179,7 @@ fn as_text(answer: &Answer) -> String {
     match answer {
         Answer::Done | Answer::Begun(_) => "ok".into(),
         Answer::Committed(_) => "committed".into(),
+        Answer::Extended(left) => format!("extended, {:.1} s left", left.as_secs_f64()),
         Answer::Value(value) => shown(value),
         Answer::Rows(rows) if rows.is_empty() => "(no rows)".into(),
         Answer::Rows(rows) => rows.iter().map(|(key, value)| row(key, &shown(value))).collect::<Vec<_>>().join("\n"),

@@ -23,6 +23,7 @@ pub enum Answer {
     Rows(Vec<(Key, Option<Value>)>),
     Keys(Vec<Key>),
     Detached(HoldHandle),
+    Extended(std::time::Duration),
     Help(&'static str),
 }
 
@@ -106,6 +107,7 @@ impl Session {
             }
             (Statement::Begin { pinned }, _) => self.begin(pinned).await,
             (Statement::Resume(handle), _) => self.resume(&handle).await,
+            (Statement::Extend(handle, ttl), _) => Ok(Answer::Extended(self.db.extend(handle.parse()?, ttl).await?)),
             (Statement::Held(start, end), _) => held(&self.db, Range { start, end }).await,
             (Statement::Commit | Statement::Rollback | Statement::Lock(_) | Statement::Detach(_), State::Idle) => {
                 bail!("no transaction is open: begin one first")

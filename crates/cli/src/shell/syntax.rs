@@ -16,6 +16,7 @@ scan START [END]   show the rows from START up to, but not including, END
 held START [END]   show which keys of that range are locked, by anybody
 detach TIME        keep the transaction for TIME without this shell, and show its handle
 resume HANDLE      take over a detached transaction
+extend HANDLE TIME keep a detached transaction for at least TIME from now
 commit             commit the transaction
 rollback           undo the transaction and free its locks
 help               show this
@@ -27,8 +28,8 @@ Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslas
 
 /// `start` is none of the shell's, but SQL's.
 const OPENING_VERBS: [&str; 3] = ["begin", "start", "resume"];
-const OTHER_VERBS: [&str; 12] =
-    ["lock", "get", "put", "delete", "add", "take", "scan", "held", "detach", "commit", "rollback", "help"];
+const OTHER_VERBS: [&str; 13] =
+    ["lock", "get", "put", "delete", "add", "take", "scan", "held", "detach", "extend", "commit", "rollback", "help"];
 /// An editor may show these as the end of a line.
 const OTHER_BREAKS: [char; 5] = ['\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'];
 
@@ -48,6 +49,7 @@ pub enum Statement {
     Detach(Duration),
     /// Whatever follows the verb. A bad handle must fail as a resume, or the lines after it would commit one by one.
     Resume(String),
+    Extend(String, Duration),
     Commit,
     Rollback,
     Help,
@@ -117,6 +119,11 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("held", [start]) => Statement::Held(start.clone(), None),
         ("held", [start, end]) => Statement::Held(start.clone(), Some(end.clone())),
         ("detach", [_, ..]) => Statement::Detach(leasehold_flags::duration(&rest()).map_err(anyhow::Error::msg)?),
+        ("extend", [_, _, ..]) => {
+            let rest = rest();
+            let (handle, ttl) = rest.split_once(' ').unwrap_or_default();
+            Statement::Extend(handle.into(), leasehold_flags::duration(ttl).map_err(anyhow::Error::msg)?)
+        }
         ("resume", _) => Statement::Resume(rest()),
         ("commit", []) => Statement::Commit,
         ("rollback", []) => Statement::Rollback,
@@ -130,6 +137,7 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("put", _) => bail!("usage: put KEY VALUE (quote a value that has spaces)"),
         ("add" | "take", _) => bail!("usage: {verb} KEY N"),
         ("scan" | "held", _) => bail!("usage: {verb} START [END]"),
+        ("extend", _) => bail!("usage: extend HANDLE TIME"),
         ("detach", _) => bail!("usage: detach TIME, such as detach 30s"),
         _ => bail!("unknown statement \"{verb:.40}\": try help"),
     }))

@@ -35,6 +35,7 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         | Op::GiveBack
         | Op::Detach { .. }
         | Op::Resume(_)
+        | Op::Extend { .. }
         | Op::Outcome(_)
         | Op::Settle(_)
         | Op::Raw { .. } => None,

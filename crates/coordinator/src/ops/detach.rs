@@ -44,9 +44,7 @@ pub(crate) struct Detaching {
 
 impl Detaching {
     pub fn new(txn: &mut Transaction, world: &World, ttl: Micros, secret: u128, wait: Micros) -> Result<Self, Error> {
-        let ttl_ms = u32::try_from(ttl.div_ceil(MS)).ok().filter(|ms| (1..=MAX_LEASE_MS).contains(ms));
-        let too_long = || Error::Invalid(format!("a detach must last from 1 ms to {} s", MAX_LEASE_MS / 1000));
-        let ttl_ms = ttl_ms.ok_or_else(too_long)?;
+        let ttl_ms = ttl_ms(ttl)?;
         if txn.phase != Phase::Established {
             return Err(Error::Invalid("only a transaction that has a lock or a token can be detached".into()));
         }
@@ -185,9 +183,7 @@ pub(crate) struct Resuming {
 
 impl Resuming {
     pub fn new(txn: &Transaction, world: &mut World, handle: HoldHandle) -> Result<Resuming, Error> {
-        if handle.cluster != world.router.map.cluster || handle.primary as usize >= world.router.map.shards.len() {
-            return Err(Error::Invalid("the handle is from another cluster".into()));
-        }
+        handle.check(&world.router.map)?;
         if txn.identity.is_some() || txn.start_ts != Timestamp::NONE || !txn.writes.is_empty() {
             return Err(Error::Invalid("a resume must be a transaction's first call".into()));
         }

@@ -9,6 +9,7 @@ mod admit;
 mod ask;
 mod commit;
 mod detach;
+mod extend;
 mod first;
 mod in_order;
 mod prewrite;
@@ -27,6 +28,7 @@ use acquire::Acquire;
 use ask::Ask;
 use commit::Committing;
 use detach::{Detaching, Resuming};
+use extend::Extending;
 use leasehold_proto::*;
 use read::Read;
 use scan::Merge;
@@ -118,6 +120,7 @@ pub(crate) enum Running {
     Detach(Box<Detaching>),
     Resume(Box<Resuming>),
     Stamp(Box<Stamping>),
+    Extend(Box<Extending>),
 }
 
 impl Running {
@@ -157,6 +160,7 @@ impl Running {
             Op::Commit { wait } => Running::Commit(Committing::new(txn, world, wait)),
             Op::Detach { ttl, secret, wait } => Running::Detach(Detaching::new(txn, world, ttl, secret, wait)?.into()),
             Op::Resume(handle) => Running::Resume(Resuming::new(txn, world, handle)?.into()),
+            Op::Extend { handle, ttl } => Running::Extend(Extending::new(world, handle, ttl)?.into()),
             Op::Rollback if let Some(turn) = txn.turn() => Running::Ask(Ask::end_hold(txn, world, turn)),
             Op::Rollback | Op::GiveBack => Running::Ask(Ask::rollback(txn, world)),
             Op::Outcome(token) => {
@@ -170,6 +174,10 @@ impl Running {
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, mut reply: Reply) {
+        // It is about another transaction.
+        if let Running::Extend(extend) = self {
+            return extend.reply(reply.response);
+        }
         if !matches!(self, Running::Ask(_))
             && let Some(identity) = txn.identity.as_ref().filter(|it| it.opened)
         {
@@ -207,6 +215,7 @@ impl Running {
             Running::Scan(merge) => merge.reply(txn, world, reply),
             Running::Lock(..) | Running::Skip(_) | Running::First(_) | Running::Take(..) | Running::Token(_) => {}
             Running::Unlock(unlock) => unlock.reply(txn, world, reply),
+            Running::Extend(_) => {}
             Running::Commit(commit) => commit.reply(txn, world, reply),
             Running::Detach(detach) => detach.reply(world, reply.response),
             Running::Resume(resume) => resume.reply(txn, world, reply),
@@ -225,7 +234,7 @@ impl Running {
             Running::Commit(commit) => commit.locking(),
             Running::Detach(detach) => detach.locking(),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Resume(_) | Running::Stamp(_) => None,
-            Running::Unlock(_) => None,
+            Running::Unlock(_) | Running::Extend(_) => None,
         }
     }
 
@@ -260,6 +269,7 @@ impl Running {
             Running::Commit(commit) => commit.advance(txn, world)?.map(Answer::Timestamp),
             Running::Detach(detach) => detach.advance(txn, world)?.map(Answer::Detached),
             Running::Resume(resume) => resume.advance(txn, world)?.map(|()| Answer::Done),
+            Running::Extend(extend) => extend.advance(txn, world)?.map(Answer::Extended),
             Running::Stamp(stamp) => match stamp.advance(txn, world)? {
                 Progress::Done(op) => {
                     *self = Running::start(op, txn, world)?;
@@ -288,6 +298,7 @@ impl Running {
             Running::Resume(resume) => resume.undo(txn, world),
             Running::Ask(ask) if ask.is_rollback() => txn.abort(world),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Stamp(_) | Running::Unlock(_) => {}
+            Running::Extend(_) => {}
         }
         txn.shrink_if_ended(world);
     }

@@ -8,6 +8,9 @@
 //!
 //! After an outage the grace is longer. A follower may have many heartbeats to pass on, and must first reconnect. It passes
 //! them to every replica, so what a leader has [collected](Context::collected) in earlier terms counts towards that.
+//!
+//! No heartbeat saves a hold, so it gets no grace. A shard may have a million, and one that ends in every tick. So a sweep
+//! takes out the [fixed](Lease::is_fixed) ends of the next seconds, and those need no sweep of their own.
 
 use super::outbox::Outbox;
 use super::status::Questions;
@@ -19,7 +22,7 @@ use crate::machine::{Context, ReplyTo};
 use crate::timing::{FAILOVER, FREED_WITHIN, GRACE, MS, OUTAGE, OUTAGE_GRACE};
 use leasehold_proto::limits::{heartbeat_interval_ms, longest_round_trip_ms};
 use leasehold_proto::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use leasehold_proto::limits::counts_from;
 
@@ -37,6 +40,9 @@ const REPLACED_MS: u64 = FAILOVER / MS;
 const RENEWAL_ENTRY_MS: u64 = 100;
 /// Deadlines are swept no more often than this.
 const SWEEP_MS: u64 = 20;
+/// A fixed end is taken out at least this long beforehand, which is more than any grace, and at most twice as long.
+const AHEAD_MS: u64 = 5_000;
+const _: () = assert!(AHEAD_MS > OUTAGE_GRACE_MS + GRACE_MS);
 /// A reading that is so far ahead of the clock is of another era, and says nothing about this one.
 const OTHER_ERA_MS: u64 = 1 << 31;
 
@@ -47,12 +53,14 @@ pub struct Leases {
     /// Until then the grace lasts for the leases that ran until `collected`.
     outage_grace_until: LeaseTime,
     collected: LeaseTime,
-    /// No lease ends before this.
+    /// No lease ends before this, but for those in `fixed_ends`.
     next_sweep: LeaseTime,
     last_sweep: LeaseTime,
     sweep: Sweep,
     /// What the sweep has found, and has yet to be expired.
     overdue: Vec<TxnId>,
+    /// Some are of transactions that have ended, or have been extended.
+    fixed_ends: BTreeSet<(LeaseTime, TxnId)>,
     renewals: Vec<Effect<'static>>,
     answers: Vec<(ReplyTo, Response)>,
     last_turn: Option<u64>,
@@ -68,16 +76,18 @@ pub fn is_stale(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> bool {
 }
 
 impl Leases {
-    pub fn new(State { table, holds, .. }: &State, cx: &Context) -> Leases {
+    pub fn new(State { table, .. }: &State, cx: &Context) -> Leases {
         let slots = (0..table.txns().end()).filter_map(|slot| table.txns().get(slot));
-        // A hold that has been resumed may be long past its own time, also just after its resumer has ended.
-        let running = slots.filter(|slot| holds.get(slot.state.txn.id).is_none());
-        Leases::inherit(running.filter_map(|slot| slot.lease), cx.now, cx.follows_outage)
+        Leases::inherit(slots.filter_map(|slot| slot.lease), cx.now, cx.follows_outage)
     }
 
     fn inherit(leases: impl Iterator<Item = Lease>, now: LeaseTime, follows_outage: bool) -> Leases {
-        // No heartbeat saves a revoked one, and a repair waits for its rollback.
-        let first_end = leases.filter(|lease| !lease.is_revoked()).map(|lease| lease.deadline).min().unwrap_or(now);
+        // No heartbeat saves a revoked one, and a repair waits for its rollback. A resumed hold may be long past its time.
+        let first_end = leases
+            .filter(|lease| !lease.is_revoked() && !lease.is_fixed())
+            .map(|lease| lease.deadline)
+            .min()
+            .unwrap_or(now);
         let follows_outage = follows_outage || now.saturating_sub(first_end) > LONG_OVERDUE_MS;
         let outage_grace_until = now + if follows_outage { OUTAGE_GRACE_MS } else { 0 };
         Leases { last_tick: now, grace_until: now + GRACE_MS, outage_grace_until, ..Leases::default() }
@@ -87,7 +97,20 @@ impl Leases {
         self.next_sweep = self.next_sweep.min(deadline);
     }
 
+    /// A sweep would miss the cache for each transaction whose id it looked at.
+    pub fn expect_end(&mut self, now: LeaseTime, lease: Lease, txn: impl FnOnce() -> TxnId) {
+        match lease.deadline {
+            end if !lease.is_fixed() => self.expect(end),
+            end if end > now + 2 * AHEAD_MS => self.expect(end - AHEAD_MS),
+            end => _ = self.fixed_ends.insert((end, txn())),
+        }
+    }
+
     pub fn is_sweeping(&self, now: LeaseTime) -> bool {
+        self.sweep_may_go_on(now) || self.fixed_ends.first().is_some_and(|&(end, _)| end < now)
+    }
+
+    fn sweep_may_go_on(&self, now: LeaseTime) -> bool {
         (self.sweep.is_running() || !self.overdue.is_empty()) && self.horizon(now) > 0
     }
 
@@ -110,7 +133,8 @@ impl Leases {
     /// Whose expiry must be logged before anything is said of `txn`: its own, or that of its resumer.
     pub fn expired(&self, state: &State, txn: TxnId, now: LeaseTime) -> Option<(TxnId, AbortReason)> {
         let Slot { lease: Some(lease), state: holder } = state.table.slot(txn)? else { return None };
-        if self.horizon(now) <= lease.deadline {
+        let horizon = if lease.is_fixed() { now } else { self.horizon(now) };
+        if horizon <= lease.deadline {
             return None;
         }
         // A hold outlives its time only while it is resumed.
@@ -203,22 +227,27 @@ impl Leases {
 
     /// The next overdue transactions, up to `most`.
     pub fn sweep_step(&mut self, table: &LockTable, now: LeaseTime, most: usize) -> Vec<TxnId> {
-        if !self.is_sweeping(now) {
-            return Vec::new();
+        let ended = self.fixed_ends.extract_if(..(now, TxnId { coordinator: 0, number: 0 }), |_| true);
+        let mut ended = Vec::from_iter(ended.take(most).map(|(_, txn)| txn));
+        if !self.sweep_may_go_on(now) {
+            return ended;
         }
         let horizon = self.horizon(now);
         if self.overdue.is_empty() {
-            self.sweep.step(table.txns(), |slot| match slot.lease {
+            let mut sweep = std::mem::take(&mut self.sweep);
+            sweep.step(table.txns(), |slot| match slot.lease {
                 Some(lease) if horizon > lease.deadline => self.overdue.push(slot.state.txn.id),
-                Some(lease) => self.next_sweep = lease.deadline.min(self.next_sweep),
+                Some(lease) => self.expect_end(now, lease, || slot.state.txn.id),
                 None => {}
             });
+            self.sweep = sweep;
         }
         let next = Vec::from_iter(self.overdue.drain(..most.min(self.overdue.len())));
         // A noted heartbeat may have saved one meanwhile.
         let deadlines = next.iter().filter_map(|&txn| Some(table.slot(txn)?.lease?.deadline));
         deadlines.filter(|&deadline| horizon <= deadline).for_each(|deadline| self.expect(deadline));
-        next
+        ended.extend(next);
+        ended
     }
 }
 

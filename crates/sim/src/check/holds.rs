@@ -68,6 +68,12 @@ impl Hold<'_> {
         detach.resumers.iter().map(|&resumer| &self.history.txns[resumer])
     }
 
+    /// Each with its ttl.
+    fn extensions_arrived(&self, detach: &Detach) -> impl Iterator<Item = (Micros, Micros)> {
+        let arrivals = self.history.extensions_arrived.get(&self.id).into_iter().flatten();
+        arrivals.copied().filter(|(arrived, _)| *arrived >= detach.asked)
+    }
+
     fn verdict(&self) -> Option<(Verdict, Micros)> {
         self.history.verdicts.get(&self.id).copied()
     }
@@ -82,8 +88,9 @@ impl Hold<'_> {
                 let evidence = format!("{} was resumed by {} and {} at once", self.id, name(rival), name(resumer));
                 findings.broken(Promise::Exclusion, evidence);
             }
-            let end = detach.answered.expect("it has given a handle") + detach.ttl;
-            if resumer.began > end + Self::error(detach.ttl) && self.kept_time(detach.asked, resumer.began) {
+            let first_end = detach.answered.expect("it has given a handle") + detach.ttl;
+            let end = self.extensions_arrived(detach).map(|(at, ttl)| at + ttl).fold(first_end, Ord::max);
+            if resumer.began > end + Self::error(end - detach.asked) && self.kept_time(detach.asked, resumer.began) {
                 let evidence =
                     format!("{} was detached until {}, and resumed after {}", self.id, At(end), At(resumer.began));
                 findings.broken(Promise::NoZombies, evidence);
@@ -126,17 +133,21 @@ impl Hold<'_> {
     /// Whatever becomes of its resumers.
     fn is_kept(&self, detach: &Detach, findings: &mut Findings) {
         let Some((Verdict::RolledBack { reason, .. }, decided)) = self.verdict() else { return };
-        let early = heartbeat_interval_ms(self.txn.lease_ms) * MS + Self::error(detach.ttl);
+        let end = detach.extensions.iter().map(|(asked, ttl)| asked + ttl).fold(detach.asked + detach.ttl, Ord::max);
+        let early = heartbeat_interval_ms(self.txn.lease_ms) * MS + Self::error(end - detach.asked);
         let is_lost = match reason {
             AbortReason::Expired if self.kept_time(detach.asked, decided) || self.never_ahead(decided) => {
                 findings.tally.count("judged: detached holds kept");
-                decided + early < detach.asked + detach.ttl
+                if end > detach.asked + detach.ttl {
+                    findings.tally.count("judged: extended holds kept");
+                }
+                decided + early < end
             }
             AbortReason::Expired | AbortReason::Aborted | AbortReason::MaxHold => false,
             _ => !self.history.ends_asked.contains(&self.id),
         };
         if is_lost {
-            let (end, decided) = (At(detach.asked + detach.ttl), At(decided));
+            let (end, decided) = (At(end), At(decided));
             let evidence = format!("{} was detached until {end}, yet ended as {reason:?} at {decided}", self.id);
             findings.broken(Promise::Kept, evidence);
         }
@@ -147,7 +158,9 @@ impl Hold<'_> {
         let Some(answered) = detach.answered.or(self.history.verdict(self.txn).map(|it| it.1)) else { return };
         let (mut from, mut time) = (answered, detach.ttl);
         let arrivals = self.history.resumes_arrived.get(&self.id).into_iter().flatten();
+        let mut extensions = self.extensions_arrived(detach).peekable();
         for &(resumer, arrived) in arrivals.filter(|(_, arrived)| *arrived >= detach.asked) {
+            (from, time) = std::iter::from_fn(|| extensions.next_if(|it| it.0 <= arrived)).fold((from, time), extended);
             (from, time) = match self.history.txns.iter().find(|it| it.identities.iter().any(|it| it.0 == resumer)) {
                 None => extended((from, time), (arrived, lease(self.txn))),
                 Some(owner) => match self.history.verdict(owner) {
@@ -157,6 +170,7 @@ impl Hold<'_> {
                 },
             };
         }
+        (from, time) = extensions.fold((from, time), extended);
         let due = from + time + HANDOFF;
         let promised = |shard| promised(self.timeline, [self.primary, shard], from, time);
         if !promised(self.primary) {

@@ -13,6 +13,7 @@
 //! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
 //! | `detach 30s`, `resume bob [attempt:2]`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret. Attempts share a nonce |
+//! | `extend bob 5m` | With his last handle |
 //! | `abort bob`, `announce bob to SHARD`, `held SHARD` | `announce` tells a shard of his verdict |
 //! | `follow [from bob] [as NAME]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
@@ -113,6 +114,10 @@ impl Story {
                 let other = self.character(other);
                 let handle = self.cast[other].handle.expect("a handle");
                 Op::Resume(if verb == "guess" { handle.with_secret(0) } else { handle })
+            }
+            ["extend", other, ttl] => {
+                let other = self.character(other);
+                Op::Extend { handle: self.cast[other].handle.expect("a handle"), ttl: words::duration(ttl) }
             }
             ["abort", other] => {
                 let other = self.character(other);
@@ -234,6 +239,7 @@ impl Story {
                 self.cast[self.world.history.txns[txn].app].handle = Some(handle);
                 "detached".into()
             }
+            (_, Ok(Answer::Extended(left))) => format!("extended, {} s left", (left + SECOND / 2) / SECOND),
             (Op::Resume(_), Ok(_)) => "resumed".into(),
             (_, Ok(Answer::Reply(reply))) => match reply.response {
                 Response::Held { keys, .. } => {

@@ -184,6 +184,7 @@ impl Run {
                 self.gossip.handles.push(handle);
                 self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect);
             }
+            (Op::Extend { ttl, .. }, Ok(_)) => self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect),
             (Op::Get(_), Ok(_)) => self.gossip.timestamps.extend(self.world.history.txns[txn].start_ts()),
             (Op::Unlock(_), Ok(_)) => self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect),
             // It may have dropped nothing.

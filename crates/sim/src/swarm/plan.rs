@@ -164,11 +164,16 @@ impl Planner<'_> {
     fn webhook(&mut self) -> Vec<Action> {
         let handles = &self.gossip.handles;
         let recent = &handles[handles.len().saturating_sub(pick(self.rng, &[1, 1, 4]))..];
-        let mut steps = match recent.choose(self.rng).filter(|_| self.rng.random_ratio(2, 3)) {
-            Some(&handle) => vec![self.run(Op::Resume(handle))],
-            None => vec![self.lock(0.2), Action::WriteHeld],
+        let handle = recent.choose(self.rng).filter(|_| self.rng.random_ratio(2, 3)).copied();
+        let (is_first, ttl) = (handle.is_none(), pick(self.rng, &[50 * MS, SECOND, 4 * SECOND]));
+        // What the first owner has read guards the blind writes of the others.
+        let mut steps = match (handle, self.rng.random_range(0..6)) {
+            (Some(handle), 0) => return vec![self.run(Op::Extend { handle, ttl })],
+            (Some(handle), 1..3) => vec![self.run(Op::Resume(handle)), self.write()],
+            (Some(handle), _) => vec![self.run(Op::Resume(handle))],
+            (None, 0..3) => vec![self.lock(0.2), Action::WriteHeld],
+            (None, _) => vec![self.lock(0.2), self.read(), Action::WriteHeld],
         };
-        let is_first = steps.len() > 1;
         steps.extend((0..self.rng.random_range(0..3)).map(|_| self.anything()).collect::<Vec<_>>());
         let unlocks = self.rng.random_ratio(1, 3);
         if unlocks {
@@ -176,8 +181,7 @@ impl Planner<'_> {
             steps.extend(self.rng.random_ratio(1, 3).then(|| self.anything()));
         }
         if is_first || self.rng.random_ratio(if unlocks { 3 } else { 1 }, 4) {
-            let (ttl, secret) = (pick(self.rng, &[50 * MS, SECOND, 4 * SECOND]), self.rng.random());
-            let detach = Op::Detach { ttl, secret, wait: self.wait() };
+            let detach = Op::Detach { ttl, secret: self.rng.random(), wait: self.wait() };
             steps.extend([self.hold(), self.run(detach)]);
         }
         // A resumer that fails leaves the hold to the next.

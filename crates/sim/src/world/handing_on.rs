@@ -11,7 +11,7 @@ impl World {
         let record = &mut self.history.txns[txn];
         if record.let_go.is_none() && record.detach.is_none() {
             record.let_go = Some(self.now);
-            record.detach = Some(Detach { asked: self.now, ttl, answered: None, handle: None, resumers: Vec::new() });
+            record.detach = Some(Detach { asked: self.now, ttl, ..Detach::default() });
         }
     }
 
@@ -30,6 +30,15 @@ impl World {
             Err(_) if lease != Lease::Lost => (record.detach, record.let_go) = (None, None),
             _ => {}
         }
+    }
+
+    pub(super) fn extended(&mut self, handle: HoldHandle, asked: Micros, ttl: Micros) {
+        let mut detaches = self.history.txns.iter_mut().filter_map(|txn| txn.detach.as_mut());
+        detaches
+            .rfind(|it| it.handle == Some(handle))
+            .expect("a handle of no transaction")
+            .extensions
+            .push((asked, ttl));
     }
 
     pub(super) fn resume_asked(&mut self, txn: TxnIndex, handle: HoldHandle) {

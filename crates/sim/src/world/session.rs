@@ -245,8 +245,13 @@ impl World {
                 self.detach_answered(txn, status.lease, &result);
             }
             (Op::Resume(handle), Ok(_)) => self.resumed(txn, handle),
-            (Op::Resume(handle), &Err(Error::Committed { at })) => self.heard_of(handle.txn, Outcome::Committed(at)),
-            (Op::Resume(handle), &Err(Error::RolledBack(why))) => self.heard_of(handle.txn, Outcome::RolledBack(why)),
+            (Op::Extend { handle, ttl }, Ok(_)) => self.extended(handle, started, ttl),
+            (Op::Resume(handle) | Op::Extend { handle, .. }, &Err(Error::Committed { at })) => {
+                self.heard_of(handle.txn, Outcome::Committed(at))
+            }
+            (Op::Resume(handle) | Op::Extend { handle, .. }, &Err(Error::RolledBack(why))) => {
+                self.heard_of(handle.txn, Outcome::RolledBack(why))
+            }
             (Op::Raw { group, request }, Ok(Answer::Reply(reply))) => match (request, reply.response.clone()) {
                 (Request::Abort { txn }, Response::Decided(Verdict::Committed(at))) => {
                     self.heard_of(txn, Outcome::Committed(at))
@@ -267,7 +272,7 @@ impl World {
                 _ => {}
             },
             (_, Err(Error::Detached)) => {}
-            (Op::Outcome(_) | Op::Settle(_), _) => {}
+            (Op::Outcome(_) | Op::Settle(_) | Op::Extend { .. }, _) => {}
             (op, result) => record(&mut self.history.txns[txn], self.now, status.start_ts, op, result),
         }
         if let Some(hold) = status.hold.filter(|_| ends_hold) {

@@ -18,7 +18,7 @@ use crate::node::disk::ClockSetting;
 use crate::node::transport::message::MAX_NUMBER;
 use crate::timing::MS;
 use leasehold_proto::LeaseTime;
-use leasehold_proto::limits::MAX_LEASE_MS;
+use leasehold_proto::limits::MAX_TTL_MS;
 use serde::{Deserialize, Serialize};
 
 /// A reading's era is what it has above so many bits.
@@ -104,7 +104,7 @@ impl LeaseClock {
         }
         let own = self.now(micros);
         let running = own != 0 && own + MARGIN_MS >= logged;
-        let past_all_leases = logged.saturating_add(u64::from(MAX_LEASE_MS) + MARGIN_MS);
+        let past_all_leases = logged.saturating_add(u64::from(MAX_TTL_MS) + MARGIN_MS);
         let era = ((past_all_leases >> ERA_BITS) + 1 + term % ERAS_AHEAD).saturating_mul(1 << ERA_BITS);
         self.forward(micros, if running { logged } else { era.min(MAX_NUMBER) });
         self.set_to.term = term;
@@ -135,9 +135,11 @@ mod tests {
 
     #[test]
     fn a_leader_without_a_reading_expires_every_lease() {
-        let (mut clock, logged) = (LeaseClock::default(), 9 << ERA_BITS);
-        clock.serve(0, 3, logged);
-        assert!(clock.now(0) > logged + u64::from(MAX_LEASE_MS));
+        for (term, logged) in [(3, 9 << ERA_BITS), (ERAS_AHEAD, (9 << ERA_BITS) - 3_600_000)] {
+            let mut clock = LeaseClock::default();
+            clock.serve(0, term, logged);
+            assert!(clock.now(0) > logged + u64::from(MAX_TTL_MS));
+        }
     }
 
     #[test]
@@ -146,7 +148,7 @@ mod tests {
         for term in (1 << 49..).take(3) {
             let mut clock = LeaseClock::default();
             clock.serve(0, term, logged);
-            assert!((logged + u64::from(MAX_LEASE_MS)..MAX_NUMBER).contains(&clock.now(0)));
+            assert!((logged + u64::from(MAX_TTL_MS)..MAX_NUMBER).contains(&clock.now(0)));
             logged = clock.now(0);
         }
     }

@@ -88,9 +88,9 @@ pub fn detach<'a>(s: &Snapshot, detach: &'a Detach, fx: &mut Effects<'a>) -> Act
     Ok(Response::Decided(verdict::roll_back(s, txn.id, AbortReason::Detached, start_ts, fx)).into())
 }
 
-pub fn resume(s: &Snapshot, call: &Call, resume: &Resume, fx: &mut Effects) -> Act {
-    let &Resume { hold, secret, txn, nonce, reading, part, address, ref prefixes } = resume;
-    let (state, resumer) = (s.state.holds.get(hold), s.state.holds.resumer_of(hold));
+/// The open hold that this is the handle of, if a caller with these prefixes may have it.
+fn by_handle<'s>(s: &Snapshot<'s>, hold: TxnId, secret: u128, prefixes: &[Key]) -> Act<(&'s TxnState, &'s Detached)> {
+    let resumer = s.state.holds.resumer_of(hold);
     if let Some(TxnStatus::Overdue) = resumer.map(|resumer| verdict::status(s, resumer)).transpose()? {
         return Err(Until::GraceEnds.into());
     }
@@ -98,12 +98,36 @@ pub fn resume(s: &Snapshot, call: &Call, resume: &Resume, fx: &mut Effects) -> A
     let holder = s.state.table.get(hold).expect("it is open");
     let Some(detached) = holder.detached().filter(|it| it.secret == Some(secret)) else {
         let wrong = invalid("that is not the transaction's handle: its secret is wrong");
-        return Err(if state.is_some_and(|it| it.spent.contains(&secret)) { Response::Replaced.into() } else { wrong });
+        let is_spent = s.state.holds.get(hold).is_some_and(|it| it.spent.contains(&secret));
+        return Err(if is_spent { Response::Replaced.into() } else { wrong });
     };
     let parts = detached.saved.iter().map(|part| &**part);
-    if !prefixes.is_empty() && !Permissions::new(false, prefixes.clone()).covers_saved(parts) {
+    if !prefixes.is_empty() && !Permissions::new(false, prefixes.into()).covers_saved(parts) {
         return Err(Response::BeyondPrefixes.into());
     }
+    Ok((holder, detached))
+}
+
+/// Other shards need not hear of it. They ask again before the end that they were last told.
+pub fn extend(s: &Snapshot, extend: &ExtendHold, fx: &mut Effects) -> Act {
+    let &ExtendHold { hold, secret, reading, ttl_ms, ref prefixes } = extend;
+    let (holder, _) = by_handle(s, hold, secret, prefixes)?;
+    let (record, lease_ms) = (holder.record.as_ref().expect("it is open"), holder.txn.lease_ms);
+    if is_stale(lease_ms, reading, s.cx.now) {
+        return Err(Response::Stale.into());
+    }
+    let asked = record.lease(lease_ms, counts_from(lease_ms, reading, s.cx.now) + u64::from(ttl_ms)).deadline;
+    let end = s.state.table.slot(hold).and_then(|slot| slot.lease).expect("it is open").deadline;
+    if asked > end {
+        fx.change(hold, Change::Extend(asked));
+    }
+    Ok(Response::Extended { left_ms: asked.max(end).saturating_sub(s.cx.now) }.into())
+}
+
+pub fn resume(s: &Snapshot, call: &Call, resume: &Resume, fx: &mut Effects) -> Act {
+    let &Resume { hold, secret, txn, nonce, reading, part, address, ref prefixes } = resume;
+    let (state, resumer) = (s.state.holds.get(hold), s.state.holds.resumer_of(hold));
+    let (holder, detached) = by_handle(s, hold, secret, prefixes)?;
     let saved = detached.saved.get(part as usize).ok_or_else(|| invalid("there is no such part"))?;
     let (lease_ms, is_last) = (holder.txn.lease_ms, part as usize + 1 == detached.saved.len());
     let mut number = s.state.holds.turn(hold);

@@ -190,6 +190,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::Prepare(prepare) => detach::prepare(s, prepare, slot, fx),
         Request::Detach(detach) => detach::detach(s, detach, fx),
         Request::Resume(resume) => detach::resume(s, call, resume, fx),
+        Request::ExtendHold(extend) => detach::extend(s, extend, fx),
         &Request::EndHold(turn) => detach::end_hold(s, turn, fx),
         Request::Get(get) => read::get(s, call, get, waited, fx),
         Request::Scan(scan) => read::scan(s, call, scan, waited, fx),

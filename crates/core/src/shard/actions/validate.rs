@@ -100,10 +100,11 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
         Request::Detach(detach) => {
             require(detach.txn.primary == shard, "only the primary takes a detach")?;
             sequence(detach.seq)?;
-            require(detach.ttl_ms <= MAX_LEASE_MS, "a transaction may be detached for at most 10 min")?;
+            ttl(detach.ttl_ms)?;
             at_most("bytes detached in one request", detach.saved.len(), MAX_LOGGED_BYTES)?;
             at_most("parts", detach.part as usize, MAX_DETACHED_BYTES / CHUNK_BYTES)
         }
+        Request::ExtendHold(extend) => ttl(extend.ttl_ms),
         Request::Get(get) => get.keys.iter().try_for_each(key),
         Request::Leases { txns } => at_most("transactions", txns.len(), MAX_ITEMS),
         Request::ListCommits(list) => at_most("ranges", list.ranges.0.len(), MAX_RANGES),
@@ -130,6 +131,7 @@ pub fn subject(request: &Request) -> Option<TxnId> {
         Request::Rollback { txn, .. } | Request::Outcome { txn, .. } | Request::Abort { txn } => Some(txn),
         Request::Question { txn, .. } => Some(txn),
         Request::Resume(Resume { hold, .. }) | Request::EndHold(Turn { hold, .. }) => Some(hold),
+        Request::ExtendHold(ref extend) => Some(extend.hold),
         Request::Release(_) => None,
         _ => txn_of(request).map(|txn| txn.id),
     }
@@ -173,7 +175,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::Resolve { verdict, .. } => verdict.timestamp(),
         Request::Answer(answer) => answer.fate.timestamp(),
         // Their own timestamps are only compared, or not looked at.
-        Request::Outcome { .. } | Request::EndHold(_) | Request::Prepare(_) => Timestamp::NONE,
+        Request::Outcome { .. } | Request::EndHold(_) | Request::ExtendHold(_) | Request::Prepare(_) => Timestamp::NONE,
         Request::Release(_) | Request::Resume(_) | Request::Abort { .. } | Request::Question { .. } => Timestamp::NONE,
         Request::Heartbeat(_) | Request::Held { .. } | Request::Locks { .. } | Request::Leases { .. } => {
             Timestamp::NONE
@@ -209,6 +211,10 @@ fn all_groups(groups: &Groups, keys: &[(Key, Expect)]) -> Checked {
         let is_new = |&key: &u32| last.get_mut(key as usize).is_some_and(|it| it.replace(number) != Some(number));
         require(!group.is_empty() && group.iter().all(is_new), "a group must have some of the keys, each once")
     })
+}
+
+fn ttl(ms: u32) -> Checked {
+    require(ms <= MAX_TTL_MS, "a ttl may be at most a day")
 }
 
 fn sequence(seq: u32) -> Checked {

@@ -100,14 +100,21 @@ impl Leader {
             Change::Demote => {
                 self.counters.demotions += u64::from(self.state.table.get(txn).is_some_and(|it| it.record.is_some()));
             }
-            Change::Detach { deadline, .. } => {
+            Change::Detach { .. } | Change::Extend(_) => {
                 // Renewals that came before the change must not follow it in the log.
                 self.leases.log_now(&mut self.out);
-                self.leases.expect(deadline);
+                self.log(txn, change);
+                return self.expect_end(cx, txn);
             }
             _ => {}
         }
         self.log(txn, change);
+    }
+
+    fn expect_end(&mut self, cx: &Context, hold: TxnId) {
+        if let Some(lease) = self.state.table.slot(hold).and_then(|slot| slot.lease) {
+            self.leases.expect_end(cx.now, lease, || hold);
+        }
     }
 
     fn log(&mut self, txn: TxnId, change: &Change) {
@@ -168,9 +175,7 @@ impl Leader {
                 self.questions.prepared(cx.now, hold.txn, ttl_ms);
             }
             // A hold outlives its time only while it is resumed.
-            if let Some(lease) = self.state.holds.hold_of(txn).and_then(|hold| self.state.table.slot(hold)?.lease) {
-                self.leases.expect(lease.deadline);
-            }
+            self.state.holds.hold_of(txn).into_iter().for_each(|hold| self.expect_end(cx, hold));
         }
         if store_verdict || was_decided.is_some() {
             let mut counters = Vec::new();

@@ -150,6 +150,8 @@ pub enum Change<'a> {
         turn: u32,
         nonce: Option<Nonce>,
     },
+    /// The hold ends at this later time.
+    Extend(LeaseTime),
     /// Says which attempt at its work it is.
     Attempt(Nonce),
     /// Follows the release of keys that it has read at this timestamp. Its hold has some of them.

@@ -327,6 +327,7 @@ impl State {
             Change::ResumeV2 { seq, resumer, address, deadline } => {
                 self.edit_record(id, seq, Some(deadline), |record| migrate::resume(record, resumer, address));
             }
+            Change::Extend(deadline) => self.edit_record(id, 0, Some(deadline), |_| {}),
             Change::Prepare(prepared) => table.edit(id, |edit| edit.txn.prepared = Some(prepared)),
             Change::Resumes { hold, turn, nonce } => self.holds.resume(hold, id, turn, nonce),
             Change::Attempt(nonce) => table.get_mut(id).into_iter().for_each(|holder| holder.attempt = Some(nonce)),

@@ -40,6 +40,11 @@ impl Lease {
         self.limit == 0
     }
 
+    /// No heartbeat can move its end, as for a hold, or a lease that has reached its `max_hold`.
+    pub fn is_fixed(&self) -> bool {
+        self.deadline == self.limit && !self.is_revoked()
+    }
+
     /// Counts the lease from `from`, and says whether that moved its end.
     pub fn renew(&mut self, from: LeaseTime) -> bool {
         let before = self.deadline;

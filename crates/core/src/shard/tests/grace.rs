@@ -3,7 +3,7 @@
 use super::*;
 
 #[test]
-fn a_hold_whose_resumer_has_just_ended_is_no_sign_of_an_outage() {
+fn a_hold_that_is_long_past_its_time_is_no_sign_of_an_outage() {
     let (mut rig, hold, resumer, dead) = (Rig::new(), txn(1, 0), txn(2, 0), txn(3, 0));
     let (reading, start_ts) = (rig.now, rig.timestamp());
     rig.lock(dead, Expect::Any);
@@ -22,9 +22,10 @@ fn a_hold_whose_resumer_has_just_ended_is_no_sign_of_an_outage() {
     );
     assert!(matches!(only_reply(&mut rig), Response::Resumed(_)));
 
-    rig.advance(4_900);
     rig.send(1, Request::Rollback { txn, start_ts });
     rig.settle();
+    // This leader does not get to expire the hold.
+    rig.now += 4_900;
     let open = |rig: &Rig| [hold, txn, dead.id].map(|it| rig.shard.applied.table.get(it).is_some());
     assert_eq!(open(&rig), [true, false, true]);
     rig.restart();

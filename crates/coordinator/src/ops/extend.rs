@@ -1,0 +1,48 @@
+//! Gives a hold more time, under the same handle.
+//!
+//! Invariant: an extension never brings the end nearer, so a late or repeated one does no harm.
+
+use super::{Advance, Progress, pending, refusal};
+use crate::router::Target;
+use crate::txn::Transaction;
+use crate::world::World;
+use crate::*;
+use leasehold_proto::*;
+
+pub(crate) struct Extending {
+    handle: HoldHandle,
+    ttl_ms: u32,
+    answer: Option<Response>,
+    give_up_at: Micros,
+}
+
+impl Extending {
+    pub fn new(world: &World, handle: HoldHandle, ttl: Micros) -> Result<Extending, Error> {
+        handle.check(&world.router.map)?;
+        Ok(Extending { handle, ttl_ms: ttl_ms(ttl)?, answer: None, give_up_at: world.give_up_at() })
+    }
+
+    pub fn reply(&mut self, response: Response) {
+        self.answer = Some(response);
+    }
+
+    /// Ends with the time that the hold has left.
+    pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Micros> {
+        match self.answer.take() {
+            Some(Response::Extended { left_ms }) => return Ok(Progress::Done(left_ms.saturating_mul(MS))),
+            Some(Response::Decided(Verdict::RolledBack { reason, .. })) => return Err(Error::hold_ended(reason)),
+            // The reply has brought a fresh reading.
+            Some(Response::Stale) | None => {}
+            Some(response) => return Err(refusal(response)),
+        }
+        let progress = pending(world, self.give_up_at)?;
+        if !txn.has_calls() {
+            let HoldHandle { txn: hold, primary, secret, .. } = self.handle;
+            let (reading, prefixes) =
+                (world.router.reading(primary).clock, txn.options.permissions().prefixes().into());
+            let extend = ExtendHold { hold, secret, reading, ttl_ms: self.ttl_ms, prefixes };
+            txn.call(world, Target::Leader(primary), Request::ExtendHold(Box::new(extend)));
+        }
+        Ok(progress)
+    }
+}
