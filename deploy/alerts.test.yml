@@ -89,3 +89,36 @@ tests:
           - { labels: '{alertname="LeaseholdConsumerBehind",name="outbox"}', value: 1 }
           - { labels: '{alertname="LeaseholdConsumerLosingHistory",name="outbox"}', value: 1 }
           - { labels: '{alertname="LeaseholdConsumerLosingHistory",name="lost"}', value: 1 }
+
+  # db1 mends its damage at once, db2 finds some as it starts, and db3 has some that no replica can mend. db4 has none.
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_damage_found_total{instance="db1",group="1"}', values: 0x70 1x80 }
+      - { series: 'leasehold_damaged_ranges{instance="db1",group="1"}', values: 0x70 1 0x80 }
+      - { series: 'leasehold_lost_ranges{instance="db1",group="1"}', values: 0x150 }
+      - { series: 'leasehold_damage_found_total{instance="db2",group="1"}', values: _x70 1x80 }
+      - { series: 'leasehold_damaged_ranges{instance="db3",group="2"}', values: 2x150 }
+      - { series: 'leasehold_lost_ranges{instance="db3",group="2"}', values: 1x150 }
+      - { series: 'leasehold_damage_found_total{instance="db4",group="1"}', values: 0x150 }
+    promql_expr_test:
+      - expr: count by (alertname, instance, group) (ALERTS{alertstate="firing",alertname!="LeaseholdAllNodesDown"})
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdDamageFound",instance="db1"}', value: 1 }
+          - { labels: '{alertname="LeaseholdDamageFound",instance="db2"}', value: 1 }
+          - { labels: '{alertname="LeaseholdDamageNotMended",instance="db3",group="2"}', value: 1 }
+          - { labels: '{alertname="LeaseholdRowsUnreadable",group="2"}', value: 1 }
+      - expr: ALERTS{alertname="LeaseholdDamageFound"}
+        eval_time: 140m
+        exp_samples: []
+
+  # db1 never ends a pass, and db2 keeps ending them.
+  - interval: 4m
+    input_series:
+      - { series: 'leasehold_scrub_timestamp_seconds{instance="db1",group="1"}', values: 0x1200 }
+      - { series: 'leasehold_scrub_timestamp_seconds{instance="db2",group="1"}', values: 0x400 96000x400 192000x400 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing",alertname="LeaseholdScrubOverdue"})
+        eval_time: 76h
+        exp_samples:
+          - { labels: '{instance="db1"}', value: 1 }

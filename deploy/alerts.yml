@@ -37,6 +37,37 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up. Run leasehold status."
 
+      # A counter that is first seen above zero shows no increase.
+      - alert: LeaseholdDamageFound
+        expr: |
+          max by (instance) (increase(leasehold_damage_found_total[1h]) > 0
+            or leasehold_damage_found_total > 0 unless leasehold_damage_found_total offset 1h)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in its files. Run leasehold scrub, and check its disk."
+
+      - alert: LeaseholdDamageNotMended
+        expr: max by (instance, group) (leasehold_damaged_ranges) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not mended its replica of group {{ $labels.group }}. Run leasehold status."
+
+      - alert: LeaseholdRowsUnreadable
+        expr: max by (group) (leasehold_lost_ranges) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No replica that answers can read some rows of group {{ $labels.group }}. Run leasehold status."
+
+      # A store that has not ended its first pass shows 0.
+      - alert: LeaseholdScrubOverdue
+        expr: max by (instance) (time() - leasehold_scrub_timestamp_seconds) > 86400
+        for: 2d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not checked all its files for days. Run leasehold scrub."
+
       # A node that has been removed, or is in no cluster yet, has a wrong count.
       - alert: LeaseholdReplicasCrowded
         expr: quantile(0.5, leasehold_crowded_groups) >= 1

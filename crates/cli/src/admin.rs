@@ -218,6 +218,6 @@ fn tell_meta(dialler: &Dialler, command: Command) -> Result<()> {
     bail!("the meta group did not answer, so the change may not have been made: see `leasehold status`")
 }
 
-fn group(text: &str) -> Result<GroupId, &'static str> {
+pub fn group(text: &str) -> Result<GroupId, &'static str> {
     if text == "meta" { Ok(META) } else { text.parse().map_err(|_| "expected a shard's number, or meta") }
 }

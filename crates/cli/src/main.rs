@@ -4,6 +4,7 @@ mod abandon_shard;
 mod abort;
 mod admin;
 mod backup;
+mod damage;
 mod dashboard;
 mod data;
 mod demo;
@@ -50,6 +51,8 @@ enum Command {
     Status(inspect::status::Args),
     Locks(inspect::locks::Args),
     Abort(abort::Args),
+    Scrub(damage::scrub::Args),
+    AbandonRange(damage::abandon::Args),
     Backup(backup::save::Args),
     Restore(backup::restore::Args),
     /// Run a workload, check every answer and report its figures
@@ -95,6 +98,8 @@ fn main() -> ExitCode {
         Command::Status(args) => inspect::status::run(args),
         Command::Locks(args) => inspect::locks::run(args),
         Command::Abort(args) => abort::run(args),
+        Command::Scrub(args) => damage::scrub::run(args),
+        Command::AbandonRange(args) => damage::abandon::run(args),
         Command::Backup(args) => backup::save::run(args),
         Command::Restore(args) => backup::restore::run(args),
         Command::Bench(args) => leasehold_bench::command::run(args),

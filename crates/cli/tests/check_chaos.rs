@@ -40,6 +40,16 @@ fn the_promises_hold_under_faults() {
 }
 
 #[test]
+fn the_promises_hold_while_files_are_damaged() {
+    let dir = tempfile::tempdir().unwrap();
+    let report =
+        leasehold("chaos --secs 10 --seed 11 --tasks 3 --faults rot-two --spare-coordinators --json --dir", dir.path());
+    assert_judged(&report, &["p1_durable_writes", "p3_rows", "fed", "restores"]);
+    let faults = std::fs::read_to_string(dir.path().join("history/auditor.jsonl")).unwrap();
+    assert!(faults.contains("flipped at"), "no file was damaged");
+}
+
+#[test]
 fn a_rolling_restart_fails_no_transaction() {
     let dir = tempfile::tempdir().unwrap();
     let args = "chaos --secs 10 --seed 2 --tasks 3 --think 30ms --faults rolling --spare-coordinators --json --dir";

@@ -1,15 +1,218 @@
-//! An operator works round damage.
+//! Real files are damaged. A row that one replica can read is mended onto the others, and only an operator gives up the rest.
 
 mod cli_support;
+mod damage_support;
+mod server_support;
 
-use cli_support::Site;
+use cli_support::{Site, Talk, eventually};
+use damage_support::{LARGE, ROWS, SMALL, key, listing, scattered, value};
+use leasehold_check::chaos::disks;
+use leasehold_local::Process;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde_json::json;
+use server_support::{free_address, http_get};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
 
-const ROWS: usize = 20;
+#[test]
+fn scrub_succeeds_only_once_it_has_seen_every_replica() {
+    let mut site = Site::with_orders();
+    let report = site.report(&["scrub"]);
+    assert_eq!(json!([report["ok"], report["scrubbed"], report["mended"]]), json!([true, 6, 0]), "{report}");
+    assert!(report["scrubbed_bytes"].as_u64().unwrap() > 3 * listing(0..ROWS).len() as u64, "{report}");
+    assert!(site.refused(&["scrub", "--shard", "1"]).contains("shards are 0 to 0"));
+    assert!(site.refused(&["scrub", "--node", "db9:7400"]).contains("no node"));
+    assert!(site.refused(&["abandon-range", "--shard", "0", "--yes"]).contains("no range"));
+
+    site.cluster.kill(2);
+    let (ran, nodes) = (site.run(&["scrub"]), site.cluster.endpoints());
+    assert!(ran.code == 1 && ran.out.contains(&format!("on {}: its node is down", nodes[2])), "{ran:?}");
+    assert!(site.ok(&["scrub", "--node", &nodes[0], "--shard", "0"]).contains("1 of 1 replica"));
+}
+
+/// Each round damages rows on the replicas that were sound in the one before, so it needs that one's mending.
+#[test]
+fn three_replicas_that_are_damaged_in_different_places_mend_each_other() {
+    let (mut site, mut rows) = (Site::with_orders(), scattered(1));
+    for reads_first in [false, true, false] {
+        site.damage(&rows);
+        if reads_first {
+            site.assert_has_all_orders();
+        }
+        assert!(site.scrub() > 0 || reads_first);
+        site.assert_has_all_orders();
+        rows.rotate_left(1);
+    }
+    eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
+}
+
+#[test]
+fn random_bytes_flip_under_running_nodes() {
+    let (mut site, mut rng) = (Site::with_orders(), SmallRng::seed_from_u64(2));
+    for sound in 0..3 {
+        for file in (0..3).filter(|&node| node != sound).flat_map(|node| site.files(node)) {
+            // A compaction may have deleted it since.
+            _ = disks::flip(&file, &mut rng);
+        }
+        site.write((0..ROWS).step_by(7).map(|row| (key(row), value(row))));
+        site.scrub();
+        (0..3).for_each(|node| assert_eq!(site.cluster.reap(node), None));
+        (0..3).for_each(|node| site.cluster.restart(node).unwrap());
+        site.assert_has_all_orders();
+    }
+}
+
+#[test]
+fn a_move_keeps_rows_that_are_sound_only_on_the_replica_that_leaves() {
+    let (mut site, mut rows) = (Site::with_orders(), scattered(3));
+    rows[0].retain(|row| ![LARGE, SMALL].map(|it| it / 100).contains(&(row / 100)));
+    rows[1..].iter_mut().for_each(|rows| rows.extend([LARGE, SMALL]));
+    rows.iter_mut().for_each(|rows| (rows.sort(), rows.dedup()).1);
+    site.damage(&rows);
+    let mut command = site.command(&["node", "--dir", "fresh", "--listen", "127.0.0.1:0", "--cores", "1"]);
+    command.stderr(fs::File::create(site.folder.path().join("fresh.log")).unwrap());
+    let mut fresh = Talk::start(command);
+    let old = site.cluster.node(0).address.clone();
+    site.ok(&["add-node", &fresh.listening_on()]);
+    site.ok(&["drain-node", &old, "--no-wait"]);
+    eventually(|| site.run(&["remove-node", &old]), |ran| ran.code == 0);
+    site.cluster.kill(0);
+    // The newcomer's disk may be the next to go, so the two that stayed must have everything.
+    drop(fresh);
+    site.assert_has_all_orders();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn sectors_that_cannot_be_read_are_mended_and_end_no_node() {
+    let mut site = Site::with_orders();
+    let (library, source) = (site.folder.path().join("bad_sectors.so"), "tests/damage_support/bad_sectors.rs");
+    let built =
+        Command::new("rustc").args(["--edition=2024", "--crate-type=cdylib", source, "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    (0..3).for_each(|node| site.cluster.kill(node));
+    let mut nodes = Vec::from_iter(scattered(4).into_iter().enumerate().map(|(node, rows)| {
+        // An open file keeps its inode from going to a new one.
+        let places = site.places_of(node, &rows).into_iter().map(|(file, at)| (fs::File::open(file).unwrap(), at));
+        let places = Vec::from_iter(places);
+        let list = Vec::from_iter(places.iter().map(|(file, at)| format!("{}:{at}", file.metadata().unwrap().ino())));
+        let mut command = site.node_by_hand(node);
+        command.env("LD_PRELOAD", &library).env("BAD_SECTORS", list.join(","));
+        (Process::spawn(command).unwrap(), places)
+    }));
+    eventually(|| site.run(&["status"]), |ran| ran.code == 0);
+    assert!(site.scrub() > 0);
+    site.assert_has_all_orders();
+    assert_eq!(site.scrub(), 0);
+    nodes.iter_mut().for_each(|(process, _)| assert_eq!(process.exit_status(), None));
+}
+
+#[test]
+fn rows_that_no_replica_has_fail_by_name_until_an_operator_gives_them_up() {
+    let mut site = Site::with_orders();
+    site.ok(&["backup", "before"]);
+    site.damage(&[(); 3].map(|()| vec![LARGE, SMALL]));
+    let (metrics, mut command) = (free_address(), site.node_by_hand(0));
+    command.args(["--metrics", &metrics]);
+    let watched = Process::spawn(command).unwrap();
+    let gauge = |name| {
+        let (page, start) = (http_get(&metrics, "/metrics"), format!("leasehold_{name}{{group=\"0\"}} "));
+        page.lines().find_map(|line| line.strip_prefix(&start)?.parse::<u64>().ok()).unwrap()
+    };
+    let report = site.report(&["scrub"]);
+    let lost = report["lost"].as_array().unwrap().clone();
+    let is_lost = |row: usize| {
+        lost.iter().any(|it| (it["start"].as_str().unwrap()..it["end"].as_str().unwrap()).contains(&&*key(row)))
+    };
+    assert!(report["ok"] == false && is_lost(LARGE) && is_lost(SMALL), "{report}");
+    assert!((0..ROWS).filter(|&row| is_lost(row)).count() < 100, "{report}");
+    let failure = site.report(&["get", &key(LARGE)]);
+    assert!(failure["kind"] == "damaged" && failure["error"].as_str().unwrap().contains(&key(LARGE)), "{failure}");
+    assert_eq!(site.ok(&["get", &key(0)]).trim_end(), value(0));
+    assert!(site.refused(&["backup", "after"]).contains("is damaged on every replica"));
+    let status = site.ok(&["status"]);
+    assert!(status.contains(&key(LARGE)) && status.contains("abandon-range --shard 0"), "{status}");
+
+    assert_eq!(["damaged_ranges", "lost_ranges"].map(gauge), [2, 2]);
+    assert!(gauge("damage_found_total") >= 2 && gauge("scrub_timestamp_seconds") > 0);
+
+    let preview = site.run(&["abandon-range", "--shard", "0"]);
+    assert!(preview.code == 1 && preview.out.contains(&key(LARGE)) && preview.err.contains("--yes"), "{preview:?}");
+    assert!(site.refused(&["abandon-range", "--shard", "0", "--key", "a", "--yes"]).contains("no range"));
+    site.ok(&["abandon-range", "--shard", "0", "--key", &key(LARGE), "--yes"]);
+    assert_eq!([LARGE, SMALL].map(|row| site.run(&["get", &key(row)]).code), [3, 1]);
+    site.ok(&["abandon-range", "--shard", "0", "--yes"]);
+    site.scrub();
+    assert_eq!(["damaged_ranges", "lost_ranges"].map(gauge), [0, 0]);
+
+    drop(watched);
+    (0..3).for_each(|node| site.cluster.restart(node).unwrap());
+    let left = site.ok(&["scan", "a", "z"]);
+    let missing = Vec::from_iter((0..ROWS).filter(|&row| !left.contains(&format!("{}\t", key(row)))));
+    assert!(missing.iter().all(|&row| is_lost(row)), "{missing:?}");
+    site.ok(&["restore", "before", "--shard", "0"]);
+    site.assert_has_all_orders();
+}
+
+#[test]
+fn nothing_is_given_up_that_a_node_which_is_down_may_have() {
+    let mut site = Site::with_orders();
+    site.damage(&[vec![LARGE], vec![LARGE], vec![]]);
+    eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
+    site.cluster.kill(2);
+    let away = site.cluster.node(2).address.clone();
+    assert_eq!(site.report(&["scrub"])["lost"][0]["start"], key(LARGE));
+    assert!(site.ok(&["status"]).contains(&format!("Bring back {away}")));
+    site.refused(&["abandon-range", "--shard", "0", "--yes"]);
+    site.cluster.restart(2).unwrap();
+    site.scrub();
+    site.cluster.kill(2);
+    site.assert_has_all_orders();
+}
+
+#[test]
+fn the_last_disk_rebuilds_the_others_although_it_is_damaged() {
+    let mut site = Site::with_orders();
+    site.damage(&[vec![LARGE], vec![], vec![]]);
+    (0..3).for_each(|node| site.cluster.kill(node));
+    (1..3).for_each(|node| disks::empty(&site.cluster.node(node).dir).unwrap());
+    (0..3).for_each(|node| site.cluster.restart(node).unwrap());
+    let repair = || {
+        site.run(&["accept-risk", &site.cluster.node(1).address, "--yes"]);
+        site.run(&["status"])
+    };
+    eventually(repair, |ran| ran.code == 0);
+    assert_eq!(site.report(&["scrub"])["lost"][0]["start"], key(LARGE));
+    site.cluster.kill(0);
+
+    assert!(site.refused(&["backup", "rest", "--skip", "0", "b", "a"]).contains("lower key first"));
+    site.ok(&[
+        "backup",
+        "rest",
+        "--skip",
+        "0",
+        &key(LARGE),
+        &key(LARGE),
+        "--skip",
+        "0",
+        "y",
+        "zz",
+        "--skip",
+        "0",
+        "x",
+        "z",
+    ]);
+    let new = Site::start(1, 2);
+    new.ok(&["restore", site.folder.path().join("rest").to_str().unwrap()]);
+    assert!(new.ok(&["scan"]) == listing((0..ROWS).filter(|&row| row != LARGE)));
+}
 
 #[test]
 fn a_backup_skips_rows_only_on_the_shard_that_is_named() {
     let site = Site::start(1, 4);
-    let keys = Vec::from_iter((0..ROWS).map(|row| format!("order/{row:02}")));
+    let keys = Vec::from_iter((0..20).map(|row| format!("order/{row:02}")));
     let mut holder = site.shell(&["--lease", "10m"]);
     holder.ok(&["begin", &format!("lock {}", keys.join(" "))]);
     let locks = site.report(&["locks"])["locks"].as_array().unwrap().clone();

@@ -58,6 +58,9 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
     let forbidden = Response::Invalid("this needs an operator's certificate".to_owned());
     assert_eq!([command("client"), command("gateway")], [forbidden.clone(), forbidden.clone()]);
     assert_ne!(command("operator"), forbidden);
+    for command in [&["scrub"][..], &["abandon-range", "--shard", "0", "--yes"]] {
+        assert!(refusal(&[command, &flags].concat()).contains("operator's certificate"));
+    }
 
     for name in ["client", "operator", "gateway"] {
         let socket = TcpStream::connect(address).unwrap();

@@ -133,10 +133,6 @@ pub struct Traffic {
     pub snapshots_installed: u64,
 }
 
-/// For the operator, when [`ReplicaStatus::damage`] is set.
-pub const CURE_FOR_DAMAGE: &str = "Start any other replica that is down. Otherwise take a backup, and restore that to a new \
-    cluster. If a row cannot be read, the node's log names it, and `leasehold backup --skip` leaves it out.";
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub group: GroupId,

@@ -179,6 +179,13 @@ const BY_GROUP: &[(&str, &str, Reading<ReplicaStatus>)] = &[
     ("leader", "1 if this replica leads", |replica| (replica.role == Role::Leader).into()),
     ("has_leader", "1 if this replica knows a leader", |replica| replica.leader.is_some().into()),
     ("recovering", "1 until this replica has caught up and may vote", |replica| replica.waiting.is_some().into()),
+    ("damaged_ranges", "Ranges that this replica cannot read", |replica| replica.integrity.holes.into()),
+    ("lost_ranges", "Those of them that no replica which answers can read", |replica| replica.integrity.lost.into()),
+    ("mended_ranges_total", "Ranges mended from other replicas", |replica| replica.integrity.mended),
+    ("damage_found_total", "Times that damage was found in this replica's files", |replica| replica.integrity.found),
+    ("scrub_timestamp_seconds", "When the last pass over its files ended, in Unix time, or 0", |replica| {
+        replica.integrity.scrubbed_at
+    }),
     ("applied_index", "The last log entry applied", |replica| replica.applied),
     ("log_entries", "Entries kept in the log", |replica| (replica.last_index + 1).saturating_sub(replica.first_index)),
     ("open_transactions", "Open transactions whose primary this is", |replica| replica.activity.open),

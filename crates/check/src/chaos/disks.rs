@@ -1,4 +1,4 @@
-//! What can happen to the data folder of a node that is down.
+//! What can happen to the data folder of a node.
 
 use std::fs::{self, OpenOptions};
 use std::io;

@@ -85,7 +85,7 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
         shards: args.local.shards,
         history: Some(args.local.history),
         proxied: true,
-        node_args: node_args(seed),
+        node_args: node_args(args, seed),
         ..Options::new(&data)
     })?;
     [&history, &logs].into_iter().try_for_each(fs::create_dir)?;
@@ -145,6 +145,9 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
         result.and(disk).and(backup).and(consumer.join().expect("no thread panics"))
     })?;
     runtime.block_on(followers.restore(commits))?;
+    if let Some(report) = operator.scrub(HEALING)? {
+        stage.incident(format!("`scrub` fails after the audit: {report}"));
+    }
     if let Some(problems) = operator.wait_until_healthy(HEALING)? {
         stage.incident(format!("the cluster is not healthy {} s after the audit: {problems}", HEALING.as_secs()));
     }
@@ -159,9 +162,12 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
 
 /// Small buffers, so that a short run flushes, trims its logs and catches up by snapshot, and
 /// little patience, so that a spare node takes over replicas during many a fault.
-fn node_args(seed: u64) -> Vec<String> {
+fn node_args(run: &Args, seed: u64) -> Vec<String> {
     let mut rng = load::rng(seed, "options");
     let (checkpoint, memory) = (32 << rng.random_range(0..8), 16 << rng.random_range(0..4));
+    // Or a short run may have no file to damage.
+    let rots = run.local.faults.iter().flatten().any(|fault| matches!(fault, NodeFault::Rot | NodeFault::RotTwo));
+    let checkpoint = if rots { 32 } else { checkpoint };
     let mut args =
         vec![format!("--checkpoint-kib={checkpoint}"), format!("--memory-mib={memory}"), "--dead-after=4s".into()];
     args.extend(rng.random_ratio(2, 3).then(|| "--shuffle-coordinators".into()));

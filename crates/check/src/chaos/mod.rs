@@ -18,6 +18,7 @@ mod membership;
 mod node_faults;
 pub mod operator;
 mod recorded;
+mod rot;
 mod stage;
 mod tail;
 mod workload;

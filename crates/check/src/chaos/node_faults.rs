@@ -47,6 +47,10 @@ pub enum NodeFault {
     FlipByte,
     /// A node comes back with one of its files cut short
     Truncate,
+    /// Bytes flip in the stores of a running node, and are left for it to find
+    Rot,
+    /// Bytes flip in the rows of two replicas of each shard, a node may be killed, and `scrub` must mend it all
+    RotTwo,
     /// Two nodes commit without the third; then one dies and the other loses those commits from its disk
     LoneCopy,
     /// A node moves to another machine, and later starts on the folder that it left on the first
@@ -140,6 +144,8 @@ impl Nemesis<'_> {
                 self.spoil_disk(bad_disk, fault)
             }
             NodeFault::EmptyDisk | NodeFault::FlipByte | NodeFault::Truncate => self.spoil_disk(bad_disk, fault),
+            NodeFault::Rot => self.rot(bad_disk),
+            NodeFault::RotTwo => self.rot_two(nodes[0]),
             NodeFault::Replace => self.replace(nodes[0]),
             NodeFault::StayDead => self.stay_dead(nodes[0], nodes[1] < nodes[2]),
             NodeFault::LoneCopy => {
@@ -155,7 +161,7 @@ impl Nemesis<'_> {
         }
     }
 
-    fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+    pub(super) fn kill(&mut self, nodes: &[usize]) -> Result<()> {
         let from = self.announce("kill", nodes);
         nodes.iter().for_each(|&node| self.cluster.kill(node));
         nodes.iter().try_for_each(|&node| {

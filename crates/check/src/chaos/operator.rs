@@ -43,6 +43,12 @@ impl Operator {
         }
     }
 
+    /// Runs `scrub`, and returns its report unless all damage has been mended.
+    pub fn scrub(&self, patience: Duration) -> Result<Option<String>> {
+        let output = self.output(&["scrub", "--json", "--wait", &format!("{}s", patience.as_secs())])?;
+        Ok((!output.status.success()).then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned()))
+    }
+
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(args).args(["--endpoints", &self.endpoints.join(",")]).stdin(Stdio::null());

@@ -37,9 +37,10 @@ function verdict(className, textContent) {
 
 function shard(group) {
   const ready = group.replicas.filter(({ state }) => ["leader", "follower", "candidate"].includes(state)).length;
-  const className = !group.leader ? "bad" : ready < group.replicas.length ? "warn" : "good";
-  const title = group.replicas.map(({ address, state }) => `${address}: ${state}`).join("\n");
-  const text = `: ${ready}/${group.replicas.length}${group.leader ? "" : ", no leader"}`;
+  const [damaged, lost] = ["damaged_ranges", "lost_ranges"].map((field) => group.replicas.some((replica) => replica[field]));
+  const className = !group.leader || lost ? "bad" : damaged || ready < group.replicas.length ? "warn" : "good";
+  const title = group.replicas.map(({ address, state, damaged_ranges }) => `${address}: ${state}${damaged_ranges ? ", damaged" : ""}`).join("\n");
+  const text = `: ${ready}/${group.replicas.length}${group.leader ? "" : ", no leader"}${lost ? ", unreadable rows" : damaged ? ", mending" : ""}`;
   return element("li", { className, title }, element("b", {}, String(group.id ?? "meta")), text);
 }
 

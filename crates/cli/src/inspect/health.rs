@@ -2,10 +2,11 @@
 
 use super::consumers::{self, Consumer};
 use super::survey::{Absence, Survey};
+use crate::damage::Lost;
 use crate::output::count;
 use crate::spelling::spell;
 use leasehold_proto::wire::Refusal;
-use leasehold_proto::{CURE_FOR_DAMAGE, GroupId, META, NodeId, NodeInfo, Role};
+use leasehold_proto::{GroupId, META, NodeId, NodeInfo, Role};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -64,6 +65,8 @@ pub struct Group {
     pub open: u64,
     pub locks: u64,
     pub waiters: u64,
+    /// The first of the ranges that no replica which answers can read.
+    pub lost: Vec<Lost>,
 }
 
 #[derive(Serialize)]
@@ -72,8 +75,11 @@ pub struct Replica {
     pub state: State,
     /// Why it is not yet a full member.
     pub waiting: Option<String>,
-    /// What keeps it from rebuilding the others.
+    /// In words, while it has `damaged_ranges`.
     pub damage: Option<String>,
+    pub damaged_ranges: u32,
+    /// Those of them that no replica which answers can read.
+    pub lost_ranges: u32,
     #[serde(skip)]
     pub has_store: bool,
 }
@@ -101,6 +107,13 @@ impl Group {
         self.replicas.iter().filter(is_ready).count()
     }
 
+    /// "db1:7400 and db2:7400".
+    pub fn addresses(&self, which: impl Fn(&Replica) -> bool) -> String {
+        let mut addresses = Vec::from_iter(self.replicas.iter().filter(|it| which(it)).map(|it| it.address.as_str()));
+        addresses.sort();
+        addresses.join(" and ")
+    }
+
     fn having(&self, state: State) -> impl Iterator<Item = &Replica> {
         self.replicas.iter().filter(move |replica| replica.state == state)
     }
@@ -116,7 +129,7 @@ impl Health {
         let mut problems = Vec::new();
         let mut alike: BTreeMap<_, Vec<&Group>> = BTreeMap::new();
         for group in groups() {
-            if let Some(problem) = group_problem(group) {
+            for problem in group_problem(group).into_iter().chain(super::damage::problem(group)) {
                 alike.entry((group.leader.is_some(), problem)).or_default().push(group);
             }
         }
@@ -124,7 +137,10 @@ impl Health {
             alike.entry((true, zone_problem(zone))).or_default().push(shards.get(id as usize).unwrap_or(&meta));
         }
         for ((_, (what, advice)), groups) in alike {
-            problems.push(Problem { what: format!("{}: {what}", names(&groups)), advice });
+            problems.push(Problem {
+                what: format!("{}: {what}", names(groups.iter().map(|group| group.id).collect())),
+                advice,
+            });
         }
         problems.extend(nodes.iter().filter_map(|node| node_problem(survey, node)));
         problems.extend(expiry_problems(survey, &nodes));
@@ -191,7 +207,8 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         let waiting = status.and_then(|status| status.waiting.as_ref()).map(spell);
         let damage = status.and_then(|status| status.damage.as_ref()).map(spell);
         let has_store = status.is_some_and(|status| status.applied > 0);
-        Replica { address: spell(survey.address(node)), state, waiting, damage, has_store }
+        let (damaged_ranges, lost_ranges) = status.map_or((0, 0), |it| (it.integrity.holes, it.integrity.lost));
+        Replica { address: spell(survey.address(node)), state, waiting, damage, damaged_ranges, lost_ranges, has_store }
     };
     let activity = leader.map(|(_, status)| &status.activity);
     Group {
@@ -202,6 +219,7 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         open: activity.map_or(0, |activity| activity.open),
         locks: activity.map_or(0, |activity| activity.locks),
         waiters: activity.map_or(0, |activity| activity.waiters),
+        lost: Lost::in_group(survey, id),
     }
 }
 
@@ -212,11 +230,7 @@ pub fn needs_consent(why: &str) -> bool {
 
 /// What is wrong with a group beyond its nodes being down, and what to do.
 fn group_problem(group: &Group) -> Option<(String, String)> {
-    let addresses = |state| {
-        let mut addresses: Vec<&str> = group.having(state).map(|replica| replica.address.as_str()).collect();
-        addresses.sort();
-        addresses.join(" and ")
-    };
+    let addresses = |state| group.addresses(|replica| replica.state == state);
     let [down, behind, cut_off] = [State::Down, State::CatchingUp, State::CutOff].map(addresses);
     // The other replicas wait only because there is no leader.
     let is_cause = |it: &Replica| group.leader.is_none() && it.waiting.as_deref().is_some_and(needs_consent);
@@ -226,10 +240,6 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
     let why = |replica: &Replica| {
         format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
     };
-    let leader_first = || group.having(State::Leader).chain(&group.replicas);
-    let damaged = leader_first().find_map(|replica| Some((&replica.address, replica.damage.as_ref()?)));
-    let others_recover =
-        |address| group.replicas.iter().all(|it| it.address == address || it.state == State::Recovering);
     let has_no_store = group.replicas.iter().all(|it| it.state == State::Recovering && !it.has_store);
     let unopened =
         group.replicas.iter().find(|it| it.waiting.as_ref().is_some_and(|why| why.contains("store is damaged")));
@@ -243,39 +253,6 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
                 ))
             ),
         ),
-        (None, Some(_))
-            if let Some((address, damage)) = damaged
-                && repair.is_none()
-                && others_recover(address.as_str()) =>
-        {
-            (
-                format!(
-                    "not serving, because {address} cannot rebuild another replica ({damage}), and the others keep their old stores."
-                ),
-                "If this lasts, set the folder of one of those others aside, and start its node on an empty one."
-                    .into(),
-            )
-        }
-        (leader, _) if let Some((address, damage)) = damaged => {
-            let is_alone = group.ready() <= 1 && leader.as_ref().is_none_or(|leader| leader == address);
-            let what = format!(
-                "{} {address} {}cannot rebuild another replica ({damage}).",
-                if leader.is_some() { "serving, but" } else { "not serving, and" },
-                if is_alone { "has the only current copy of its rows, and " } else { "" }
-            );
-            let is_behind =
-                |it: &&Replica| it.waiting.as_ref().is_some_and(|why| why.contains("leader's log; it waits"));
-            match group.replicas.iter().filter(|it| it.has_store).find(is_behind) {
-                Some(old) => (
-                    format!("{what} {} is too far behind to catch up, and keeps its old store.", old.address),
-                    format!(
-                        "If this lasts, set the folder of {} aside, and start its node on an empty one. {CURE_FOR_DAMAGE}",
-                        old.address
-                    ),
-                ),
-                None => (what, CURE_FOR_DAMAGE.into()),
-            }
-        }
         (Some(_), Some(replica)) => {
             (format!("serving, but {}.", why(replica)), "Wait: it catches up by itself.".into())
         }
@@ -368,8 +345,8 @@ fn expiry_problems(survey: &Survey, nodes: &[Node]) -> impl Iterator<Item = Prob
 }
 
 /// "Shards 0-3, 7 and the meta group".
-fn names(groups: &[&Group]) -> String {
-    let shards: Vec<GroupId> = groups.iter().filter_map(|group| group.id).collect();
+pub fn names(groups: Vec<Option<GroupId>>) -> String {
+    let shards: Vec<GroupId> = groups.iter().flatten().copied().collect();
     let runs = shards.chunk_by(|one, next| one + 1 == *next).map(|run| match run {
         [first, .., last] => format!("{first}-{last}"),
         _ => run[0].to_string(),
@@ -391,36 +368,31 @@ mod tests {
         let other =
             |address| Replica { has_store: others_have_stores, ..recovering(address, "it waits for a snapshot") };
         let replicas = vec![first, other("b"), other("c")];
-        group_problem(&Group { id: Some(0), leader: None, term: 0, replicas, open: 0, locks: 0, waiters: 0 }).unwrap().1
+        group_problem(&Group {
+            id: Some(0),
+            leader: None,
+            term: 0,
+            replicas,
+            open: 0,
+            locks: 0,
+            waiters: 0,
+            lost: Vec::new(),
+        })
+        .unwrap()
+        .1
     }
 
     fn recovering(address: &str, why: &str) -> Replica {
         let (address, waiting) = (address.into(), Some(why.into()));
-        Replica { address, state: State::Recovering, waiting, damage: None, has_store: false }
-    }
-
-    #[test]
-    fn a_damaged_store_beside_two_old_ones_needs_an_empty_folder() {
-        let damage = Some("a block fails its checksum".into());
-        let first = Replica { state: State::Candidate, waiting: None, damage, has_store: true, ..recovering("a", "") };
-        assert!(advice(first, true).contains("an empty one"));
-    }
-
-    #[test]
-    fn a_damaged_shard_that_serves_names_its_only_copy_and_the_replica_that_cannot_catch_up() {
-        let copy = |address, state| Replica {
-            state,
-            damage: Some("damage".into()),
-            has_store: true,
-            ..recovering(address, "")
-        };
-        let old =
-            Replica { has_store: true, ..recovering("c", "it is behind its leader's log; it waits for a snapshot") };
-        let replicas = vec![copy("a", State::CatchingUp), copy("b", State::Leader), old];
-        let group = Group { id: Some(0), leader: Some("b".into()), term: 0, replicas, open: 0, locks: 0, waiters: 0 };
-        let (what, advice) = group_problem(&group).unwrap();
-        assert!(what.contains("b has the only current copy") && what.contains("c is too far behind"), "{what}");
-        assert!(advice.contains("the folder of c aside") && advice.contains("backup"), "{advice}");
+        Replica {
+            address,
+            state: State::Recovering,
+            waiting,
+            damage: None,
+            damaged_ranges: 0,
+            lost_ranges: 0,
+            has_store: false,
+        }
     }
 
     #[test]
@@ -433,7 +405,16 @@ mod tests {
             for second in ["so it waits for an operator", "it waits to hear from node 3"] {
                 let third = Replica { state: State::Candidate, waiting: None, ..recovering("c", "") };
                 let replicas = vec![recovering("a", first), recovering("b", second), third];
-                let group = Group { id: Some(0), leader: None, term: 0, replicas, open: 0, locks: 0, waiters: 0 };
+                let group = Group {
+                    id: Some(0),
+                    leader: None,
+                    term: 0,
+                    replicas,
+                    open: 0,
+                    locks: 0,
+                    waiters: 0,
+                    lost: Vec::new(),
+                };
                 let (what, advice) = group_problem(&group).unwrap();
                 assert!(what.contains(second) && advice.contains("accept-risk b"), "{what} {advice}");
             }

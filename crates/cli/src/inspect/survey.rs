@@ -105,17 +105,23 @@ impl Survey {
         &mut self,
         requests: impl IntoIterator<Item = (GroupId, Request)>,
     ) -> BTreeMap<GroupId, Response> {
+        let addressed =
+            requests.into_iter().filter_map(|(group, request)| Some((self.leader(group)?.0, group, request)));
+        self.ask(addressed.collect()).into_iter().map(|((_, group), response)| (group, response)).collect()
+    }
+
+    /// Sends each request to one replica. One that does not answer is missing from the result.
+    pub fn ask(&mut self, requests: Vec<(NodeId, GroupId, Request)>) -> BTreeMap<(NodeId, GroupId), Response> {
         let mut by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
-        for (group, request) in requests {
-            if let Some((node, _)) = self.leader(group) {
-                by_node.entry(node).or_default().push((group, request));
-            }
+        for (node, group, request) in requests {
+            by_node.entry(node).or_default().push((group, request));
         }
-        let work = self.sessions.iter_mut().filter_map(|(node, session)| Some((session, by_node.remove(node)?)));
-        let answers = in_parallel(work, |(session, requests)| -> Vec<_> {
+        let work =
+            self.sessions.iter_mut().filter_map(|(&node, session)| Some((node, session, by_node.remove(&node)?)));
+        let answers = in_parallel(work, |(node, session, requests)| -> Vec<_> {
             requests
                 .into_iter()
-                .map_while(|(group, request)| Some((group, session.call(group, request).ok()?)))
+                .map_while(|(group, request)| Some(((node, group), session.call(group, request).ok()?)))
                 .collect()
         });
         answers.into_iter().flatten().collect()

@@ -1,0 +1,31 @@
+//! What `status` says of damaged files.
+
+use super::health::{Group, State};
+
+/// What is wrong with a group's files, and what to do.
+pub fn problem(group: &Group) -> Option<(String, String)> {
+    let damaged = group.addresses(|replica| replica.damaged_ranges > 0);
+    if damaged.is_empty() {
+        return None;
+    }
+    if group.replicas.iter().all(|replica| replica.lost_ranges == 0) {
+        return Some((
+            format!("damaged files on {damaged} are being mended from the other replicas."),
+            "Stop no node until `leasehold scrub` succeeds. If a disk is damaged again, replace it.".into(),
+        ));
+    }
+    // A limited certificate is shown no range.
+    let ranges = Vec::from_iter(group.lost.iter().map(ToString::to_string)).join(", ");
+    let ranges = if ranges.is_empty() { "some rows".into() } else { ranges };
+    let away = group.addresses(|replica| matches!(replica.state, State::Down | State::Unknown | State::CutOff));
+    let advice = match group.id.filter(|_| away.is_empty()) {
+        Some(shard) => format!("`leasehold abandon-range --shard {shard}` says what giving them up would lose."),
+        None if away.is_empty() => "Take a backup, and restore it to a new cluster.".into(),
+        None => {
+            format!(
+                "Bring back {away}, which may have them. If a machine is gone for good, run `leasehold drain-node`."
+            )
+        }
+    };
+    Some((format!("no replica that answers can read {ranges}. Calls that need them fail."), advice))
+}
