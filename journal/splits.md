@@ -51,8 +51,8 @@ later failure, would then have stopped the child while its parent went on. The p
 The alternative was to send that layout with each commit, and have every consumer work out the heirs. After a split, a shard logs every guest's commit, even
 without keys, so that a consumer finds it on both sides. That needs no mark on the transactions that were open at the split.
 
-**The parent says whether it is fit.** The meta group knows of moves, silent nodes and full disks, but not whether a replica is current. Adding that to the shards'
-reports would have made it up to 2.5 s old. So the command asks the parent's leader once, and the refusal gives that answer.
+**Each replica says whether it is fit.** The meta group knows of moves, but not whether a replica is current, sound, or has as much free disk as its store takes. Adding that to the shards'
+reports would have made it up to 2.5 s old. Asking only the parent's leader came next, and it cannot see its followers' disks. So the command asks all the replicas, and the refusal gives their reason.
 
 ## What the plain checkout pays
 

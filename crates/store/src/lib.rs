@@ -161,6 +161,10 @@ impl Disk for DataFolder {
         self.stores.destroy(id);
     }
 
+    fn free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.folder.path).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+    }
+
     fn is_nearly_full(&self) -> bool {
         // A tenth of a small disk. On a large one, what a busy node writes while compactions make room.
         rustix::fs::statvfs(&self.folder.path)

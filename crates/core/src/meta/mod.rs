@@ -129,9 +129,7 @@ impl Meta {
 
     /// For the leader: some node is short of disk.
     pub(crate) fn disk_nearly_full(&mut self, micros: u64) {
-        let Some(leader) = &mut self.leader else { return };
-        leader.consumers.disk_nearly_full(&leader.timeline, micros / 1000);
-        leader.splits.disk_nearly_full(micros);
+        self.leader.iter_mut().for_each(|leader| leader.consumers.disk_nearly_full(&leader.timeline, micros / 1000));
     }
 
     /// For the leader.
@@ -304,7 +302,7 @@ impl Machine for Meta {
             }
             Request::Command(_) if leader.repair.is_some() => return Ok(()),
             Request::Command(ref command) if let Command::Split(cut) = **command => {
-                leader.splits.command(&leader.map, &leader.planned.1, cx.micros, from, cut);
+                leader.splits.command(&leader.map, cx.micros, from, cut);
                 return Ok(());
             }
             Request::Command(command) => leader

@@ -4,7 +4,7 @@
 //!
 //! | Step | From | Means |
 //! |---|---|---|
-//! | [`Step::Ask`], [`Step::Fit`] | This leader, and the parent's | Nothing stands in the way, so the map lists the child. That is never undone. |
+//! | [`Step::Ask`], [`Step::Fit`] | This leader, and each of the parent's replicas | Nothing stands in the way, so the map lists the child. That is never undone. |
 //! | [`Step::Go`] | This leader | Every live node has that map. The parent [logs the split](crate::shard::table::lineage). |
 //! | [`Step::Born`] | Each of the child's replicas | Its store is durable. After the last of them the map's layout rises. |
 //!
@@ -16,29 +16,29 @@ use crate::timing::MS;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
-/// How long the parent has to say that it is fit. It is enough for an election.
+/// How long the parent's replicas have to say that they are fit. It is enough for an election.
 const ANSWER_WITHIN: u64 = 1_000 * MS;
 
 /// A node that is being drained is awaited for so long. Its disk may hang, and only the end of the split lets it leave.
 const DRAINING_PATIENCE: u64 = 10_000 * MS;
 
-/// A node that is short of disk says so every second.
-const FULL_FOR: u64 = 3_000 * MS;
-
 /// May be lost, repeated or late.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Step {
     Ask,
-    Fit { shard: GroupId, obstacle: Option<String> },
+    Fit { shard: GroupId, node: NodeId, leads: bool, obstacle: Option<String> },
     Go { child: GroupId },
     Born { child: GroupId, node: NodeId },
 }
 
-/// A command that waits for its parent's answer.
+/// A command that waits for the answers of its parent's replicas.
 struct Wish {
     from: Vec<ReplyTo>,
     cut: Cut,
     parent: GroupId,
+    /// Its replicas that have yet to say that they are fit, and whether its leader has.
+    awaited: Vec<NodeId>,
+    is_led: bool,
     until: u64,
 }
 
@@ -48,36 +48,15 @@ pub struct Splits {
     /// The nodes that have the planned child.
     born: Vec<NodeId>,
     first_born_at: u64,
-    full_until: u64,
     pub replies: Vec<(ReplyTo, Response)>,
 }
 
 impl Splits {
-    pub fn disk_nearly_full(&mut self, micros: u64) {
-        self.full_until = micros + FULL_FOR;
-    }
-
-    /// The parent, and the slots that it would give away. `None` if the map has what is wanted already.
-    fn choose(&self, map: &ClusterMap, health: &Health, micros: u64, cut: Cut) -> Result<Option<Plan>, String> {
-        let Some((parent, slots)) = divide(map, cut)? else { return Ok(None) };
-        let silent = map.replicas(parent).iter().find(|node| health.silent.contains(node));
-        if let Some(busy) = map.planned().and_then(|child| map.parent(child)) {
-            Err(under_way(busy))
-        } else if is_moving(map, parent) {
-            Err(format!("a replica of shard {parent} is moving; try again when it has arrived"))
-        } else if let Some(node) = silent {
-            Err(format!("shard {parent} has a replica on node {node}, which does not answer"))
-        } else if micros < self.full_until {
-            Err("a node's disk is nearly full, and a split takes more room for a while".into())
-        } else {
-            Ok(Some((parent, slots)))
-        }
-    }
-
-    pub fn command(&mut self, map: &ClusterMap, health: &Health, micros: u64, from: ReplyTo, cut: Cut) {
-        let response = match (self.choose(map, health, micros, cut), &mut self.wish) {
+    pub fn command(&mut self, map: &ClusterMap, micros: u64, from: ReplyTo, cut: Cut) {
+        let response = match (choose(map, cut), &mut self.wish) {
             (Ok(Some((parent, _))), None) => {
-                return self.wish = Some(Wish { from: vec![from], cut, parent, until: micros + ANSWER_WITHIN });
+                let (awaited, until) = (map.replicas(parent).to_vec(), micros + ANSWER_WITHIN);
+                return self.wish = Some(Wish { from: vec![from], cut, parent, awaited, is_led: false, until });
             }
             (Ok(Some(_)), Some(wish)) if wish.cut == cut => return wish.from.push(from),
             (Ok(Some(_)), Some(wish)) => Response::Invalid(under_way(wish.parent)),
@@ -93,13 +72,21 @@ impl Splits {
 
     pub fn hear(&mut self, map: &mut ClusterMap, health: &Health, micros: u64, step: Step) {
         match step {
-            Step::Fit { shard, obstacle } if let Some(wish) = self.wish.take_if(|wish| wish.parent == shard) => {
-                let response = match (self.choose(map, health, micros, wish.cut), obstacle) {
+            Step::Fit { shard, node, leads, obstacle }
+                if let Some(mut wish) = self.wish.take_if(|it| it.parent == shard) =>
+            {
+                wish.awaited.retain(|&other| other != node);
+                wish.is_led |= leads;
+                let response = match (choose(map, wish.cut), obstacle) {
                     (Err(why), _) => Response::Invalid(why),
-                    (Ok(Some((parent, _))), _) if parent != shard => return self.wish = Some(Wish { parent, ..wish }),
-                    (Ok(Some(_)), Some(why)) => Response::Invalid(format!("shard {shard} cannot split now: {why}")),
-                    (Ok(plan), _) => {
-                        plan.into_iter().for_each(|(parent, slots)| map.plan_split(parent, slots));
+                    (Ok(None), _) => Response::Done,
+                    (Ok(Some((parent, _))), _) if parent != shard => {
+                        Response::Invalid("the map has just changed; try again".into())
+                    }
+                    (_, Some(why)) => Response::Invalid(format!("shard {shard} cannot split now: {why}")),
+                    _ if !wish.awaited.is_empty() || !wish.is_led => return self.wish = Some(wish),
+                    (Ok(Some((parent, slots))), None) => {
+                        map.plan_split(parent, slots);
                         Response::Done
                     }
                 };
@@ -122,10 +109,12 @@ impl Splits {
         }
     }
 
-    /// What to send, and to which shard's leader. `is_known` says that every live node has the `applied` map.
+    /// What to send, and to which shard. `is_known` says that every live node has the `applied` map.
     pub fn next_step(&mut self, applied: &ClusterMap, is_known: bool, micros: u64) -> Option<(GroupId, Step)> {
         if let Some(wish @ Wish { parent, .. }) = self.wish.take_if(|wish| micros >= wish.until) {
-            self.answer(wish, Response::Invalid(format!("shard {parent} has no leader")));
+            let silent = wish.awaited.first().map(|node| format!("its replica on node {node} does not answer"));
+            let why = silent.unwrap_or("it has no leader".into());
+            self.answer(wish, Response::Invalid(format!("shard {parent} cannot split now: {why}")));
         }
         let go =
             applied.planned().filter(|_| is_known).and_then(|child| Some((applied.parent(child)?, Step::Go { child })));
@@ -134,6 +123,18 @@ impl Splits {
 }
 
 type Plan = (GroupId, Vec<usize>);
+
+/// The parent, and the slots that it would give away. `None` if the map has what is wanted already.
+fn choose(map: &ClusterMap, cut: Cut) -> Result<Option<Plan>, String> {
+    let Some((parent, slots)) = divide(map, cut)? else { return Ok(None) };
+    if let Some(busy) = map.planned().and_then(|child| map.parent(child)) {
+        Err(under_way(busy))
+    } else if is_moving(map, parent) {
+        Err(format!("a replica of shard {parent} is moving; try again when it has arrived"))
+    } else {
+        Ok(Some((parent, slots)))
+    }
+}
 
 fn under_way(parent: GroupId) -> String {
     format!("shard {parent} is being split; try again when that has ended")

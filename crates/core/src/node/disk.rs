@@ -136,6 +136,8 @@ pub trait Disk: Send {
     /// Deletes a store that is not open, in the background. The node never uses its id again.
     fn destroy(&mut self, id: StoreId);
 
+    fn free_bytes(&self) -> u64;
+
     /// Whether history must be given up to keep the node running.
     fn is_nearly_full(&self) -> bool;
 

@@ -6,6 +6,7 @@ use super::transport::Delivery;
 use super::transport::message::{Leadership, Part, Work};
 use super::{Mail, Node, PeerMessage};
 use crate::machine::Caller;
+use crate::meta::split::Step;
 use leasehold_proto::*;
 
 /// A replica passes work on at most this often, so stale hints cannot send it round in circles.
@@ -92,6 +93,7 @@ impl Node {
                     delta.apply(&self.io.map).into_iter().for_each(|map| self.adopt_map(map));
                 }
             }
+            Part::ForLeader { group, work: Work::Split(Step::Ask), .. } => self.say_whether_fit(group),
             Part::ForLeader { group, hops, work } => {
                 if group != META {
                     self.greetings.contacted(self.io.now, from);

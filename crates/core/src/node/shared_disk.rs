@@ -63,6 +63,10 @@ impl SharedDisk {
         self.lock().disk.destroy(id);
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        self.lock().disk.free_bytes()
+    }
+
     pub fn is_nearly_full(&self) -> bool {
         self.lock().disk.is_nearly_full()
     }

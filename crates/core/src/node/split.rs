@@ -11,6 +11,7 @@
 
 use super::disk::ClockSetting;
 use super::exec::Fork;
+use super::io::Helpers;
 use super::raft::Founders;
 use super::reactors::Order;
 use super::record::{LogEnd, RecoveryState};
@@ -60,9 +61,20 @@ impl Node {
         let is_settled = self.io.map.planned().is_some() && now >= self.maps.changed_at + NOTICE;
         let is_known = is_settled && self.greetings.all_have(self.io.map.epoch);
         let meta = self.wake(META).and_then(|(replica, _)| replica.exec.serving_meta());
-        if let Some((shard, step)) = meta.and_then(|meta| meta.next_step_of_split(is_known, now)) {
-            self.io.unrouted.push((META, shard, Work::Split(step)));
+        match meta.and_then(|meta| meta.next_step_of_split(is_known, now)) {
+            Some((shard, Step::Ask)) => {
+                self.io.send_to_replicas(Helpers::Replicas(shard), shard, Work::Split(Step::Ask), false)
+            }
+            Some((shard, step)) => self.io.unrouted.push((META, shard, Work::Split(step))),
+            None => {}
         }
+    }
+
+    /// Each replica speaks for itself.
+    pub(super) fn say_whether_fit(&mut self, shard: GroupId) {
+        let Some(Replica { raft, exec, .. }) = self.replicas.get(&shard).map(|replica| &**replica) else { return };
+        let (node, leads, obstacle) = (self.io.id, exec.is_serving(), exec.obstacle_to_split(&self.io, raft));
+        self.io.unrouted.push((shard, META, Work::Split(Step::Fit { shard, node, leads, obstacle })));
     }
 
     /// Gives each child that a replica has borne in this round to its reactor.

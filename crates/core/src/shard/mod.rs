@@ -125,11 +125,7 @@ impl Shard {
         self.applied.lineage.last_birth.as_ref()
     }
 
-    /// This and the next are for the leader.
-    pub fn obstacle_to_split(&self, cx: &Context) -> Option<String> {
-        self.leader.as_ref()?.obstacle_to_split(cx)
-    }
-
+    /// For the leader.
     pub fn split(&mut self, cx: &Context, child: GroupId, founders: Bytes) -> Result {
         self.step_surely(cx, |leader| leader.split(cx, child, founders))
     }

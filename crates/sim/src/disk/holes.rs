@@ -240,6 +240,7 @@ impl Holes for MemoryStore {
         self.with(|Files { open, .. }, _| Scrub {
             is_hurried: open.care.scrub_ends_at.is_some(),
             found: open.care.found,
+            total_bytes: open.rows.0.iter().flatten().map(|(key, _)| key.len() as u64).sum(),
             ..Scrub::default()
         })
     }

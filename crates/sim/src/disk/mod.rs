@@ -39,6 +39,7 @@ pub struct Medium {
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
     pub is_nearly_full: bool,
+    pub free_bytes: u64,
     /// What [`Disk::stop`] was given, until the process has gone.
     pub stopped: Option<String>,
     /// Entries that have been read for [`Disk::entries_later`], and when they are handed over.
@@ -206,6 +207,7 @@ impl MemoryDisk {
             stalled_store: None,
             unflushed_bytes: 0,
             is_nearly_full: false,
+            free_bytes: u64::MAX,
             stopped: None,
             reads: Vec::new(),
             now: 0,
@@ -292,6 +294,10 @@ impl Disk for MemoryDisk {
         if medium.stopped.is_none() {
             medium.folder.stores.remove(&id);
         }
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.medium().free_bytes
     }
 
     fn is_nearly_full(&self) -> bool {

@@ -140,18 +140,17 @@ fn a_split_that_cannot_be_done_is_refused_with_its_reason() {
         cluster.kill(3);
         cluster.pass(4_000);
     });
-    assert_eq!(silent, "shard 0 has a replica on node 3, which does not answer");
+    assert_eq!(silent, "shard 0 cannot split now: its replica on node 3 does not answer");
     let stalled = refusal(Cut::To(2), |cluster| {
         cluster.host(3).disk.medium().stores_stalled = true;
         assert!(cluster.put(1, "more"));
         cluster.pass(1_000);
     });
     assert_eq!(stalled, "shard 0 cannot split now: its replica on node 3 is not current");
-    let full = refusal(Cut::To(2), |cluster| {
-        cluster.host(2).disk.medium().is_nearly_full = true;
-        cluster.pass(1_100);
-    });
-    assert_eq!(full, "a node's disk is nearly full, and a split takes more room for a while");
+    let full = refusal(Cut::To(2), |cluster| cluster.host(2).disk.medium().is_nearly_full = true);
+    assert_eq!(full, "shard 0 cannot split now: the disk of node 2 is nearly full");
+    let small = refusal(Cut::To(2), |cluster| cluster.host(3).disk.medium().free_bytes = 10);
+    assert_eq!(small, "shard 0 cannot split now: node 3 has 0 MiB of disk left, and needs 1");
     let moving = refusal(Cut::To(2), |cluster| {
         cluster.add_node();
         cluster.host(4).log_stalled = true;

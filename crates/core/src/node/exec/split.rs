@@ -13,7 +13,6 @@ use crate::node::io::Io;
 use crate::node::raft::{Consensus, Founders};
 use crate::node::record::{self, CheckpointHeader, LogEnd};
 use crate::node::split::Newborn;
-use crate::node::transport::message::Work;
 use crate::rows::StoreError;
 use crate::shard::Birth;
 use leasehold_proto::*;
@@ -145,25 +144,29 @@ impl Executor {
         if let Some(meta) = self.serving_meta() {
             return meta.hear_of_split(io.now, step);
         }
-        let founders = raft.founders(io);
-        match step {
-            Step::Ask => {
-                let of_replicas = match raft.straggler(io) {
-                    Some(node) => Some(format!("its replica on node {node} is not current")),
-                    None => founders.is_none().then(|| "its members are changing".into()),
-                };
-                let mut fit = None;
-                self.with_shard(io, raft, |shard, cx| {
-                    fit = Some(shard.obstacle_to_split(cx).or(of_replicas));
-                    Ok(())
-                });
-                let fit = fit.map(|obstacle| Work::Split(Step::Fit { shard: raft.group, obstacle }));
-                io.unrouted.extend(fit.map(|fit| (raft.group, META, fit)));
-            }
-            Step::Go { child } if let Some(founders) = founders => {
-                self.with_shard(io, raft, |shard, cx| shard.split(cx, child, format::encode(&founders).into()));
-            }
-            _ => {}
+        if let (Step::Go { child }, Some(founders)) = (step, raft.founders(io)) {
+            self.with_shard(io, raft, |shard, cx| shard.split(cx, child, format::encode(&founders).into()));
+        }
+    }
+
+    /// Why this replica's shard had better not split, in words for the operator.
+    pub fn obstacle_to_split(&self, io: &Io, raft: &Consensus) -> Option<String> {
+        let node = io.id;
+        let Some(state) = self.opened().filter(|_| raft.could_found(io)) else {
+            return Some(format!("its replica on node {node} is not current"));
+        };
+        // Each half is written anew before the files that they share can go.
+        let (needed, free) = (state.store.scrub().total_bytes, io.disk.free_bytes());
+        if free < needed {
+            Some(format!("node {node} has {} MiB of disk left, and needs {}", free >> 20, needed.div_ceil(1 << 20)))
+        } else if io.disk.is_nearly_full() {
+            Some(format!("the disk of node {node} is nearly full"))
+        } else if !state.store.holes().is_empty() {
+            Some(format!("its replica on node {node} is damaged"))
+        } else if raft.is_leader() && raft.founders(io).is_none() {
+            Some("its members are changing".into())
+        } else {
+            self.waiting()
         }
     }
 }

@@ -34,10 +34,9 @@ impl Consensus {
         is_settled.then(|| Founders { leader: io.id, voters: voters.clone(), epoch: io.map.epoch, incarnations })
     }
 
-    /// For a leader: a voter that could not start the child at once.
-    pub fn straggler(&self, io: &Io) -> Option<NodeId> {
-        let mut followers = self.voting_followers();
-        followers.find(|it| !it.is_live(io.now) || !it.last_ack.fit || !self.is_close_behind(it.id)).map(|it| it.id)
+    /// Whether it would bear a child at once.
+    pub fn could_found(&self, io: &Io) -> bool {
+        self.is_fit(io) && self.is_current(io.now)
     }
 
     /// Whether this disk is sure to have all that was written to it since the founders were chosen.

@@ -26,11 +26,6 @@ pub struct Splitting {
 }
 
 impl Leader {
-    /// In words for the operator.
-    pub fn obstacle_to_split(&self, cx: &Context) -> Option<String> {
-        self.is_under_repair(cx).then(|| "it is recovering after accept-risk".into())
-    }
-
     /// Does nothing if the split is in the log, or had better wait.
     pub fn split(&mut self, cx: &Context, child: GroupId, founders: Bytes) {
         let is_due = cx.map.planned() == Some(child) && self.next_child(cx, child + 1) == Some(child);
