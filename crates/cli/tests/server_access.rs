@@ -302,8 +302,10 @@ async fn a_gateway_holds_each_application_to_its_certificate() {
             ..call(Grpc::Commit(Empty {}))
         };
         let skip = api::Lock { skip_locked: Some(1), ..lock.clone() };
-        let calls = [Grpc::Lock(lock), Grpc::Lock(skip), Grpc::Take(take)].map(call);
-        [[write(Some("bob".into()), None), write(None, None), write(None, Some(1))], calls].concat()
+        let first = api::Lock { group_sizes: vec![1], ..lock.clone() };
+        let unlock = Grpc::Unlock(api::Unlock { keys: vec![key.into()] });
+        let calls = [Grpc::Lock(lock), Grpc::Lock(skip), Grpc::Lock(first), unlock, Grpc::Take(take)].map(call);
+        [&[write(Some("bob".into()), None), write(None, None), write(None, Some(1))][..], &calls].concat()
     };
     let (token, start_ts) = (vec![call(Grpc::Token(Empty {}))], vec![call(Grpc::StartTs(Empty {}))]);
     for (name, allowed, forbidden) in [

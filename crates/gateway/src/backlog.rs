@@ -23,6 +23,7 @@ fn memory(request: &Request) -> usize {
     let keys = match &request.call {
         Some(Call::Get(get)) => get.keys.len(),
         Some(Call::Lock(lock)) => lock.keys.len(),
+        Some(Call::Unlock(unlock)) => unlock.keys.len(),
         _ => 0,
     };
     size_of::<Received>() + request.encoded_len() + (request.writes.len() + keys) * ITEM_BYTES

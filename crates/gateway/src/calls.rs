@@ -22,7 +22,7 @@ pub async fn execute(
     outbox: &Outbox,
     kept: &mut Kept,
 ) -> Result<Response> {
-    let mut rows = Answer { outbox, rows: Vec::new(), bytes: 0 };
+    let mut rows = Answer { outbox, rows: Vec::new(), bytes: 0, group: None };
     Ok(match call {
         Call::Get(api::Get { keys }) => {
             for keys in keys.chunks(GET_KEYS).take_while(|_| !outbox.is_closed()) {
@@ -39,14 +39,14 @@ pub async fn execute(
                 rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
                 if one_page {
                     let rest = rest.filter(|_| left > 0).map(|rest| rest.start);
-                    return Ok(Kind::Rows(Rows { rows: rows.rows, more: false, rest }).into());
+                    return Ok(Kind::Rows(Rows { rows: rows.rows, rest, ..Rows::default() }).into());
                 }
             }
             rows.finish()
         }
         Call::Lock(call) => {
             kept.begin_lock(&call.keys)?;
-            let taken = lock(txn, call).await;
+            let taken = lock(txn, call, &mut rows.group).await;
             kept.end_lock(taken.iter().flatten().map(|(key, _)| key));
             let taken = taken?;
             // With a lock held, the token costs no round trip, and saves the application one.
@@ -54,6 +54,11 @@ pub async fn execute(
             let token = if taken.is_empty() { String::new() } else { txn.token().await?.to_string() };
             rows.extend(taken).await;
             Response { token, ..rows.finish() }
+        }
+        Call::Unlock(api::Unlock { keys }) => {
+            txn.unlock(&keys).await?;
+            kept.unlock(&keys);
+            Kind::Done(Empty {}).into()
         }
         Call::Take(api::Take { key, amount, wait_ms }) => {
             kept.begin_lock(&[api::LockKey { key: key.clone(), expect: None }])?;
@@ -111,7 +116,7 @@ fn token_after_take(token: Result<Token>) -> Result<String> {
     }
 }
 
-async fn lock(txn: &mut Transaction, call: api::Lock) -> Result<Vec<(Key, Option<Value>)>> {
+async fn lock(txn: &mut Transaction, call: api::Lock, group: &mut Option<u32>) -> Result<Vec<(Key, Option<Value>)>> {
     let keys = call.keys.iter().map(|api::LockKey { key, expect }| {
         let expect = match expect {
             None => Expect::Any,
@@ -121,6 +126,15 @@ async fn lock(txn: &mut Transaction, call: api::Lock) -> Result<Vec<(Key, Option
         (key, expect)
     });
     let keys: Vec<_> = keys.collect();
+    if !call.group_sizes.is_empty() {
+        let groups = groups(&keys, &call)?;
+        let Some(index) = txn.lock_first(groups.iter().map(|group| group.iter().cloned())).await? else {
+            return Ok(Vec::new());
+        };
+        let taken = groups[index].iter().map(|&(key, _)| key.clone());
+        *group = Some(index as u32);
+        return Ok(taken.clone().zip(txn.batch_get(taken).await?).collect());
+    }
     let values = match (call.skip_locked, call.wait_ms) {
         (Some(limit), _) => return txn.skip_locked(keys, limit as usize).await,
         (None, Some(wait)) => txn.lock_if(keys).wait(Duration::from_millis(wait.into())).await?,
@@ -129,11 +143,21 @@ async fn lock(txn: &mut Transaction, call: api::Lock) -> Result<Vec<(Key, Option
     Ok(call.keys.into_iter().map(|asked| asked.key).zip(values).collect())
 }
 
+fn groups<'a, T>(mut keys: &'a [T], call: &api::Lock) -> Result<Vec<&'a [T]>> {
+    if call.skip_locked.is_some() {
+        return Err(Error::Invalid("a lock call has `group_sizes` or `skip_locked`, not both".into()));
+    }
+    let groups = call.group_sizes.iter().map(|&size| keys.split_off(..size as usize)).collect::<Option<_>>();
+    let wrong = || Error::Invalid("`group_sizes` must add up to the number of `keys`".into());
+    groups.filter(|_| keys.is_empty()).ok_or_else(wrong)
+}
+
 /// Splits rows into messages that any gRPC library accepts by default.
 struct Answer<'a> {
     outbox: &'a Outbox,
     rows: Vec<Row>,
     bytes: usize,
+    group: Option<u32>,
 }
 
 impl Answer<'_> {
@@ -142,7 +166,7 @@ impl Answer<'_> {
             if self.bytes >= MESSAGE_BYTES {
                 self.bytes = 0;
                 let rows = std::mem::take(&mut self.rows);
-                _ = self.outbox.send(Ok(Kind::Rows(Rows { rows, more: true, rest: None }).into())).await;
+                _ = self.outbox.send(Ok(Kind::Rows(Rows { rows, more: true, ..Rows::default() }).into())).await;
             }
             let row = Row { key, value };
             self.bytes += prost::encoding::message::encoded_len(1, &row);
@@ -151,7 +175,7 @@ impl Answer<'_> {
     }
 
     fn finish(self) -> Response {
-        Kind::Rows(Rows { rows: self.rows, more: false, rest: None }).into()
+        Kind::Rows(Rows { rows: self.rows, group: self.group, ..Rows::default() }).into()
     }
 }
 
@@ -186,6 +210,13 @@ impl From<Error> for api::Error {
 mod tests {
     use super::*;
     use leasehold::AbortReason;
+
+    #[test]
+    fn groups_use_every_key_once() {
+        let split = |sizes: &[u32]| groups(&[1, 2, 3], &api::Lock { group_sizes: sizes.into(), ..Default::default() });
+        assert_eq!(split(&[2, 1]), Ok(vec![&[1, 2][..], &[3]]));
+        assert!(split(&[2]).is_err() && split(&[2, 2]).is_err() && split(&[u32::MAX, 4]).is_err());
+    }
 
     #[test]
     fn a_take_that_has_been_applied_fails_only_with_its_transaction() {

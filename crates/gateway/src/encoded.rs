@@ -28,10 +28,11 @@ impl Encoded {
         const WRITES: u32 = 3;
         const GET: u32 = 4;
         const LOCK: u32 = 6;
+        const UNLOCK: u32 = 21;
         const KEYS: u32 = 1;
         sum_over_parts(&self.0, |number, part| match number {
             WRITES => Ok(1),
-            GET | LOCK => sum_over_parts(part, |number, _| Ok((number == KEYS).into())),
+            GET | LOCK | UNLOCK => sum_over_parts(part, |number, _| Ok((number == KEYS).into())),
             _ => Ok(0),
         })
     }

@@ -57,6 +57,15 @@ impl Kept {
         _ = self.resize(0);
     }
 
+    pub fn unlock(&mut self, keys: &[Key]) {
+        for key in keys {
+            if self.hashes.remove(&self.hashes.hasher().hash_one(key)) {
+                self.locked = self.locked.saturating_sub(key.len() + ITEM_BYTES);
+            }
+        }
+        _ = self.resize(0);
+    }
+
     fn resize(&mut self, locking: usize) -> Result<()> {
         let of_calls = self.largest_message.max(self.locked + locking).saturating_sub(FREE_BYTES);
         let (needed, held) = (self.written.max(of_calls), self.room.num_permits());

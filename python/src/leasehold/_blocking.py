@@ -171,6 +171,8 @@ class Transaction:
     lock = _blocking(_Inner.lock)
     lock_if = _blocking(_Inner.lock_if)
     skip_locked = _blocking(_Inner.skip_locked)
+    lock_first = _blocking(_Inner.lock_first)
+    unlock = _blocking(_Inner.unlock)
     take = _blocking(_Inner.take)
     start_ts = _blocking(_Inner.start_ts)
     token = _blocking(_Inner.token)

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import copy
 import enum
+import itertools
 import operator
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
@@ -137,6 +138,18 @@ class Transaction:
     async def skip_locked(self, keys: Mapping[Key, Data | Expect] | Iterable[Data], limit: int) -> list[Row]:
         """Locks the first `limit` keys that nobody holds and that are as expected, without waiting."""
         return await self._rows(pb.Request(lock=pb.Lock(keys=lock_keys(keys), skip_locked=operator.index(limit))))
+
+    async def lock_first(self, groups: Iterable[Mapping[Key, Data | Expect] | Iterable[Data]]) -> int | None:
+        """Locks the first group whose keys are all free and as expected, without waiting, and gives its index."""
+        keys = [lock_keys(group) for group in groups]
+        lock = pb.Lock(keys=itertools.chain.from_iterable(keys), group_sizes=map(len, keys))
+        rows = (await self._call(pb.Request(lock=lock)))[-1].rows
+        return rows.group if rows.HasField("group") else None
+
+    async def unlock(self, keys: Iterable[Data]) -> None:
+        """Frees the keys and drops their writes. A resumed hold keeps its own until this detaches or commits."""
+        for part in _in_parts(encode_keys(keys), len):
+            await self._call(pb.Request(unlock=pb.Unlock(keys=part)))
 
     def put(self, key: Data, value: Data) -> None:
         """Buffers a write. If it breaks a limit, the next call raises `Invalid` and nothing commits."""
@@ -372,7 +385,7 @@ class Transaction:
         return scan.page(await self._call(scan.request()))
 
     async def _read_before_writing(self, *taken: bytes) -> None:
-        """Gives the open scans those of their rows that the buffered writes, or a take, are about to change."""
+        """Gives the open scans their rows that the buffered writes, a take or an unlock are about to change."""
         for scan in list(self._scans):
             shown = max(scan.writes_shown - self._writes_sent, 0)
             later = self._writes[shown:]
@@ -390,7 +403,7 @@ class Transaction:
     async def _call(self, request: pb.Request) -> list[pb.Response]:
         self._check_open()
         self._link.gateways.enter()
-        await self._read_before_writing(*([request.take.key] if request.HasField("take") else []))
+        await self._read_before_writing(*([request.take.key] if request.HasField("take") else request.unlock.keys))
         answers = await self._exchange(request)
         if answers[-1].HasField("ended"):
             self._fail(errors._from_message(answers[-1].ended))

@@ -31,6 +31,11 @@ seat/5: held by bob
 seat/6: held by cat
 seat/7: held by cat
 
+# The sold seat may be the last that its shard looks at.
+dan: first of seat/9=ann seat/10=free or seat/11 seat/12
+---
+dan: holds group 1: seat/11=free seat/12=free
+
 # A refused call leaves the transaction as it was.
 cat: first of seat/9 seat/9
 cat: first of seat/9 or

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Request(_message.Message):
-    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take", "give_back", "rerun", "after")
+    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take", "give_back", "rerun", "unlock", "after")
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     PONG_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
@@ -24,6 +24,7 @@ class Request(_message.Message):
     TAKE_FIELD_NUMBER: _ClassVar[int]
     GIVE_BACK_FIELD_NUMBER: _ClassVar[int]
     RERUN_FIELD_NUMBER: _ClassVar[int]
+    UNLOCK_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     options: Options
     pong: int
@@ -41,8 +42,9 @@ class Request(_message.Message):
     take: Take
     give_back: Empty
     rerun: Rerun
+    unlock: Unlock
     after: int
-    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., rerun: _Optional[_Union[Rerun, _Mapping]] = ..., after: _Optional[int] = ...) -> None: ...
+    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., rerun: _Optional[_Union[Rerun, _Mapping]] = ..., unlock: _Optional[_Union[Unlock, _Mapping]] = ..., after: _Optional[int] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
@@ -196,16 +198,24 @@ class Resumed(_message.Message):
     def __init__(self, lease_ms: _Optional[int] = ..., next_handle: _Optional[str] = ..., turn: _Optional[int] = ...) -> None: ...
 
 class Lock(_message.Message):
-    __slots__ = ("keys", "wait_ms", "skip_locked", "more")
+    __slots__ = ("keys", "wait_ms", "skip_locked", "more", "group_sizes")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     SKIP_LOCKED_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_SIZES_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedCompositeFieldContainer[LockKey]
     wait_ms: int
     skip_locked: int
     more: bool
-    def __init__(self, keys: _Optional[_Iterable[_Union[LockKey, _Mapping]]] = ..., wait_ms: _Optional[int] = ..., skip_locked: _Optional[int] = ..., more: bool = ...) -> None: ...
+    group_sizes: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, keys: _Optional[_Iterable[_Union[LockKey, _Mapping]]] = ..., wait_ms: _Optional[int] = ..., skip_locked: _Optional[int] = ..., more: bool = ..., group_sizes: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class Unlock(_message.Message):
+    __slots__ = ("keys",)
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, keys: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class LockKey(_message.Message):
     __slots__ = ("key", "absent", "equals")
@@ -262,14 +272,16 @@ class Ping(_message.Message):
     def __init__(self, number: _Optional[int] = ..., lease_in_doubt: bool = ...) -> None: ...
 
 class Rows(_message.Message):
-    __slots__ = ("rows", "more", "rest")
+    __slots__ = ("rows", "more", "rest", "group")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     more: bool
     rest: bytes
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., rest: _Optional[bytes] = ...) -> None: ...
+    group: int
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., rest: _Optional[bytes] = ..., group: _Optional[int] = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("key", "value")
