@@ -7,7 +7,7 @@ use crate::node::disk::{Entry, Store};
 use crate::node::io::Io;
 use crate::node::raft::{self, Consensus};
 use crate::node::record::{self, CheckpointHeader, LogEnd};
-use crate::rows::{Put, ROWS_PER_STEP, StoreError};
+use crate::rows::{Hole, Put, ROWS_PER_STEP, StoreError};
 use crate::shard::Shard;
 use crate::timing::MS;
 use leasehold_proto::*;
@@ -59,9 +59,10 @@ pub struct State {
     pub flushed: u64,
     /// The last entry that wrote to the store.
     pub(super) written: u64,
-    /// The last that it has been told is durable here, and how many ranges it has erased.
+    /// The last that it has been told is durable here.
     logged: u64,
-    erasures: u64,
+    /// The ranges that entries have erased, until the mender has heard of them.
+    pub erased: Vec<Hole>,
     /// The store's, at the last tick.
     backlog: usize,
     /// When that last shrank, or was small.
@@ -109,7 +110,7 @@ impl State {
             flushed: at.index,
             written: 0,
             logged: at.index,
-            erasures: 0,
+            erased: Vec::new(),
             backlog: 0,
             relieved_at: io.now,
             progress: (0, io.now),
@@ -189,8 +190,9 @@ impl State {
                 if let Some(range) = self.machine.shard().and_then(Shard::take_erased) {
                     let kept = puts.split_off(earlier);
                     self.write(std::mem::take(&mut puts));
-                    self.store.erase(entry.index, range, kept);
-                    (self.written, self.erasures) = (entry.index, self.erasures + 1);
+                    self.store.erase(entry.index, range.clone(), kept);
+                    self.erased.push(range);
+                    self.written = entry.index;
                 }
                 has_split = self.machine.shard().is_some_and(|shard| shard.has_just_split());
             }
@@ -234,10 +236,6 @@ impl State {
 
     pub fn logged(&self) -> u64 {
         self.logged
-    }
-
-    pub fn erasures(&self) -> u64 {
-        self.erasures
     }
 
     pub fn checkpointed(&self) -> u64 {

@@ -35,8 +35,8 @@ pub struct Report {
     pub applied: Option<u64>,
     /// Its log ends before its leader's begins.
     pub is_behind: bool,
-    /// Changes when its holes do.
-    pub holes_hash: u64,
+    /// Changes when its store can read more than before.
+    pub edition: u64,
     /// It has scrubbed its store since this move began, and needs nothing from the replica that leaves.
     pub cleared: Option<Move>,
 }

@@ -27,9 +27,7 @@ use fetch::{End, Fetch};
 use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId};
 use message::Report;
 use peers::{Choice, PROBE, Peers};
-use rustc_hash::FxBuildHasher;
 use source::Source;
-use std::hash::BuildHasher;
 use std::task::Poll;
 
 /// So many ranges get a line of the log each, when many change at once.
@@ -37,9 +35,14 @@ const LOGGED_AT_ONCE: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Mender {
-    /// The store that all this is about, and how many ranges have been erased in it.
-    store: Option<(StoreId, u64)>,
+    /// The store that all this is about.
+    store: Option<StoreId>,
     holes: RangeSet,
+    /// Those that have been given up, and close once the store shows this entry.
+    erased: RangeSet,
+    erased_at: u64,
+    /// For its reports.
+    edition: u64,
     lost: RangeSet,
     /// Where a call has last met damage.
     wanted: Option<(Part, Key)>,
@@ -89,9 +92,9 @@ impl Mender {
         match message {
             Message::Probe { fetching } => {
                 self.source.hear_probe(io.now, from, fetching);
-                let (applied, holes_hash) = (exec.execution().applied, FxBuildHasher.hash_one(&self.holes));
+                let (applied, edition) = (exec.execution().applied, self.edition);
                 let cleared = exec.opened().and_then(|state| self.cleared(raft, state));
-                Message::Report(Report { applied, is_behind: raft.is_behind(), holes_hash, cleared }).send(raft, from);
+                Message::Report(Report { applied, is_behind: raft.is_behind(), edition, cleared }).send(raft, from);
             }
             Message::Report(report) => {
                 self.peers.hear(io.now, raft, from, report);
@@ -106,11 +109,15 @@ impl Mender {
 
     /// Its part of a round, once the round's entries have been applied.
     pub fn settle(&mut self, io: &mut Io, raft: &mut Consensus, exec: &mut Executor) {
-        let store = raft.store_id().zip(exec.opened().map(State::erasures));
+        let store = raft.store_id().filter(|_| exec.opened().is_some());
         if store != self.store {
-            *self = Mender { store, mended: self.mended, is_due: true, ..Mender::default() };
+            *self = Mender { store, edition: io.start ^ io.now, mended: self.mended, is_due: true, ..Mender::default() };
         }
         let Some(state) = exec.state() else { return };
+        if !state.erased.is_empty() {
+            self.erased.add(&state.erased.drain(..).collect());
+            (self.fetch, self.erased_at, self.is_due) = (None, state.written(), true);
+        }
         if !self.is_due && self.fetch.is_none() && self.source.is_idle() {
             return;
         }
@@ -136,11 +143,19 @@ impl Mender {
             return Ok(false);
         }
         let is_examining = self.wanted.is_some() && state.store.is_examining();
+        let has_erased = !self.erased.is_empty() && state.store.visible() >= self.erased_at;
         let holes = RangeSet::from_iter(state.store.holes());
         let is_changed = holes != self.holes;
         if is_changed {
+            if !self.holes.without(&holes).without(&self.erased).is_empty() {
+                self.edition = self.edition.wrapping_add(1);
+            }
             log(io, raft, &holes.without(&self.holes), "cannot be read here, so the other replicas are asked");
+            self.peers.keep_within(&holes);
             self.holes = holes;
+        }
+        if has_erased {
+            self.peers.keep_within(&self.holes.without(&std::mem::take(&mut self.erased)));
         }
         let under_way = move_of(io, raft);
         let has_probed = if self.holes.is_empty() && under_way.filter(|_| raft.is_leader()).is_none() {

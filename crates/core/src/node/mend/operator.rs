@@ -62,8 +62,8 @@ impl Mender {
             };
             holes.iter().filter(|hole| DamagedRange::from(*hole).contents == asked.contents).map(clip).collect()
         };
-        let Some(mut range) = named(&self.lost).first().cloned() else {
-            let is_whole = named(&self.holes).is_empty();
+        let Some(mut range) = named(&self.lost.without(&self.erased)).first().filter(|_| !self.peers.have_gained()).cloned() else {
+            let is_whole = named(&self.holes.without(&self.erased)).is_empty();
             return Some(if is_whole { Response::Done } else { Response::Invalid("it is being mended".into()) });
         };
         if let Some(id) = self.peers.awaited(io, &RangeSet::of(range.clone())) {

@@ -21,6 +21,9 @@ const AWAY: u64 = 3_000 * MS;
 /// How long a fetch waits for a piece. It doubles with each failure, so that a slow peer gets its chance.
 const PATIENCE: u64 = 1_000 * MS;
 
+/// A read may have failed only once, so a peer is asked again after this long, and then ever less often.
+const RECHECK: u64 = 10_000 * MS;
+
 #[derive(Default)]
 pub struct Peer {
     report: Option<Report>,
@@ -31,6 +34,10 @@ pub struct Peer {
     pub lacks: RangeSet,
     /// The part of that in which its old store has rows.
     pub unproven: RangeSet,
+    /// It may have mended something since. It is asked again once nothing else is left to fetch.
+    has_gained: bool,
+    checked_at: u64,
+    rechecks: u32,
     /// In a row.
     pub failures: u32,
 }
@@ -38,6 +45,10 @@ pub struct Peer {
 impl Peer {
     fn is_away(&self, now: u64) -> bool {
         now >= self.heard_at + AWAY
+    }
+
+    fn forget(&mut self) {
+        (self.lacks, self.unproven, self.has_gained) = Default::default();
     }
 
     /// Those of `holes` in which it may have more than we do.
@@ -89,9 +100,14 @@ impl Peers {
     pub fn hear(&mut self, now: u64, raft: &Consensus, from: NodeId, report: Report) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let is_old = report.is_behind || raft.followers().iter().any(|it| it.id == from && raft.needs_snapshot(it));
-        let store = |report: Report, is_old| (report.applied.is_some(), report.holes_hash, is_old);
-        if peer.report.is_none_or(|last| store(last, peer.is_old) != store(report, is_old)) {
-            (peer.lacks, peer.unproven) = Default::default();
+        if is_old != peer.is_old {
+            peer.forget();
+        }
+        peer.has_gained |= peer.report.is_some_and(|last| (last.edition, peer.is_old) != (report.edition, is_old));
+        if peer.lacks.is_empty() {
+            peer.checked_at = now;
+        } else if now >= peer.checked_at + (RECHECK << peer.rechecks) {
+            (peer.has_gained, peer.checked_at, peer.rechecks) = (true, now, (peer.rechecks + 1).min(8));
         }
         (peer.report, peer.heard_at, peer.is_old) = (Some(report), now, is_old);
     }
@@ -100,8 +116,22 @@ impl Peers {
         self.peers.get_mut(&id)
     }
 
+    /// What they lack elsewhere may have changed by the time that it matters again.
+    pub fn keep_within(&mut self, holes: &RangeSet) {
+        for Peer { lacks, unproven, .. } in self.peers.values_mut() {
+            (*lacks, *unproven) = (lacks.within(holes), unproven.within(holes));
+        }
+    }
+
     /// What to fetch next. The hole of `wanted` goes first, and an old store last.
-    pub fn choose(&self, now: u64, holes: &RangeSet, wanted: Option<(Part, &[u8])>) -> Option<Choice> {
+    pub fn choose(&mut self, now: u64, holes: &RangeSet, wanted: Option<(Part, &[u8])>) -> Option<Choice> {
+        self.best(now, holes, wanted).or_else(|| {
+            self.peers.values_mut().filter(|peer| peer.has_gained).for_each(Peer::forget);
+            self.best(now, holes, wanted)
+        })
+    }
+
+    fn best(&self, now: u64, holes: &RangeSet, wanted: Option<(Part, &[u8])>) -> Option<Choice> {
         let ranked = self.peers.iter().filter(|(_, peer)| !peer.is_away(now)).filter_map(|(&from, peer)| {
             let (applied, useful) = (peer.report?.applied?, peer.may_cover(holes));
             let urgent = wanted.and_then(|(part, key)| useful.find(part, key));
@@ -124,6 +154,11 @@ impl Peers {
         away.find(|(_, peer)| !peer.may_cover(holes).is_empty()).map(|(&id, _)| id)
     }
 
+    /// Whether what some peer lacks may be out of date.
+    pub fn have_gained(&self) -> bool {
+        self.peers.values().any(|peer| peer.has_gained)
+    }
+
     /// Whether some peer may have more in `holes` than we do.
     pub fn may_cover(&self, holes: &RangeSet) -> bool {
         self.peers.values().any(|peer| !peer.may_cover(holes).is_empty())
@@ -136,7 +171,9 @@ impl Peers {
 
     /// Whether that peer's store may have something in `holes` that ours has not.
     pub fn needs(&self, id: NodeId, holes: &RangeSet) -> bool {
-        let has_more = |peer: &Peer| !peer.may_cover(holes).is_empty() || !holes.within(&peer.unproven).is_empty();
+        let has_more = |peer: &Peer| {
+            peer.has_gained || !peer.may_cover(holes).is_empty() || !holes.within(&peer.unproven).is_empty()
+        };
         !holes.is_empty() && self.peers.get(&id).is_none_or(has_more)
     }
 
