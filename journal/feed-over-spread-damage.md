@@ -1,5 +1,7 @@
 # The feed stood still although every row could be read
 
+**Fixed** by [mending ranges](mending-ranges.md).
+
 **Found by** an independent tester of [the same fix for scans](scan-over-spread-damage.md). Each replica was damaged in another row. A watch and `backup --follow` gave none of 601 commits in a minute. None was skipped.
 
 **Cause.** A page of commits or of writes that reached damage was dropped whole, and no replica could give all of it.

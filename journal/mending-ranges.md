@@ -1,0 +1,51 @@
+# Mending ranges from peers
+
+**Problem.** The only unit of repair was a whole store. One bad bit recopied it, and when every replica was damaged somewhere, none could. Five mechanisms had grown around that:
+closing and reopening a store, turns at leading, voters with no store, copies of damaged files, and shortened pages of the feed. Five tests that were expected to fail showed what was left:
+[a lost row](newcomer-wiped-in-a-move.md), [a row in an old store](sound-row-in-an-old-store.md), [a minute's wait](turns-of-damaged-replicas.md),
+[copied damage](move-past-an-absent-sound-replica.md) and [a feed that stood still](feed-over-spread-damage.md).
+
+**Chosen.** A replica fetches a range of rows from any peer, outside the log. [How it works](../docs/damage.md) is in the manual. The options below were reasoned, not built, unless they have numbers.
+
+## How to fetch
+
+| Option | Why not |
+|---|---|
+| Repair blocks, as stores with identical files can | Our replicas flush and compact at different times, so no two have the same file. |
+| Mend through the log, so that all cut at one entry | The leader's store would have to stop at that entry until the rows arrive, or the rows would pass through every log. A follower's hole would need a leader. |
+| One message for each mend | One key's versions can exceed a frame, and each mend costs a flush. |
+| Piece by piece, asked for by the receiver | Chosen. There is no window to get wrong. It costs a round trip for each 128 KiB, which is slow between regions. |
+
+## Giving up
+
+Turning each replica's own hole into "absent" is simplest, but replicas can read different rows inside a hole, so they would differ for good. Erasing the whole range
+agrees, but drops rows that were sold after the damage. So the entry erases the range and carries the rows that still read.
+
+A list of erased ranges in the shard's state would have let other snapshots live on. Every read would have had to look at it. Dropping the shard's history, as a repair does, adds nothing to a read.
+
+## Moves
+
+The first idea was to hold a move only while a hole is known. That misses the case that lost a row: nobody had read it on the two replicas that stay, so they knew of no hole.
+So those two scrub during the copy, and one clean result lets the old replica go. A move now reads the shard twice more, locally. Waiting for both would let one hung disk block every move.
+
+## Old stores
+
+The design said that a row in a store that cannot catch up is beyond help. But the change log names every key that was written within the history window, so such a store can often be shown to be right.
+Where it cannot, deleting the store would end the wait and destroy the only copy, and serving it could sell a seat twice. It is kept until an operator decides, and the shard has two copies meanwhile.
+
+## What the seeds found
+
+The simulated store really drops what is damaged, so a wrong mend shows as a wrong answer. Ranges rot on up to three replicas at once, beside the other faults.
+
+| Run | Failed | Cause | Change |
+|---|---|---|---|
+| 1,500 seeds | 5 | The leader had a hole in its verdicts, and the sound replica was down. The leader trimmed its log meanwhile, so that replica came back too old. | A replica keeps its log while a peer may fill a hole. Old stores also give their verdicts and change records. |
+| 2,000 seeds | 1 | Calls failed as `damaged` with every replica up. A peer counted as too old if it had *applied* less than our log's start, and followers hear of a commit late. | It goes by the peer's log. |
+| The same | 2 | The only sound copy of some verdicts was on a replica that was already down or behind when the damage struck. | None. That is beyond the promise, so damage now strikes only while the good replicas are up and within each other's logs. |
+
+Real processes found two more. A scan returned rows twice, because the store could not yet say where its hole began, and the page resumed before rows that it had already shown.
+And giving up a shard with hundreds of lost ranges took 14 to 21 s. Reports carried a hash of the peer's holes, so each erased range made every replica ask for all the others again. They now carry a number that changes only when a hole has been mended.
+
+## Cost to the checkout
+
+No message, log entry or allocation. Each round of a replica tests a few flags, each applied entry asks whether it erased a range, and each tick asks the store for its list of holes, which is empty.
