@@ -211,3 +211,26 @@ fn a_store_that_is_older_than_the_change_log_is_kept_until_the_range_is_given_up
     cluster.wait_for(15_000, agree);
     assert!(!cluster.has(3, &key(10)) && cluster.has(3, &key(20)));
 }
+
+#[test]
+fn the_log_is_kept_through_restarts_for_a_replica_that_can_fill_a_hole() {
+    let mut cluster = Cluster::new(10);
+    cluster.tuning.retained_bytes = 20_000;
+    let restart = |cluster: &mut Cluster, id| {
+        cluster.kill(id);
+        cluster.start(id);
+    };
+    (1..=3).for_each(|id| restart(&mut cluster, id));
+    (0..20).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster.kill(3);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..20, 0));
+    scrub(&mut cluster, &[1, 2]);
+    for round in 1..4 {
+        (100 * round..100 * (round + 2)).for_each(|row| sell(&mut cluster, &format!("{round}{}", key(row))));
+        (1..=2).for_each(|id| restart(&mut cluster, id));
+    }
+    cluster.start(3);
+    cluster.wait_for(5_000, |cluster| is_sound(cluster, 1, &key(10)) && agree(cluster));
+    assert_eq!(cluster.said("shard 0: installed a snapshot"), 0);
+}

@@ -79,7 +79,8 @@ impl Mender {
 
     /// Whether to keep the log for as long as it may, so that a peer which can mend a hole does not become too old.
     pub fn keeps_log(&self) -> bool {
-        self.peers.may_cover(&self.holes)
+        // After a start it has yet to look at the store.
+        self.store.is_none() || self.peers.may_cover(&self.holes)
     }
 
     /// For a leader: whether the group's move must wait.
@@ -111,7 +112,8 @@ impl Mender {
     pub fn settle(&mut self, io: &mut Io, raft: &mut Consensus, exec: &mut Executor) {
         let store = raft.store_id().filter(|_| exec.opened().is_some());
         if store != self.store {
-            *self = Mender { store, edition: io.start ^ io.now, mended: self.mended, is_due: true, ..Mender::default() };
+            *self =
+                Mender { store, edition: io.start ^ io.now, mended: self.mended, is_due: true, ..Mender::default() };
         }
         let Some(state) = exec.state() else { return };
         if !state.erased.is_empty() {

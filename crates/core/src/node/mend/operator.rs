@@ -62,7 +62,9 @@ impl Mender {
             };
             holes.iter().filter(|hole| DamagedRange::from(*hole).contents == asked.contents).map(clip).collect()
         };
-        let Some(mut range) = named(&self.lost.without(&self.erased)).first().filter(|_| !self.peers.have_gained()).cloned() else {
+        let Some(mut range) =
+            named(&self.lost.without(&self.erased)).first().filter(|_| !self.peers.have_gained()).cloned()
+        else {
             let is_whole = named(&self.holes.without(&self.erased)).is_empty();
             return Some(if is_whole { Response::Done } else { Response::Invalid("it is being mended".into()) });
         };
