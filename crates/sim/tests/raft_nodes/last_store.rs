@@ -51,10 +51,8 @@ fn a_commit_that_only_the_rebuilt_replicas_have_synced_is_kept() {
     cluster.host(1).log_stalled = true;
     sell(&mut cluster, "seat");
     let logged = cluster.replica(1, SHARD).unwrap().last_index;
-    // The crash keeps nothing that was not synced.
-    let synced = cluster.host(1).disk.medium().folder.log.clone();
+    cluster.host(1).disk.medium().lose_unsynced();
     cluster.kill(1);
-    cluster.host(1).disk.medium().folder.log = synced;
     cluster.host(1).log_stalled = false;
     cluster.start(1);
     assert!(cluster.replica(1, SHARD).unwrap().last_index < logged);

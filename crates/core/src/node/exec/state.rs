@@ -150,8 +150,7 @@ impl State {
         let barrier = self.ties.barrier();
         if let Some(end) = raft.log().at(raft.persisted().min(raft.committed()).min(barrier.unwrap_or(u64::MAX))) {
             self.store.set_logged(end);
-            // A peer that has applied the split may have dropped the child's rows, so none of its may fill a hole yet.
-            self.logged = barrier.map_or(end.index, |split| end.index.min(split - 1));
+            self.logged = end.index;
         }
         self.checkpointed = self.checkpointed.max(self.store.checkpointed()?);
         let visible = self.store.visible();
@@ -234,8 +233,9 @@ impl State {
         self.written
     }
 
+    /// The last entry whose rows may fill a hole. A peer that has applied a split may have dropped the child's.
     pub fn logged(&self) -> u64 {
-        self.logged
+        self.ties.barrier().map_or(self.logged, |split| self.logged.min(split - 1))
     }
 
     pub fn checkpointed(&self) -> u64 {
