@@ -55,6 +55,25 @@ def paid_hold(db: leasehold.Client, key: str, lease: float = 2) -> str:
         return txn.detach(60)
 
 
+def test_an_extended_hold_keeps_its_handle_and_an_ended_one_is_not_transient(db: leasehold.Client, key: str) -> None:
+    with db.transaction() as txn:
+        txn.put(key, "ann")
+        old = txn.detach(ttl=900)
+    for handle, ttl in (old, 0), (old, 86_401), (old, -1), (old, float("inf")), (old[:-1], 60):
+        with pytest.raises(leasehold.Invalid):
+            db.extend(handle, ttl)
+    assert 600 < db.extend(old, 1) <= 900
+    with db.resume(old) as txn:
+        assert 86_000 < db.extend(old, 86_400) <= 86_400
+        new = txn.detach(ttl=60)
+    with pytest.raises(leasehold.HandleReplaced) as replaced:
+        db.extend(old, 60)
+    db.resume(new).rollback()
+    with pytest.raises(leasehold.RolledBack) as ended:
+        db.extend(new, 60)
+    assert (replaced.value.transient, ended.value.transient) == (False, False)
+
+
 def test_only_a_commit_or_a_rollback_ends_a_hold(cluster: Cluster, db: leasehold.Client, key: str) -> None:
     async def cancelled() -> None:
         async with leasehold.aio.Client(cluster.gateway) as other, asyncio.timeout(0.5), await other.resume(handle):

@@ -25,6 +25,10 @@ fn a_detached_hold_outlives_its_shell_and_has_one_resumer() {
     assert!(lock["detached"] == true && lock["age_ms"].as_u64().unwrap() >= 3_000, "{lock}");
     assert_eq!(bob.ok(&["held b z"])["keys"], json!(["b", "c", "order", "seat"]));
 
+    let extend = resume.replace("resume", "extend");
+    assert_eq!([&extend, &format!("{extend} 25h")].map(|line| bob.ask(line)["kind"].clone()), ["invalid"; 2]);
+    assert!(bob.ok(&[&format!("{extend} 2h")])["left_ms"].as_u64().unwrap() > 7_000_000);
+
     let guessed = format!("{}{}", &resume[..resume.len() - 32], "0".repeat(32));
     for line in [&guessed, "resume", "resume $handle"] {
         let ran = site.script(format!("{line}\nput seat thief\ncommit\n"));

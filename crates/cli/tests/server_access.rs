@@ -164,6 +164,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             fate: Fate::Decided(Verdict::Committed(Timestamp(1)), Vec::new()),
         })),
         Request::Sealed(vec![0; 64].into()),
+        Request::ExtendHold(ExtendHold { hold: txn.id, secret: 0, reading: 0, ttl_ms: 1, prefixes: Vec::new() }.into()),
         Request::EndHold(Turn { hold: txn.id, number: 1, floor: Timestamp::NONE }),
         Request::Heartbeat(Heartbeat { capped: vec![(1, vec![number])], ..heartbeat }),
     ]
@@ -373,6 +374,9 @@ async fn a_resume_brings_a_limited_application_nothing_beyond_its_limits() {
         ("reader", ours, forbidden),
         ("seats", ours, None),
     ] {
+        let extend = api::ExtendHoldRequest { handle: handle.to_string(), ttl_ms: 60_000 };
+        let extended = shop.gateway(name).await.extend_hold(extend).await.unwrap().into_inner();
+        assert_eq!(extended.error.map(|error| error.kind).as_deref(), error, "{name}: {handle}");
         let resume = api::Request { call: Some(Grpc::Resume(handle.to_string())), ..Default::default() };
         assert_eq!(transact(&mut shop.gateway(name).await, resume).await.0.as_deref(), error, "{name}: {handle}");
     }

@@ -14,6 +14,7 @@ use leasehold::{Client, Error, Outcome, Token, WatchMemory};
 use leasehold_net::Role;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
@@ -124,6 +125,18 @@ impl Gateway for Methods {
         let (db, request) = (self.on_behalf_of(&request)?.db, request.into_inner());
         let answer = finish(&db, parse_token(&request.token)?, request).await.map_err(unanswered)?;
         Ok(tonic::Response::new(answer.into()))
+    }
+
+    async fn extend_hold(
+        &self,
+        request: tonic::Request<api::ExtendHoldRequest>,
+    ) -> Result<tonic::Response<api::HoldExtended>, Status> {
+        let (db, api::ExtendHoldRequest { handle, ttl_ms }) = (self.on_behalf_of(&request)?.db, request.into_inner());
+        let extended = async { db.extend(handle.parse()?, Duration::from_millis(ttl_ms.into())).await };
+        Ok(tonic::Response::new(match extended.await {
+            Ok(left) => api::HoldExtended { error: None, left_ms: left.as_millis() as u32 },
+            Err(error) => api::HoldExtended { error: Some(error.into()), left_ms: 0 },
+        }))
     }
 
     async fn get_outcome(

@@ -340,6 +340,13 @@ class Client:
         """Reads the latest committed value."""
         return _finish(self._inner.get(key))
 
+    def extend(self, handle: str, ttl: float) -> float:
+        """Keeps a detached transaction for at least `ttl` seconds from now, at most a day, under the same handle.
+
+        Gives the seconds that it has left. Those are well under `ttl` only if its `max_hold` ends sooner.
+        """
+        return _finish(self._inner.extend(handle, ttl))
+
     def held(
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
     ) -> list[bytes]:

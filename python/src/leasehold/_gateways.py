@@ -114,6 +114,12 @@ class Gateways:
         _order.note_commit(answer.timestamp)
         return answer
 
+    async def extend(self, handle: str, ttl_ms: int) -> float:
+        answer = await self._ask("ExtendHold", pb.ExtendHoldRequest(handle=handle, ttl_ms=ttl_ms), pb.HoldExtended)
+        if answer.HasField("error"):
+            raise errors._from_message(answer.error)
+        return answer.left_ms / 1000
+
     async def finish(self, request: pb.FinishRequest) -> pb.Response:
         return await self._ask("Finish", request, pb.Response)
 

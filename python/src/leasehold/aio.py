@@ -11,7 +11,7 @@ from leasehold import errors
 from leasehold._gateways import Gateways
 from leasehold._retry import Retries
 from leasehold._transaction import Transaction
-from leasehold._values import Data, Outcome, scan_of
+from leasehold._values import Data, Outcome, milliseconds, scan_of
 from leasehold._watch import Watch, request_of
 
 __all__ = ["Client", "Transaction", "Watch"]
@@ -79,6 +79,13 @@ class Client:
         """Reads the latest committed value."""
         async with self.transaction() as txn:
             return await txn.get(key)
+
+    async def extend(self, handle: str, ttl: float) -> float:
+        """Keeps a detached transaction for at least `ttl` seconds from now, at most a day, under the same handle.
+
+        Gives the seconds that it has left. Those are well under `ttl` only if its `max_hold` ends sooner.
+        """
+        return await self._gateways.extend(handle, milliseconds(ttl))
 
     async def held(
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None

@@ -329,6 +329,22 @@ class Holder(_message.Message):
     name: str
     def __init__(self, transaction: _Optional[str] = ..., name: _Optional[str] = ...) -> None: ...
 
+class ExtendHoldRequest(_message.Message):
+    __slots__ = ("handle", "ttl_ms")
+    HANDLE_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    handle: str
+    ttl_ms: int
+    def __init__(self, handle: _Optional[str] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+
+class HoldExtended(_message.Message):
+    __slots__ = ("error", "left_ms")
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    LEFT_MS_FIELD_NUMBER: _ClassVar[int]
+    error: Error
+    left_ms: int
+    def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., left_ms: _Optional[int] = ...) -> None: ...
+
 class GetOutcomeRequest(_message.Message):
     __slots__ = ("token", "settle")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
