@@ -82,6 +82,9 @@ struct Common {
     /// Shards of the local cluster [default: 60 for heartbeats and storm, otherwise 12]
     #[arg(long, conflicts_with = "endpoints", value_parser = clap::value_parser!(u32).range(2..=1_024))]
     shards: Option<u32>,
+    /// As for `leasehold node`, for each node of the local cluster
+    #[arg(long, conflicts_with = "endpoints", value_name = "MIB", value_parser = flags::size(flags::MIB, 16..=1 << 24))]
+    memory_mib: Option<u64>,
     /// The folder in which the local cluster's own folder is made. It should be on a real disk
     #[arg(long, default_value = "/var/tmp", conflicts_with = "endpoints")]
     dir: PathBuf,
@@ -205,7 +208,9 @@ impl Local {
             .with_context(|| format!("cannot make a folder in {}", common.dir.display()))?;
         let (nodes, shards) = (common.nodes.unwrap_or(shape.nodes).into(), common.shards.unwrap_or(shape.shards));
         eprintln!("starting {nodes} nodes with {shards} shards in {}", folder.path().display());
-        let cluster = Cluster::start(Options { nodes, shards, proxied: shape.proxied, ..Options::new(folder.path()) })?;
+        let node_args = common.memory_mib.map(|mib| format!("--memory-mib={mib}")).into_iter().collect();
+        let options = Options { nodes, shards, node_args, proxied: shape.proxied, ..Options::new(folder.path()) };
+        let cluster = Cluster::start(options)?;
         Ok(Local { cluster: Arc::new(Mutex::new(cluster)), _folder: folder })
     }
 

@@ -1,5 +1,6 @@
 //! The workloads, as their leader runs them.
 
+mod baskets;
 mod bystanders;
 pub mod comparison;
 mod cuts;

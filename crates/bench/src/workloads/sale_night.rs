@@ -1,5 +1,6 @@
 //! `sale-night`: checkouts, payments and seat maps in an open loop, with a hot sale and cuts on top.
 
+use super::baskets::Baskets;
 use super::cuts::{self, Fleet};
 use super::storm::{Size, Storm};
 use super::{Load, hot_sale, seconds};
@@ -29,6 +30,9 @@ pub struct Args {
     /// Gigabytes of past orders to load first
     #[arg(long, default_value_t = 0.0)]
     pub cold_gb: f64,
+    /// Holds to detach first, for up to an hour each. They lock keys under `bench-holds/`, and are left to lapse
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100_000_000))]
+    pub holds: u32,
     /// Buyers at the hot sale
     #[arg(long, default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
     pub hot_buyers: u32,
@@ -66,6 +70,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
     leader.set("coordinators", args.coordinators);
     leader.set("cold_gb", args.cold_gb);
     let opening = leader.stock_up(stock, args.load.loaded).await?;
+    let baskets = Baskets::detach(leader, args.holds).await?;
     let actors =
         leader.spawn_many(args.coordinators as usize, |place| args.cuts.is_cut_off(place, args.coordinators)).await?;
 
@@ -84,6 +89,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
 
     let answered = report(leader, window);
     leader.set_cpu(cpu, answered).await;
+    baskets.audit(leader).await;
     leader.audit(&fleet.every_life(), stock, opening).await
 }
 
