@@ -10,11 +10,15 @@ use super::export::{Rows, hole_in};
 use super::mend::Fetched;
 use super::part::Part;
 use super::ranges::{Ranges, spanning};
+use super::run;
 use super::salvage::{Found, Salvage};
 use super::scheduler::Scheduler;
 use super::table::{Residence, Table, TableWriter};
-use crate::error::Result;
+use super::values::{Pointer, ValueFile};
+use super::version::Version;
+use crate::error::{Result, unless_damaged};
 use leasehold_core::rows::Space;
+use leasehold_proto::Timestamp;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -31,8 +35,10 @@ pub fn examine(scheduler: &Arc<Scheduler>) -> Result<()> {
     }
     let (version, mut keys) = (scheduler.tree.version(), Vec::new());
     for file in version.values.values().map(|extent| &extent.file) {
-        let is_news = |key: &Vec<u8>| version.holes[Part::of(Space::Rows, key) as usize].holding(key).is_none();
-        let news = Vec::from_iter(file.take_failed_keys().into_iter().filter(is_news));
+        let mut news = Vec::new();
+        for (key, at) in file.take_failed_keys() {
+            news.extend(still_points_to(file, &version, &key, at)?.then_some(key));
+        }
         if file.count_damage(news.len()) {
             scheduler.scrubbing.hurry();
         }
@@ -48,6 +54,17 @@ pub fn examine(scheduler: &Arc<Scheduler>) -> Result<()> {
         open_holes(scheduler, part, &keys.map(|key| spanning(key, key)).collect())?;
     }
     Ok(())
+}
+
+/// Whether a run has this version, with its value in this file. It may be in a hole by now, or have been mended.
+fn still_points_to(file: &ValueFile, version: &Version, key: &[u8], at: Timestamp) -> Result<bool> {
+    for run in &version.runs[Part::of(Space::Rows, key) as usize] {
+        let entry = unless_damaged(run::get([run].into_iter(), key, at))?.flatten().filter(|it| it.version == at);
+        if entry.as_ref().map(Pointer::of).transpose()?.flatten().is_some_and(|pointer| pointer.file == file.number) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// For keys whose values are damaged.

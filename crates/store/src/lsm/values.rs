@@ -12,6 +12,7 @@ use crate::error::{At, Result, damaged, unknown};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use leasehold_core::rows::{HEADER_BYTES, StoreError};
+use leasehold_proto::Timestamp;
 use lsm_tree::GlobalTableId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,8 +69,8 @@ pub struct ValueFile {
     pub path: PathBuf,
     caches: Arc<Caches>,
     id: GlobalTableId,
-    /// Whose values could not be read.
-    failed_keys: Mutex<BTreeSet<Vec<u8>>>,
+    /// The versions whose values could not be read.
+    failed_keys: Mutex<BTreeSet<(Vec<u8>, Timestamp)>>,
     damaged_values: AtomicUsize,
 }
 
@@ -84,7 +85,7 @@ impl ValueFile {
         !self.failed_keys.lock().unwrap().is_empty()
     }
 
-    pub fn take_failed_keys(&self) -> BTreeSet<Vec<u8>> {
+    pub fn take_failed_keys(&self) -> BTreeSet<(Vec<u8>, Timestamp)> {
         std::mem::take(&mut self.failed_keys.lock().unwrap())
     }
 
@@ -198,7 +199,7 @@ fn read_one(file: &ValueFile, entry: &Entry, pointer: Pointer) -> Result<Vec<u8>
         && let mut keys = file.failed_keys.lock().unwrap()
         && keys.len() < MAX_FAILED_KEYS
     {
-        keys.insert(entry.key().into());
+        keys.insert((entry.key().into(), entry.version));
     }
     read?;
     value.truncate(value.len() - SUM_BYTES);

@@ -4,7 +4,7 @@ use crate::harness::*;
 use crate::model::*;
 use crate::system::{Call, System};
 use leasehold_core::node::disk::{Disk, Store, StoreId};
-use leasehold_core::rows::{Space, StoreError};
+use leasehold_core::rows::{Hole, Put, Space, StoreError};
 use leasehold_proto::{SLOTS, Slots};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -112,6 +112,42 @@ fn a_fork_that_stops_anywhere_is_whole_or_has_no_checkpoint() {
         assert!(model.check_all(&*store));
     };
     assert!(stop_at_each_call(prepare, work, check) > 15);
+}
+
+#[test]
+fn a_pass_checks_the_values_of_a_table_that_is_compacted_before_its_turn() {
+    let system = System::take();
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let (mut store, _) = node.open_store().unwrap();
+    let row = |key: &str, index, bytes| Put {
+        space: Space::Rows,
+        key: key.to_owned().into(),
+        value: value(false, index, &vec![7; bytes]),
+    };
+    let of_kind = |kind: &str| {
+        Vec::from_iter(
+            files(root.path()).into_iter().map(|(it, _)| it).filter(|it| it.extension() == Some(kind.as_ref())),
+        )
+    };
+    for (index, key, bytes) in [(1, "{first}", 9), (2, "second", 200)] {
+        store.write(index, vec![row(key, index, bytes)]);
+        checkpoint(&mut *store, index);
+    }
+    std::fs::File::options().write(true).open(&of_kind("values")[0]).unwrap().write_all_at(b"harm", 5).unwrap();
+    let (tables, stall) = (of_kind("table"), system.stall_reads_on("scrub"));
+    store.scrub_now();
+    eventually("the pass is at the first table", System::has_stalled);
+    let mut index = 2;
+    eventually("the second has been compacted", || {
+        index += 1;
+        store.write(index, vec![row("third", index, 9)]);
+        checkpoint(&mut *store, index);
+        !tables[1].exists()
+    });
+    drop(stall);
+    eventually("the pass has ended", || !store.scrub().is_hurried);
+    assert_eq!(store.holes(), [Hole::of_key(Space::Rows, b"second")]);
 }
 
 #[test]

@@ -210,6 +210,21 @@ fn a_scrub_finds_a_damaged_value_that_nobody_reads() {
 }
 
 #[test]
+fn a_read_that_failed_before_a_mend_is_not_held_against_the_mended_row() {
+    let [mut replica, mut peer] = [3, u64::MAX / 2].map(|at| Replica::with_rows(10, 200, flip_in("values", at)));
+    scrub(&mut *replica.store);
+    let hole = replica.store.holes().remove(0);
+    let mut mend = replica.store.begin_mend(hole.clone());
+    read_out(&mut *peer.store, Some(hole)).into_iter().for_each(|batch| mend.add(batch));
+    // A compactor that is still at work would have the next failure examined before the mend.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    assert_eq!(replica.failing(10, 200), [0]);
+    finish(&mut *mend).unwrap();
+    scrub(&mut *replica.store);
+    assert_eq!(replica.store.scrub().found, 1);
+}
+
+#[test]
 fn a_scrub_writes_a_damaged_manifest_and_checkpoint_anew() {
     let mut replica = Replica::with_rows(10, 20, |_| ());
     flip(&paths(replica.root.path(), "checkpoint")[0], 10);
@@ -268,6 +283,66 @@ fn two_replicas_that_have_lost_different_values_all_over_one_range_mend_each_oth
     mend_from(&mut *one.store, &mut *other.store);
     mend_from(&mut *other.store, &mut *one.store);
     assert!([one, other].iter().all(|it| it.store.holes().is_empty() && it.failing(70, 200).is_empty()));
+}
+
+#[test]
+fn a_reading_out_shows_no_older_version_through_a_lost_one() {
+    let mut replica = Replica::with_rows(100, 20, |_| ());
+    replica.store.write(2, vec![row(7, 2, 20), row(9, 2, 20)]);
+    checkpoint(&mut *replica.store, 2);
+    flip(&paths(replica.root.path(), "table").pop().unwrap(), 50);
+    for _ in 0..2 {
+        let batches = read_out(&mut *replica.store, None);
+        let puts = Vec::from_iter(batches.into_iter().flat_map(|batch| batch.puts));
+        assert_eq!(puts, Vec::from_iter((0..100).filter(|n| ![7, 9].contains(n)).map(|n| row(n, 1, 20))));
+        eventually("the hole is listed", || replica.store.holes().len() == 1);
+    }
+}
+
+#[test]
+fn a_scan_that_has_learnt_to_jump_over_deleted_rows_finds_those_that_are_mended_among_them() {
+    let [mut replica, mut peer] = [(); 2].map(|()| Replica::with_rows(1, 200, |_| ()));
+    let deletion = |n: u64| Put { space: Space::Rows, key: format!("row/{n}").into(), value: value(true, 2, &[]) };
+    for store in [&mut replica.store, &mut peer.store] {
+        let before = |put: Put| Put { key: [b"a", &put.key[..]].concat().into(), ..put };
+        store.write(2, (1..5_000).map(deletion).flat_map(|put| [before(put.clone()), put]).collect());
+        checkpoint(&mut **store, 2);
+    }
+    flip_in("values", 3)(replica.root.path());
+    scrub(&mut *replica.store);
+    let live = |store: &dyn Store, end: Option<&[u8]>| {
+        let (mut steps, mut live) = (0, 0);
+        let mut count =
+            |_: &[u8], value: &[u8]| ((steps, live) = (steps + 1, live + u32::from(value.len() > 9)), true).1;
+        store.scan_at(b"", end, NEWEST, &mut count).map(|()| (steps, live)).unwrap()
+    };
+    eventually("it jumps", || {
+        replica.store.set_retention(&Retention::default());
+        live(&*replica.store, Some(b"b")).0 < 100
+    });
+    mend_from(&mut *replica.store, &mut *peer.store);
+    assert_eq!(live(&*replica.store, None).1, 1);
+}
+
+/// Has the whole store compacted, by writing rows beyond the others and deleting them.
+fn compact(store: &mut dyn Store, root: &Path, first_index: u64) {
+    let (oldest, mut index) = (paths(root, "table"), first_index);
+    eventually("the last table has been compacted", || {
+        let last = |n| Put { key: format!("row/{n}z").into(), value: value(true, index, &[]), space: Space::Rows };
+        store.write(index, (10_000..12_000).map(last).chain([row(9_999, index, 0)]).collect());
+        checkpoint(store, index);
+        index += 1;
+        store.set_retention(&Retention::at(Timestamp(index)));
+        !oldest[oldest.len() - 1].exists()
+    });
+}
+
+#[test]
+fn erased_rows_do_not_come_back_with_a_table_that_a_compaction_could_keep_whole() {
+    let mut replica = Replica::with_rows(1_000, 50, |_| ());
+    replica.store.erase(2, Hole::of_key(Space::Rows, &key(400)), Vec::new());
+    compact(&mut *replica.store, replica.root.path(), 3);
+    assert_eq!(replica.store.get(Space::Rows, &key(400), NEWEST), Ok(None));
 }
 
 #[test]
@@ -379,7 +454,8 @@ impl Group {
                 self.replicas.insert(which, replica);
             }
             10 => store.scrub_now(),
-            11 | 12 => _ = self.model.check_keys(store),
+            11 => _ = self.model.check_keys(store),
+            12 => self.model.check_batches(&read_out(store, None)),
             13..17 => {
                 let Some(hole) = store.holes().choose(&mut self.rng).cloned() else { return };
                 let mut mend = store.begin_mend(hole.clone());

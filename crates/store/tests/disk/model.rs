@@ -3,8 +3,9 @@
 use crate::harness::*;
 use bytes::Bytes;
 use leasehold_core::node::disk::{Change, Disk, Entry, Store};
+use leasehold_core::node::holes::Batch;
 use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Put, Space, StoreError, expired};
+use leasehold_core::rows::{NEWEST, Part, Put, Space, StoreError, expired};
 use leasehold_proto::{GroupId, Timestamp};
 use leasehold_store::DataFolder;
 use rand::prelude::*;
@@ -120,6 +121,26 @@ impl StoreModel {
             }
         }
         failing
+    }
+
+    /// Each key must have its newest versions, and may lack one that a read needs only in a hole.
+    #[allow(dead_code, reason = "not every test program reads out")]
+    pub fn check_batches(&self, batches: &[Batch]) {
+        let mut puts = batches.iter().flat_map(|batch| &batch.puts).peekable();
+        for (space, keys) in Space::ALL.into_iter().zip(&self.spaces) {
+            for (key, versions) in keys {
+                let mut holes = batches.iter().flat_map(|batch| &batch.holes);
+                let (mut has_lacked, mut until) = (false, NEWEST);
+                for (&at, value) in versions.iter().rev() {
+                    let put = puts.next_if(|put| (put.space, &put.key, space.version(&put.value)) == (space, key, at));
+                    assert!(put.is_none_or(|put| put.value == value && !has_lacked), "{key:?} is wrong at {at:?}");
+                    let is_needed = self.retention.needs(at, until) && !expired(value, self.retention.expiry(space));
+                    (has_lacked, until) = (has_lacked || put.is_none() && is_needed, at);
+                }
+                assert!(!has_lacked || holes.any(|hole| hole.contains(Part::of(space, key), key)), "{key:?} is lost");
+            }
+        }
+        assert_eq!(puts.next(), None);
     }
 
     pub fn check_all(&self, store: &dyn Store) -> bool {
