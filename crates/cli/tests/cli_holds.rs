@@ -121,3 +121,20 @@ fn a_resumer_whose_detach_gets_no_answer_is_told_the_other_handle() {
     let answer = shell.answer();
     assert!(answer["error"].as_str().unwrap().contains("its handle is"), "{answer}");
 }
+
+#[test]
+fn a_shell_takes_the_first_free_seats_and_gives_one_up() {
+    let site = Site::start(1, 4);
+    site.ok(&["put", "a", "sold"]);
+    let (mut ann, mut bob) = (site.shell(&[]), site.shell(&[]));
+    let taken = ann.ok(&["begin", "lock-first a b | b c | d e"]);
+    assert_eq!((&taken["group"], &taken["keys"]), (&json!(1), &json!(["b", "c"])));
+    // A script cannot see that it has got nothing.
+    assert_eq!(bob.ok(&["begin", "lock-first a | c"])["group"], Value::Null);
+    bob.ok(&["put z bob"]);
+    assert_eq!(bob.ask("commit")["ok"], false);
+    ann.ok(&["put b ann", "put c ann", "unlock c"]);
+    assert_eq!(bob.ok(&["begin", "lock-first a | c"])["group"], 1);
+    ann.ok(&["commit"]);
+    assert_eq!((&ann.ok(&["get b"])["value"], &ann.ok(&["get c"])["value"]), (&json!("ann"), &Value::Null));
+}

@@ -97,16 +97,20 @@ async fn converse(session: &mut Session, json: bool, despite_errors: bool) -> Re
         if !terminal && let Err(error) = &answer {
             failed = true;
             // A script that locks takes itself to be in a transaction.
-            if !despite_errors && matches!(statement, Some(Statement::Lock(_))) {
+            if !despite_errors && matches!(statement, Some(Statement::Lock(_) | Statement::LockFirst(_))) {
                 session.fail_begin();
             }
             match (error.downcast_ref(), statement) {
                 (None | Some(leasehold::Error::Invalid(_)), _) => session.mark_incomplete(),
                 _ if despite_errors => {}
                 (_, Some(Statement::Lock(keys))) => session.mark_unlocked(keys),
+                (_, Some(Statement::LockFirst(_) | Statement::Unlock(_))) => session.mark_incomplete(),
                 (_, Some(statement)) if statement.writes() => session.mark_incomplete(),
                 _ => {}
             }
+        }
+        if !terminal && !despite_errors && matches!(answer, Ok(Answer::Group(None, _))) {
+            session.mark_incomplete();
         }
         print(&answer, json)?;
         answered = true;
@@ -168,6 +172,9 @@ fn as_json(answer: &Answer) -> serde_json::Value {
             json!({ "ok": true, "keys": keys, "values": values })
         }
         Answer::Keys(keys) => json!({ "ok": true, "keys": keys.iter().map(spell).collect::<Vec<_>>() }),
+        Answer::Group(index, keys) => {
+            json!({ "ok": true, "group": index, "keys": keys.iter().map(spell).collect::<Vec<_>>() })
+        }
         Answer::Detached(handle) => json!({ "ok": true, "handle": handle.to_string() }),
         Answer::Extended(left) => json!({ "ok": true, "left_ms": left.as_millis() as u64 }),
         Answer::Help(text) => json!({ "ok": true, "value": text }),
@@ -183,8 +190,9 @@ fn as_text(answer: &Answer) -> String {
         Answer::Value(value) => shown(value),
         Answer::Rows(rows) if rows.is_empty() => "(no rows)".into(),
         Answer::Rows(rows) => rows.iter().map(|(key, value)| row(key, &shown(value))).collect::<Vec<_>>().join("\n"),
+        Answer::Group(None, _) => "(no group is free)".into(),
         Answer::Keys(keys) if keys.is_empty() => "(no keys)".into(),
-        Answer::Keys(keys) => keys.iter().map(|key| word(key)).collect::<Vec<_>>().join("\n"),
+        Answer::Keys(keys) | Answer::Group(_, keys) => keys.iter().map(|key| word(key)).collect::<Vec<_>>().join("\n"),
         Answer::Detached(handle) => handle.to_string(),
         Answer::Help(text) => (*text).into(),
     }

@@ -8,7 +8,7 @@
 use super::syntax::{HELP, Statement};
 use crate::data::{PAGE_ROWS, one_write};
 use anyhow::{Result, bail, ensure};
-use leasehold::{Client, Error, HoldHandle, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
+use leasehold::{Client, Error, Expect, HoldHandle, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
 use std::collections::BTreeSet;
 
 /// A scan's answer is held in memory.
@@ -22,6 +22,7 @@ pub enum Answer {
     Value(Option<Value>),
     Rows(Vec<(Key, Option<Value>)>),
     Keys(Vec<Key>),
+    Group(Option<usize>, Vec<Key>),
     Detached(HoldHandle),
     Extended(std::time::Duration),
     Help(&'static str),
@@ -109,7 +110,8 @@ impl Session {
             (Statement::Resume(handle), _) => self.resume(&handle).await,
             (Statement::Extend(handle, ttl), _) => Ok(Answer::Extended(self.db.extend(handle.parse()?, ttl).await?)),
             (Statement::Held(start, end), _) => held(&self.db, Range { start, end }).await,
-            (Statement::Commit | Statement::Rollback | Statement::Lock(_) | Statement::Detach(_), State::Idle) => {
+            (Statement::Commit | Statement::Rollback | Statement::Detach(_), State::Idle)
+            | (Statement::Lock(_) | Statement::LockFirst(_) | Statement::Unlock(_), State::Idle) => {
                 bail!("no transaction is open: begin one first")
             }
             (Statement::Commit, _) => self.commit().await,
@@ -152,6 +154,14 @@ impl Session {
                 self.state = State::Idle;
                 Ok(Answer::Detached(handle))
             }
+            (Statement::LockFirst(mut groups), State::Open(txn)) => {
+                let offers = groups.iter().map(|group| group.iter().map(|key| (key, Expect::Absent)));
+                let index = txn.lock_first(offers).await?;
+                let keys = index.map(|index| groups.swap_remove(index)).unwrap_or_default();
+                keys.iter().for_each(|key| _ = self.unlocked.remove(key));
+                Ok(Answer::Group(index, keys))
+            }
+            (Statement::Unlock(keys), State::Open(txn)) => Ok(txn.unlock(keys).await.map(|()| Answer::Done)?),
             (Statement::Lock(keys), State::Open(txn)) => {
                 let values = txn.lock(&keys).await?;
                 keys.iter().for_each(|key| _ = self.unlocked.remove(key));

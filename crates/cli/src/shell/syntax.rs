@@ -7,6 +7,9 @@ use std::time::Duration;
 
 pub const HELP: &str = r#"begin [pinned]     start a transaction, which reads the state as of now
 lock KEY...        lock the keys, wait in line if need be, and show their values
+lock-first KEY... | KEY...
+                   lock the first of these groups whose keys are all unlocked and absent
+unlock KEY...      free the keys, and drop their writes
 get KEY            show a value
 put KEY VALUE      write a value
 delete KEY         delete a row
@@ -23,13 +26,29 @@ help               show this
 exit               leave, rolling back an open transaction or giving back a resumed one
 
 Outside a transaction, put, delete, add and take commit at once.
-Locking a newer row moves a transaction forward in time, unless it is pinned or a row that it read has changed.
+Locking a key that a later commit has held moves a transaction forward in time,
+unless it is pinned or a row that it read has changed.
 Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslash as \\."#;
 
 /// `start` is none of the shell's, but SQL's.
 const OPENING_VERBS: [&str; 3] = ["begin", "start", "resume"];
-const OTHER_VERBS: [&str; 13] =
-    ["lock", "get", "put", "delete", "add", "take", "scan", "held", "detach", "extend", "commit", "rollback", "help"];
+const OTHER_VERBS: [&str; 15] = [
+    "lock",
+    "lock-first",
+    "unlock",
+    "get",
+    "put",
+    "delete",
+    "add",
+    "take",
+    "scan",
+    "held",
+    "detach",
+    "extend",
+    "commit",
+    "rollback",
+    "help",
+];
 /// An editor may show these as the end of a line.
 const OTHER_BREAKS: [char; 5] = ['\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'];
 
@@ -39,6 +58,8 @@ pub enum Statement {
         pinned: bool,
     },
     Lock(Vec<Bytes>),
+    LockFirst(Vec<Vec<Bytes>>),
+    Unlock(Vec<Bytes>),
     Get(Bytes),
     Put(Bytes, Bytes),
     Delete(Bytes),
@@ -100,15 +121,22 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
     Ok(Some(match (verb.as_str(), arguments) {
         ("begin", []) => Statement::Begin { pinned: false },
         ("begin", [option]) if option.eq_ignore_ascii_case(b"pinned") => Statement::Begin { pinned: true },
-        ("lock", _) if line.split_ascii_whitespace().any(|word| word == "#") => {
+        ("lock" | "lock-first" | "unlock", _) if line.split_ascii_whitespace().any(|word| word == "#") => {
             bail!("a comment needs a line of its own (write the key # as \\x23)")
         }
-        ("lock", _) if line.contains(OTHER_BREAKS) => {
+        ("lock" | "lock-first" | "unlock", _) if line.contains(OTHER_BREAKS) => {
             bail!(
                 "the line holds a line break other than LF or CR, so it may hide statements (write its bytes as \\xNN)"
             )
         }
         ("lock", [_, ..]) => Statement::Lock(arguments.to_vec()),
+        ("lock-first", _) if arguments.split(|word| word == "|").all(|group| !group.is_empty()) => {
+            // Otherwise `lock-first a b|c d` would lock three keys.
+            let is_glued = line.split_ascii_whitespace().any(|word| word.len() > 1 && word.contains('|'));
+            ensure!(!is_glued, "a | needs a space on each side (write one inside a key as \\x7c)");
+            Statement::LockFirst(arguments.split(|word| word == "|").map(<[_]>::to_vec).collect())
+        }
+        ("unlock", [_, ..]) => Statement::Unlock(arguments.to_vec()),
         ("get", [key]) => Statement::Get(key.clone()),
         ("put", [key, value]) => Statement::Put(key.clone(), value.clone()),
         ("delete", [key]) => Statement::Delete(key.clone()),
@@ -132,7 +160,8 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("begin", _) => bail!("usage: begin [pinned]"),
         ("commit" | "rollback" | "exit" | "quit", _) => bail!("{verb} takes no arguments"),
         ("help" | "?", _) => bail!("usage: help"),
-        ("lock", _) => bail!("usage: lock KEY..."),
+        ("lock" | "unlock", _) => bail!("usage: {verb} KEY..."),
+        ("lock-first", _) => bail!("usage: lock-first KEY... | KEY..."),
         ("get" | "delete", _) => bail!("usage: {verb} KEY"),
         ("put", _) => bail!("usage: put KEY VALUE (quote a value that has spaces)"),
         ("add" | "take", _) => bail!("usage: {verb} KEY N"),
@@ -234,6 +263,10 @@ mod tests {
             "commit now",
             "lock",
             "frob",
+            "unlock",
+            "lock-first",
+            "lock-first a |",
+            "lock-first a b|c d",
             "add k 1,000",
             "take k -1",
         ] {

@@ -1,16 +1,21 @@
-# Ann's start timestamp moves while she holds the seat, and its shard hears nothing of that, nor of the oracle.
+# Ann's start timestamp moves while she holds the seat. Its shard hears nothing of that, and Bob's commit is already on its way.
 ann: lock order/1
 ann: lock seat/1
 bob: lock seat/2
-cut seat from meta
-advance 300ms
+bob: put seat/1 bob
+hold bob's commit to seat
+bob: commit
+cut seat from meta account order
+advance 100ms
 cat: put account/1 cat
 cat: commit
 ann: lock account/1
+pause meta
+pause bob
 ann: unlock seat/1
-bob: put seat/1 bob
-bob: commit
-advance 3s
+deliver
+advance 2500ms
+resume bob
 ann: get seat/1
 ---
 ann: holds order/1=free

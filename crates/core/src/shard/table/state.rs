@@ -198,14 +198,13 @@ impl State {
         });
     }
 
-    /// Takes from the hold the keys that its resumer has unlocked for good.
+    /// Takes from the hold the keys that its resumer has unlocked. It inherits those that were locked again.
     fn disinherit(&mut self, resumer: TxnId, hold: TxnId) {
         let (Some(from), Some(to)) = (self.table.get(resumer), self.table.get(hold)) else { return };
-        let mut gone: FxHashSet<&[u8]> = from.locks.unlocked().collect();
+        let gone: FxHashSet<&[u8]> = from.locks.unlocked().collect();
         if gone.is_empty() {
             return;
         }
-        from.locks.from(0).filter(|(_, lock)| !lock.is_released()).for_each(|(_, lock)| _ = gone.remove(&*lock.key));
         let locks = to.locks.from(0).filter(|(_, lock)| gone.contains(&*lock.key));
         let numbers = Vec::from_iter(locks.map(|(number, _)| number as u32));
         self.table.edit(hold, |edit| edit.release(&numbers));
