@@ -1,4 +1,4 @@
-# `status` said "catching up" of a group that had no leader (fixed; the wait itself is open)
+# `status` said "catching up" of a group that had no leader, and the wait was needless
 
 **Found by** the independent tester of the last recorded check, in one run of 71. A wiped node had just got the meta group's snapshot, four entries short, when its sender's machine was rebooted.
 The group then stayed down for the last 90 s of the run. `status` said that the first node was catching up, not that it waited for an operator, although it did advise `accept-risk`.
@@ -15,13 +15,14 @@ which hid the cause in the same way. Only words change. The wiped replica does n
 
 **Tests.** `a_replica_without_a_leader_does_not_say_that_it_is_catching_up` and `a_group_that_is_down_names_the_replica_that_an_operator_can_help`.
 
-## Open: this wait could be avoided
+## The wait could be avoided
 
-The argument is on paper. The wiped replica heard both others while they had proof, so it knows how new a log must be to hold all that it has forgotten. If the rebooted disk's log is that new, and as new as the
-other two, nothing is missing. But a report says only that the wiped disk is bad. It could carry that bound, and count as proof for a log that reaches it.
+The wiped replica heard both others while they had proof, so it knows how new a log must be to hold all that it has forgotten. If the rebooted disk's log is that new, and as new as the
+other two, nothing is missing. But a report said only that the wiped disk is bad. It now carries that bound, and counts as proof if the asker's log or a reported one reaches it.
 
-That changes whom a replica trusts, and was not tried. The wait loses nothing, and `accept-risk --intact` on the rebooted node ends it.
-`a_leader_that_boots_while_it_refills_a_replica_needs_no_operator` is expected to fail.
+I first meant to add the bound to the asker's floor and always go on. A rebooted disk that really is old would then wait for a log that nobody has, without asking for an operator.
+
+`a_leader_that_boots_while_it_refills_a_replica_needs_no_operator` shows the fix. The test of the wording now boots on an old copy, so it also shows that such a one still waits.
 
 **Advice that costs more than it must.** With an old disk beside two rebooted machines, an independent tester saw `status` advise plain `accept-risk` on the old disk's node. That lost no row in two tries,
 but it ends holds, consumers and continuous backups, which the manual's `--intact` on the rebooted nodes does not. It was left as it is.

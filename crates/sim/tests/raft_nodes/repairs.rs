@@ -600,18 +600,22 @@ fn an_old_disk_stays_old_after_a_repair_that_gave_nothing_up() {
 }
 
 /// Only node 1 has the last entry. Its machine boots when node 2, which was emptied, has just installed a snapshot.
-fn boot_while_refilling() -> Cluster {
+fn boot_while_refilling(on_an_old_copy: bool) -> Cluster {
     let mut cluster = Cluster::new(18);
     sell_many(&mut cluster, "sold", 60);
     assert_eq!(cluster.leader(SHARD), Some(1));
     cluster.wipe(2);
     cluster.wait_for(2_000, |cluster| cluster.replica(2, SHARD).is_some());
     cluster.cuts = vec![(1, 3)];
+    let copy = cluster.host(1).disk.medium().folder.clone();
     let uncommitted = cluster.writing("unanswered");
     cluster.send(1, SHARD, uncommitted);
     cluster.wait_for(2_000, |cluster| cluster.replica(2, SHARD).is_some_and(|it| it.applied > 0));
     assert!(cluster.replica(2, SHARD).unwrap().waiting.unwrap().contains("it is catching up to entry"));
     power_off(&mut cluster, 1);
+    if on_an_old_copy {
+        cluster.host(1).disk.medium().folder = copy;
+    }
     cluster.in_flight.clear();
     cluster.cuts.clear();
     cluster.start(1);
@@ -622,7 +626,7 @@ fn boot_while_refilling() -> Cluster {
 #[test]
 fn a_replica_without_a_leader_does_not_say_that_it_is_catching_up() {
     for intact in [false, true] {
-        let mut cluster = boot_while_refilling();
+        let mut cluster = boot_while_refilling(true);
         let [booted, emptied] = [1, 2].map(|id| cluster.replica(id, SHARD).unwrap().waiting.unwrap());
         assert!(booted.ends_with("it waits for an operator"), "{booted}");
         assert!(emptied.contains("it needs a leader to catch up"), "{emptied}");
@@ -634,9 +638,11 @@ fn a_replica_without_a_leader_does_not_say_that_it_is_catching_up() {
 
 /// Node 2 knows how new a log must be to have all that it has forgotten, and the log of node 1 is that new.
 #[test]
-#[should_panic(expected = "the shard waits for an operator")]
 fn a_leader_that_boots_while_it_refills_a_replica_needs_no_operator() {
-    assert!(boot_while_refilling().leader(SHARD).is_some(), "the shard waits for an operator");
+    let mut cluster = boot_while_refilling(false);
+    assert!(cluster.leader(SHARD).is_some(), "the shard waits for an operator");
+    await_agreement(&mut cluster, &[1, 2, 3]);
+    assert_eq!(count(&mut cluster, "sold"), 60);
 }
 
 /// Each round loses two disks, repairs, sells, and brings one of the two back.

@@ -12,7 +12,8 @@
 //! before the restart. Whoever has reported tells of the restart in every later message, its acknowledgements too. The leader
 //! then forgets all that the replica has said, and ignores what is still on its way. So the leader can stay.
 //!
-//! If one disk is known to be bad and a second lacks proof, a commit may have been on those alone. Both replicas wait.
+//! If one disk is known to be bad and a second lacks proof, a commit may have been on those alone. Both replicas wait,
+//! unless the first had rejoined already, and some log is as new as the best that it heard of then.
 //!
 //! An operator can end a wait, which begins a *repair*: the group goes on from the best log that answers, a learner's too.
 //! It leaps past every term that the missing disks can have used. So if one comes back, its log loses every election, and
@@ -176,8 +177,11 @@ impl Recovery {
         if voters.is_empty() {
             voters.extend(own.listed);
         }
+        let logs = newest.voters.iter().filter_map(|id| Some(reports.get(id)?.log));
+        let best = logs.fold(own.log, LogEnd::max);
+        let lacks_nothing = |it: &Report| it.gave_up || it.floor.is_some_and(|floor| best >= floor);
+        let reported = |id| reports.get(&id).map(|it| if lacks_nothing(it) { RecoveryState::Proven } else { it.disk });
         // Any change that made it a voter would be in the log of one of a majority.
-        let reported = |id| reports.get(&id).map(|it| if it.gave_up { RecoveryState::Proven } else { it.disk });
         let sound = |id: &&NodeId| reported(**id).is_some_and(|disk| disk != RecoveryState::Bad);
         if !voters.contains(&own.id) && newest.voters.iter().filter(sound).count() >= newest.majority() {
             return Ok(());
@@ -351,13 +355,13 @@ impl Consensus {
     pub(super) fn report(&mut self, io: &mut Io, to: NodeId, nonce: u64) {
         let (write, term) = (self.persist(io), self.term());
         let Membership { current: mut members, proposed, .. } = self.members.clone();
-        let Recovery { state: disk, gave_up, .. } = self.recovery;
+        let Recovery { state: disk, gave_up, floor, .. } = self.recovery;
         if gave_up {
             // The asker must still hear all whom this replica knows of.
             let own = Own { id: io.id, term, log: self.log_end(), members: &self.members, listed: &[] };
             members = self.recovery.newest_members(&own).clone();
         }
-        let report = Report { term, log: self.log_end(), disk, gave_up, members, proposed };
+        let report = Report { term, log: self.log_end(), disk, gave_up, floor, members, proposed };
         let body = Body::Report { nonce, report: Box::new(report) };
         self.outbox.extend(self.stable.hold(&io.wal, write, Outgoing { to, term, body }));
     }
@@ -433,6 +437,7 @@ mod tests {
             log: LogEnd { term: 1, index },
             disk: RecoveryState::Proven,
             gave_up: false,
+            floor: None,
             members,
             proposed: Vec::new(),
         };
@@ -466,6 +471,7 @@ mod tests {
                 log,
                 disk: RecoveryState::Proven,
                 gave_up: false,
+                floor: None,
                 members: members.clone(),
                 proposed: vec![],
             };
@@ -487,7 +493,15 @@ mod tests {
         recovery.hear(
             3,
             recovery.nonce,
-            Report { term: 5, log, disk: RecoveryState::Proven, gave_up: false, members, proposed: vec![] },
+            Report {
+                term: 5,
+                log,
+                disk: RecoveryState::Proven,
+                gave_up: false,
+                floor: None,
+                members,
+                proposed: vec![],
+            },
         );
         assert!(matches!(recovery.weigh(&own), Err(Lack::Answers(nodes)) if nodes == [2]));
     }

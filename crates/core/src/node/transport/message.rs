@@ -322,6 +322,8 @@ pub(in crate::node) struct Report {
     pub disk: RecoveryState,
     /// An operator has ended its wait, and one word is enough for the whole group.
     pub gave_up: bool,
+    /// Once it has rejoined: a log this new has all that its disk may have lost.
+    pub floor: Option<LogEnd>,
     pub members: Members,
     pub proposed: Vec<Members>,
 }
