@@ -30,6 +30,8 @@ const MAILED_CALLS_MICROS: u64 = 2_000;
 const TRANSFER_MICROS: u64 = 2_000_000;
 /// After the leaders have been transferred, clients still have to hear of the new ones.
 const LINGER_MICROS: u64 = 100_000;
+/// How long a node whose machine is shutting down waits for its peers to take its receipts.
+const RECEIPT_MICROS: u64 = 1_000_000;
 
 pub struct Reactor {
     number: usize,
@@ -222,7 +224,7 @@ impl Reactor {
         ahead.set_shed(node.shed());
     }
 
-    /// Transfers its groups' leaders, and waits for the other reactors to do the same.
+    /// Transfers its groups' leaders, leaves receipts if the machine stops too, and waits for the other reactors to do the same.
     fn may_exit(&mut self, now: u64) -> bool {
         let node = &mut self.intake.node;
         let exit_at = self.exit_at.get_or_insert_with(|| {
@@ -236,7 +238,12 @@ impl Reactor {
         if !self.shared.leading.iter().any(|leading| leading.load(SeqCst)) {
             *exit_at = (now + LINGER_MICROS).min(*exit_at);
         }
-        now >= *exit_at
+        if now < *exit_at || !self.shared.machine_stops.load(SeqCst) {
+            return now >= *exit_at;
+        }
+        node.give_receipts();
+        self.shared.owes_receipts[self.number].store(!node.receipts_kept(), SeqCst);
+        now >= *exit_at + RECEIPT_MICROS || !self.shared.owes_receipts.iter().any(|owes| owes.load(SeqCst))
     }
 
     fn report(&self) -> Report {

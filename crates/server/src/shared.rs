@@ -36,6 +36,10 @@ pub struct Shared {
     pub stop: Arc<AtomicBool>,
     /// Each reactor that still leads a group that another node could take.
     pub leading: Vec<AtomicBool>,
+    /// Its machine is shutting down too.
+    pub machine_stops: Arc<AtomicBool>,
+    /// Each reactor whose receipts have yet to reach their holders then.
+    pub owes_receipts: Vec<AtomicBool>,
     pub work: Work,
     /// How long calls wait for the first reactor, which is where mailed ones come from.
     pub front_wait: AtomicU64,
@@ -54,6 +58,8 @@ impl Shared {
             histograms: Histograms::default(),
             stop: Arc::default(),
             leading: polls.iter().map(|_| true.into()).collect(),
+            machine_stops: Arc::default(),
+            owes_receipts: polls.iter().map(|_| true.into()).collect(),
             work: polls.iter().map(|_| 0.into()).collect(),
             front_wait: 0.into(),
             synced: 0.into(),

@@ -38,6 +38,7 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
         "fault: bad disk",
         "fault: power loss",
         "fault: relapse",
+        "fault: machine shut down",
         "fault: application paused behind a gateway",
         "replicas moved",
         "commits sent through a follower",

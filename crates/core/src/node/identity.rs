@@ -13,7 +13,7 @@ use super::oracle_client::OracleClient;
 use super::reactors::{Place, Share, Stored};
 use super::record::{self, NodeRecord, RecoveryState, ReplicaRecord};
 use super::replica::Replica;
-use super::shared_disk::SharedDisk;
+use super::shared_disk::{SharedDisk, VOID};
 use super::snapshot::Throttle;
 use super::transport::Transport;
 use super::transport::message::Part;
@@ -33,7 +33,7 @@ impl Node {
             Some(bytes) => NodeRecord::decode(bytes)?,
             None => NodeRecord { id: 0, map: ClusterMap::default(), founding: None },
         };
-        let marker = if id == 0 { None } else { disk.marker(map.cluster, id) };
+        let marker = if id == 0 { None } else { disk.marker(map.cluster, id).filter(|marker| *marker != VOID) };
         let (recovery, position) = match (recovered.position, marker) {
             (Some(last), Some(marker)) if last.lineage == marker.lineage && last.sequence >= marker.sequence => {
                 (RecoveryState::Proven, last)

@@ -203,6 +203,20 @@ impl Node {
             .all(|replica| !replica.raft.voting_followers().any(|follower| follower.is_live(self.io.now)))
     }
 
+    /// After [`Node::transfer_leaders`], if the machine is about to boot. Its replicas stop, and each leaves a receipt with a peer.
+    pub fn give_receipts(&mut self) {
+        self.io.leaving = true;
+        for (&group, replica) in &mut self.replicas {
+            replica.raft.give_receipt(&mut self.io);
+            replica.react(&mut self.io);
+            self.woken.push(group);
+        }
+    }
+
+    pub fn receipts_kept(&self) -> bool {
+        !self.replicas.values().any(|replica| replica.raft.awaits_holder())
+    }
+
     fn advance(&mut self, micros: u64) {
         self.io.now = self.io.now.max(micros);
     }

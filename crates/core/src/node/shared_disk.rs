@@ -1,12 +1,15 @@
 //! The one disk that a node's reactors share.
 //!
-//! Invariant: the WAL has their writes in the order in which they were made, and the synced-position marker only advances.
+//! Invariant: the WAL has their writes in the order in which they were made, and the synced-position marker only advances, until it is voided for good.
 
 use super::disk::{Change, ClockSetting, Disk, Entry, LogWrite, Opened, Position, StoreId};
 use crate::rows::StoreError;
 use leasehold_proto::{GroupId, NodeId};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
+
+/// A marker that counts as none. Every write has a higher sequence.
+pub(super) const VOID: Position = Position { lineage: 0, sequence: 0 };
 
 struct Inner {
     disk: Box<dyn Disk>,
@@ -36,6 +39,14 @@ impl SharedDisk {
         if sequence > *marked {
             *marked = sequence;
             disk.set_marker(cluster, node, Position { sequence, ..*last });
+        }
+    }
+
+    /// The next start has no proof, even if the machine does not boot.
+    pub fn void_marker(&self, (cluster, node): (u64, NodeId)) {
+        let Inner { disk, marked, .. } = &mut *self.lock();
+        if std::mem::replace(marked, u64::MAX) != u64::MAX {
+            disk.set_marker(cluster, node, VOID);
         }
     }
 

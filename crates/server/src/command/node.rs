@@ -10,7 +10,7 @@ use leasehold_core::shard::{LockBudget, TableTuning};
 use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
 use leasehold_store::DataFolder;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use socket2::{Domain, Socket, Type};
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
@@ -22,7 +22,7 @@ use std::time::Duration;
 
 const MAX_CONNECTIONS: u64 = 70_000;
 
-/// Run one storage node until SIGTERM
+/// Run one storage node until SIGTERM, or SIGUSR1 if its machine is shutting down
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The node's data folder. It is created if need be
@@ -100,6 +100,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })?;
     signal_hook::flag::register(SIGTERM, shared.stop.clone())?;
     signal_hook::flag::register(SIGINT, shared.stop.clone())?;
+    signal_hook::flag::register(SIGUSR1, shared.machine_stops.clone())?;
+    signal_hook::flag::register(SIGUSR1, shared.stop.clone())?;
 
     let options = leasehold_store::Options { memory_bytes, ..Default::default() };
     let listening = shared.clone();

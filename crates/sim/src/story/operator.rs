@@ -8,6 +8,7 @@
 //! | `skip 48h` | Sets the oracle forward to there, as a restore does |
 //! | `fill NODE` | Its disk is nearly full |
 //! | `stop NODE` | It transfers its groups, as at SIGTERM |
+//! | `shut down NODE` | It also gives receipts, as at SIGUSR1 |
 //! | `await NODE WORDS..` | Lets time pass until the node logs these words |
 //! | `leaders GROUP` | Who has led it, in order |
 //! | `watch GROUP for 2s gaps under 200ms` | Lets time pass, and tells the longest that no replica served |
@@ -48,6 +49,12 @@ impl Story {
             ["stop", who] => {
                 let node = self.node(who);
                 self.world.transfer_leaders(node);
+            }
+            ["shut", "down", who] => {
+                let node = self.node(who);
+                self.world.transfer_leaders(node);
+                self.advance(100 * MS);
+                self.world.give_receipts(node);
             }
             ["await", who, ref text @ ..] => {
                 let node = self.node(who);

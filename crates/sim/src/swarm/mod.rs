@@ -55,6 +55,8 @@ enum Cue {
     AfterBirth(GroupId),
     /// A fault that was drawn earlier, and for how long.
     Strike(Fault, Micros),
+    /// A node's machine shuts down, and is off for so long.
+    ShutDown(NodeId, Micros),
     Relieve(usize),
     Inspect,
 }
@@ -216,6 +218,7 @@ impl Run {
             Cue::Relieve(fault) => self.relieve(fault),
             Cue::Inspect => self.world.inspect(),
             Cue::Strike(fault, lasting) => self.strike_if_possible(fault, lasting),
+            Cue::ShutDown(node, lasting) => self.shut_down(node, lasting),
             _ if self.calm => {}
             Cue::NodeFault => self.node_fault(),
             Cue::Rot => self.rot(),

@@ -175,7 +175,15 @@ impl Run {
                 self.world.transfer_leaders(node);
                 self.pending += 1;
                 let (patience, end) = (self.within(200 * MS), Fault::Crash { node, power: false, damage: None });
-                return self.cues.push(self.world.now + patience, Cue::Strike(end, lasting));
+                if power && self.mix.overlapping && lasting % 2 == 0 {
+                    // It then has to rejoin by its receipts.
+                    let peer = replicas.into_iter().filter(|&peer| peer != node).choose(&mut self.world.rng);
+                    let cut = peer.map(|peer| self.cut(Host::Node(peer), nodes));
+                    let longer = lasting + self.within(3 * SECOND);
+                    cut.into_iter().for_each(|cut| self.strike(cut, longer));
+                }
+                let cue = if power { Cue::ShutDown(node, lasting) } else { Cue::Strike(end, lasting) };
+                return self.cues.push(self.world.now + patience, cue);
             }
             NodeFault::PowerLoss => Fault::Crash { node, power: true, damage: None },
             NodeFault::Kill | NodeFault::Blackout | NodeFault::BadDisk | NodeFault::Move | NodeFault::Rot => {
@@ -209,6 +217,17 @@ impl Run {
             NodeFault::StallStores => Fault::StallStores(node),
         };
         self.strike(fault, lasting);
+    }
+
+    /// The copy is of the folder that its receipts vouch for, so that a later fault may bring just that one back.
+    pub(super) fn shut_down(&mut self, node: NodeId, lasting: Micros) {
+        if self.world.status(node).is_none() {
+            return self.pending -= 1;
+        }
+        self.world.give_receipts(node);
+        self.world.back_up(node);
+        let (after, power) = (self.within(60 * MS), self.world.rng.random_ratio(3, 4));
+        self.cues.push(self.world.now + after, Cue::Strike(Fault::Crash { node, power, damage: None }, lasting));
     }
 
     fn estrange(&mut self, replicas: &[NodeId]) {

@@ -222,6 +222,17 @@ impl World {
         self.server(node).node.as_mut().expect("it runs").each(leasehold_core::node::Node::transfer_leaders);
     }
 
+    /// Tells a running node that its machine is shutting down. It takes no further part, so it must then be ended.
+    pub fn give_receipts(&mut self, node: NodeId) {
+        self.note(format_args!("! n{node} gives receipts"));
+        self.findings.tally.count("fault: machine shut down");
+        self.timeline.add(Trouble::Node(node), Spell { from: self.now, until: self.now + RECOVERY });
+        let server = self.server(node);
+        server.copies.doubted = true;
+        server.node.as_mut().expect("it runs").each(leasehold_core::node::Node::give_receipts);
+        self.wake_soon(Host::Node(node));
+    }
+
     pub fn jump_clock(&mut self, host: Host, by: Micros) {
         self.note(format_args!("! the clock of {host} jumps {by} us"));
         self.findings.tally.count("fault: clock jump");

@@ -132,6 +132,11 @@ impl Incarnations {
         }
     }
 
+    /// The latest that it knows of a replica, which may be itself.
+    pub fn of(&self, id: NodeId) -> Incarnation {
+        if id == self.id { self.own } else { find(&self.peers, id) }
+    }
+
     pub fn is_accepted(&self) -> bool {
         self.accepted
     }

@@ -20,6 +20,7 @@ mod lag;
 mod log;
 mod members;
 mod read_index;
+mod receipt;
 mod receive;
 mod recovery;
 mod refound;
@@ -31,6 +32,7 @@ pub(super) use birth::Founders;
 pub(super) use catch_up::Reader;
 pub(super) use incarnation::Known;
 pub(super) use log::{Log, size};
+pub(super) use receipt::Receipt;
 
 use super::disk::{Change, Entry, StoreId};
 use super::io::Io;
@@ -46,6 +48,7 @@ use members::Membership;
 use raft::eraftpb::{ConfState, HardState, Message, MessageType};
 use raft::{Raft, RaftState, StateRole};
 use read_index::ReadIndex;
+use receipt::Receipts;
 use recovery::Recovery;
 use stable::Stable;
 use std::collections::VecDeque;
@@ -104,6 +107,7 @@ pub(super) struct Consensus {
     complaints: Complaints,
     read_index: ReadIndex,
     recovery: Recovery,
+    receipts: Receipts,
     incarnations: Incarnations,
     /// The other members, while it leads.
     followers: Vec<Follower>,
@@ -136,6 +140,7 @@ impl Consensus {
             complaints: Complaints::default(),
             read_index: ReadIndex::default(),
             recovery: Recovery::new(recovery, risked, &mut io.rng),
+            receipts: Receipts::default(),
             incarnations: Incarnations::new(io.id, incarnations),
             followers: Vec::new(),
             everyone: 0,
@@ -253,6 +258,7 @@ impl Consensus {
 
     pub fn tick(&mut self, io: &mut Io, heartbeat: bool) {
         self.tick_recovery(io);
+        self.tick_receipt(io);
         self.tick_election(io);
         if self.is_leader() {
             self.tick_leader(io, heartbeat);

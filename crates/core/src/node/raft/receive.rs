@@ -18,6 +18,8 @@ impl Consensus {
         match body {
             Body::AskReport { nonce } => self.report(io, from, nonce),
             Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
+            Body::Receipt(receipt) => self.hear_receipt(from, *receipt),
+            Body::ReceiptKept => self.hear_receipt_kept(),
             Body::Superseded => {}
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),

@@ -6,7 +6,8 @@
 //! It takes no part until every other voter has reported its term and its log. Whatever it
 //! acknowledged is in one of those logs, and whoever it voted for has one of those terms. So it rejoins
 //! in the highest, with its vote spent, and later votes only for a log as new as the best. Its record says "unproven"
-//! until its own log is that new, so a restart in between makes it ask again.
+//! until its own log is that new, so a restart in between makes it ask again. One report is enough if it has a
+//! [receipt](super::receipt) that matches the disk.
 //!
 //! A report misses the entries that reach its sender afterwards, so none of those may commit by an acknowledgement from
 //! before the restart. Whoever has reported tells of the restart in every later message, its acknowledgements too. The leader
@@ -61,6 +62,7 @@ pub(super) struct Recovery {
     nonce: u64,
     reports: BTreeMap<NodeId, Report>,
     ask_at: u64,
+    asked: u64,
     /// How often it has asked since each replica last answered.
     unanswered: BTreeMap<NodeId, u64>,
     /// What an operator has accepted, should it need that.
@@ -92,8 +94,21 @@ enum Lack {
 impl Recovery {
     pub fn new(state: RecoveryState, risked: u64, rng: &mut SmallRng) -> Recovery {
         let (floor, nonce) = ((state == RecoveryState::Proven).then(LogEnd::default), rng.random());
-        let (reports, ask_at, unanswered, consent, give_up_at, gave_up, recorded_in) = Default::default();
-        Recovery { state, risked, floor, nonce, reports, ask_at, unanswered, consent, give_up_at, gave_up, recorded_in }
+        let (reports, ask_at, asked, unanswered, consent, give_up_at, gave_up, recorded_in) = Default::default();
+        Recovery {
+            state,
+            risked,
+            floor,
+            nonce,
+            reports,
+            ask_at,
+            asked,
+            unanswered,
+            consent,
+            give_up_at,
+            gave_up,
+            recorded_in,
+        }
     }
 
     pub fn state(&self) -> RecoveryState {
@@ -145,7 +160,7 @@ impl Recovery {
     /// If it is time to ask again: the members that the reports have named.
     fn ask(&mut self, now: u64) -> Option<BTreeSet<NodeId>> {
         (now >= self.ask_at).then(|| {
-            self.ask_at = now + HEARTBEAT;
+            (self.ask_at, self.asked) = (now + HEARTBEAT, self.asked + 1);
             self.unanswered.values_mut().for_each(|count| *count += 1);
             self.reports.values().flat_map(|report| report.members.all()).collect()
         })
@@ -166,6 +181,13 @@ impl Recovery {
     fn newest_members<'a>(&'a self, own: &Own<'a>) -> &'a Members {
         let members = self.memberships(own).map(|(members, _)| members);
         members.max_by_key(|members| members.index).expect("some log is the best")
+    }
+
+    /// Only once the third voter has had time to answer, since that one too should record this start.
+    fn has_receipt(&self, own: &Own) -> bool {
+        let mut receipts = self.reports.values().filter_map(|report| report.receipt);
+        let matches = receipts.any(|receipt| receipt.log == own.log && receipt.term <= own.term);
+        matches && self.state == RecoveryState::Unproven && self.asked > LAST_CALL / HEARTBEAT
     }
 
     /// Whether the reports cover all that it can have acknowledged as a voter.
@@ -192,7 +214,9 @@ impl Recovery {
         let one_is_bad = doubted.iter().any(|&id| disk(id) == Some(RecoveryState::Bad));
         let silent: Vec<NodeId> =
             voters.iter().copied().filter(|id| *id != own.id && !reports.contains_key(id)).collect();
-        if one_is_bad && doubted.len() >= voters.len().min(2) {
+        if self.has_receipt(own) {
+            Ok(())
+        } else if one_is_bad && doubted.len() >= voters.len().min(2) {
             Err(Lack::GoodDisks(doubted))
         } else if !silent.is_empty() {
             Err(Lack::Answers(silent))
@@ -282,7 +306,7 @@ impl Recovery {
 impl Consensus {
     /// Whether it votes, and answers leaders.
     pub fn takes_part(&self) -> bool {
-        self.recovery.floor.is_some()
+        self.recovery.floor.is_some() && !self.receipts.has_given()
     }
 
     /// Its term, if it cannot have forgotten a vote in a later one. Who asks for that is no peer, and cannot fence it.
@@ -303,6 +327,7 @@ impl Consensus {
     /// Returns whether to act on the message.
     pub fn hear_incarnations(&mut self, io: &mut Io, from: NodeId, gossip: &Known, body: &Body) -> bool {
         let News { restarted, superseded, fenced } = self.incarnations.hear(&io.wal, from, gossip);
+        self.receipts.last_heard = from;
         restarted.into_iter().for_each(|id| self.forget_peer(io, id));
         if superseded {
             self.start_over(io);
@@ -317,6 +342,7 @@ impl Consensus {
     fn forget_peer(&mut self, io: &mut Io, id: NodeId) {
         self.stable.changed = true;
         self.recovery.reports.remove(&id);
+        self.receipts.restarted(id);
         self.forget_follower(id);
         if self.leader().is_none() && self.raft.prs().votes().contains_key(&id) {
             self.become_follower(io, self.term(), 0);
@@ -361,7 +387,8 @@ impl Consensus {
             let own = Own { id: io.id, term, log: self.log_end(), members: &self.members, listed: &[] };
             members = self.recovery.newest_members(&own).clone();
         }
-        let report = Report { term, log: self.log_end(), disk, gave_up, floor, members, proposed };
+        let receipt = self.receipt_for(to);
+        let report = Report { term, log: self.log_end(), disk, gave_up, floor, receipt, members, proposed };
         let body = Body::Report { nonce, report: Box::new(report) };
         self.outbox.extend(self.stable.hold(&io.wal, write, Outgoing { to, term, body }));
     }
@@ -438,6 +465,7 @@ mod tests {
             disk: RecoveryState::Proven,
             gave_up: false,
             floor: None,
+            receipt: None,
             members,
             proposed: Vec::new(),
         };
@@ -472,6 +500,7 @@ mod tests {
                 disk: RecoveryState::Proven,
                 gave_up: false,
                 floor: None,
+                receipt: None,
                 members: members.clone(),
                 proposed: vec![],
             };
@@ -499,6 +528,7 @@ mod tests {
                 disk: RecoveryState::Proven,
                 gave_up: false,
                 floor: None,
+                receipt: None,
                 members,
                 proposed: vec![],
             },

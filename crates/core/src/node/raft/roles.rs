@@ -64,7 +64,7 @@ impl Consensus {
 
     pub(super) fn asked_for_vote(&mut self, io: &mut Io, ballot: Ballot) {
         let Ballot { from, term, pre, log } = ballot;
-        if self.election.ignores(io.now, ballot, &self.voter()) || !self.recovery.allows(log) {
+        if self.election.ignores(io.now, ballot, &self.voter()) || !self.recovery.allows(log) || !self.takes_part() {
             return;
         }
         let kind = if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };

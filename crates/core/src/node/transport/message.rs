@@ -7,7 +7,7 @@ use crate::node::exec::Reading;
 use crate::node::holes::Batch;
 use crate::node::map_history::MapDelta;
 use crate::node::mend;
-use crate::node::raft::Known;
+use crate::node::raft::{Known, Receipt};
 use crate::node::record::{LogEnd, Members, RecoveryState};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -235,6 +235,9 @@ pub(in crate::node) enum Body {
         nonce: u64,
         report: Box<Report>,
     },
+    /// The sender's machine is shutting down.
+    Receipt(Box<Receipt>),
+    ReceiptKept,
     LeaseHeartbeat(Box<LeaseHeartbeat>),
     /// From a leader that has many calls: what its successor should start from.
     Ways {
@@ -324,6 +327,8 @@ pub(in crate::node) struct Report {
     pub gave_up: bool,
     /// Once it has rejoined: a log this new has all that its disk may have lost.
     pub floor: Option<LogEnd>,
+    /// What the asker left with it just before this start.
+    pub receipt: Option<Receipt>,
     pub members: Members,
     pub proposed: Vec<Members>,
 }

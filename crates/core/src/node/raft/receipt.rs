@@ -1,0 +1,117 @@
+//! Lets a replica come back from an orderly reboot with the help of one peer, where it would otherwise need both.
+//!
+//! Invariant: a receipt is shown only to a replica that has acknowledged nothing, and given no vote, since it gave it.
+//!
+//! A boot takes the marker, which proves a disk current. So before its machine shuts down, a replica stops taking part for good,
+//! and leaves its term and the end of its log with one peer. If its disk has just that after the boot, it has lost nothing.
+//!
+//! The node first voids its marker. So its next start lacks proof, and takes part only after the holder has heard of it. The
+//! holder shows the receipt to that one start, and drops it at the next. A second holder could miss a start, so there is none.
+//! The holder keeps it in memory, where an old disk cannot bring it back.
+
+use super::Consensus;
+use super::incarnation::Incarnation;
+use crate::node::io::Io;
+use crate::node::record::LogEnd;
+use crate::node::transport::message::Body;
+use leasehold_proto::NodeId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) struct Receipt {
+    pub(super) term: u64,
+    pub(super) log: LogEnd,
+    /// The index of the giver's members. Under others, it might have rejoined without the holder.
+    members: u64,
+    /// As the giver has recorded it.
+    holder: Incarnation,
+}
+
+struct Held {
+    receipt: Receipt,
+    /// How many starts of the giver it has heard of since.
+    starts: u64,
+}
+
+struct Given {
+    to: NodeId,
+    receipt: Receipt,
+    /// The WAL write with all that it says.
+    write: u64,
+    is_kept: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Receipts {
+    held: BTreeMap<NodeId, Held>,
+    given: Option<Given>,
+    /// The peer whose message came last.
+    pub last_heard: NodeId,
+}
+
+impl Receipts {
+    pub fn has_given(&self) -> bool {
+        self.given.is_some()
+    }
+
+    pub fn restarted(&mut self, giver: NodeId) {
+        self.held.entry(giver).and_modify(|held| held.starts += 1);
+    }
+}
+
+impl Consensus {
+    /// Whether it has proof, and the same two other voters for as far as its log goes.
+    fn is_settled_with(&self, peer: NodeId) -> bool {
+        let voters = &self.members().voters;
+        let are_voters = voters.len() == 3 && voters.contains(&self.raft.id) && voters.contains(&peer);
+        self.recovery.is_proven() && are_voters && self.members.proposed.is_empty()
+    }
+
+    /// Its machine is shutting down. If it can give a receipt, it takes no further part.
+    pub fn give_receipt(&mut self, io: &mut Io) {
+        let to = self.leader().filter(|&leader| leader != io.id).unwrap_or(self.receipts.last_heard);
+        if self.receipts.has_given() || !self.is_settled_with(to) {
+            return;
+        }
+        io.disk.void_marker((io.map.cluster, io.id));
+        self.resign(io, "its machine is shutting down");
+        self.become_follower(io, self.term(), 0);
+        let (write, holder) = (self.persist(io), self.incarnations.of(to));
+        let receipt = Receipt { term: self.term(), log: self.log_end(), members: self.members().index, holder };
+        self.receipts.given = Some(Given { to, receipt, write, is_kept: false });
+    }
+
+    pub fn awaits_holder(&self) -> bool {
+        self.receipts.given.as_ref().is_some_and(|given| !given.is_kept)
+    }
+
+    pub(super) fn tick_receipt(&mut self, io: &Io) {
+        if let Some(Given { to, receipt, write, is_kept: false }) = self.receipts.given
+            && io.wal.is_synced(write)
+            && self.recovery.is_proven()
+        {
+            self.send(to, Body::Receipt(Box::new(receipt)));
+        }
+    }
+
+    /// It answers even if it has no use for the receipt, so that the giver need not wait.
+    pub(super) fn hear_receipt(&mut self, giver: NodeId, receipt: Receipt) {
+        if self.recovery.is_proven() {
+            self.receipts.held.insert(giver, Held { receipt, starts: 0 });
+        }
+        self.send(giver, Body::ReceiptKept);
+    }
+
+    pub(super) fn hear_receipt_kept(&mut self) {
+        self.receipts.given.iter_mut().for_each(|given| given.is_kept = true);
+    }
+
+    /// For a report to `giver`.
+    pub(super) fn receipt_for(&self, giver: NodeId) -> Option<Receipt> {
+        let Held { receipt, .. } = self.receipts.held.get(&giver).filter(|held| held.starts == 1)?;
+        let is_unchanged =
+            (receipt.members, receipt.holder) == (self.members().index, self.incarnations.of(self.raft.id));
+        (is_unchanged && self.is_settled_with(giver)).then_some(*receipt)
+    }
+}
