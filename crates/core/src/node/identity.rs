@@ -129,6 +129,7 @@ impl Node {
             orphans: Vec::new(),
             maps: Default::default(),
             early: Default::default(),
+            followed: None,
             next_tick: micros,
             next_heartbeat: micros,
             next_greeting: micros,
@@ -217,6 +218,8 @@ impl Node {
 
     /// The map lists a replica before its group counts on it, and until its group no longer does.
     pub(super) fn follow(&mut self, Share { id, map, replicas, orphans }: Share) {
+        let unborn =
+            std::mem::replace(&mut self.followed, (id != 0).then_some(map.layout)).unwrap_or(map.layout)..map.layout;
         (self.io.id, self.io.map) = (id, map);
         self.orphans.extend(orphans.into_iter().map(|store| (0, store)));
         replicas.into_iter().for_each(|(group, record, last_index)| self.add_replica(group, record, last_index));
@@ -227,7 +230,9 @@ impl Node {
             let listed = self.io.map.replicas(group).contains(&self.io.id);
             // A planned child comes from its parent.
             if listed && !self.replicas.contains_key(&group) && self.io.map.planned() != Some(group) {
-                self.add_replica(group, ReplicaRecord::empty(), None);
+                // Its split has ended without this node, which has then lost nothing. Its peers say so if it has.
+                let recovery = if unborn.contains(&group) { RecoveryState::Unproven } else { RecoveryState::Bad };
+                self.add_replica(group, ReplicaRecord { recovery, ..ReplicaRecord::empty() }, None);
             } else if !listed
                 && !self.replicas.get(&group).is_some_and(|replica| replica.raft.is_member_after(&self.io))
                 && let Some(replica) = self.replicas.remove(&group)

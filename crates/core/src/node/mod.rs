@@ -98,6 +98,8 @@ pub struct Node {
     orphans: Vec<(u64, StoreId)>,
     maps: map_history::MapHistory,
     early: split::Early,
+    /// The layout of the last map that it has made its replicas follow.
+    followed: Option<Layout>,
     next_tick: u64,
     next_heartbeat: u64,
     next_greeting: u64,

@@ -269,6 +269,18 @@ fn a_split_ends_without_a_dead_replica_which_is_then_rebuilt() {
     assert_whole(&mut cluster, 1);
 }
 
+#[test]
+fn a_node_that_has_missed_a_whole_split_and_a_reboot_of_another_need_no_operator() {
+    let mut cluster = loaded(9);
+    plan(&mut cluster, 2);
+    cluster.kill(3);
+    await_end(&mut cluster, 1, 2);
+    cluster.kill(2);
+    cluster.host(2).disk.medium().tmpfs = Default::default();
+    (2..=3).for_each(|id| cluster.start(id));
+    assert_whole(&mut cluster, 1);
+}
+
 /// The child's third replica never hears of the row, and the leader is then cut off. Only the old disk could make a majority.
 #[test]
 fn a_child_that_is_born_again_on_an_old_disk_is_not_trusted() {
