@@ -160,6 +160,22 @@ def test_a_consumer_that_ends_in_good_order_gets_only_what_it_had_not_asked_past
     assert next(db.watch(prefix=key, name=key)).writes[0][1] == b"c"
 
 
+def test_closing_on_another_loop_acknowledges_for_a_watch_that_ended_with_its_own(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    async def read() -> None:
+        commits = await job.watch(prefix=key, name=key)
+        assert [(await anext(commits)).writes[0][1] for _ in range(2)] == [b"a", b"b"]
+
+    db.watch(prefix=key, name=key).close()
+    for value in "ab":
+        db.put(key, value)
+    job = leasehold.aio.Client(cluster.gateway)
+    asyncio.run(read())
+    asyncio.run(job.close())
+    assert next(db.watch(prefix=key, name=key)).writes[0][1] == b"b"
+
+
 def test_a_dropped_watch_gives_its_place_back(db: leasehold.Client, key: str) -> None:
     gc.disable()
     try:
@@ -208,8 +224,16 @@ def forgetful(tmp_path: Path) -> Iterator[Cluster]:
 
 
 def consumers(cluster: Cluster) -> list[dict[str, Any]]:
-    status = subprocess.run([BINARY, "status", "--json", "--endpoints", cluster.endpoints], stdout=subprocess.PIPE)
-    return list(json.loads(status.stdout)["consumers"])
+    """Only the meta group's leader lists them, and on a busy machine that may not answer in time."""
+
+    def ask() -> object:
+        argv = [BINARY, "status", "--json", "--endpoints", cluster.endpoints]
+        status.update(json.loads(subprocess.run(argv, stdout=subprocess.PIPE).stdout))
+        return status["meta"]["leader"]
+
+    status: dict[str, Any] = {}
+    eventually(ask)
+    return list(status["consumers"])
 
 
 def test_a_slow_watch_without_a_name_keeps_the_history_after_its_cursor(forgetful: Cluster, spawn: Spawn) -> None:

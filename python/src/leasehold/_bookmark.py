@@ -42,25 +42,22 @@ class Bookmark:
         return None
 
     def flush_later(self) -> None:
-        if self._flushing is None and self in self._gateways.bookmarks:
+        if (self._flushing is None or self._flushing.done()) and self in self._gateways.bookmarks:
             self._flushing = asyncio.create_task(self._flush())
 
     async def flush(self) -> None:
         """It never fails: the name's next run then gets those commits again."""
         self.flush_later()
-        if self._flushing is not None:
-            await asyncio.shield(self._flushing)
+        if self._flushing is not None and not self._flushing.done():
+            await asyncio.wait([self._flushing])
 
     async def _flush(self) -> None:
-        try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_LINGER_SECONDS):
-                    while cursor := self._unreported:
-                        request = pb.AcknowledgeRequest(watch=self._watch, last_commit=cursor)
-                        request.watch.cursor = cursor
-                        if await self.report(request):
-                            break
-                        await asyncio.sleep(0.05 if self._unreported else 0)
-        finally:
-            self._flushing = None
-            self._gateways.bookmarks.discard(self)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_LINGER_SECONDS):
+                while cursor := self._unreported:
+                    request = pb.AcknowledgeRequest(watch=self._watch, last_commit=cursor)
+                    request.watch.cursor = cursor
+                    if await self.report(request):
+                        break
+                    await asyncio.sleep(0.05 if self._unreported else 0)
+        self._gateways.bookmarks.discard(self)
