@@ -30,6 +30,9 @@ the resumer's own verdict says whether it detached, and `EndHold` already checks
 One case is a little worse. A copy of a resume that wakes after its successor has ended takes a turn, and the successor's rollback
 then fails as `already_resumed`. The hold is untouched, and the application resumes it again.
 
+At first `Finish` had the client's whole timeout. A test then failed once: its proxy left a dead connection open, and the rollback waited
+on that. A second resume had been a stream, which begins again on a new connection after 2 s. So `Finish` now does the same.
+
 Only the stream knew a hold's other shards. `Finish` therefore tells all shards that a hold has ended, or `held` would list its seats for up to 10 s.
 
 ## Keep-alive

@@ -374,6 +374,16 @@ def test_a_resumers_rollback_returns_only_once_the_hold_has_ended(
         db.resume(handle)
 
 
+def test_a_resumers_rollback_leaves_a_connection_that_is_stuck(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, timeout=30) as webhook:
+        txn = webhook.resume(paid_hold(db, key, lease=600))
+        proxy.stick()
+        txn.rollback()
+    assert db.held(prefix=key) == []
+
+
 @pytest.mark.parametrize("lost", ["requests", "replies"])
 def test_a_resumers_rollback_after_an_unanswered_commit_ends_the_hold_or_raises(
     cluster: Cluster, db: leasehold.Client, key: str, lost: str

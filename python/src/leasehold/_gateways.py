@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import random
 import weakref
@@ -25,6 +26,8 @@ _shuffle = random.SystemRandom().shuffle
 
 _CLOSE_SECONDS = 1.0
 """How long closing waits for the rollbacks that are under way."""
+_FINISH_PATIENCE = 2.0
+"""Its stream has just failed, so its connection may be stuck while a new one would work."""
 MAY_BE_THE_GATEWAYS = (errors.Unavailable, errors.Overloaded, errors.Forbidden, errors.Incompatible)
 """Errors that another gateway may not give. `Forbidden` is one, since the nodes may refuse a gateway's certificate."""
 _LONGEST_TIMEOUT = 1e8
@@ -121,7 +124,7 @@ class Gateways:
         return answer.left_ms / 1000
 
     async def finish(self, request: pb.FinishRequest) -> pb.Response:
-        return await self._ask("Finish", request, pb.Response)
+        return await self._ask("Finish", request, pb.Response, _FINISH_PATIENCE)
 
     async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> float:
         """Says how soon to do so again. After a failure the next gateway is used."""
@@ -147,16 +150,20 @@ class Gateways:
         task.add_done_callback(self._settling.discard)
         return task
 
-    async def _ask(self, name: str, request: Message, kind: type[Answer]) -> Answer:
-        """Asks each gateway in turn until the timeout. All but the last of a round get half of what is left."""
+    async def _ask(self, name: str, request: Message, kind: type[Answer], patience: float = math.inf) -> Answer:
+        """Asks each gateway in turn until the timeout. All but the last of a round get half of what is left.
+
+        None gets more than `patience`, which doubles with each that has used it up.
+        """
         self.enter()
         deadline = now() + self.timeout
         while True:
             for others in reversed(range(len(self))):
-                channel = self.current()
+                channel, seconds = self.current(), min((deadline - now()) / (2 if others else 1), patience)
                 try:
-                    return await channel.ask(name, request, kind, (deadline - now()) / (2 if others else 1))
+                    return await channel.ask(name, request, kind, seconds)
                 except MAY_BE_THE_GATEWAYS as error:
+                    patience *= 2 if channel.silent else 1
                     self.failed(channel, error)
                     if not others and (not error.transient or now() + 0.05 >= deadline):
                         raise
