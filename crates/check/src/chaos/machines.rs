@@ -59,6 +59,26 @@ pub fn asks_for_an_operator(status: &Value, address: &str) -> bool {
 }
 
 impl Nemesis<'_> {
+    /// The shards that both nodes have go on by `rebooted`'s receipts, and `dead` then finds what they have committed.
+    pub(super) fn reboot(&mut self, dead: usize, rebooted: usize) -> Result<()> {
+        // Beside a disk that is still bad, a boot rightly needs an operator.
+        if self.operator.wait_until_healthy(PATIENCE)?.is_some() {
+            return Ok(());
+        }
+        let dead_from = self.announce("kill", &[dead]);
+        self.cluster.kill(dead);
+        self.sleep(1_000..2_000);
+        let from = self.announce("reboot in order", &[rebooted]);
+        self.cluster.shut_down(rebooted)?;
+        take_markers(&self.cluster.node(rebooted).dir)?;
+        self.sleep(0..2_000);
+        self.cluster.restart(rebooted)?;
+        self.record(FaultKind::Disk, rebooted, from, "rebooted")?;
+        self.sleep(2_000..4_000);
+        self.cluster.restart(dead)?;
+        self.record(FaultKind::Kill, dead, dead_from, "")
+    }
+
     /// Two nodes commit while `mover` is on a second machine. Then `keeper` dies, and `mover` starts on its first again.
     pub(super) fn move_back(&mut self, keeper: usize, mover: usize, behind: usize) -> Result<()> {
         let from = self.announce("kill, and start on a copy of its folder on another machine", &[mover]);

@@ -55,6 +55,8 @@ pub enum NodeFault {
     LoneCopy,
     /// A node moves to another machine, and later starts on the folder that it left on the first
     MoveBack,
+    /// One node is dead while another's machine reboots in order
+    Reboot,
     /// One node comes back empty and another from an old image, until an operator steps in. Only with 3 nodes
     TwoBadDisks,
     /// A node is drained, removed, wiped and added again, while other faults go on. Needs 4 nodes
@@ -156,6 +158,7 @@ impl Nemesis<'_> {
                 nodes.retain(|&node| node != bad_disk);
                 self.move_back(nodes[0], bad_disk, nodes[1])
             }
+            NodeFault::Reboot => self.reboot(nodes[0], nodes[1]),
             NodeFault::TwoBadDisks if nodes.len() == 3 => self.two_bad_disks(nodes[0], nodes[1], nodes[2]),
             NodeFault::TwoBadDisks => Ok(()),
         }
