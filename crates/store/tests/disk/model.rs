@@ -133,8 +133,11 @@ impl StoreModel {
                 let (mut has_lacked, mut until) = (false, NEWEST);
                 for (&at, value) in versions.iter().rev() {
                     let put = puts.next_if(|put| (put.space, &put.key, space.version(&put.value)) == (space, key, at));
-                    assert!(put.is_none_or(|put| put.value == value && !has_lacked), "{key:?} is wrong at {at:?}");
-                    let is_needed = self.retention.needs(at, until) && !expired(value, self.retention.expiry(space));
+                    assert!(put.is_none() || !has_lacked, "{key:?} has {at:?} under a version that is lost");
+                    // Of two puts of a version that no read needs, the later may have been dropped first.
+                    let is_read = self.retention.needs(at, until);
+                    assert!(put.is_none_or(|put| put.value == value || !is_read), "{key:?} is wrong at {at:?}");
+                    let is_needed = is_read && !expired(value, self.retention.expiry(space));
                     (has_lacked, until) = (has_lacked || put.is_none() && is_needed, at);
                 }
                 assert!(!has_lacked || holes.any(|hole| hole.contains(Part::of(space, key), key)), "{key:?} is lost");
