@@ -9,10 +9,11 @@ use super::compactor;
 use super::export::{Rows, hole_in};
 use super::mend::Fetched;
 use super::part::Part;
+use super::quarantine::Quarantine;
 use super::ranges::{Ranges, spanning};
-use super::run;
+use super::run::{self, Run};
 use super::salvage::{Found, Salvage};
-use super::scheduler::Scheduler;
+use super::scheduler::{Scheduler, Shape};
 use super::table::{Residence, Table, TableWriter};
 use super::values::{Pointer, ValueFile};
 use super::version::Version;
@@ -22,8 +23,12 @@ use leasehold_proto::Timestamp;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-/// One find opens no more holes than this. Each has a few tables' lines in the manifest.
-const MAX_HOLES: usize = 32;
+/// One find opens no more holes than this.
+const MAX_HOLES: usize = 1_024;
+
+/// Fetching this much takes as long as one more mend. So from this many holes on, those that are closer become one.
+const MEND_BYTES: u64 = 2 << 20;
+const MANY_HOLES: usize = 8;
 
 const BATCH_BYTES: usize = 64 << 10;
 
@@ -74,7 +79,23 @@ pub fn open_holes(scheduler: &Arc<Scheduler>, part: Part, keys: &Ranges) -> Resu
     }
     scheduler.scrubbing.found.fetch_add(1, SeqCst);
     let caches = &scheduler.tree.site.caches;
-    scheduler.reshape(part, |shape| shape.holes.open(&mut shape.runs, &keys.coarsened(MAX_HOLES), caches))
+    scheduler.reshape(part, |shape| {
+        let damaged = joined_if_dense(shape, keys);
+        shape.holes.open(&mut shape.runs, &damaged, caches)
+    })
+}
+
+/// A lost value file had keys from all over the part.
+fn joined_if_dense(shape: &Shape, keys: &Ranges) -> Ranges {
+    let span = keys.coarsened(1).iter().next().expect("there are some");
+    let count = keys.iter().count() + shape.holes.overlapping(&span).count();
+    let bytes = |run: &Run| run.slice(&span).tables().map(|table| table.summary.bytes_with_values()).sum::<u64>();
+    if count >= MANY_HOLES && shape.runs.iter().map(bytes).sum::<u64>() <= count as u64 * MEND_BYTES {
+        // What is in holes already may be being mended.
+        Ranges::from(span).without(&shape.holes.ranges()).with(keys)
+    } else {
+        keys.coarsened(MAX_HOLES)
+    }
 }
 
 /// With whether it has the newest versions of its run.
@@ -115,13 +136,13 @@ fn replace(scheduler: &Arc<Scheduler>, part: Part, table: &Arc<Table>, is_newest
     })
 }
 
-/// Closes each hole whose remains can be read after all, or have lost only what no read needs any more.
-pub fn heal(scheduler: &Arc<Scheduler>) -> Result<()> {
+/// Closes each `chosen` hole whose remains can be read after all, or have lost only what no read needs any more.
+pub fn heal(scheduler: &Arc<Scheduler>, chosen: impl Fn(Part, &Quarantine) -> bool) -> Result<()> {
     let retention = scheduler.retention.lock().unwrap().clone();
     for part in Part::ALL {
         let mut holes = scheduler.tree.version().holes[part as usize].clone();
         let mut has_expired = false;
-        for hole in holes.0.iter_mut().map(Arc::make_mut) {
+        for hole in holes.0.iter_mut().filter(|hole| chosen(part, hole)).map(Arc::make_mut) {
             has_expired |= compactor::drop_expired(&mut hole.remains, part, &retention, |_| true);
         }
         if has_expired {
@@ -134,7 +155,7 @@ pub fn heal(scheduler: &Arc<Scheduler>) -> Result<()> {
         let version = scheduler.tree.version();
         let rows = |range| Rows::new(&version, Some(&hole_in(part, range)), retention.clone());
         let mut sound = Vec::new();
-        for hole in version.holes[part as usize].0.iter().filter(|hole| !hole.is_bottomless) {
+        for hole in version.holes[part as usize].0.iter().filter(|hole| !hole.is_bottomless && chosen(part, hole)) {
             let mut trial = rows(hole.range.clone())?;
             let mut batches = std::iter::from_fn(|| trial.batch(BATCH_BYTES).transpose());
             let failure =

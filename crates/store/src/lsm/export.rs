@@ -105,12 +105,14 @@ impl Rows {
             let is_wanted = |part: &Part| part.space() == space && range.is_none_or(|hole| hole.part == *part);
             for part in Part::ALL.into_iter().filter(is_wanted) {
                 cursors.extend(version.runs[part as usize].iter().flat_map(|run| run.salvage(part, bounds.as_ref())));
-                for hole in &version.holes[part as usize].0 {
+                let all = &version.holes[part as usize];
+                for hole in all.from(bounds.as_ref().map_or(&[][..], |it| &it.start)) {
                     let within = bounds.as_ref().map_or(hole.range.clone(), |it| ranges::overlap(it, &hole.range));
-                    if !within.is_empty() {
-                        cursors.extend(hole.remains.iter().flat_map(|run| run.salvage(part, Some(&within))));
-                        holes.extend(hole.is_bottomless.then(|| hole_in(part, within)));
+                    if within.is_empty() {
+                        break;
                     }
+                    cursors.extend(hole.remains.iter().flat_map(|run| run.salvage(part, Some(&within))));
+                    holes.extend(hole.is_bottomless.then(|| hole_in(part, within)));
                 }
             }
             spaces.push_back((space, Merge::new(cursors.into_iter())?));

@@ -6,6 +6,7 @@
 //! leaves litter, and the hole. The run goes below every other that has keys in the hole, since those have later writes.
 //! It goes no lower, or a small run under a large one would have the whole part compacted.
 
+use super::examiner;
 use super::ingest::{self, Filling};
 use super::part::Part;
 use super::ranges::{Range, Ranges};
@@ -122,7 +123,9 @@ fn run(
                 // The peer may have dropped the rows that are a fork's.
                 wait_while(&|| scheduler.is_tied.load(SeqCst));
                 // With the peer's rows on top, what is left of the hole may have nothing more to hide.
-                let install = || fetched.install(scheduler, &range.into()).and_then(|()| scheduler.heal_now());
+                let (part, ranges) = (fetched.part, Ranges::from(range));
+                let heal = |()| examiner::heal(scheduler, |of, hole| of == part && ranges.overlaps(&hole.range));
+                let install = || fetched.install(scheduler, &ranges).and_then(heal);
                 return scheduler.holding_files(|| scheduler.touching_folder(install));
             }
         };

@@ -198,12 +198,9 @@ impl Scheduler {
     pub fn examine(self: &Arc<Self>) {
         let alarm = self.alarms.fetch_add(1, SeqCst) + 1;
         self.mend(move |scheduler| {
-            let (alarms, found) = (scheduler.alarms.load(SeqCst), scheduler.scrubbing.found.load(SeqCst));
+            let alarms = scheduler.alarms.load(SeqCst);
             if scheduler.examined.load(SeqCst) < alarm && scheduler.tree.has_manifest() {
-                examiner::examine(scheduler)?;
-                if scheduler.scrubbing.found.load(SeqCst) > found {
-                    scheduler.heal_now()?;
-                }
+                scheduler.finding(|| examiner::examine(scheduler))?;
                 scheduler.examined.store(alarms, SeqCst);
             }
             Ok(())
@@ -214,10 +211,15 @@ impl Scheduler {
         self.examined.load(SeqCst) < self.alarms.load(SeqCst)
     }
 
-    /// After new damage.
-    pub fn heal_now(self: &Arc<Self>) -> Result<()> {
+    /// For work that may open holes. Those that need no peer are closed again.
+    pub fn finding(self: &Arc<Self>, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let (serial, found) = (self.tree.site.caches.new_id(), self.scrubbing.found.load(SeqCst));
+        work()?;
+        if self.scrubbing.found.load(SeqCst) == found {
+            return Ok(());
+        }
         *self.healing.lock().unwrap() = (Instant::now() + HEALING_WAITS[0], HEALING_WAITS[0]);
-        examiner::heal(self)
+        examiner::heal(self, |_, hole| hole.serial > serial)
     }
 
     pub fn heal_if_due(self: &Arc<Self>) {
@@ -225,7 +227,7 @@ impl Scheduler {
         if *due <= Instant::now() && self.tree.has_manifest() && self.tree.version().has_holes() {
             *wait = HEALING_WAITS[1].min(*wait * 2);
             *due = Instant::now() + *wait;
-            self.mend(examiner::heal);
+            self.mend(|scheduler| examiner::heal(scheduler, |_, _| true));
         }
     }
 

@@ -81,7 +81,7 @@ pub fn progress(scheduler: &Scheduler) -> Scrub {
     let version = scheduler.tree.version();
     let (mut done_bytes, mut total_bytes) = (0, 0);
     for table in version.runs.iter().flatten().flat_map(|run| run.tables()) {
-        let bytes = table.summary.bytes + table.summary.values.values().sum::<u64>();
+        let bytes = table.summary.bytes_with_values();
         total_bytes += bytes;
         done_bytes += if has_begun && !table.is_due.load(SeqCst) { bytes } else { 0 };
     }
@@ -205,10 +205,7 @@ impl Rounds {
             return Ok(());
         };
         store.touching_folder(|| {
-            if !bad_values.is_empty() {
-                examiner::open_holes(store, part, &bad_values)?;
-                store.heal_now()?;
-            }
+            store.finding(|| examiner::open_holes(store, part, &bad_values))?;
             table.is_due.store(false, SeqCst);
             if store.scrubbing.is_hurried() { Ok(()) } else { store.tree.commit(None, |_| ()) }
         })

@@ -80,6 +80,12 @@ pub struct Summary {
     pub values: BTreeMap<u64, u64>,
 }
 
+impl Summary {
+    pub fn bytes_with_values(&self) -> u64 {
+        self.bytes + self.values.values().sum::<u64>()
+    }
+}
+
 /// One version of a key.
 #[derive(Clone)]
 pub struct Entry {

@@ -225,6 +225,19 @@ fn a_read_that_failed_before_a_mend_is_not_held_against_the_mended_row() {
 }
 
 #[test]
+fn a_lost_value_file_of_many_flushes_makes_few_holes_and_hides_no_other_row() {
+    let mut replica = Replica::with_rows(600, 20, |_| ());
+    for index in 2..8 {
+        replica.store.write(index, (index..600).step_by(30).map(|n| row(n, 1, 200)).collect());
+        checkpoint(&mut *replica.store, index);
+    }
+    let (mut replica, _) =
+        replica.restart(|root| paths(root, "values").iter().for_each(|it| fs::remove_file(it).unwrap()));
+    scrub(&mut *replica.store);
+    assert!(replica.store.holes().len() < 10 && replica.failing(600, 20).len() == 120);
+}
+
+#[test]
 fn a_scrub_writes_a_damaged_manifest_and_checkpoint_anew() {
     let mut replica = Replica::with_rows(10, 20, |_| ());
     flip(&paths(replica.root.path(), "checkpoint")[0], 10);
