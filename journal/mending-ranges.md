@@ -42,10 +42,13 @@ The simulated store really drops what is damaged, so a wrong mend shows as a wro
 | 1,500 seeds | 5 | The leader had a hole in its verdicts, and the sound replica was down. The leader trimmed its log meanwhile, so that replica came back too old. | A replica keeps its log while a peer may fill a hole. Old stores also give their verdicts and change records. |
 | 2,000 seeds | 1 | Calls failed as `damaged` with every replica up. A peer counted as too old if it had *applied* less than our log's start, and followers hear of a commit late. | It goes by the peer's log. |
 | The same | 2 | The only sound copy of some verdicts was on a replica that was already down or behind when the damage struck. | None. That is beyond the promise, so damage now strikes only while the good replicas are up and within each other's logs. |
-| 4,800 seeds | 1 | A replica that restarted with a hole trimmed its log in the tick before it had looked at its store. | It keeps the log until it has. |
+| 4,800 seeds | 1 | The log was trimmed all the same. I blamed the first tick after a restart, but a test of that passed without the fix. The seed kept no log at all, and the limit was a multiple of that. With a limit of its own, the restart mattered too. | At least 64 MiB are kept, from the first tick on. |
 
 Real processes found two more. A scan returned rows twice, because the store could not yet say where its hole began, and the page resumed before rows that it had already shown.
 And giving up a shard with hundreds of lost ranges took 14 to 21 s. Reports carried a hash of the peer's holes, so each erased range made every replica ask for all the others again. They now carry a number that changes only when a hole has been mended.
+
+A peer that is damaged in scattered values leaves many small holes in a wide one, and a busy node mended about 50 of those a second. The next peer is now asked for all of them as one range.
+In the simulator 100 rows, of which each peer lacks every other one, took 358 ms and now take 112.
 
 ## Cost to the checkout
 

@@ -13,6 +13,9 @@ use super::transport::message::{Body, Gossip, MAX_NUMBER, Part};
 use crate::rows::StoreError;
 use leasehold_proto::*;
 
+/// The least log that it keeps for a peer that may fill its holes.
+const LOG_FOR_HOLES: u64 = 64 << 20;
+
 /// Whoever calls a part directly has the replica settled at the end of the round.
 pub(super) struct Replica {
     pub raft: Consensus,
@@ -90,7 +93,7 @@ impl Replica {
         self.mender.tick();
         let mut needs = self.sender.needs(io.now, &self.raft);
         if self.mender.keeps_log() {
-            needs.from = 0;
+            needs = snapshot::Needs { from: 0, bytes: needs.bytes.max(LOG_FOR_HOLES) };
         }
         self.exec.trim_log(io, &mut self.raft, needs);
         self.abandonment.take_if(|it| heartbeat && it.tick(io, &mut self.raft, &mut self.exec));

@@ -215,7 +215,7 @@ fn a_store_that_is_older_than_the_change_log_is_kept_until_the_range_is_given_up
 #[test]
 fn the_log_is_kept_through_restarts_for_a_replica_that_can_fill_a_hole() {
     let mut cluster = Cluster::new(10);
-    cluster.tuning.retained_bytes = 20_000;
+    cluster.tuning.retained_bytes = 0;
     let restart = |cluster: &mut Cluster, id| {
         cluster.kill(id);
         cluster.start(id);
@@ -233,4 +233,14 @@ fn the_log_is_kept_through_restarts_for_a_replica_that_can_fill_a_hole() {
     cluster.start(3);
     cluster.wait_for(5_000, |cluster| is_sound(cluster, 1, &key(10)) && agree(cluster));
     assert_eq!(cluster.said("shard 0: installed a snapshot"), 0);
+}
+
+#[test]
+fn the_many_small_holes_that_one_peer_leaves_are_fetched_together_from_the_other() {
+    let mut cluster = selling(11, 100);
+    damage(&mut cluster, 1, 0..100, 0);
+    (0..100).for_each(|row| cluster.host(2 + row as NodeId % 2).disk.medium().damage_row(SHARD, &key(row)));
+    assert_eq!(command(&mut cluster, 1, Command::Scrub), Some(Response::Done));
+    let took = cluster.wait_for(5_000, |cluster| integrity(cluster, 1).found > 0 && integrity(cluster, 1).holes == 0);
+    assert!(took < 200 && (0..100).all(|row| is_sound(&mut cluster, 1, &key(row))), "it took {took} ms");
 }

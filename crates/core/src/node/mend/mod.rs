@@ -77,7 +77,7 @@ impl Mender {
         io.poll_soon(group);
     }
 
-    /// Whether to keep the log for as long as it may, so that a peer which can mend a hole does not become too old.
+    /// Whether to keep the log, so that a peer which can mend a hole does not become too old.
     pub fn keeps_log(&self) -> bool {
         // After a start it has yet to look at the store.
         self.store.is_none() || self.peers.may_cover(&self.holes)
@@ -212,14 +212,15 @@ impl Mender {
         let is_done = match end {
             Ok(End::Mended { range, lacks, is_cut }) => {
                 peer.lacks.add(&lacks);
+                peer.last_given = Some(range.clone());
                 self.has_large_hole = is_cut;
-                let given = RangeSet::of(range).without(&lacks);
+                let given = RangeSet::of(range).within(&self.holes).without(&lacks);
                 let mended = given.without(&RangeSet::from_iter(state.store.holes()));
                 self.mended += mended.len() as u64;
                 for range in mended.iter().take(LOGGED_AT_ONCE) {
                     io.tell(raft.group, format!("mended {} from node {from}", DamagedRange::from(range)));
                 }
-                mended == given
+                given.is_empty() || !mended.is_empty()
             }
             Ok(End::Unproven { has_rows }) => {
                 let range = RangeSet::of(ask.range.clone());

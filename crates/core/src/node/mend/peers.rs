@@ -38,6 +38,8 @@ pub struct Peer {
     has_gained: bool,
     checked_at: u64,
     rechecks: u32,
+    /// The range of its last fetch.
+    pub last_given: Option<Hole>,
     /// In a row.
     pub failures: u32,
 }
@@ -135,11 +137,22 @@ impl Peers {
         let ranked = self.peers.iter().filter(|(_, peer)| !peer.is_away(now)).filter_map(|(&from, peer)| {
             let (applied, useful) = (peer.report?.applied?, peer.may_cover(holes));
             let urgent = wanted.and_then(|(part, key)| useful.find(part, key));
-            let rank = (peer.is_old, urgent.is_none(), peer.failures, u64::MAX - applied);
-            let (range, patience) = (urgent.or(useful.first())?.clone(), PATIENCE << peer.failures.min(6));
+            let leftovers = self.leftovers(from, &useful).filter(|_| !peer.is_old && peer.failures == 0);
+            let rank = (peer.is_old, urgent.is_none(), peer.failures, leftovers.is_none(), u64::MAX - applied);
+            let (range, patience) =
+                (urgent.or(leftovers.as_ref()).or(useful.first())?.clone(), PATIENCE << peer.failures.min(6));
             Some((rank, Choice { from, range, is_old: peer.is_old, patience }))
         });
         ranked.min_by_key(|(rank, _)| *rank).map(|(_, choice)| choice)
+    }
+
+    /// One range for all the `useful` holes that another peer's last fetch has left, since each mend costs a flush at the peer.
+    fn leftovers(&self, id: NodeId, useful: &RangeSet) -> Option<Hole> {
+        let others = self.peers.iter().filter(|&(&other, _)| other != id);
+        others.filter_map(|(_, peer)| peer.last_given.clone()).find_map(|given| {
+            let left = RangeSet::of(given).within(useful);
+            Some(Hole { end: left.last()?.end.clone(), ..left.first()?.clone() })
+        })
     }
 
     /// Those of `holes` that no peer which answers can mend.
