@@ -32,9 +32,15 @@ The replica first gives the third voter 0.5 s to answer. A start that only one p
 
 The marker is voided by writing a position of zero, and not by deleting its file. That write already must not leave an older marker behind, and the file also holds the node's lock.
 
+## Measured
+
+A sale night of 500 transactions a second ran on 3 nodes and on 6, in three zones, with one zone killed. The others were stopped with SIGUSR1 and started without their markers, six times in each run.
+Each stopped within 0.16 s, and every shard served 0.76 to 1.02 s after its start, in a debug build on a busy machine. The audits found no violation, and no lease was lost.
+
 ## What still waits
 
 - **A power cut while a peer is dead.** With no third party it cannot be decided. The two survivors see the same as if one had been cut off while the other committed with the third, and then went back.
+- A reboot after SIGTERM alone, as under another service manager.
 - A holder that restarts while the machine is down, and a second boot before the replica has caught up.
 
 **Cost.** Nothing while running. A report is a few bytes longer.
