@@ -234,7 +234,15 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
     let [down, behind, cut_off] = [State::Down, State::CatchingUp, State::CutOff].map(addresses);
     // The other replicas wait only because there is no leader.
     let is_cause = |it: &Replica| group.leader.is_none() && it.waiting.as_deref().is_some_and(needs_consent);
-    let recovering = group.having(State::Recovering).min_by_key(|replica| (!is_cause(replica), &replica.address));
+    let has_disk =
+        |it: &Replica| it.state != State::Down && !it.waiting.as_ref().is_some_and(|why| why.contains("empty or old"));
+    // An operator who vouches for a rebooted machine's disk spares the cluster a repair.
+    let can_vouch = |it: &Replica| {
+        is_cause(it)
+            && has_disk(it)
+            && 2 * group.replicas.iter().filter(|it| has_disk(it)).count() > group.replicas.len()
+    };
+    let recovering = group.having(State::Recovering).min_by_key(|it| (!is_cause(it), !can_vouch(it), &it.address));
     let mut reasons = group.replicas.iter().filter_map(|replica| replica.waiting.as_deref());
     let repair = reasons.find(|why| why.starts_with("after accept-risk"));
     let why = |replica: &Replica| {
@@ -278,10 +286,14 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         (None, Some(replica)) => (
             format!("not serving, because {}.", why(replica)),
             format!(
-                "{} If the missing disks are gone for good, `leasehold accept-risk {}` goes on without the commits \
-                 that only they held.",
+                "{} If the missing disks are gone for good, `leasehold accept-risk {}{}",
                 if down.is_empty() { "Check the network between the nodes.".into() } else { format!("Start {down}.") },
-                replica.address
+                replica.address,
+                if can_vouch(replica) {
+                    " --intact --yes` goes on and loses nothing. Leave out --intact if a disk may be an old copy."
+                } else {
+                    "` goes on without the commits that only they held."
+                }
             ),
         ),
         (None, None) => (
@@ -419,6 +431,24 @@ mod tests {
                 assert!(what.contains(second) && advice.contains("accept-risk b"), "{what} {advice}");
             }
         }
+    }
+
+    #[test]
+    fn the_advice_is_to_vouch_for_rebooted_machines_if_they_have_most_of_the_disks() {
+        let advice = |disks: [&str; 3]| {
+            let waiting = |(address, disk)| Replica {
+                has_store: true,
+                ..recovering(address, &format!("{disk}; so it waits for an operator"))
+            };
+            let replicas = ["a", "b", "c"].into_iter().zip(disks).map(waiting).collect();
+            let lost = Vec::new();
+            group_problem(&Group { id: Some(0), leader: None, term: 1, replicas, open: 0, locks: 0, waiters: 0, lost })
+                .unwrap()
+                .1
+        };
+        let (old, booted) = ("its disk is empty or old", "it cannot prove that its disk is current");
+        assert!(advice([old, booted, booted]).contains("`leasehold accept-risk b --intact --yes`"));
+        assert!(advice([old, old, booted]).contains("`leasehold accept-risk a`"));
     }
 
     #[test]
