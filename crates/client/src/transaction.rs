@@ -162,7 +162,7 @@ impl Transaction {
         &mut self,
         groups: impl IntoIterator<Item = impl IntoIterator<Item = (impl AsRef<[u8]>, Expect)>>,
     ) -> Result<Option<usize>> {
-        let op = Op::LockFirst(groups.into_iter().map(expectations).collect());
+        let op = Op::LockFirst(Box::new(groups.into_iter().collect()));
         let result = ask!(self.session, op, Group);
         Ok(self.note(result)?.map(|(index, _)| index))
     }

@@ -124,7 +124,7 @@ pub enum Op {
     /// The first `limit` keys that are free and as expected: [`Answer::Taken`].
     SkipLocked { keys: Vec<(Key, Expect)>, limit: usize },
     /// All the keys of the first group whose keys are all free and as expected: [`Answer::Group`].
-    LockFirst(Vec<Vec<(Key, Expect)>>),
+    LockFirst(Box<crate::Offers>),
     /// Drops these keys' locks and writes: [`Answer::Done`]. If it fails or is cancelled, it has dropped all or none.
     Unlock(Vec<Key>),
     /// Reserves `amount` of a counter, which the commit subtracts: [`Answer::Done`]. `wait` is for a row that is locked.

@@ -17,7 +17,7 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
         Op::Lock { keys, wait: _ } | Op::SkipLocked { keys, limit: _ } => {
             permissions.write(keys.iter().map(|(key, _)| key))
         }
-        Op::LockFirst(groups) => permissions.write(groups.iter().flatten().map(|(key, _)| key)),
+        Op::LockFirst(offers) => permissions.write(offers.keys()),
         Op::Unlock(keys) => permissions.write(keys),
         Op::Take { key, amount: _, wait: _ } => permissions.write([key]),
         Op::Resume(handle) | Op::Extend { handle, ttl: _ } => permissions.act(handle.txn, []),

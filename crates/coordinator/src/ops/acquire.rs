@@ -165,12 +165,10 @@ impl Acquire {
         Ok(Acquire::new(txn, world, Plan::Skip(Skip::new(txn, world, keys, limit)), pinned))
     }
 
-    pub fn first(txn: &Transaction, world: &World, groups: &[Vec<(Key, Expect)>]) -> Result<Acquire, Error> {
-        groups.iter().try_for_each(|group| check(group))?;
-        let plan = First::new(txn, world, groups)?;
-        txn.has_room_for(groups.iter().map(Vec::len).max().unwrap_or(0))?;
-        let pinned = txn.pinned || !groups.is_empty() && groups.iter().all(|group| cannot_move(txn, group));
-        Ok(Acquire::new(txn, world, Plan::First(plan.into()), pinned))
+    pub fn first(txn: &Transaction, world: &World, offers: Offers) -> Result<Acquire, Error> {
+        check(&offers.wanted)?;
+        let pinned = cannot_move(txn, &offers.wanted);
+        Ok(Acquire::new(txn, world, Plan::First(First::new(txn, world, offers)?.into()), pinned))
     }
 
     /// Which of its groups has been taken.

@@ -26,7 +26,7 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         },
         Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).max(),
         Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).max(),
-        Op::LockFirst(groups) => groups.iter().take(1).flatten().map(|(key, _)| at(key)).max(),
+        Op::LockFirst(offers) => offers.group(0).map(|(key, _)| at(key)).max(),
         Op::Take { key, .. } => Some(at(key)),
         Op::Token | Op::Commit { .. } => txn.written().map(at).max(),
         Op::StartTs

@@ -150,7 +150,7 @@ impl Running {
                 Running::Lock(Acquire::lock(txn, world, keys, wait)?, asked)
             }
             Op::SkipLocked { keys, limit } => Running::Skip(Acquire::skip(txn, world, keys, limit)?),
-            Op::LockFirst(groups) => Running::First(Acquire::first(txn, world, &groups)?),
+            Op::LockFirst(offers) => Running::First(Acquire::first(txn, world, *offers)?),
             Op::Unlock(keys) => Running::Unlock(Unlocking::new(txn, world, keys)?.into()),
             Op::Take { key, amount, wait } => {
                 let amount = amount.try_into().map_err(|_| Error::Invalid(counter::overflow(&key)))?;

@@ -82,7 +82,7 @@ impl Story {
                 Op::SkipLocked { keys: keys.iter().map(expectation).collect(), limit: limit.parse().expect("a number") }
             }
             ["first", "of", ref keys @ ..] => {
-                Op::LockFirst(keys.split(|word| *word == "or").map(|it| it.iter().map(expectation).collect()).collect())
+                Op::LockFirst(Box::new(keys.split(|word| *word == "or").map(|it| it.iter().map(expectation)).collect()))
             }
             ["unlock", ref keys @ ..] => Op::Unlock(keys.iter().map(|word| key(word)).collect()),
             ["take", amount, "from", name] => {
@@ -217,7 +217,7 @@ impl Story {
                 )
             }
             (Op::LockFirst(groups), Ok(Answer::Group(Some((index, values))))) => {
-                let rows = groups[index].iter().zip(&values).map(|((key, _), value)| (key, value.as_ref()));
+                let rows = groups.group(index).zip(&values).map(|((key, _), value)| (key, value.as_ref()));
                 format!("holds group {index}: {}", words::rows(rows))
             }
             (_, Ok(Answer::Group(None))) => "finds no group free".into(),

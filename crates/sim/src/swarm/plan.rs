@@ -271,7 +271,7 @@ impl Planner<'_> {
 
     fn lock_first(&mut self) -> Action {
         let count = pick(self.rng, &[1, 2, 3, 6]);
-        let op = Op::LockFirst((0..count).map(|_| self.expectations(0.3)).collect());
+        let op = Op::LockFirst(Box::new((0..count).map(|_| self.expectations(0.3)).collect()));
         self.run(op)
     }
 

@@ -95,7 +95,7 @@ impl World {
         let record = &mut self.history.txns[txn];
         let mut keys: Vec<_> = match op {
             Op::Lock { keys, .. } | Op::SkipLocked { keys, .. } => keys.into_iter().map(|(key, _)| key).collect(),
-            Op::LockFirst(groups) => groups.into_iter().flatten().map(|(key, _)| key).collect(),
+            Op::LockFirst(groups) => groups.keys().cloned().collect(),
             Op::Take { key, .. } => vec![key],
             Op::Commit { .. } | Op::Detach { .. } => {
                 return record
@@ -339,9 +339,9 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
                 seen.push(take(key.clone(), value));
             }
         }
-        (Op::LockFirst(mut groups), Ok(Answer::Group(Some((index, values))))) => {
-            assert_eq!(groups[*index].len(), values.len(), "one value for each key");
-            for ((key, expected), value) in groups.swap_remove(*index).into_iter().zip(values) {
+        (Op::LockFirst(groups), Ok(Answer::Group(Some((index, values))))) => {
+            assert_eq!(groups.group(*index).count(), values.len(), "one value for each key");
+            for ((key, expected), value) in groups.group(*index).cloned().zip(values) {
                 assert!(changed.contains(&key) || expected.allows(value.as_deref()), "{key:?} is not as expected");
                 seen.push(take(key, value));
             }
