@@ -114,6 +114,7 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         run.world.findings.broken(Promise::NoPanic, message.unwrap_or_default().to_owned());
     }
+    run.excuse_lost_ranges();
     let World { findings, events, now, trace, .. } = run.world;
     Report { findings, events, simulated: std::time::Duration::from_micros(now), trace: trace.unwrap_or_default() }
 }

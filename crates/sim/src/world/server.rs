@@ -216,6 +216,9 @@ impl World {
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
                 node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
+                node::Event::Replica { ref what, .. } if what.contains("too far behind to supply") => {
+                    self.findings.tally.count("holes left by an old store")
+                }
                 node::Event::Superseded { group } => self.superseded(id, group),
                 node::Event::Map { .. } => {
                     let map =

@@ -237,6 +237,10 @@ impl Mender {
                 false
             }
         };
+        if ask.since.is_none() && peer.lacks.iter().any(|lacked| lacked.overlaps(&ask.range)) {
+            let range = DamagedRange::from(&ask.range);
+            io.tell(raft.group, format!("node {from} is too far behind to supply all of {range}"));
+        }
         if is_done {
             peer.failures = 0;
         } else {

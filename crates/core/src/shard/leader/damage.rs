@@ -65,13 +65,21 @@ impl Leader {
         self.parked.wake(Event::Mended);
     }
 
-    pub fn give_up(&mut self, from: ReplyTo, range: Hole, kept: Vec<Put>) {
+    pub fn give_up(&mut self, from: ReplyTo, mut range: Hole, kept: Vec<Put>) {
         // The store erases one range with each entry.
         if self.damage.erased_in > self.out.applied() {
             return self.out.reply_now(from, Response::Overloaded);
         }
         let newest = kept.iter().chain(self.overlay.writes_in(&range)).map(|put| (put.key.clone(), put.value.clone()));
-        let kept = Vec::from_iter(BTreeMap::from_iter(newest));
+        let (mut kept, mut bytes) = (Vec::from_iter(BTreeMap::from_iter(newest)), 0);
+        // Its own writes may have made them too many for an entry.
+        let is_over = |(key, value): &(Key, Bytes)| {
+            bytes += key.len() + value.len();
+            bytes > 3 * limits::CHUNK_BYTES
+        };
+        if let Some(first) = kept.iter().position(is_over) {
+            range.end = kept.split_off(first).swap_remove(0).0;
+        }
         let (max_read_ts, retained) = (self.timestamps.max_read_ts(), &self.state.header.retention);
         // Other shards may have yet to hear its verdicts.
         let retention =
