@@ -54,9 +54,40 @@ without keys, so that a consumer finds it on both sides. That needs no mark on t
 **Each replica says whether it is fit.** The meta group knows of moves, but not whether a replica is current, sound, or has as much free disk as its store takes. Adding that to the shards'
 reports would have made it up to 2.5 s old. Asking only the parent's leader came next, and it cannot see its followers' disks. So the command asks all the replicas, and the refusal gives their reason.
 
+**A node that has missed a whole split is in doubt, not bad.** Its empty replica first counted as a lost disk, like any other. A seed then rebooted one more node, and the
+child waited for an operator although nothing had been lost. If the node did have a replica there, its peers know that incarnation, and tell it so.
+The model's rule that a late child is never trusted needs no code: once the split has ended, the map makes a replica wherever it lists one, and a birth keeps what it finds.
+
+**Mending had to learn of it.** A peer that has applied the split may have dropped the child's rows. Had such a peer filled a parent's hole before the fork was durable, a crash
+would have forked a store with neither the rows nor the hole. So the parent takes nothing from that entry on until the child lets it go.
+
+## Measured on real processes
+
+Three nodes on one busy machine, a build with little optimisation, and one shard of 500,000 rows, about 350 MB on each node. It was split five times under one writer of a moved key, which
+sent raw calls. All three nodes were killed after the third split, and every row was read back at the end.
+
+| Split | The write that met it | The median write |
+|---|---:|---:|
+| 1 | 7.6 ms | 1.0 ms |
+| 2 | 10.4 ms | 2.0 ms |
+| 3 | 5.3 ms | 1.1 ms |
+| 4 | 6.5 ms | 2.4 ms |
+| 5 | 11.1 ms | 1.2 ms |
+
+The three nodes' stores took 1,058 MB before, 1,621 MB just after the last split, and 1,075 MB ten seconds later. That is one run, on disks that sync quickly.
+
 ## What the plain checkout pays
 
 One byte in each call for the layout, and two comparisons where a request is served. A cluster that has never split logs and stores nothing more, but for a few bytes in each checkpoint.
 After a split, a commit's change record has two or three more bytes, and the primary decodes a carried value once more when it drops it.
 
 ## What is built, and what remains
+
+The map, the meta group's steps, the shard's division, the birth of replicas and the store's fork are built. The simulator's checks follow keys.
+
+Remaining:
+
+- `leasehold split`, and splits in `status`, with each shard's size, load and hottest tags. Leaders are still evened out by count.
+- Splits in `chaos` and among every shape's faults, a run with a shard of 10 GB, and a sale night from 12 shards to 24.
+- A repair that loses the entry of a split that has not ended. The split is then logged again, and its second child knows nothing of a first one whose disks may come back.
+- A move that follows a split copies the other side's rows too, if their purge has not run yet.

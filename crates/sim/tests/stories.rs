@@ -75,6 +75,11 @@ fn repairs() {
 }
 
 #[test]
+fn splits() {
+    tell_all("splits");
+}
+
+#[test]
 fn votes() {
     tell_all("votes");
 }

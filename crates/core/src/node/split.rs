@@ -91,9 +91,8 @@ impl Node {
         let io = &mut self.io;
         // An older map than the plan lists nobody.
         let is_omitted = !io.map.replicas(child).is_empty() && !io.map.replicas(child).contains(&io.id);
+        // No replica of the child moves until the split has ended, and from then on the map makes one wherever it lists any.
         let is_new = !is_omitted && !self.replicas.contains_key(&child);
-        // Until the split has ended no replica of the child moves, so none can have been removed from here.
-        let disk = if io.map.layout <= child { disk } else { disk.max(RecoveryState::Unproven) };
         if is_new {
             clock.into_iter().for_each(|clock| io.disk.set_lease_clock((io.map.cluster, io.id), child, clock));
             let replica = Replica::open(io, child, founders.record(at, disk), None);

@@ -34,8 +34,8 @@ pub struct Medium {
     /// The most that a store's writes take to become visible.
     store_lag: Micros,
     pub stores_stalled: bool,
-    /// Only this group's are.
-    pub stalled_store: Option<GroupId>,
+    /// The checkpoints that this group's stores are given never become durable.
+    pub stalled_checkpoints: Option<GroupId>,
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
     pub is_nearly_full: bool,
@@ -125,8 +125,7 @@ impl Medium {
         self.now = now;
         self.reads.extract_if(.., |read| read.0 <= now).for_each(|(_, to, entries)| drop(to.send(entries)));
         if !self.stores_stalled {
-            let working = self.folder.stores.iter_mut().filter(|(id, _)| Some(id.group) != self.stalled_store);
-            working.for_each(|(_, files)| files.advance(now));
+            self.folder.stores.values_mut().for_each(|files| files.advance(now));
         }
     }
 
@@ -204,7 +203,7 @@ impl MemoryDisk {
             applied: Vec::new(),
             store_lag,
             stores_stalled: false,
-            stalled_store: None,
+            stalled_checkpoints: None,
             unflushed_bytes: 0,
             is_nearly_full: false,
             free_bytes: u64::MAX,

@@ -223,6 +223,9 @@ impl Store for MemoryStore {
     }
 
     fn checkpoint(&mut self, index: u64, blob: Checkpoint) {
+        if self.disk.medium().stalled_checkpoints == Some(self.id.group) {
+            return;
+        }
         self.queue(index, Job::Checkpoint(blob.into_bytes()), 4);
     }
 

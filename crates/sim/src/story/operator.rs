@@ -87,7 +87,7 @@ impl Story {
     }
 
     fn split(&mut self, tag: &str, until_born: bool) {
-        let (child, deadline) = (self.world.newest_map().shards.len() as GroupId, self.world.now + 15 * SECOND);
+        let (child, deadline) = (self.world.layout, self.world.now + 15 * SECOND);
         self.command(Command::Split(Cut::Slot(slot(tag.as_bytes()) as u16)));
         let is_born = |story: &Story| story.log.iter().rev().any(|(_, event)| *event == Event::Born { group: child });
         while !if until_born { is_born(self) } else { self.group(tag) == Some(child) } {

@@ -22,8 +22,10 @@
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
 //! | `hold snapshots to NODE`, `copy ..`, `hold entries to NODE` | |
+//! | `hold messages of SHARD` | Those to other groups |
+//! | `stall fork of SHARD`, `finish fork of SHARD` | A planned child's stores never become durable, unless they are forked after the second |
 //! | `let through`, `deliver [first]`, `lose` | Each stops holding. The last two dispose of what was kept |
-//! | `locks`, `status GROUP` | |
+//! | `locks`, `rows SHARD`, `status GROUP` | |
 //! | `count COUNTER.. at SHARD [under N]` | Starts counting, after checking the last count against `N` |
 
 use super::Story;
@@ -153,6 +155,15 @@ impl Story {
                 self.world.catch(Filter { picks, copies: verb == "copy" });
             }
             [verb @ ("hold" | "copy"), whose, kind, "to", shard] => self.catch(verb == "copy", whose, kind, shard),
+            ["hold", "messages", "of", shard] => {
+                let sender = format!("Message(Leadership {{ group: {},", self.group(shard).expect("a shard"));
+                let picks = Box::new(move |packet: &Packet| format!("{:?}", packet.message).contains(&sender));
+                self.world.catch(Filter { picks, copies: false });
+            }
+            [verb @ ("stall" | "finish"), "fork", "of", shard] => {
+                let stalled = self.group(shard).filter(|_| verb == "stall");
+                self.world.nodes().for_each(|node| self.world.medium(node).stalled_checkpoints = stalled);
+            }
             ["let", "through"] => self.world.stop_catching(),
             [verb @ ("deliver" | "lose"), ref only @ ..] => {
                 self.world.stop_catching();
@@ -162,6 +173,7 @@ impl Story {
                 caught.into_iter().filter(|_| verb == "deliver").for_each(|packet| self.world.deliver(packet));
             }
             ["locks"] => self.show_locks(),
+            ["rows", shard] => self.show_rows(shard),
             ["status", group] => self.show_status(group),
             ["count", ref counters @ .., "at", shard] => counters.iter().for_each(|it| _ = self.count(it, shard)),
             ["count", ref counters @ .., "at", shard, "under", limit] => {
@@ -237,6 +249,15 @@ impl Story {
         }
         lines.extend(lines.is_empty().then(|| "no locks".into()));
         self.output.extend(lines);
+    }
+
+    /// By a scan of the simulator's own.
+    fn show_rows(&mut self, shard: &str) {
+        self.world.scan(self.group(shard).expect("a shard"));
+        self.advance(500 * MS);
+        let rows =
+            self.world.scanned.take().map(|rows| words::rows(rows.iter().map(|(key, value)| (key, Some(value)))));
+        self.output.push(format!("{shard}: {}", rows.as_deref().unwrap_or("no answer")));
     }
 
     /// Does not say which replica leads, since no promise does.

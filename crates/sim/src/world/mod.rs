@@ -154,6 +154,8 @@ pub struct World {
     pub events: u64,
     /// The shards that are known to have been born.
     pub layout: Layout,
+    /// The answer to [`World::scan`].
+    pub scanned: Option<Vec<(Key, Value)>>,
     setup: Setup,
     queue: Queue<Event>,
     net: Net,
@@ -175,6 +177,7 @@ impl World {
             now: 0,
             rng: SmallRng::seed_from_u64(seed),
             layout: map.layout,
+            scanned: None,
             history: History { map: map.clone(), ..History::default() },
             map: Arc::new(map),
             timeline: Timeline::default(),

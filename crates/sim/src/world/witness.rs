@@ -9,6 +9,9 @@ use leasehold_core::shard::{Shard, verdict_in};
 use leasehold_proto::*;
 use std::mem::take;
 
+/// The number of a call that is no inspection.
+const SCAN: u64 = u64::MAX;
+
 /// A shard's log entry.
 pub(super) struct Logged {
     decides: Vec<(TxnId, Verdict)>,
@@ -22,6 +25,14 @@ impl World {
             let (at, layout) = (self.now, self.layout);
             self.history.inspections.push(Inspection { at, shard, layout, answered: NEVER, locks: None });
             self.ask_for_locks(self.history.inspections.len() - 1);
+        }
+    }
+
+    /// Asks each of the shard's replicas for all its rows.
+    pub fn scan(&mut self, shard: GroupId) {
+        let scan = Scan { at: Timestamp::NONE, start: Key::new(), end: None, limit: 1_000 };
+        for node in self.newest_map().replicas(shard).to_vec() {
+            self.ask(node, SCAN, shard, Request::Scan(scan.clone()));
         }
     }
 
@@ -54,7 +65,11 @@ impl World {
     }
 
     pub(super) fn witness_reply(&mut self, notice: Notice) {
-        if let Notice::Reply(Reply { id, response: Response::Moved { layout }, .. }) = notice {
+        if let Notice::Reply(Reply { id: SCAN, response, .. }) = notice {
+            if let Response::Rows { rows, .. } = response {
+                self.scanned = Some(rows);
+            }
+        } else if let Notice::Reply(Reply { id, response: Response::Moved { layout }, .. }) = notice {
             self.witness_birth(layout);
             self.queue.push(self.now, Event::Inspect(id as usize - 1));
         } else if let Notice::Reply(Reply { id, response: Response::Locks(locks), .. }) = notice {

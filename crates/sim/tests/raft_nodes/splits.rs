@@ -214,7 +214,7 @@ fn a_parent_keeps_the_rows_while_its_child_is_not_durable() {
         plan(&mut cluster, 2);
         // Each node's fork, or the record that names it, never reaches the disk.
         cluster.wait_for(5_000, |cluster| {
-            (1..=3).for_each(|id| cluster.host(id).disk.medium().stalled_store = (!stalls_log).then_some(CHILD));
+            (1..=3).for_each(|id| cluster.host(id).disk.medium().stalled_checkpoints = (!stalls_log).then_some(CHILD));
             let born = Vec::from_iter((1..=3).filter(|&id| cluster.replica(id, CHILD).is_some()));
             born.iter().for_each(|&id| cluster.host(id).log_stalled = stalls_log);
             born.len() == 3
@@ -222,7 +222,7 @@ fn a_parent_keeps_the_rows_while_its_child_is_not_durable() {
         cluster.pass(200);
         for id in 1..=3 {
             cluster.host(id).disk.medium().lose_unsynced();
-            (cluster.host(id).log_stalled, cluster.host(id).disk.medium().stalled_store) = (false, None);
+            (cluster.host(id).log_stalled, cluster.host(id).disk.medium().stalled_checkpoints) = (false, None);
         }
         restart_all(&mut cluster);
         await_end(&mut cluster, 1, 2);
@@ -281,7 +281,7 @@ fn a_node_that_has_missed_a_whole_split_and_a_reboot_of_another_need_no_operator
     assert_whole(&mut cluster, 1);
 }
 
-/// The child's third replica never hears of the row, and the leader is then cut off. Only the old disk could make a majority.
+/// The child's third replica never hears of the row or of the second's first life, and the leader is then cut off. Only the old disk could make a majority.
 #[test]
 fn a_child_that_is_born_again_on_an_old_disk_is_not_trusted() {
     let mut cluster = loaded(8);
@@ -289,9 +289,8 @@ fn a_child_that_is_born_again_on_an_old_disk_is_not_trusted() {
     let leader = cluster.leader(SHARD).unwrap();
     let (old, behind) = (leader % 3 + 1, (leader + 1) % 3 + 1);
     let copy = cluster.host(old).disk.medium().folder.clone();
-    cluster.host(behind).disk.medium().stalled_store = Some(CHILD);
-    await_birth(&mut cluster);
-    cluster.pass(20);
+    cluster.host(behind).disk.medium().stalled_checkpoints = Some(CHILD);
+    cluster.wait_for(5_000, |cluster| cluster.replica(behind, CHILD).is_some());
     cluster.layout = 2;
     let is_childs =
         |message: &leasehold_core::node::PeerMessage| format!("{message:?}").contains("Replica { group: 1,");
@@ -315,7 +314,6 @@ fn a_child_that_is_born_again_on_an_old_disk_is_not_trusted() {
     });
     assert_ne!(cluster.replica(old, SHARD).unwrap().role, Role::Recovering);
     assert_eq!(cluster.replica(old, CHILD).unwrap().role, Role::Recovering);
-    cluster.host(behind).disk.medium().stalled_store = None;
     let get = Request::Get(Get { at: Timestamp::NONE, keys: vec![key.clone().into()] });
     let value = (0..200).find_map(|_| match cluster.call(leader, CHILD, get.clone()) {
         Some(Response::Values { mut values, .. }) => values.pop(),
