@@ -13,6 +13,7 @@ def test_buyers_of_adjacent_seats_each_get_the_first_free_block(db: leasehold.Cl
         assert ann.lock_first(blocks) is None
         assert ann.lock_first([]) is None
         assert ann.lock_first([seats[3:5], seats[:2]]) == 1
+        assert bob.lock_first([{key: "sold"}, {key: b""}, {key: ABSENT}]) == 2
         ann.put(seats[2], "ann")
     assert db.get(seats[2]) == b"ann"
 

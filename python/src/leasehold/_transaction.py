@@ -11,7 +11,6 @@ import asyncio
 import contextlib
 import copy
 import enum
-import itertools
 import operator
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
@@ -22,7 +21,19 @@ from leasehold import _order, errors
 from leasehold._gateways import Gateways
 from leasehold._link import Link
 from leasehold._scan import PagedScan
-from leasehold._values import Data, Expect, Key, Row, encode, encode_keys, int64, lock_keys, milliseconds, scan_of
+from leasehold._values import (
+    Data,
+    Expect,
+    Key,
+    Row,
+    encode,
+    encode_keys,
+    int64,
+    lock_groups,
+    lock_keys,
+    milliseconds,
+    scan_of,
+)
 from leasehold.v1 import gateway_pb2 as pb
 
 _CHUNK_BYTES = 1 << 20
@@ -141,9 +152,7 @@ class Transaction:
 
     async def lock_first(self, groups: Iterable[Mapping[Key, Data | Expect] | Iterable[Data]]) -> int | None:
         """Locks the first group whose keys are all free and as expected, without waiting, and gives its index."""
-        keys = [lock_keys(group) for group in groups]
-        lock = pb.Lock(keys=itertools.chain.from_iterable(keys), group_sizes=map(len, keys))
-        rows = (await self._call(pb.Request(lock=lock)))[-1].rows
+        rows = (await self._call(pb.Request(lock=lock_groups(groups))))[-1].rows
         return rows.group if rows.HasField("group") else None
 
     async def unlock(self, keys: Iterable[Data]) -> None:

@@ -52,13 +52,37 @@ def encode_keys(keys: Iterable[Data]) -> list[bytes]:
 def lock_keys(expected: Mapping[Key, Data | Expect] | Iterable[Data]) -> list[pb.LockKey]:
     if not isinstance(expected, Mapping):
         return [pb.LockKey(key=key) for key in encode_keys(expected)]
-    return [_lock_key(encode(key), expect) for key, expect in expected.items()]
+    return [_fill(pb.LockKey(), key, expect) for key, expect in expected.items()]
 
 
-def _lock_key(key: bytes, expect: Data | Expect) -> pb.LockKey:
-    if isinstance(expect, Expect):
-        return pb.LockKey(key=key, absent=pb.Empty() if expect is ABSENT else None)
-    return pb.LockKey(key=key, equals=encode(expect))
+def lock_groups(groups: Iterable[Mapping[Key, Data | Expect] | Iterable[Data]]) -> pb.Lock:
+    """Groups overlap, so each key is encoded once. Messages that are joined read as one, with all their keys."""
+    lock, alone = pb.Lock(), pb.Lock()
+    scratch = alone.keys.add()
+    encoded: dict[Data, tuple[Data | Expect, bytes]] = {}
+    parts, sizes = [], []
+    for group in groups:
+        expected = group.items() if isinstance(group, Mapping) else [(key, ANY) for key in encode_keys(group)]
+        for key, expect in expected:
+            last = encoded.get(key)
+            if last is None or last[0] is not expect:
+                scratch.Clear()
+                _fill(scratch, key, expect)
+                last = encoded[key] = expect, alone.SerializeToString()
+            parts.append(last[1])
+        sizes.append(len(expected))
+    lock.MergeFromString(b"".join(parts))
+    lock.group_sizes.extend(sizes)
+    return lock
+
+
+def _fill(lock_key: pb.LockKey, key: Data, expect: Data | Expect) -> pb.LockKey:
+    lock_key.key = encode(key)
+    if expect is ABSENT:
+        lock_key.absent.SetInParent()
+    elif not isinstance(expect, Expect):
+        lock_key.equals = encode(expect)
+    return lock_key
 
 
 def scan_of(start: Data, end: Data | None, prefix: Data | None, limit: int | None) -> pb.Scan:
