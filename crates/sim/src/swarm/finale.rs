@@ -110,12 +110,19 @@ impl Run {
     }
 
     fn is_unlocked(&mut self) -> bool {
-        let first = self.world.history.inspections.len();
+        let (first, was_idle) = (self.world.history.inspections.len(), self.has_nothing_open());
         self.world.inspect();
         self.run_until(self.world.now + (50 * MS).max(3 * self.mix.setup.latency.1));
-        let mut replicas = self.world.nodes().filter_map(|node| self.world.status(node)).flat_map(|it| it.replicas);
         self.world.history.inspections[first..].iter().all(|it| it.locks.as_ref().is_some_and(Vec::is_empty))
-            && replicas.all(|replica| replica.activity.open + replica.activity.waiters == 0)
+            && was_idle
+            && self.has_nothing_open()
+    }
+
+    /// A hold may have no lock, and only a leader that has begun to serve counts it.
+    fn has_nothing_open(&self) -> bool {
+        let mut replicas = self.world.nodes().filter_map(|node| self.world.status(node)).flat_map(|it| it.replicas);
+        replicas.all(|replica| replica.activity.open + replica.activity.waiters == 0)
+            && self.world.newest_map().groups().all(|group| self.world.leader(group).is_some())
     }
 
     /// A new coordinator locks, reads and rewrites every row. The checks judge what it read.
