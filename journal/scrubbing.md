@@ -1,0 +1,37 @@
+# Scrubbing
+
+**Problem.** Damage was found only when somebody needed the row, by which time the other copies could be gone too.
+
+## Past the page cache
+
+A cached page hides a bad sector. Dropping a file's pages first would evict the rows that checkouts use, so the scrubber reads with `O_DIRECT`, and parses the blocks itself.
+It leaves a second chance too: the repair reads through the cache, and often finds the bytes sound there.
+
+## Values
+
+A value's checksum needs its key, so a value file cannot be checked alone. Following each pointer would be one read for each value: about 1,200 a second, all day, for a full shard.
+Instead one table's pointers are sorted by file and offset. Each flush wrote its values in key order, so they form long stretches. A pass on demand read 2.3 GB of rows written in random order at 208 MB/s, on a busy disk.
+
+## What a pass covers
+
+| Option | Why not |
+|---|---|
+| Keep the store's version for the pass | A day of compacted files stays on the disk |
+| Go by table number, up to the last at the start | A compaction moves old pointers into a new table, whose values are then never checked |
+| Go on to the newest table | Flushes outrun the scrubber, so it never ends |
+| **Mark each table, and have a compaction's output inherit the mark** | Chosen. The marks are in the manifest, so a pass survives restarts |
+
+Reading evenly, at 0.4 MB/s, would hold a table and all the value files for up to ten minutes. So it reads one table at 8 MiB/s, and rests until the pass is behind again.
+
+## Its cost
+
+The `checkouts` example, with 6 stores of 100 MB and 10,000 checkouts a second, for 20 s, alternately. The machine's load was 27 to 56 on 32 cores.
+
+| p99 in ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| No pass | 4.6 | 22.8 | 26.8 |
+| No pass either, by mistake: the period was longer than the run | 9.7 | 27.0 | 16.4 |
+| Passes on demand without a break | 15.1 | 34.7 | 14.7 |
+
+The first two rows are the same program, so the noise is as large as any effect. Passes on demand took 0.1 to 0.3 of a core. The daily pass reads at a fiftieth of their limit, and an idle scrubber used no measurable time.
+**Whether either shows in the p99 has yet to be measured on a quiet machine.** Use `--scrub-now`, and `--scrub-secs` with a run that is longer than the period.
