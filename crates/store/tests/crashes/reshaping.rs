@@ -55,19 +55,24 @@ fn stop_at_each_call<T>(
 fn a_mend_that_stops_anywhere_leaves_the_hole_or_the_rows() {
     let model = StoreModel::after(SEED, ENTRIES);
     let prepare = |node: &mut Node, root: &Path| {
-        let mut store = used_store(node, STORE);
+        // A store that has the block in its cache would write the table anew, and make no hole.
+        drop(used_store(node, STORE));
         let (table, _) = files(&root.join("data/stores"))
             .into_iter()
             .find(|(it, _)| it.extension() == Some("table".as_ref()))
             .unwrap();
         let file = std::fs::File::options().write(true).open(table).unwrap();
         file.write_all_at(b"harm", 50).and_then(|()| file.sync_data()).unwrap();
-        let peer = used_store(node, OTHER);
+        let (mut store, peer) = (node.open_store().unwrap().0, used_store(node, OTHER));
         store.scrub_now();
         (store, peer, None)
     };
     let work = |(store, peer, mend): &mut (Box<dyn Store>, Box<dyn Store>, Option<_>)| {
-        let Some(hole) = store.holes().pop() else { return mend.is_some() };
+        let scrub = store.scrub();
+        let Some(hole) = store.holes().pop() else {
+            assert!(mend.is_some() || scrub.is_hurried, "there is no hole: {scrub:?}");
+            return mend.is_some();
+        };
         let (mend, batches) =
             mend.get_or_insert_with(|| (store.begin_mend(hole.clone()), Some(peer.read_out(Some(hole), 999))));
         match batches.as_mut().map(|batches| batches.next_batch()) {

@@ -227,6 +227,9 @@ fn a_read_that_failed_before_a_mend_is_not_held_against_the_mended_row() {
 #[test]
 fn a_lost_value_file_of_many_flushes_makes_few_holes_and_hides_no_other_row() {
     let mut replica = Replica::with_rows(600, 20, |_| ());
+    // The first memtable is full at a random size.
+    replica.store.write(1, vec![Put { key: "{filler}".into(), ..row(0, 1, 1_000) }; 25]);
+    replica.store.checkpoint(1, 1u64.to_le_bytes().into());
     for index in 2..8 {
         replica.store.write(index, (index..600).step_by(30).map(|n| row(n, 1, 200)).collect());
         checkpoint(&mut *replica.store, index);
@@ -234,7 +237,9 @@ fn a_lost_value_file_of_many_flushes_makes_few_holes_and_hides_no_other_row() {
     let (mut replica, _) =
         replica.restart(|root| paths(root, "values").iter().for_each(|it| fs::remove_file(it).unwrap()));
     scrub(&mut *replica.store);
-    assert!(replica.store.holes().len() < 10 && replica.failing(600, 20).len() == 120);
+    // One for the first flush, and one for the last row of each other.
+    assert_eq!(replica.store.holes().len(), 6);
+    assert_eq!(replica.failing(600, 20).len(), 120);
 }
 
 #[test]
@@ -366,10 +371,9 @@ fn a_mend_does_not_close_a_hole_that_has_swallowed_later_writes() {
     let hole = replica.store.holes().remove(0);
     let mut mend = replica.store.begin_mend(hole.clone());
     read_out(&mut *peer.store, Some(hole.clone())).into_iter().for_each(|batch| mend.add(batch));
-    replica.store.write(2, vec![Put { value: value(false, 2, b"later"), ..row(0, 2, 0) }]);
+    replica.store.write(2, vec![row(0, 2, 200)]);
     checkpoint(&mut *replica.store, 2);
-    let has_it = |path: &PathBuf| fs::read(path).unwrap().windows(5).any(|bytes| bytes == b"later");
-    flip(&paths(replica.root.path(), "table").into_iter().find(has_it).unwrap(), 40);
+    paths(replica.root.path(), "values")[1..].iter().for_each(|newer| flip(newer, 3));
     scrub(&mut *replica.store);
     finish(&mut *mend).unwrap();
     assert_eq!((replica.store.holes(), replica.failing(10, 200)), (vec![hole], vec![0]));
