@@ -9,13 +9,14 @@
 //! It moves pointers, not values. Only a compaction of a whole part has *victims*: value files with much garbage, whose
 //! remaining values it writes anew. A value thus lives exactly as long as its entry, and needs no rule of its own.
 
+use super::cursor::Merge;
 use super::fork::is_foreign;
 use super::garbage::{self, Victims};
 use super::part::Part;
 use super::policy;
 use super::quarantine::Holes;
 use super::ranges::{Ranges, spanning};
-use super::run::{Merge, Run};
+use super::run::Run;
 use super::table::{Residence, Summary, Table};
 use super::tree::Tree;
 use super::value_writer::Tail;

@@ -7,10 +7,10 @@
 //! event loop. A whole store is read past the block cache, which stays with the rows that transactions use. Tables that are
 //! compacted meanwhile stay on the disk until it has passed them, and value files until it ends.
 
+use super::cursor::{Loss, Merge};
 use super::fork::is_foreign;
 use super::part::Part;
 use super::ranges::{self, Range};
-use super::run::{Loss, Merge};
 use super::scheduler::Scheduler;
 use super::table::Probe;
 use super::values::ValueReader;

@@ -50,12 +50,16 @@ impl Flusher {
         let (version, index) = (tree.version(), &tree.site.caches.index);
         let stamp = if sealed.is_read { index.new_stamp() } else { UNINDEXED };
         let (mut gaps, mut runs, mut extents) = (version.gaps.clone(), Vec::new(), Vec::new());
+        let mut has_new_slot = false;
         for ((part, writes), tail) in Part::ALL.into_iter().zip(&sealed.writes).zip(&mut self.tails) {
             let sorted = writes.sorted(part.space());
             if part.space() == Space::Rows && !gaps.is_empty() {
                 let live: Vec<_> =
                     sorted.iter().filter(|(_, value)| !expired(value, NEWEST)).map(|&(key, _)| key).collect();
                 Arc::make_mut(&mut gaps).fill(&live);
+            }
+            if let (Some(slots), None, Space::Rows) = (&version.slots, &version.owned, part.space()) {
+                has_new_slot |= sorted.iter().any(|(key, _)| !slots.has_key(key));
             }
             let mut writer = RunWriter::new(&tree.site, part, Residence::Pinned, std::mem::take(tail))
                 .above(&version.runs[part as usize], &version.values);
@@ -73,6 +77,7 @@ impl Flusher {
         let reshapes = version.reshapes;
         tree.commit(checkpoint, |version| {
             version.set_gaps(gaps, reshapes);
+            version.slots.take_if(|_| has_new_slot);
             version.logged = version.logged.max(sealed.logged);
             extents.into_iter().for_each(|extent| version.add_values(extent));
             runs.into_iter().for_each(|(part, run)| version.runs[part as usize].insert(0, run));

@@ -3,9 +3,10 @@
 //!
 //! Invariant: the old files stay as they are until a new manifest is durable, so a crash only repeats the work.
 
+use super::cursor::Merge;
 use super::ingest::Filling;
 use super::manifest::{self, Manifest, Runs};
-use super::run::{Merge, Run};
+use super::run::Run;
 use super::table::{Entry, Summary, Table};
 use super::version::Version;
 use super::writer::Site;

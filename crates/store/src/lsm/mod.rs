@@ -1,6 +1,7 @@
 //! The replicas' state stores: log-structured merge trees with no WAL of their own.
 
 mod compactor;
+mod cursor;
 mod deletions;
 mod disk_waits;
 mod examiner;
@@ -24,6 +25,7 @@ mod quarantine;
 mod ranges;
 mod read_ahead;
 mod reorder;
+mod reshaping;
 mod run;
 mod salvage;
 mod scheduler;

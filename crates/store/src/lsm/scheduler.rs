@@ -1,10 +1,9 @@
-//! Gives one store's flusher, compactors and mends their turns on the node's threads.
+//! Gives one store's flusher and compactors their turns on the node's threads.
 //!
 //! Invariant: the event loop never waits here, and a flush waits for a compaction only behind an erasure. Each has threads
 //! of its own, and they share only the writing of the manifest.
 
 use super::compactor::Compactor;
-use super::examiner;
 use super::export::Reader;
 use super::flusher::{Flusher, Sealed};
 use super::fork::{self, Birth};
@@ -13,12 +12,9 @@ use super::memtable::Memtable;
 use super::mend;
 use super::pacer::Pressures;
 use super::part::Part;
-use super::quarantine::Holes;
-use super::run::Run;
+use super::reshaping::Reshaping;
 use super::scrubber::Scrubbing;
-use super::table::Table;
 use super::tree::Tree;
-use super::values::ValueFiles;
 use super::workers::Queue;
 use crate::error::{Result, unless_damaged};
 use crate::report::Reporter;
@@ -34,10 +30,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::Thread;
-use std::time::{Duration, Instant};
-
-/// A store tries its holes again after a wait that doubles between these.
-const HEALING_WAITS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(30)];
+use std::time::Duration;
 
 /// For the flusher, which does them in order.
 pub enum Task {
@@ -69,24 +62,15 @@ pub struct Queues {
     pub scrubber: Thread,
 }
 
-/// One part, while its holes are being opened or closed.
-pub struct Shape {
-    pub runs: Vec<Run>,
-    pub holes: Holes,
-    /// New files, whether or not the change has a use for them.
-    pub written: Vec<Arc<Table>>,
-    pub values: ValueFiles,
-}
-
 pub struct Scheduler {
     pub tree: Tree,
     flusher: Mutex<Flusher>,
     /// The tasks, and whether a turn is queued or running for them.
     tasks: Mutex<(VecDeque<Task>, bool)>,
-    compactors: Mutex<[Compactor; 3]>,
+    pub compactors: Mutex<[Compactor; 3]>,
     /// How often the compactors have been called for since they last found nothing to do. They have a turn unless it is zero.
     calls: AtomicU64,
-    queues: Queues,
+    pub queues: Queues,
     pub reporter: Arc<Reporter>,
     /// How many flushes [`Tree::version`] includes.
     pub flushed: AtomicU64,
@@ -110,15 +94,7 @@ pub struct Scheduler {
     /// From a fork until it is told its slots. A crash may have the fork made again, so it must keep all that the fork needs.
     pub is_tied: AtomicBool,
     pub scrubbing: Scrubbing,
-    /// Held by whoever opens or closes holes, and by the scrubber while it changes the folder.
-    folder_turn: Mutex<()>,
-    /// How many wait for the compactors to stand back.
-    reshapers: AtomicU64,
-    /// How often the examiner has been called for, and how many of those calls it has dealt with.
-    alarms: AtomicU64,
-    examined: AtomicU64,
-    /// When it next tries to close its holes by itself, and how long it waited for that.
-    healing: Mutex<(Instant, Duration)>,
+    pub reshaping: Reshaping,
 }
 
 impl Scheduler {
@@ -145,11 +121,7 @@ impl Scheduler {
             logged: Mutex::default(),
             erased: AtomicU64::new(0),
             is_tied: AtomicBool::new(false),
-            folder_turn: Mutex::default(),
-            reshapers: AtomicU64::new(0),
-            alarms: AtomicU64::new(0),
-            examined: AtomicU64::new(0),
-            healing: Mutex::new((Instant::now(), HEALING_WAITS[0])),
+            reshaping: Reshaping::default(),
         }
     }
 
@@ -182,86 +154,6 @@ impl Scheduler {
         }
     }
 
-    /// Queues work for the node's mending thread.
-    fn mend(self: &Arc<Self>, work: impl FnOnce(&Arc<Scheduler>) -> Result<()> + Send + 'static) {
-        let mut task = Some((self.clone(), work));
-        self.queues.mends.push(Box::new(move || {
-            let (scheduler, work) = task.take().expect("the task runs once");
-            // It may find a table damaged that it has only just written.
-            let work = || scheduler.unless_damaged(scheduler.touching_folder(|| work(&scheduler)));
-            scheduler.attempt(|| scheduler.holding_files(work));
-            false
-        }));
-    }
-
-    /// Has the examiner look at the tables and values that have failed a read.
-    pub fn examine(self: &Arc<Self>) {
-        let alarm = self.alarms.fetch_add(1, SeqCst) + 1;
-        self.mend(move |scheduler| {
-            let alarms = scheduler.alarms.load(SeqCst);
-            if scheduler.examined.load(SeqCst) < alarm && scheduler.tree.has_manifest() {
-                scheduler.finding(|| examiner::examine(scheduler))?;
-                scheduler.examined.store(alarms, SeqCst);
-            }
-            Ok(())
-        });
-    }
-
-    pub fn is_examining(&self) -> bool {
-        self.examined.load(SeqCst) < self.alarms.load(SeqCst)
-    }
-
-    /// For work that may open holes. Those that need no peer are closed again.
-    pub fn finding(self: &Arc<Self>, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        let (serial, found) = (self.tree.site.caches.new_id(), self.scrubbing.found.load(SeqCst));
-        work()?;
-        if self.scrubbing.found.load(SeqCst) == found {
-            return Ok(());
-        }
-        *self.healing.lock().unwrap() = (Instant::now() + HEALING_WAITS[0], HEALING_WAITS[0]);
-        examiner::heal(self, |_, hole| hole.serial > serial)
-    }
-
-    pub fn heal_if_due(self: &Arc<Self>) {
-        let (due, wait) = &mut *self.healing.lock().unwrap();
-        if *due <= Instant::now() && self.tree.has_manifest() && self.tree.version().has_holes() {
-            *wait = HEALING_WAITS[1].min(*wait * 2);
-            *due = Instant::now() + *wait;
-            self.mend(|scheduler| examiner::heal(scheduler, |_, _| true));
-        }
-    }
-
-    /// Makes a change to a part's runs and holes durable. Compactions stand back meanwhile, and flushes go on.
-    pub fn reshape(self: &Arc<Self>, part: Part, change: impl FnOnce(&mut Shape) -> Result<()>) -> Result<()> {
-        self.reshapers.fetch_add(1, SeqCst);
-        let mut compactors = self.compactors.lock().unwrap();
-        compactors[part as usize].abandon(&self.tree);
-        let version = self.tree.version();
-        let (runs, holes) = (version.runs[part as usize].clone(), version.holes[part as usize].clone());
-        let (count, mut shape) = (runs.len(), Shape { runs, holes, written: Vec::new(), values: ValueFiles::new() });
-        let changed = change(&mut shape).and_then(|()| {
-            self.tree.adopt(shape.written.iter(), &shape.values);
-            let logged = *self.logged.lock().unwrap();
-            self.tree.commit(None, |version| {
-                let runs = &mut version.runs[part as usize];
-                runs.splice(runs.len() - count.., shape.runs.into_iter().filter(|run| run.bytes() > 0));
-                shape.values.into_values().for_each(|extent| version.add_values(extent));
-                (version.holes[part as usize], version.logged) = (shape.holes, version.logged.max(logged));
-                (version.gaps, version.reshapes) = (Arc::default(), version.reshapes + 1);
-            })
-        });
-        drop((compactors, version, shape.written));
-        self.reshapers.fetch_sub(1, SeqCst);
-        self.compact();
-        changed
-    }
-
-    /// Fails once the store has stopped.
-    pub fn touching_folder(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        let _turn = self.folder_turn.lock().unwrap();
-        if self.is_open() { work() } else { Err(StoreError::Damaged("it has been closed".into())) }
-    }
-
     pub fn is_open(&self) -> bool {
         !self.closed.load(SeqCst) && self.fault.get().is_none() && !self.reporter.has_failed()
     }
@@ -287,7 +179,7 @@ impl Scheduler {
     pub fn wait_until_still(&self) {
         // A fault has been reported already.
         let _ = self.flusher.lock().unwrap().ingesting.take().map(|thread| thread.join());
-        drop(self.folder_turn.lock());
+        let _ = self.touching_folder(|| Ok(()));
         drop(self.compactors.lock());
     }
 
@@ -348,7 +240,7 @@ impl Scheduler {
     fn compaction_turn(self: &Arc<Self>) -> bool {
         let calls = self.calls.load(SeqCst);
         // Whoever keeps them waiting calls for them afterwards.
-        let may_work = self.reshapers.load(SeqCst) == 0 && !self.is_examining() && self.tree.has_manifest();
+        let may_work = !self.reshaping.awaits_compactors() && !self.is_examining() && self.tree.has_manifest();
         let mut compactors = may_work.then(|| self.compactors.lock().unwrap());
         let work = compactors.as_mut().and_then(|compactors| self.attempt(|| self.compact_once(compactors)));
         work == Some(true) || self.calls.fetch_sub(calls, SeqCst) > calls
@@ -359,7 +251,7 @@ impl Scheduler {
         if self.unless_damaged(self.tree.version().open_next_table())? != Some(false) {
             return Ok(true);
         }
-        let may_go_on = || !self.closed.load(SeqCst) && self.reshapers.load(SeqCst) == 0;
+        let may_go_on = || !self.closed.load(SeqCst) && !self.reshaping.awaits_compactors();
         let (retention, mut changed) = (self.retention.lock().unwrap().clone(), false);
         let runs = self.runs.load(SeqCst);
         let _pressure = self.tree.site.pacer.as_ref().map(|pacer| pacer.compacting(runs));
@@ -382,7 +274,7 @@ impl Scheduler {
         Ok(changed || in_use)
     }
 
-    fn unless_damaged<T>(self: &Arc<Self>, result: Result<T>) -> Result<Option<T>> {
+    pub fn unless_damaged<T>(self: &Arc<Self>, result: Result<T>) -> Result<Option<T>> {
         unless_damaged(result).inspect(|read| _ = read.is_none().then(|| self.examine()))
     }
 

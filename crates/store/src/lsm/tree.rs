@@ -10,7 +10,7 @@ use super::table::Table;
 use super::values::{ValueFile, ValueFiles};
 use super::version::Version;
 use super::writer::Site;
-use crate::error::{At, Result, unless_missing};
+use crate::error::{At, Result, unless_damaged, unless_missing};
 use crate::file;
 use bytes::Bytes;
 use leasehold_core::rows::StoreError;
@@ -81,6 +81,8 @@ impl Tree {
         file::write(&manifest::path(draft), &Manifest::new(self.site.last_number.load(SeqCst), None, &version))?;
         std::fs::rename(draft, &self.site.folder).writing(&self.site.folder)?;
         file::sync_parent(&self.site.folder)?;
+        // Reads go to the parent's tables until now, and those are open.
+        while unless_damaged(version.open_next_table())? != Some(false) {}
         self.adopt(version.tables(), &version.values);
         self.publish(version);
         self.has_manifest.store(true, SeqCst);

@@ -1,11 +1,12 @@
 //! A store's tables at one moment, and the reads of them.
 
+use super::cursor::Merge;
 use super::gaps::{Gap, Gaps};
 use super::manifest::Runs;
 use super::part::{self, Part};
 use super::quarantine::{Holes, Quarantine};
 use super::ranges::just_after;
-use super::run::{self, Merge, Run};
+use super::run::{self, Run};
 use super::scrubber::Passes;
 use super::table::{Caches, Entry, Table};
 use super::values::{self, Extent, ValueFile, ValueFiles};

@@ -140,6 +140,19 @@ fn the_halves_drop_each_others_rows_once_and_the_disk_returns_to_its_size() {
 }
 
 #[test]
+fn a_store_that_was_copied_while_it_was_empty_drops_foreign_rows_too() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let (mut store, _) = node.open_store().unwrap();
+    store.fill(Batch::default());
+    checkpoint(&mut *store, 1);
+    store.write(2, (0..20).map(|n| row(n, 2)).collect());
+    checkpoint(&mut *store, 2);
+    store.set_slots(&half(0));
+    eventually("it has only its own rows", || keys(&*store).iter().all(|key| half(0).has_key(key)));
+}
+
+#[test]
 fn a_fork_inherits_holes_and_its_parent_closes_none_while_it_may_have_to_fork_again() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
