@@ -12,6 +12,8 @@ pub struct Inherited {
     pub locks: BTreeMap<Key, Timestamp>,
     /// The rows that a resumer, this one or an earlier, has written unseen after an earlier owner had read them.
     pub blind_writes: BTreeMap<Key, Sighting>,
+    /// This owner's, also those that it has unlocked since.
+    pub own_blind_writes: BTreeMap<Key, Sighting>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +41,7 @@ impl Read {
 impl TxnRecord {
     /// What its resumers inherit.
     pub fn bequest(&self) -> Inherited {
-        let mut bequest = self.inherited.clone();
+        let mut bequest = Inherited { own_blind_writes: BTreeMap::new(), ..self.inherited.clone() };
         let Some(at) = self.start_ts() else { return bequest };
         bequest.reads.extend(self.reads.iter().map(|read| Read { at, ..read.clone() }));
         self.locks.iter().for_each(|(key, _)| _ = bequest.locks.entry(key.clone()).or_insert(at));
@@ -53,6 +55,7 @@ impl TxnRecord {
             || self.reads.iter().any(|read| read.sighting(key).is_some());
         if !is_known && let Some(sighting) = self.inherited.reads.iter().rev().find_map(|read| read.sighting(key)) {
             self.inherited.blind_writes.insert(key.clone(), sighting);
+            self.inherited.own_blind_writes.insert(key.clone(), sighting);
         }
     }
 }

@@ -16,7 +16,7 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
         for (error, _) in txn.errors.iter().chain(&txn.refused_resume) {
             if let Error::StaleWrite { key } = error {
                 findings.tally.count("judged: stale blind writes");
-                let read = txn.inherited.blind_writes.get(key);
+                let read = txn.inherited.own_blind_writes.get(key);
                 if read.is_none_or(|read| versions.of(key).iter().all(|version| version.at <= read.at)) {
                     findings.broken(Promise::Kept, format!("{} was told for no reason: {error}", name(txn)));
                 }
