@@ -12,6 +12,9 @@
 //! repeated only if it was not answered, if that time is nearly up, or if the primary has a new leader. Neither a name nor
 //! an answer is believed for longer than [`Guest::trust_ms`].
 //!
+//! A hold may be here for a day, among a million others. Its primary says when it ends, so any further question only makes up
+//! for a lost verdict, and whoever wants its rows has that asked at once. Those questions [share a budget](HOLD_MS).
+//!
 //! Two shards can be cut apart while each keeps a majority. So if a question goes unanswered, the coordinators that
 //! the guest is in the way of are in turn told to ask too, and to bring the verdict. So are the readers that wait for its
 //! promise, and [other callers](super::errands).
@@ -41,6 +44,8 @@ pub const REPEAT_MS: u64 = 500;
 const REPEAT_PROMISE_MS: u64 = 100;
 /// For what is in no hurry, or makes up for a lost answer.
 const SLOW_MS: u64 = 5_000;
+/// Holds that are in nobody's way are asked about no more often than one in this time, on average.
+const HOLD_MS: u64 = 2;
 /// About the most transactions in one message.
 const AT_ONCE: usize = 4_096;
 /// The guests that are asked about in one step. Each may cost its primary a lookup and a rollback.
@@ -98,6 +103,8 @@ struct Guest {
     /// Of its latest detach, if it is a hold.
     ttl_ms: Option<u32>,
     is_wanted: bool,
+    /// When it was last found in somebody's way.
+    wanted_at: LeaseTime,
     /// The last coordinator that found it in its way.
     wanted_by: Option<Caller>,
     rivals_told: usize,
@@ -135,6 +142,7 @@ impl Guest {
             txn,
             ttl_ms: None,
             is_wanted: false,
+            wanted_at: 0,
             wanted_by: None,
             rivals_told: 0,
             readers_told: 0,
@@ -150,22 +158,40 @@ impl Guest {
 
     /// For how long any word that it lives is believed. The word may be from before a detach, which can shorten a lease.
     /// And a verdict may be lost on its way: somebody may be waiting for it, and no coordinator misses a hold's.
-    fn trust_ms(&self) -> u64 {
+    fn trust_ms(&self, guests: usize) -> u64 {
         match (self.ttl_ms.map(u64::from), self.is_wanted) {
             (Some(ttl_ms), true) => ttl_ms.min(4 * REPEAT_MS),
-            (Some(ttl_ms), false) => ttl_ms.min(2 * SLOW_MS),
+            (Some(ttl_ms), false) => ttl_ms.min(round_ms(guests).max(2 * SLOW_MS)),
             (None, true) => SLOW_MS,
             (None, false) => NEVER,
         }
     }
 
-    /// The next so many of the coordinators that it is in the way of.
-    fn rivals(&mut self, graph: Graph, most: usize) -> Vec<Caller> {
+    /// It is a hold, and its primary has said that it lasts.
+    fn is_idle_hold(&self) -> bool {
+        self.ttl_ms.is_some() && !self.is_wanted && self.route == Some(Route::Leader)
+    }
+
+    /// Those that stand in line for its rows.
+    fn waiters<'a>(&self, graph: Graph<'a>) -> impl Iterator<Item = TxnId> + use<'a> {
         let keys = graph.state.table.get(self.txn.id).into_iter().flat_map(|holder| {
             holder.locks.from(0).map(|(_, lock)| &lock.key[..]).chain(holder.counters.iter().map(|key| &key[..]))
         });
-        let waiters = keys.filter_map(|key| graph.queues.queue(key)).flat_map(|queue| queue.waiters());
-        let callers = waiters.filter_map(|txn| Some(graph.queues.waiter(txn)?.reply.caller));
+        keys.filter_map(move |key| graph.queues.queue(key)).flat_map(|queue| queue.waiters())
+    }
+
+    /// A buyer who has tried a hold's seat once must not have it asked about every second for a day.
+    fn forget_old_rivals(&mut self, now: LeaseTime, graph: Graph) {
+        let is_hold = self.ttl_ms.is_some() && graph.state.holds.hold_of(self.txn.id).is_none();
+        let is_old = now > self.wanted_at + SLOW_MS && self.route == Some(Route::Leader);
+        if self.is_wanted && is_hold && is_old && self.waiters(graph).next().is_none() {
+            (self.is_wanted, self.wanted_by) = (false, None);
+        }
+    }
+
+    /// The next so many of the coordinators that it is in the way of.
+    fn rivals(&mut self, graph: Graph, most: usize) -> Vec<Caller> {
+        let callers = self.waiters(graph).filter_map(|txn| Some(graph.queues.waiter(txn)?.reply.caller));
         let all = BTreeSet::from_iter(callers.chain(self.wanted_by));
         in_turn(all.iter().copied(), &mut self.rivals_told, most)
     }
@@ -195,8 +221,8 @@ impl Guest {
     }
 
     /// Takes word, as of `then`, that its lease lasts until `end`. Nothing else puts a question off. Returns whether this has.
-    fn lives(&mut self, then: LeaseTime, end: LeaseTime) -> bool {
-        let (before, end) = (self.ask_at, end.min(then.saturating_add(self.trust_ms())));
+    fn lives(&mut self, then: LeaseTime, end: LeaseTime, guests: usize) -> bool {
+        let (before, end) = (self.ask_at, end.min(then.saturating_add(self.trust_ms(guests))));
         self.ask_at = ahead_of(end).max(before);
         self.ask_at > before
     }
@@ -215,6 +241,11 @@ pub fn in_turn<T>(all: impl ExactSizeIterator<Item = T> + Clone, told: &mut usiz
     let (first, count) = (*told % all.len().max(1), most.min(all.len()));
     *told += most;
     all.cycle().skip(first).take(count).collect()
+}
+
+/// How long it takes to ask about each of so many guests, within the budget for holds.
+fn round_ms(guests: usize) -> u64 {
+    guests as u64 * HOLD_MS
 }
 
 /// Early enough for a second question, to every replica, before a lease ends then.
@@ -256,9 +287,11 @@ impl Questions {
     /// Changes a guest, and sees to its timer. None is far off, so those of guests that have left do not pile up.
     fn edit(&mut self, now: LeaseTime, txn: Txn, edit: impl FnOnce(&mut Guest)) {
         if txn.primary != self.shard {
+            let round_ms = round_ms(self.guests.len());
             let guest = self.guests.entry(txn.id).or_insert_with(|| Guest::new(txn));
             edit(guest);
-            let next = guest.ask_at.min(guest.promise.ask_at).min(now + SLOW_MS);
+            let latest = now + if guest.is_idle_hold() { round_ms.max(SLOW_MS) } else { SLOW_MS };
+            let next = guest.ask_at.min(guest.promise.ask_at).min(latest);
             if next < guest.timer {
                 guest.timer = next;
                 self.timers.push(Reverse((next, Timer::Guest(txn.id))));
@@ -280,11 +313,12 @@ impl Questions {
 
     /// Its coordinator has named it. `from` says from when a lease of that length counts. Returns whether it is a guest.
     pub fn named(&mut self, txn: TxnId, from: impl FnOnce(u32) -> LeaseTime) -> bool {
+        let guests = self.guests.len();
         let Some(guest) = self.guests.get_mut(&txn) else { return false };
         // Whoever wants its rows needs the primary to know that.
         if !guest.is_wanted || guest.route == Some(Route::Leader) {
             let from = from(guest.txn.lease_ms);
-            guest.lives(from, from + u64::from(guest.txn.lease_ms));
+            guest.lives(from, from + u64::from(guest.txn.lease_ms), guests);
         }
         true
     }
@@ -292,7 +326,7 @@ impl Questions {
     /// It is in somebody's way.
     pub fn wanted(&mut self, now: LeaseTime, txn: Txn, by: Option<Caller>) {
         self.edit(now, txn, |guest| {
-            guest.wanted_by = by.or(guest.wanted_by);
+            (guest.wanted_by, guest.wanted_at) = (by.or(guest.wanted_by), now);
             if !std::mem::replace(&mut guest.is_wanted, true) {
                 (guest.ask_at, guest.route) = (guest.ask_at.min(now + PATIENCE_MS), None);
             }
@@ -328,10 +362,11 @@ impl Questions {
 
     /// Takes [`Status::OpenUntil`].
     pub fn open_until(&mut self, now: LeaseTime, txn: TxnId, end: LeaseTime) {
+        let guests = self.guests.len();
         if let Some(guest) = self.guests.get_mut(&txn) {
             // An answer that has been on its way for longer than the lease that it speaks of says nothing.
             guest.is_unanswered &= end <= now;
-            guest.route = Some(if guest.lives(now, end) { Route::Leader } else { Route::AllReplicas });
+            guest.route = Some(if guest.lives(now, end, guests) { Route::Leader } else { Route::AllReplicas });
         }
     }
 
@@ -365,10 +400,11 @@ impl Questions {
         self.guests.remove(&txn);
     }
 
-    /// A new leader knows of no earlier question.
+    /// A new leader knows of no earlier question. It has leases to see to, so a crowd of holds waits for its turns.
     pub fn leader_changed(&mut self, primary: GroupId) {
+        let is_crowded = round_ms(self.guests.len()) > 2 * SLOW_MS;
         let asked = self.guests.values_mut().filter(|it| it.txn.primary == primary && it.route.is_some());
-        for guest in asked {
+        for guest in asked.filter(|guest| !(is_crowded && guest.is_idle_hold())) {
             if guest.is_wanted || guest.route != Some(Route::Leader) {
                 guest.route = Some(Route::EveryWay);
             }
@@ -456,6 +492,7 @@ impl Questions {
             return self.forget(id);
         }
         if guest.ask_at <= now {
+            guest.forget_old_rivals(now, graph);
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, Need::Verdict));
             (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));
             if std::mem::replace(&mut guest.is_unanswered, true) {

@@ -9,6 +9,7 @@ mod edges;
 mod grace;
 mod large;
 mod lines;
+mod many_holds;
 mod splits;
 mod version_1;
 mod votes;

@@ -1,0 +1,57 @@
+//! What other primaries' holds cost a shard while nobody wants their rows.
+
+use super::*;
+
+fn seat(number: u64) -> Key {
+    format!("seat{number}").into()
+}
+
+impl Rig {
+    /// Shard 1 has detached them for an hour.
+    fn with_holds(count: u64) -> Rig {
+        let mut rig = Rig::new();
+        for number in 0..count {
+            let txn = txn(number, 1);
+            rig.send(1, Request::Lock(rig.lock_request(txn, vec![(seat(number), Expect::Any)], Wait::No)));
+            let (terms, rows) = (Terms::default(), Vec::new());
+            rig.send(1, Request::Prepare(Prepare { txn, terms, rows, writes: 0, write_bytes: 0, ttl_ms: 3_600_000 }));
+            if number % 1_000 == 0 {
+                rig.settle();
+            }
+        }
+        rig.questions_in(1_000);
+        rig
+    }
+
+    /// Each is told that its hold lasts.
+    fn questions_in(&mut self, ms: u64) -> usize {
+        let answer = |_| {
+            let (asked, lasts) = (asked(&self.advance(100)), Status::OpenUntil(self.now + 3_000_000));
+            self.answer(asked.iter().map(|&(_, txn, _)| (txn, lasts.clone())).collect());
+            asked.len()
+        };
+        (0..ms / 100).map(answer).sum()
+    }
+}
+
+#[test]
+fn a_crowd_of_holds_is_asked_about_in_turns_and_one_that_is_wanted_at_once() {
+    let mut rig = Rig::with_holds(20_000);
+    assert_eq!(rig.questions_in(30_000), 0);
+    rig.with(|shard, _| shard.leader_changed(1));
+    assert_eq!(rig.questions_in(1_000), 0);
+    rig.send(1, Request::Lock(rig.lock_request(txn(u64::MAX, 0), vec![(seat(7), Expect::Any)], Wait::No)));
+    assert_eq!(rig.questions_in(100), 1);
+    assert!(rig.questions_in(10_000) >= 20_000, "a lost verdict would never be made up for");
+}
+
+#[test]
+fn a_hold_is_asked_about_often_only_while_somebody_wants_it() {
+    for (wait, questions) in [(Wait::No, 3..=4), (in_line(Holding::Nothing), 15..=30)] {
+        let (mut rig, rival) = (Rig::with_holds(1), Txn { lease_ms: 600_000, ..txn(9, 0) });
+        rig.send(1, Request::Lock(rig.lock_request(rival, vec![(seat(0), Expect::Any)], wait)));
+        assert!(rig.questions_in(10_000) >= 4);
+        let later = rig.questions_in(30_000);
+        assert!(questions.contains(&later), "{later} is not in {questions:?}");
+    }
+}
