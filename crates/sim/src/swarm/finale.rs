@@ -2,6 +2,7 @@
 
 use super::Run;
 use crate::check::{HANDOFF, Promise};
+use crate::history::History;
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Damage, Fault};
 use leasehold_coordinator::{Op, Options};
@@ -30,6 +31,14 @@ impl Run {
         // A request that the network has delayed for 6 s may yet take a lock.
         let lease = Micros::from(self.mix.lease_ms.max(2_500)) * MS;
         self.await_that("no lock is left", 6 * SECOND + lease + HANDOFF, Run::is_unlocked)?;
+        // One whose keys have all been unlocked may be left. If it is late, that is for the checks to say.
+        _ = self.await_that("every hold ends", 6 * SECOND + lease + HANDOFF, |run| {
+            let History { txns, verdicts, .. } = &run.world.history;
+            txns.iter()
+                .filter(|txn| txn.is_handed_on())
+                .filter_map(|txn| txn.family())
+                .all(|it| verdicts.contains_key(&it))
+        });
         self.audit()?;
         let last = self.world.history.txns.iter().filter_map(|txn| self.world.history.committed_at(txn)).max();
         self.await_that("the feed catches up", 30 * SECOND, |run| {
