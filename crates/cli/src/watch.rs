@@ -118,7 +118,7 @@ async fn print(args: &Args, printing: &Printing) -> Result<ExitCode> {
     let db = args.common.target.connect_when_up(Client::builder()).await?;
     let db = printing.db.get_or_init(|| db);
     let (range, (index, of)) = (Range::prefix(args.prefix.clone().unwrap_or_default()), args.part);
-    ensure!(of <= db.map().shards.len(), "--part: there can be at most one part for each shard");
+    ensure!(of <= db.map().layout as usize, "--part: there can be at most one part for each shard");
     let options = WatchOptions::default().part(index, of).keep(*args.keep);
     let options = args.from.into_iter().fold(args.name.iter().fold(options, WatchOptions::name), WatchOptions::since);
     let watch = match patiently(async || db.watch_with(range.clone(), options.clone()).await).await {

@@ -55,7 +55,7 @@ impl Leader {
             self.set("balances_secs", in_secs(self.clock.now() - began));
             return Ok(opening.books);
         }
-        let shards = self.db.map().shards.len() as u64;
+        let shards = u64::from(self.db.map().layout);
         let of = |table, count, bytes: u32| {
             let each = (shards * BATCH_BYTES / (u64::from(bytes) + ROW_OVERHEAD)).min(MAX_TASK_ROWS);
             slices(count, each).map(move |rows| Task::Load { table, rows, bytes })

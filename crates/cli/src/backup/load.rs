@@ -51,12 +51,13 @@ pub struct Loader {
 
 impl Loader {
     pub fn new(db: &Client) -> Loader {
-        Loader { db: db.clone(), filling: vec![Batch::default(); db.map().shards.len()], writing: JoinSet::new() }
+        Loader { db: db.clone(), filling: Vec::new(), writing: JoinSet::new() }
     }
 
     /// No key may come twice, since batches land in any order.
     pub async fn write(&mut self, rows: impl IntoIterator<Item = (&[u8], &[u8])>) -> Result<()> {
         let map = self.db.map();
+        self.filling.resize(map.shards.len(), Batch::default());
         for (key, value) in rows {
             let (shard, weight) = (map.shard_of(key) as usize, key.len() + value.len() + ROW_BYTES);
             if self.filling[shard].weight() + weight > CHUNK_BYTES {

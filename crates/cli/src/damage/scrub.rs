@@ -109,7 +109,7 @@ fn scrub(args: &Args) -> Result<Report> {
     let (mut scrub, mut progress) = (Scrub::default(), None);
     let (mut advanced_at, mut expected_at, mut shown_at) = (Instant::now(), Instant::now(), Instant::now());
     loop {
-        let groups = survey.map.groups().filter(|&group| args.shard.is_none_or(|only| only == group));
+        let groups = survey.map.born().chain([META]).filter(|&group| args.shard.is_none_or(|only| only == group));
         let replicas = groups.flat_map(|group| survey.map.replicas(group).iter().map(move |&node| (node, group)));
         let replicas = Vec::from_iter(replicas.filter(|&(node, _)| only.is_none_or(|only| only == node)));
         let report = scrub.report(&survey, &replicas);

@@ -6,7 +6,7 @@ use crate::inspect::survey::Survey;
 use crate::spelling::spell;
 use crate::target::Dialler;
 use anyhow::Result;
-use leasehold_proto::{GroupId, Handoff, Key, LockInfo, NodeStatus, Request, Response, TxnId};
+use leasehold_proto::{Handoff, Key, LockInfo, NodeStatus, Request, Response, TxnId};
 use serde::Serialize;
 use serde_json::json;
 use std::cmp::Reverse;
@@ -39,7 +39,7 @@ impl Sampler {
         let mut survey = Survey::take(dialler)?;
         self.record(survey.nodes.values().flatten());
 
-        let shards = 0..survey.map.shards.len() as GroupId;
+        let shards = survey.map.born();
         let activities = || shards.clone().filter_map(|shard| Some(&survey.leader(shard)?.1.activity));
         let mut handoffs: Vec<Handoff> = activities().flat_map(|activity| activity.handoffs.clone()).collect();
         // Each of a holder's shards reports one row. The one to show is the first that somebody waited for.

@@ -6,7 +6,7 @@ use crate::damage::Lost;
 use crate::output::count;
 use crate::spelling::spell;
 use leasehold_proto::wire::Refusal;
-use leasehold_proto::{GroupId, META, NodeId, NodeInfo, Role};
+use leasehold_proto::{GroupId, META, Move, NodeId, NodeInfo, Role};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -23,6 +23,24 @@ pub struct Health {
     pub meta: Group,
     pub oldest_snapshot: Option<Snapshot>,
     pub consumers: Vec<Consumer>,
+    pub moves: Vec<Moving>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub split: Option<Split>,
+}
+
+/// A replica on its way between two nodes, which are named by their addresses.
+#[derive(Serialize)]
+pub struct Moving {
+    /// `None` for the meta group.
+    pub shard: Option<GroupId>,
+    pub from: String,
+    pub to: String,
+}
+
+#[derive(Serialize)]
+pub struct Split {
+    pub shard: GroupId,
+    pub child: GroupId,
 }
 
 /// The one that has been open longest, once that is a quarter of the history window.
@@ -121,7 +139,7 @@ impl Group {
 
 impl Health {
     pub fn of(survey: &Survey) -> Health {
-        let shards: Vec<Group> = (0..survey.map.shards.len() as GroupId).map(|shard| group(survey, shard)).collect();
+        let shards: Vec<Group> = survey.map.born().map(|shard| group(survey, shard)).collect();
         let meta = group(survey, META);
         let groups = || shards.iter().chain([&meta]);
         let nodes: Vec<Node> = survey.map.nodes.iter().map(|info| node(survey, info)).collect();
@@ -133,7 +151,7 @@ impl Health {
                 alike.entry((group.leader.is_some(), problem)).or_default().push(group);
             }
         }
-        for (id, zone) in survey.map.crowded_groups() {
+        for (id, zone) in survey.map.crowded_groups().into_iter().filter(|&(id, _)| Some(id) != survey.map.planned()) {
             alike.entry((true, zone_problem(zone))).or_default().push(shards.get(id as usize).unwrap_or(&meta));
         }
         for ((_, (what, advice)), groups) in alike {
@@ -155,6 +173,11 @@ impl Health {
             name: spell(&it.name),
             coordinator: format!("{:016x}", it.coordinator),
         });
+        let moving = |&Move { group, from, to, .. }| Moving {
+            shard: Some(group).filter(|&group| group != META),
+            from: spell(survey.address(from)),
+            to: spell(survey.address(to)),
+        };
         Health {
             cluster,
             serving,
@@ -165,6 +188,8 @@ impl Health {
             meta,
             oldest_snapshot,
             consumers,
+            moves: survey.map.moves.iter().filter(|it| it.from != it.to).map(moving).collect(),
+            split: survey.splitting.and_then(|child| Some(Split { shard: survey.map.parent(child)?, child })),
         }
     }
 }

@@ -88,8 +88,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// The first `limit` locks under the prefix.
 pub fn list(dialler: &Dialler, prefix: Key, limit: u32) -> Result<Report> {
     let mut survey = Survey::take(dialler)?;
-    let shards = 0..survey.map.shards.len() as GroupId;
-    let request = Request::Locks { prefix, limit: limit + 1 };
+    let shards = survey.map.born();
+    let request = Request::Locks { prefix: prefix.clone(), limit: limit + 1 };
     let mut answers = survey.ask_leaders(shards.clone().map(|shard| (shard, request.clone())));
 
     let (mut found, mut unavailable_shards) = (Vec::new(), Vec::new());
@@ -97,6 +97,7 @@ pub fn list(dialler: &Dialler, prefix: Key, limit: u32) -> Result<Report> {
         match answers.remove(&shard) {
             Some(Response::Locks(locks)) => found.extend(locks),
             Some(Response::Invalid(why)) => bail!(why),
+            Some(Response::Moved { .. }) => return list(dialler, prefix, limit),
             _ => unavailable_shards.push(shard),
         }
     }

@@ -1,6 +1,6 @@
 //! `leasehold status`.
 
-use super::health::{Health, Snapshot};
+use super::health::{Health, Moving, Snapshot};
 use super::survey::Survey;
 use crate::output::{self, count};
 use crate::target::Target;
@@ -62,6 +62,16 @@ fn print(health: &Health) -> Result<()> {
         output::line(format!(
             "\nThe oldest snapshot has been open for {age}: \"{name}\", of coordinator {coordinator}."
         ))?;
+    }
+
+    let split = health.split.iter().map(|it| format!("Shard {} is being split off shard {}.", it.child, it.shard));
+    let moves = health.moves.iter().map(|Moving { shard, from, to }| {
+        let group = shard.map_or("the meta group".into(), |shard| format!("shard {shard}"));
+        format!("A replica of {group} is moving from {from} to {to}.")
+    });
+    let changes = Vec::from_iter(split.chain(moves));
+    if !changes.is_empty() {
+        output::line(format!("\n{}", changes.join("\n")))?;
     }
 
     let verdict = match (health.healthy, health.serving) {

@@ -4,7 +4,7 @@ use crate::target::Dialler;
 use anyhow::{Result, bail, ensure};
 use leasehold_net::{Credential, Session, Tls};
 use leasehold_proto::wire::Refusal;
-use leasehold_proto::{ClusterMap, GroupId, META, NodeId, NodeStatus, ReplicaStatus, Request, Response, Role};
+use leasehold_proto::{Call, ClusterMap, GroupId, META, NodeId, NodeStatus, ReplicaStatus, Request, Response, Role};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -14,8 +14,10 @@ use std::time::Duration;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Survey {
-    /// The newest that an endpoint or a node of its map has.
+    /// The newest that an endpoint or a node of its map has. A child counts as born once a node has it.
     pub map: ClusterMap,
+    /// The child of the split that is under way.
+    pub splitting: Option<GroupId>,
     /// For each node of the map, what it said or why it did not.
     pub nodes: BTreeMap<NodeId, Result<NodeStatus, Absence>>,
     /// This command's own certificate.
@@ -79,7 +81,10 @@ impl Survey {
             };
             nodes.insert(node.id, status);
         }
-        Ok(Survey { map, nodes, credential: dialler.tls.as_ref().map(Tls::own), sessions })
+        let splitting = map.planned();
+        let replicas = nodes.values().flatten().flat_map(|status: &NodeStatus| &status.replicas);
+        map.layout += u32::from(replicas.map(|replica| Some(replica.group)).any(|group| group == splitting));
+        Ok(Survey { map, splitting, nodes, credential: dialler.tls.as_ref().map(Tls::own), sessions })
     }
 
     pub fn replica(&self, node: NodeId, group: GroupId) -> Option<&ReplicaStatus> {
@@ -116,12 +121,15 @@ impl Survey {
         for (node, group, request) in requests {
             by_node.entry(node).or_default().push((group, request));
         }
+        let layout = self.map.layout;
         let work =
             self.sessions.iter_mut().filter_map(|(&node, session)| Some((node, session, by_node.remove(&node)?)));
         let answers = in_parallel(work, |(node, session, requests)| -> Vec<_> {
             requests
                 .into_iter()
-                .map_while(|(group, request)| Some(((node, group), session.call(group, request).ok()?)))
+                .map_while(|(group, request)| {
+                    Some(((node, group), session.exchange(Call { layout, ..Call::new(0, group, request) }).ok()?))
+                })
                 .collect()
         });
         answers.into_iter().flatten().collect()
@@ -168,4 +176,27 @@ fn in_parallel<T: Send, R: Send>(items: impl IntoIterator<Item = T>, work: impl 
         let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
         threads.into_iter().map(|thread| thread.join().expect("asking a node does not panic")).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::inspect::health::Health;
+    use leasehold_proto::Move;
+    use serde_json::json;
+
+    #[test]
+    fn moves_and_a_split_are_shown_and_an_unborn_child_is_no_shard() {
+        let nodes = (1..=4).map(|node| (format!("n{node}:1"), String::new())).collect();
+        let mut map = ClusterMap::new(1, nodes, 2, 3, 0).unwrap();
+        map.plan_split(1, [1]);
+        let called_off = Move { group: leasehold_proto::META, from: 3, to: 3, epoch: 1 };
+        map.moves = vec![Move { group: 0, from: 1, to: 4, epoch: 1 }, called_off];
+        let nodes = (1..=4).map(|node| (node, Err(Absence::Down(String::new())))).collect();
+        let survey = Survey { splitting: map.planned(), map, nodes, credential: None, sessions: BTreeMap::new() };
+        let health = json!(Health::of(&survey));
+        assert_eq!(health["moves"], json!([{ "shard": 0, "from": "n1:1", "to": "n4:1" }]));
+        assert_eq!(health["split"], json!({ "shard": 1, "child": 2 }));
+        assert_eq!(health["shards"].as_array().unwrap().len(), 2);
+    }
 }
