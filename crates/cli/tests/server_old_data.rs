@@ -166,8 +166,21 @@ async fn folders_of_format_4_keep_their_feed_and_their_detached_holds() {
     let saved = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap();
     check_feed(&db, &saved("watch.jsonl")).await;
 
+    let mut rival = db.begin().await.unwrap();
+    rival.put("table/002", "changed");
+    rival.commit().await.unwrap();
+    rows.insert("table/002".into(), "changed".into());
     for name in ["checkpointed", "logged"] {
-        let mut hold = db.resume(saved(&format!("{name}.handle")).trim().parse().unwrap()).await.unwrap();
+        let handle = saved(&format!("{name}.handle")).trim().parse().unwrap();
+        let mut blind = db.resume(handle).await.unwrap();
+        blind.put("table/002", "unseen");
+        assert_eq!(
+            blind.detach(std::time::Duration::from_secs(60)).await,
+            Err(Error::StaleWrite { key: "table/002".into() })
+        );
+        blind.give_back().await.unwrap();
+        let mut hold = db.resume(handle).await.unwrap();
+        assert_eq!(hold.get("table/002").await, Ok(Some("changed".into())));
         hold.put(format!("{{B}}/{name}"), "paid");
         hold.commit().await.unwrap();
         rows.extend([(format!("{{B}}/{name}"), "paid".into()), (format!("{{C}}/{name}"), format!("{name}-order"))]);

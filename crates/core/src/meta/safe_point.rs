@@ -36,8 +36,7 @@ pub struct SafePoint {
     absences: Absences,
     shards: BTreeMap<GroupId, Report>,
     pub coordinators: Coordinators,
-    /// All that coordinators have pinned in the last round and in this one. In a round every shard reports, and so takes
-    /// over the snapshots that have been detached.
+    /// All that coordinators have pinned in the last round and in this one. In a round every shard reports.
     rounds: [Pins; 2],
     round_began: u64,
     summary: Summary,

@@ -12,9 +12,9 @@
 use super::Result;
 use super::mvcc::overlay::View;
 use super::oldest::OldestHolders;
-use super::table::TxnState;
 use super::table::state::State;
 use super::table::sweep::Sweep;
+use super::table::{Slot, TxnState};
 use super::timestamps::Timestamps;
 use crate::machine::{Context, GroupMessage};
 use leasehold_proto::*;
@@ -24,9 +24,14 @@ pub const RECENT_MS: u64 = 2_000;
 
 const REPORT_MS: u64 = RECENT_MS + 500;
 
+/// In a table with more slots than this, only one sweep in so many looks for the oldest among the holds.
+const CROWD: u32 = 16_384;
+const FULL_SWEEP_EVERY: u64 = 24;
+
 #[derive(Default)]
 pub struct Reports {
     next: LeaseTime,
+    count: u64,
     /// `max_read_ts` one period ago. Holding the safe point under it keeps each new verdict for over [`RECENT_MS`].
     earlier_read_ts: Timestamp,
     sweep: Sweep,
@@ -50,7 +55,7 @@ impl Reports {
     pub fn tick(&mut self, now: LeaseTime, max_read_ts: Timestamp) -> bool {
         let is_due = now >= self.next && !self.sweep.is_running();
         if is_due {
-            self.next = now + REPORT_MS;
+            (self.next, self.count) = (now + REPORT_MS, self.count + 1);
             self.young_from = std::mem::replace(&mut self.earlier_read_ts, max_read_ts);
             self.unrenewed_ms = 0;
             self.sweep.begin();
@@ -67,15 +72,12 @@ impl Reports {
         timestamps: &Timestamps,
     ) -> Option<GroupMessage> {
         let (aging, max_read_ts) = (timestamps.aging(cx), timestamps.max_read_ts());
-        let Reports { sweep, holders, old, young_from, unrenewed_ms, .. } = self;
+        let Reports { count, sweep, holders, old, young_from, unrenewed_ms, .. } = self;
         if !sweep.is_running() {
             return None;
         }
-        sweep.step(state.table.txns(), |slot| {
-            holders.visit(&slot.state);
-            if is_hold(state, &slot.state) {
-                return;
-            }
+        let skips_holds = state.table.txns().end() > CROWD && *count % FULL_SWEEP_EVERY != 1;
+        let mut visit = |slot: &Slot| {
             if let Some(lease) = slot.lease {
                 let left = lease.deadline.saturating_sub(cx.now).try_into().unwrap_or(u32::MAX);
                 *unrenewed_ms = lease.ms.saturating_sub(left).max(*unrenewed_ms);
@@ -84,11 +86,22 @@ impl Reports {
                 oldest if oldest < aging && old.len() < MAX_PINS => old.push(slot.state.txn.id),
                 oldest => *young_from = oldest.min(*young_from),
             }
+        };
+        sweep.step(state.table.txns(), |slot| {
+            if !(slot.is_handed_on && skips_holds) {
+                holders.visit(&slot.state);
+            }
+            if !slot.is_handed_on {
+                visit(slot);
+            }
         });
         if sweep.is_running() {
             return None;
         }
-        holders.end_sweep();
+        // The verdict of one that is detaching says whose its locks are.
+        let resumers = state.holds.resumers().filter_map(|&txn| state.table.slot(txn));
+        resumers.filter(|slot| slot.is_handed_on).for_each(visit);
+        holders.end_sweep(&state.table);
         let (mut snapshots, mut unresolved) = (Vec::new(), Vec::new());
         for holder in old.drain(..).filter_map(|txn| state.table.get(txn)) {
             let Some(record) = &holder.record else {
@@ -110,12 +123,6 @@ impl Reports {
             safe_point,
         })
     }
-}
-
-/// Another shard than the primary does not hear of a detach, but what has prepared for one never commits by itself.
-fn is_hold(state: &State, holder: &TxnState) -> bool {
-    let has_prepared = || holder.prepared.is_some() && state.holds.hold_of(holder.txn.id).is_none();
-    holder.has_no_owner() || holder.record.is_none() && has_prepared()
 }
 
 /// As far as this shard knows it.

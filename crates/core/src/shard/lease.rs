@@ -132,7 +132,7 @@ impl Leases {
 
     /// Whose expiry must be logged before anything is said of `txn`: its own, or that of its resumer.
     pub fn expired(&self, state: &State, txn: TxnId, now: LeaseTime) -> Option<(TxnId, AbortReason)> {
-        let Slot { lease: Some(lease), state: holder } = state.table.slot(txn)? else { return None };
+        let Slot { lease: Some(lease), state: holder, .. } = state.table.slot(txn)? else { return None };
         let horizon = if lease.is_fixed() { now } else { self.horizon(now) };
         if horizon <= lease.deadline {
             return None;

@@ -1,6 +1,6 @@
 //! Finds a shard's oldest holders for operators, during a sweep that runs anyway.
 
-use super::table::TxnState;
+use super::table::{LockTable, TxnState};
 use leasehold_proto::{LeaseTime, TxnId};
 use std::collections::BTreeSet;
 
@@ -24,7 +24,10 @@ impl OldestHolders {
         }
     }
 
-    pub fn end_sweep(&mut self) {
+    /// Those of the last sweep stay if they are still the oldest, although this one may have skipped them.
+    pub fn end_sweep(&mut self, table: &LockTable) {
+        let earlier = std::mem::take(&mut self.found);
+        earlier.into_iter().filter_map(|(_, txn)| table.get(txn)).for_each(|holder| self.visit(holder));
         self.found = std::mem::take(&mut self.so_far);
     }
 

@@ -24,6 +24,7 @@
 
 use super::errands::{ERRANDS_EACH, Errands};
 use super::table::carried::Carried;
+use super::table::effect::Prepared;
 use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::table::{LOCK_BYTES, TxnState};
@@ -46,6 +47,8 @@ const REPEAT_PROMISE_MS: u64 = 100;
 const SLOW_MS: u64 = 5_000;
 /// Holds that are in nobody's way are asked about no more often than one in this time, on average.
 const HOLD_MS: u64 = 2;
+/// A new leader asks when its holds end at this pace, so that a question about a lease need not queue behind them all.
+const INHERITED_HOLDS_PER_MS: u64 = 100;
 /// About the most transactions in one message.
 const AT_ONCE: usize = 4_096;
 /// The guests that are asked about in one step. Each may cost its primary a lookup and a rollback.
@@ -446,10 +449,14 @@ impl Questions {
             inherited.extend(it.state.awaits_verdict().then_some((it.state.txn, it.state.since, it.state.prepared)))
         });
         for (txn, since, prepared) in inherited {
+            if let Some(Prepared { ttl_ms, .. }) = prepared {
+                let turn = now + self.guests.len() as u64 / INHERITED_HOLDS_PER_MS;
+                self.edit(now, txn, |guest| (guest.ttl_ms, guest.ask_at) = (Some(ttl_ms), guest.ask_at.min(turn)));
+                continue;
+            }
             // The log does not say which may end early.
             self.may_end(now, txn, Some(since + u64::from(txn.lease_ms)));
             self.may_end(now, txn, None);
-            self.edit(now, txn, |guest| guest.ttl_ms = prepared.map(|prepared| prepared.ttl_ms));
         }
         let (mut asks, mut work, carried) = (Asks::new(), 0, &graph.state.carried);
         while let Some(&Reverse((at, timer))) = self.timers.peek().filter(|it| it.0.0 <= now && work < GUESTS_AT_ONCE) {

@@ -38,7 +38,7 @@ pub fn status(s: &Snapshot, txn: TxnId) -> Result<TxnStatus> {
 }
 
 pub(super) fn status_of(s: &Snapshot, txn: TxnId, slot: Option<&Slot>) -> Result<TxnStatus> {
-    let Some(Slot { lease, state: holder }) = slot else {
+    let Some(Slot { lease, state: holder, .. }) = slot else {
         return Ok(s.rows.verdict(txn)?.map_or(TxnStatus::Unknown, TxnStatus::Decided));
     };
     let Some(record) = &holder.record else { return Ok(TxnStatus::Unknown) };

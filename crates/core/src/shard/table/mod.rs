@@ -101,7 +101,7 @@ impl LockTable {
         self.slot(txn).map(|slot| &*slot.state)
     }
 
-    /// Not for changing its locks or its verdict.
+    /// Not for changing its locks or its verdict, or for detaching it.
     pub fn get_mut(&mut self, txn: TxnId) -> Option<&mut TxnState> {
         self.slot_mut(txn).map(|slot| Arc::make_mut(&mut slot.state))
     }
@@ -133,7 +133,8 @@ impl LockTable {
 
     /// The transaction must be new here, and have no locks yet.
     pub fn insert(&mut self, state: TxnState, lease: Option<Lease>) {
-        let (txn, verdict, slot) = (state.txn.id, state.verdict, Slot { lease, state: Arc::new(state) });
+        let (txn, verdict) = (state.txn.id, state.verdict);
+        let slot = Slot { lease, is_handed_on: state.is_handed_on(), state: Arc::new(state) };
         self.totals.change(txn, [0; 3], Totals::of(&slot));
         *self.txns.get_mut(self.directory.add(txn)) = Some(slot);
         if let Some(verdict) = verdict {
@@ -156,6 +157,7 @@ impl LockTable {
         let Some(slot) = self.txns.get_mut(at) else { return };
         let before = Totals::of(slot);
         edit(&mut Edit { at, txn: Arc::make_mut(&mut slot.state), index: self.index.as_mut() });
+        slot.is_handed_on = slot.state.is_handed_on();
         self.totals.change(txn, before, Totals::of(slot));
     }
 

@@ -19,6 +19,8 @@ const DEMOTE_AFTER_MS: u64 = 100;
 pub struct Slot {
     /// `Some` while the transaction is undecided, if this shard is its primary.
     pub lease: Option<Lease>,
+    /// [`TxnState::is_handed_on`], where a sweep finds it without a cache miss.
+    pub is_handed_on: bool,
     pub state: Arc<TxnState>,
 }
 
@@ -164,6 +166,12 @@ impl TxnState {
 
     pub fn has_no_owner(&self) -> bool {
         self.detached().is_some_and(Detached::has_no_owner)
+    }
+
+    /// It is a hold, or a resumer that is detaching. Another shard than the primary does not hear of a detach, but what has
+    /// prepared for one never commits by itself.
+    pub fn is_handed_on(&self) -> bool {
+        self.has_no_owner() || self.record.is_none() && self.prepared.is_some()
     }
 
     /// A verdict frees at once every lock but those whose values are still to be written.

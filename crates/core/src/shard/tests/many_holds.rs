@@ -46,6 +46,18 @@ fn a_crowd_of_holds_is_asked_about_in_turns_and_one_that_is_wanted_at_once() {
 }
 
 #[test]
+fn a_new_leader_spreads_its_questions_about_holds_and_keeps_knowing_the_oldest() {
+    let mut rig = Rig::with_holds(20_000);
+    rig.restart();
+    let [first, rest] = [100, 300].map(|ms| rig.questions_in(ms));
+    assert!(first < 15_000 && first + rest == 20_000, "{first} and {rest}");
+    rig.questions_in(10_000);
+    rig.send(1, Request::Activity);
+    let Response::Activity(activity) = only_reply(&mut rig) else { panic!("no activity") };
+    assert_eq!(activity.oldest.first().map(|lock| lock.holder), Some(txn(0, 1).id));
+}
+
+#[test]
 fn a_hold_is_asked_about_often_only_while_somebody_wants_it() {
     for (wait, questions) in [(Wait::No, 3..=4), (in_line(Holding::Nothing), 15..=30)] {
         let (mut rig, rival) = (Rig::with_holds(1), Txn { lease_ms: 600_000, ..txn(9, 0) });
