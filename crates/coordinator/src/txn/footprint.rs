@@ -107,7 +107,7 @@ impl Footprint {
         written: &[Key],
         present: impl Iterator<Item = &'a [u8]>,
     ) {
-        if self.is_full {
+        if !self.has_room(0, 0) {
             return;
         }
         let mut present = Vec::from_iter(present.map(hash));
@@ -152,11 +152,15 @@ impl Transaction {
     /// Changes the footprint, within the client's memory for what has been read.
     pub(super) fn edit_footprint(&mut self, world: &World, edit: impl FnOnce(&mut Footprint)) {
         let (memory, before) = (&world.config.memory.read_sets, self.footprint.bytes);
-        self.footprint.is_full |= memory.get() > MAX_CLIENT_READ_SET_BYTES;
-        self.footprint.has_room(0, 0);
         edit(&mut self.footprint);
-        memory.add(self.footprint.bytes);
-        memory.remove(before);
+        // All of a client's threads share the count.
+        if self.footprint.bytes != before {
+            memory.add(self.footprint.bytes);
+            memory.remove(before);
+            if memory.get() > MAX_CLIENT_READ_SET_BYTES && self.footprint.bytes > before {
+                self.footprint.is_full = true;
+            }
+        }
     }
 
     /// What to expect when locking a row that is written, and not held.
