@@ -8,7 +8,7 @@ use crate::{
     ClientBuilder, Error, HoldHandle, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions,
 };
 use leasehold_coordinator::{Handle, Op, Options};
-use leasehold_proto::{ClusterMap, GroupId, META, Permissions, Reply, Request};
+use leasehold_proto::{ClusterMap, GroupId, Layout, META, Permissions, Reply, Request, Response};
 use std::fmt;
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -146,7 +146,7 @@ impl Client {
     /// answer are left for later.
     pub async fn warm_up(&self) {
         let mut probes = JoinSet::new();
-        for group in (0..self.map().shards.len() as GroupId).chain([META]) {
+        for group in self.map().born().chain([META]) {
             let client = self.clone();
             probes.spawn(async move { client.call_leader(group, Request::Probe).await });
         }
@@ -177,9 +177,21 @@ impl Client {
         self.pool().drivers.iter().map(|driver| driver.update(|state, _| state.coordinator.stats())).sum()
     }
 
-    /// Sends a raw request to a group's leader, wherever that is. It may arrive more than once.
+    /// Sends a raw request to a group's leader, wherever that is. It may arrive more than once. One about a shard's rows is
+    /// refused once that has split: use [`Client::call_planned`].
     pub async fn call_leader(&self, group: GroupId, request: Request) -> Result<Reply> {
-        ask!(self.session()?, Op::Raw { group, request }, Reply).map(|reply| *reply)
+        self.call_planned(group, 0, request).await
+    }
+
+    /// The same, for a caller that has chosen the shard under this layout. If the answer is [`Response::Moved`], then
+    /// [`Client::map`] has the layout which that names.
+    pub async fn call_planned(&self, group: GroupId, layout: Layout, request: Request) -> Result<Reply> {
+        let mut session = self.session()?;
+        let reply = *ask!(session, Op::Raw { group, layout, request }, Reply)?;
+        if let Response::Moved { .. } = reply.response {
+            self.pool().gather_maps();
+        }
+        Ok(reply)
     }
 
     pub(crate) fn session(&self) -> Result<Session> {

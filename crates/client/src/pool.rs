@@ -93,6 +93,14 @@ impl Pool {
         self.drivers[0].update(|state, _| state.coordinator.map().clone())
     }
 
+    /// Gives the first coordinator what the others know.
+    pub fn gather_maps(&self) {
+        for driver in &self.drivers[1..] {
+            let map = driver.update(|state, _| state.coordinator.map().clone());
+            self.drivers[0].update(|state, now| state.coordinator.offer_map(now, &map));
+        }
+    }
+
     fn resize(&self) {
         let now = Instant::now();
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.sampled_at.lock(), now));

@@ -150,8 +150,9 @@ pub enum Op {
     Outcome(Token),
     /// Rolls any transaction back unless it has a verdict: [`Answer::Outcome`], never undecided.
     Settle(Token),
-    /// Any request, to the group's leader: [`Answer::Reply`].
-    Raw { group: GroupId, request: Request },
+    /// Any request, to the group's leader: [`Answer::Reply`]. `layout` is the one under which the caller chose the group.
+    /// After [`Response::Moved`] the coordinator's map has the layout which that names.
+    Raw { group: GroupId, layout: Layout, request: Request },
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -7,6 +7,7 @@
 use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
 use crate::ops::{Progress, Running};
+use crate::replan::Splits;
 use crate::router::Router;
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
@@ -46,6 +47,8 @@ pub struct Coordinator {
     /// The commit errors of handles that were abandoned and have not been given back.
     abandoned: FxHashMap<Handle, Error>,
     last_handle: u64,
+    /// The one that the transactions have been planned for.
+    layout: Layout,
     timers: BTreeSet<(Micros, Handle)>,
     /// The last time given. The coordinator's own time follows it forward, and never back.
     given: Micros,
@@ -67,6 +70,7 @@ impl Coordinator {
             config,
         };
         Coordinator {
+            layout: world.router.map.layout,
             world,
             entries: FxHashMap::default(),
             abandoned: FxHashMap::default(),
@@ -87,6 +91,26 @@ impl Coordinator {
     pub fn offer_map(&mut self, now: Micros, map: &ClusterMap) {
         self.set_time(now);
         self.world.router.adopt_map(map);
+        self.replan();
+    }
+
+    /// See [`crate::replan`].
+    fn replan(&mut self) {
+        let world = &mut self.world;
+        world.heartbeats.grow(world.router.map.shards.len());
+        let splits = Splits::since(world, std::mem::replace(&mut self.layout, world.router.map.layout));
+        if splits.parents().next().is_none() {
+            return;
+        }
+        let mut handles = Vec::from_iter(self.entries.keys().copied());
+        handles.sort_unstable();
+        for handle in &handles {
+            let Entry { txn, running, .. } = &mut **self.entries.get_mut(handle).expect("it was just listed");
+            txn.replan(world, &splits);
+            running.iter_mut().for_each(|running| running.replan(txn, world, &splits));
+        }
+        splits.parents().for_each(|parent| world.router.repeat_moved(parent));
+        handles.into_iter().for_each(|handle| self.advance(handle));
     }
 
     /// A node has this many reactors, each with connections of its own.
@@ -292,8 +316,12 @@ impl Coordinator {
 
     pub fn receive(&mut self, now: Micros, from: NodeId, notice: Notice) {
         self.set_time(now);
+        self.world.router.heard(from);
+        self.world.router.hear_of_splits(from, &notice);
+        if self.layout != self.world.router.map.layout {
+            self.replan();
+        }
         let world = &mut self.world;
-        world.router.heard(from);
         let errand = notice.errand();
         match notice {
             Notice::Reply(reply) => self.reply(from, reply),

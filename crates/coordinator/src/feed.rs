@@ -76,6 +76,10 @@ struct Batch {
 
 pub struct Feed {
     ranges: Ranges,
+    part: (u32, u32),
+    /// The one that it asks under, and the highest that a shard has named.
+    layout: Layout,
+    heard_layout: Layout,
     cursor: Cursor,
     primaries: BTreeMap<GroupId, Primary>,
     batch: Option<Batch>,
@@ -87,11 +91,46 @@ pub struct Feed {
 impl Feed {
     /// Each part has the transactions of every so many primaries.
     pub fn new(map: &ClusterMap, ranges: Ranges, part: (u32, u32), cursor: Cursor) -> Result<Feed, Error> {
-        let through = cursor.place_in(map.cluster)?.complete_through();
+        cursor.place_in(map.cluster)?;
         Feed::check_part(map, part)?;
-        let shards = (part.0..map.shards.len() as GroupId).step_by(part.1 as usize);
-        let (primaries, page) = (shards.map(|shard| (shard, Primary::new(through))).collect(), limits::CHUNK_BYTES);
-        Ok(Feed { ranges, cursor, primaries, batch: None, page, most_in_batch: MAX_LISTED, is_idle: false })
+        let mut feed = Feed {
+            ranges,
+            part,
+            layout: 0,
+            heard_layout: 0,
+            cursor,
+            primaries: BTreeMap::new(),
+            batch: None,
+            page: limits::CHUNK_BYTES,
+            most_in_batch: MAX_LISTED,
+            is_idle: false,
+        };
+        feed.follow(map);
+        Ok(feed)
+    }
+
+    /// Its calls must name this.
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// Whether a shard has said that it has split. The feed then gets no further until it can [follow](Feed::follow).
+    pub fn is_stale(&self) -> bool {
+        self.heard_layout > self.layout
+    }
+
+    /// Goes on from its cursor under the map's layout, if that is newer. No answer to an earlier call may be given afterwards.
+    ///
+    /// A child lists only the commits after its birth, and its parent promised nothing past that while it had the old layout.
+    /// A shard that is born after the parts were drawn belongs to its parent's, so a part need hear only of its own splits.
+    pub fn follow(&mut self, map: &ClusterMap) {
+        let ((index, parts), through) = (self.part, self.cursor.complete_through());
+        if map.layout > self.layout {
+            let shards = map.born().filter(|&shard| map.ancestor(shard, parts) % parts == index);
+            (self.primaries, self.layout) = (shards.map(|shard| (shard, Primary::new(through))).collect(), map.layout);
+            // What has been listed names shards under the old layout.
+            self.seek(self.cursor);
+        }
     }
 
     /// Forgets all that it has been told, and goes on from another of this cluster's cursors.
@@ -101,8 +140,8 @@ impl Feed {
     }
 
     pub(crate) fn check_part(map: &ClusterMap, (index, parts): (u32, u32)) -> Result<(), Error> {
-        let shards = map.shards.len();
-        if index >= parts || parts as usize > shards {
+        let shards = map.layout;
+        if index >= parts || parts > shards {
             let why =
                 format!("there is no part {index} of {parts}: parts count from 0, and there are at most {shards}");
             return Err(Error::Invalid(why));
@@ -167,6 +206,7 @@ impl Feed {
                 (primary.through, primary.more, primary.due) = (through.max(primary.through), more, false);
             }
             (Response::Writes(listed), Some(batch), _) => batch.add(shard, listed),
+            (Response::Moved { layout }, ..) => self.heard_layout = self.heard_layout.max(layout),
             (response, ..) => return Err(refusal(response)),
         }
         Ok(())

@@ -244,6 +244,10 @@ impl Heartbeats {
         Heartbeats { coordinator, shards, due: None, alive_at: None, pressed_until: 0 }
     }
 
+    pub fn grow(&mut self, shards: usize) {
+        self.shards.resize_with(shards, Shard::default);
+    }
+
     /// Starts to renew a lease that counts from `since`. `alive_at` is as for [`Heartbeats::vouch`].
     pub fn join(&mut self, now: Micros, handle: Handle, txn: Txn, since: Micros, alive_at: Option<Micros>) {
         let interval = interval(txn.lease_ms);

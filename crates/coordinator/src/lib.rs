@@ -17,6 +17,7 @@ mod memory;
 mod offers;
 mod ops;
 mod permit;
+mod replan;
 mod retry;
 mod router;
 mod subscription;

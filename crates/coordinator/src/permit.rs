@@ -24,6 +24,6 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
         Op::Token | Op::Detach { ttl: _, secret: _, wait: _ } => permissions.write([]),
         Op::Outcome(token) => token.txns().try_for_each(|txn| permissions.observe(txn)),
         Op::Settle(token) => token.txns().try_for_each(|txn| permissions.act(txn, [])),
-        Op::Raw { request, group: _ } => permissions.check(request),
+        Op::Raw { request, group: _, layout: _ } => permissions.check(request),
     }
 }

@@ -122,12 +122,15 @@ impl Reader {
     /// Makes one round of calls, or goes on with the one that is under way.
     pub async fn call_shards(&mut self) -> Result<()> {
         if self.calls.is_empty() {
+            if self.feed.is_stale() {
+                self.feed.follow(&self.client.map());
+            }
             self.asked_at.get_or_insert_with(Instant::now);
             self.make_room().await?;
             self.news.mark_unchanged();
             for (shard, request) in self.feed.calls() {
-                let client = self.client.clone();
-                self.calls.spawn(async move { (shard, client.call_leader(shard, request).await) });
+                let (client, layout) = (self.client.clone(), self.feed.layout());
+                self.calls.spawn(async move { (shard, client.call_planned(shard, layout, request).await) });
             }
         }
         while let Some(joined) = self.calls.join_next().await {

@@ -17,7 +17,8 @@ use super::read::{Read, Reading};
 use super::refresh::Refresh;
 use super::skip::Skip;
 use super::{Advance, Progress, ended, pending};
-use crate::txn::{Phase, Transaction};
+use crate::replan::Splits;
+use crate::txn::{Closed, Phase, Transaction};
 use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::*;
@@ -178,7 +179,7 @@ impl Acquire {
 
     /// Only opens the record.
     pub fn open(txn: &Transaction, world: &World) -> Acquire {
-        let shards = world.router.map.shards.len() as u64;
+        let shards = u64::from(world.router.map.layout);
         let spread = (world.config.id.wrapping_add(txn.handle.0) % shards) as GroupId;
         let opens = Some(txn.written().next().map_or(spread, |key| world.shard_of(key)));
         let plan = InOrder::new(world, Vec::new(), 0, false);
@@ -342,6 +343,34 @@ impl Acquire {
         }
         let Stage::Fetching(read) = &mut self.stage else { return pending(world, self.reading.give_up_at) };
         Ok(read.advance(txn, world)?.map(|fetched| self.hand_over(txn, world, fetched)))
+    }
+
+    pub fn replan(&mut self, txn: &mut Transaction, world: &mut World, splits: &Splits, closed: Closed) {
+        match &mut self.plan {
+            Plan::InOrder(plan) => plan.replan(world, splits, closed.place),
+            Plan::Skip(plan) => plan.replan(world),
+            Plan::First(plan) => plan.replan(world),
+        }
+        match &mut self.stage {
+            Stage::Refreshing(refresh) => return refresh.replan(world, splits),
+            Stage::Fetching(read) => return read.replan(world, splits),
+            Stage::Taking if closed.any && txn.verdict().is_none() => self.reading.give_up_at = world.give_up_at(),
+            Stage::Taking | Stage::Confirming => return,
+        }
+        // A shard that chooses among keys may have granted any of them.
+        let chooses = !matches!(self.plan, Plan::InOrder(_));
+        let identity = txn.identity();
+        if self.first && !identity.opened && (chooses || splits.divide(identity.txn.primary)) {
+            // Only one request may open a record.
+            txn.discard_identity(world);
+        } else if chooses {
+            txn.close_calls(world);
+            self.give_back(txn, world);
+        } else {
+            return;
+        }
+        self.forget_grants(world);
+        self.count_values(txn, world);
     }
 
     fn start_over(&mut self, txn: &mut Transaction, world: &mut World) {

@@ -22,7 +22,7 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         Op::Get(keys) => keys.iter().filter(|key| txn.known(key).is_none()).map(at).max(),
         Op::Scan { start, end, .. } | Op::Page { start, end, .. } => match map.shard_of_range(start, end.as_deref()) {
             Some(shard) => Some(router.shed(shard)),
-            None => (0..map.shards.len() as GroupId).map(|shard| router.shed(shard)).max(),
+            None => map.born().map(|shard| router.shed(shard)).max(),
         },
         Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).max(),
         Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).max(),

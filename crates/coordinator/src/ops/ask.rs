@@ -76,14 +76,20 @@ impl Ask {
         Ok(Ask::new(Kind::Outcome(token, settle), world))
     }
 
-    pub fn raw(txn: &mut Transaction, world: &mut World, group: GroupId, request: Request) -> Result<Ask, Error> {
+    pub fn raw(
+        txn: &mut Transaction,
+        world: &mut World,
+        group: GroupId,
+        layout: Layout,
+        request: Request,
+    ) -> Result<Ask, Error> {
         if !world.router.has_group(group) {
             return Err(Error::Invalid(format!("the cluster has no shard {group}")));
         }
         // The feed would only ask again, behind an answer that may still be on its way.
         let is_for_feed = matches!(request, Request::ListCommits(_) | Request::ListWrites(_));
         let give_up_at = if is_for_feed { Micros::MAX } else { world.give_up_at() };
-        txn.call(world, Target::Leader(group), request);
+        txn.call_under(layout, world, Target::Leader(group), request);
         Ok(Ask { give_up_at, ..Ask::new(Kind::Raw, world) })
     }
 

@@ -18,6 +18,7 @@ use super::acquire::Acquire;
 use super::prewrite::{self, Prewrites};
 use super::read::Reading;
 use super::{Advance, Progress, pending, refusal};
+use crate::replan::Splits;
 use crate::router::Target;
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
@@ -120,6 +121,8 @@ impl Committing {
                 self.prewrites.demoted();
                 *stage = Stage::Prewriting;
             }
+            // No copy of the request has committed, and none can any more.
+            (stage @ Stage::Committing, Response::Moved { .. }) => *stage = Stage::Prewriting,
             (Stage::Starting, response) => self.reading.other(txn, world, response),
             (_, response) => self.reading.failure = Some(refusal(response)),
         }
@@ -218,6 +221,10 @@ impl Committing {
             return Err(error);
         }
         match &mut self.stage {
+            Stage::Prewriting | Stage::Blocked if self.prewrites.layout < world.router.map.layout => {
+                self.replan(txn, world);
+                return Ok(None);
+            }
             Stage::Starting if txn.stops_at(world, Step::BeforePrewrite) => return Ok(FROZEN),
             Stage::Starting if self.locks_first => {
                 self.lock(txn, world, txn.written().cloned().collect());
@@ -257,8 +264,9 @@ impl Committing {
                 }
                 let (primary, opened) = (txn.identity().txn.primary, txn.identity().opened);
                 if !self.prewrites.is_busy() && (opened || self.one_shot) && !txn.is_releasing(primary) {
-                    let blocked = self.prewrites.retry_blocked();
+                    let mut blocked = self.prewrites.retry_blocked();
                     if !blocked.is_empty() {
+                        blocked.extend_from_slice(&self.prewrites.last);
                         self.lock(txn, world, unheld(txn, &blocked));
                         return Ok(None);
                     }
@@ -297,8 +305,19 @@ impl Committing {
             self.lock(txn, world, shards.iter().flat_map(|(_, writes)| unheld(txn, writes)).collect());
             return true;
         }
-        (self.prewrites, self.stage) = (Prewrites::new(txn, shards), Stage::Prewriting);
+        (self.prewrites, self.stage) = (Prewrites::new(txn, world, shards), Stage::Prewriting);
         true
+    }
+
+    /// Not while a commit request is open, whose answer is about the writes that it had.
+    fn replan(&mut self, txn: &mut Transaction, world: &mut World) {
+        let splits = Splits::since(world, self.prewrites.layout);
+        if self.one_shot && !txn.commit_sent() && splits.divide(txn.identity().txn.primary) {
+            txn.discard_identity(world);
+            self.stage = Stage::Starting;
+        } else {
+            self.prewrites.replan(txn, world, &splits, !self.may_restart && !self.has_locked);
+        }
     }
 
     /// Sends the commit request. Returns whether a test has stopped the transaction, before that or after.

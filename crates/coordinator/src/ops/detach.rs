@@ -37,6 +37,8 @@ pub(crate) struct Detaching {
     ttl_ms: u32,
     secret: u128,
     stage: Stage,
+    /// A shard has split before it had answered. What is saved then names another shard too.
+    pub must_prepare_again: bool,
     saved: Bytes,
     failure: Option<Error>,
     give_up_at: Micros,
@@ -55,7 +57,8 @@ impl Detaching {
         let once_locked = txn.saved_bytes() + keys.iter().map(|key| key.len() + SAVED_LOCK_BYTES).sum::<usize>();
         within("a detached transaction", once_locked, MAX_DETACHED_BYTES)?;
         let stage = Stage::Locking(Acquire::for_commit(txn, world, keys, wait, txn.pinned).into());
-        Ok(Detaching { ttl_ms, secret, stage, saved: Bytes::new(), failure: None, give_up_at: Micros::MAX })
+        let (saved, must_prepare_again) = (Bytes::new(), false);
+        Ok(Detaching { ttl_ms, secret, stage, must_prepare_again, saved, failure: None, give_up_at: Micros::MAX })
     }
 
     pub fn locking(&mut self) -> Option<&mut Acquire> {
@@ -105,8 +108,8 @@ impl Detaching {
         let (part, seq) = match self.stage {
             Stage::Saving(parts, _) if parts == all_parts => return Ok(self.let_go(txn, world)),
             Stage::Saving(parts, seq) => (parts, seq),
-            Stage::Preparing => (0, None),
-            Stage::Locking(_) | Stage::Locked => {
+            Stage::Preparing if !self.must_prepare_again => (0, None),
+            Stage::Locking(_) | Stage::Locked | Stage::Preparing => {
                 self.saved = txn.save();
                 self.prepare(txn, world);
                 return Ok(progress);
@@ -129,7 +132,7 @@ impl Detaching {
     }
 
     fn prepare(&mut self, txn: &mut Transaction, world: &mut World) {
-        self.stage = Stage::Preparing;
+        (self.stage, self.must_prepare_again) = (Stage::Preparing, false);
         let (id, terms) = (txn.identity().txn, txn.terms());
         let row = |key: &Key, delta| Mutation { key: key.clone(), value: None, delta, held: true };
         // The hold is to get a resumer's own locks, so none may have been lost.

@@ -124,6 +124,10 @@ impl First {
         }
     }
 
+    pub fn replan(&mut self, world: &World) {
+        self.shards = self.offers.keys().map(|key| world.shard_of(key)).collect();
+    }
+
     pub fn reset(&mut self) {
         (self.round, self.peeked, self.bytes) = (0..0, 0, 0);
         self.is_ruled_out.fill(false);

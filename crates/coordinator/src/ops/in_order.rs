@@ -11,6 +11,7 @@
 
 use super::acquire::StartTs;
 use super::{Advance, Progress, by_shard, pending};
+use crate::replan::Splits;
 use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
@@ -53,9 +54,45 @@ struct Part {
     /// The open questions about its expected rows, and when to ask again.
     listening: Vec<u64>,
     listen_at: Micros,
+    /// Where it stood in line, at a shard that has split since.
+    place: Option<Place>,
 }
 
 impl Part {
+    fn new((shard, keys): (GroupId, Vec<(Key, Expect)>)) -> Part {
+        Part {
+            shard,
+            keys,
+            found: Vec::new(),
+            bytes: 0,
+            asked: 0,
+            state: State::Idle,
+            wanted: false,
+            blocked_at: None,
+            listening: Vec::new(),
+            listen_at: 0,
+            place: None,
+        }
+    }
+
+    /// One part for each shard that has its keys now. Its calls have been closed.
+    fn divide(&self, world: &World, place: Option<Place>) -> Vec<Part> {
+        let piece = |(shard, keys): (GroupId, Vec<(usize, _)>)| {
+            let found = Vec::from_iter(keys.iter().map_while(|&(index, _)| self.found.get(index).cloned()));
+            Part {
+                bytes: found.iter().map(|found| if let Found::Value(value) = found { value.len() } else { 0 }).sum(),
+                found,
+                asked: keys.partition_point(|&(index, _)| index < self.asked),
+                state: if self.state == State::Missed { State::Missed } else { State::Idle },
+                wanted: self.wanted,
+                blocked_at: keys.iter().position(|&(index, _)| Some(index) == self.blocked_at),
+                place: place.or(self.place),
+                ..Part::new((shard, keys.iter().map(|&(index, _)| self.keys[index].clone()).collect()))
+            }
+        };
+        by_shard(world, self.keys.iter().enumerate(), |(_, (key, _))| key).into_iter().map(piece).collect()
+    }
+
     fn is_complete(&self) -> bool {
         self.found.len() == self.keys.len()
     }
@@ -120,19 +157,7 @@ pub(super) struct InOrder {
 impl InOrder {
     /// `keys` are distinct and in order.
     pub fn new(world: &World, keys: Vec<(Key, Expect)>, wait: Micros, earlier: bool) -> InOrder {
-        let part = |(shard, keys)| Part {
-            shard,
-            keys,
-            found: Vec::new(),
-            bytes: 0,
-            asked: 0,
-            state: State::Idle,
-            wanted: false,
-            blocked_at: None,
-            listening: Vec::new(),
-            listen_at: 0,
-        };
-        let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(part).collect();
+        let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(Part::new).collect();
         let wait_until = (wait > 0).then(|| world.now().saturating_add(wait));
         InOrder { parts, prefix: 0, wait_until, last_try: None, earlier, earlier_seq: None, is_blocked: false }
     }
@@ -171,7 +196,7 @@ impl InOrder {
             .iter()
             .map_while(|(_, expect)| expect.share().map_or_else(|| rows.next(), |_| Some(Found::Absent)));
         part.found.extend(found.take(part.asked - part.found.len()));
-        (part.state, part.blocked_at) = (State::Idle, None);
+        (part.state, part.blocked_at, part.place) = (State::Idle, None, None);
         if granted.wanted {
             self.wanted(world, shard);
         }
@@ -240,6 +265,17 @@ impl InOrder {
             next = next.min(part.listen_at);
         }
         next
+    }
+
+    /// Keeps the grants, and the `place` that it had in a shard's line. A key of the prefix may now lie above the shard at which
+    /// the call waits, and is then given back like any other there.
+    pub fn replan(&mut self, world: &World, splits: &Splits, place: Option<(GroupId, Place)>) {
+        for old in Vec::from_iter(self.parts.extract_if(.., |part| splits.divide(part.shard))) {
+            let place = place.filter(|&(shard, _)| shard == old.shard).map(|(_, place)| place);
+            self.parts.extend(old.divide(world, place));
+            (self.prefix, self.is_blocked) = (0, false);
+        }
+        self.parts.sort_by_key(|part| part.shard);
     }
 
     /// Forgets every grant, to start again. Returns whether the call was standing in line.
@@ -337,7 +373,8 @@ impl InOrder {
             true => Holding::SameCall,
             false => Holding::Nothing,
         };
-        Wait::InLine { holding, within_ms: (left / MS).try_into().unwrap_or(u32::MAX), place: None }
+        let within_ms = (left / MS).try_into().unwrap_or(u32::MAX);
+        Wait::InLine { holding, within_ms, place: self.parts[index].place }
     }
 
     fn ask(&mut self, txn: &mut Transaction, world: &mut World, start: &StartTs, index: usize) {

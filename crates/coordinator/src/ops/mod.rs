@@ -12,6 +12,7 @@ mod detach;
 mod extend;
 mod first;
 mod in_order;
+mod locate;
 mod prewrite;
 mod read;
 mod refresh;
@@ -20,6 +21,7 @@ mod skip;
 mod stamp;
 mod unlock;
 
+use crate::replan::Splits;
 use crate::router::Target;
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
@@ -30,6 +32,7 @@ use commit::Committing;
 use detach::{Detaching, Resuming};
 use extend::Extending;
 use leasehold_proto::*;
+use locate::Locating;
 use read::Read;
 use scan::Merge;
 use stamp::Stamping;
@@ -81,6 +84,7 @@ pub(crate) fn refusal(response: Response) -> Error {
         Response::Stale => Error::RolledBack(AbortReason::NeverOpened),
         Response::LockLost => Error::RolledBack(AbortReason::Expired),
         Response::Decided(verdict) => ended(verdict),
+        Response::Moved { .. } => Error::Unavailable("a shard has split since the request was planned".into()),
         _ => Error::Unavailable("a node gave an answer that does not fit the request".into()),
     }
 }
@@ -93,7 +97,11 @@ fn ended(verdict: Verdict) -> Error {
 }
 
 /// Sorts rows by shard, keeping their order within each.
-fn by_shard<T>(world: &World, rows: impl Iterator<Item = T>, key: impl Fn(&T) -> &Key) -> Vec<(GroupId, Vec<T>)> {
+pub(crate) fn by_shard<T>(
+    world: &World,
+    rows: impl Iterator<Item = T>,
+    key: impl Fn(&T) -> &Key,
+) -> Vec<(GroupId, Vec<T>)> {
     let mut shards: Vec<(GroupId, Vec<T>)> = Vec::new();
     for row in rows {
         let shard = world.shard_of(key(&row));
@@ -120,6 +128,7 @@ pub(crate) enum Running {
     Detach(Box<Detaching>),
     Resume(Box<Resuming>),
     Stamp(Box<Stamping>),
+    Locate(Box<Locating>),
     Extend(Box<Extending>),
 }
 
@@ -134,7 +143,13 @@ impl Running {
         admit::check(&op, txn, world)?;
         if Stamping::is_needed(txn, &op) {
             return Ok(Running::Stamp(Stamping::new(world, op).into()));
+        } else if Locating::is_needed(world, &op) {
+            return Ok(Running::Locate(Locating::new(world, op).into()));
         }
+        Running::start_now(op, txn, world)
+    }
+
+    fn start_now(op: Op, txn: &mut Transaction, world: &mut World) -> Result<Running, Error> {
         match op {
             Op::Token => txn.has_only_a_token |= txn.start_ts == Timestamp::NONE,
             Op::Commit { .. } => {}
@@ -169,7 +184,7 @@ impl Running {
                 Running::Ask(Ask::outcome(txn, world, token, settles)?)
             }
             Op::Settle(token) => Running::Ask(Ask::outcome(txn, world, token, true)?),
-            Op::Raw { group, request } => Running::Ask(Ask::raw(txn, world, group, request)?),
+            Op::Raw { group, layout, request } => Running::Ask(Ask::raw(txn, world, group, layout, request)?),
         })
     }
 
@@ -220,6 +235,28 @@ impl Running {
             Running::Detach(detach) => detach.reply(world, reply.response),
             Running::Resume(resume) => resume.reply(txn, world, reply),
             Running::Stamp(stamp) => stamp.reply(reply.response),
+            Running::Locate(locate) => locate.reply(reply.response),
+        }
+    }
+
+    /// After the transaction itself [has been](Transaction::replan).
+    pub fn replan(&mut self, txn: &mut Transaction, world: &mut World, splits: &Splits) {
+        if let Running::Ask(_) = self {
+            return;
+        }
+        let closed = txn.close_stale_calls(world, splits);
+        if let Some(acquire) = self.acquire() {
+            return acquire.replan(txn, world, splits, closed);
+        }
+        match self {
+            Running::Read(read) => read.replan(world, splits),
+            Running::Scan(merge) => merge.replan(world, splits),
+            Running::Unlock(unlock) => unlock.replan(world, splits),
+            Running::Detach(detach) => detach.must_prepare_again |= closed.any,
+            // A commit does so at its next step. The rest are about a record, which never moves.
+            Running::Commit(_) | Running::Resume(_) | Running::Stamp(_) | Running::Extend(_) | Running::Locate(_) => {}
+            Running::Ask(_) | Running::Lock(..) | Running::Skip(_) | Running::First(_) => {}
+            Running::Take(..) | Running::Token(_) => {}
         }
     }
 
@@ -234,7 +271,7 @@ impl Running {
             Running::Commit(commit) => commit.locking(),
             Running::Detach(detach) => detach.locking(),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Resume(_) | Running::Stamp(_) => None,
-            Running::Unlock(_) | Running::Extend(_) => None,
+            Running::Unlock(_) | Running::Extend(_) | Running::Locate(_) => None,
         }
     }
 
@@ -270,6 +307,13 @@ impl Running {
             Running::Detach(detach) => detach.advance(txn, world)?.map(Answer::Detached),
             Running::Resume(resume) => resume.advance(txn, world)?.map(|()| Answer::Done),
             Running::Extend(extend) => extend.advance(txn, world)?.map(Answer::Extended),
+            Running::Locate(locate) => match locate.advance(txn, world)? {
+                Progress::Done(op) => {
+                    *self = Running::start_now(op, txn, world)?;
+                    return self.advance(txn, world);
+                }
+                Progress::Until(at) => Progress::Until(at),
+            },
             Running::Stamp(stamp) => match stamp.advance(txn, world)? {
                 Progress::Done(op) => {
                     *self = Running::start(op, txn, world)?;
@@ -298,7 +342,7 @@ impl Running {
             Running::Resume(resume) => resume.undo(txn, world),
             Running::Ask(ask) if ask.is_rollback() => txn.abort(world),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Stamp(_) | Running::Unlock(_) => {}
-            Running::Extend(_) => {}
+            Running::Extend(_) | Running::Locate(_) => {}
         }
         txn.shrink_if_ended(world);
     }

@@ -4,12 +4,13 @@
 //! when every other write is durable under its lock.
 
 use super::by_shard;
+use crate::replan::Splits;
 use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_CARRIED_BYTES};
 use leasehold_proto::*;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// The most that one transaction has on its way, so that a large one does not crowd out the others.
 const WINDOW_BYTES: usize = 8 * CHUNK_BYTES;
@@ -29,6 +30,8 @@ pub(super) struct Prewrites {
     pub min_commit: Timestamp,
     /// The shards that are written, but for the primary.
     pub others: Vec<GroupId>,
+    /// Under which all these were sorted.
+    pub layout: Layout,
 }
 
 /// The transaction's writes, by shard.
@@ -54,7 +57,7 @@ pub(super) fn is_held(txn: &Transaction, write: &Mutation) -> bool {
 }
 
 impl Prewrites {
-    pub fn new(txn: &mut Transaction, mut shards: Vec<Chunk>) -> Prewrites {
+    pub fn new(txn: &mut Transaction, world: &World, mut shards: Vec<Chunk>) -> Prewrites {
         let (primary, mut min_commit, mut room) = (txn.identity().txn.primary, Timestamp::NONE, MAX_CARRIED_BYTES);
         let others = shards.iter().map(|&(shard, _)| shard).filter(|&shard| shard != primary).collect();
         let is_carried = |(shard, writes): &mut Chunk| {
@@ -76,7 +79,41 @@ impl Prewrites {
         // Shards take turns, so that the window is spread over them.
         chunks.sort_by_key(|&(turn, _)| turn);
         let waiting = chunks.into_iter().map(|(_, chunk)| chunk).collect();
-        Prewrites { waiting, last, carried, min_commit, others, ..Prewrites::default() }
+        Prewrites {
+            waiting,
+            last,
+            carried,
+            min_commit,
+            others,
+            layout: world.router.map.layout,
+            ..Prewrites::default()
+        }
+    }
+
+    /// Sorts what has not been acknowledged by its keys' new shards. If `locks_first`, keys that are not held, and now take
+    /// several requests, count as blocked, so that they are locked in order.
+    ///
+    /// A vote moves with its key, so what was carried still is. To prewrite it would be wrong while a copy of an earlier
+    /// request can commit.
+    pub fn replan(&mut self, txn: &mut Transaction, world: &World, splits: &Splits, locks_first: bool) {
+        let divide = |(_, writes): Chunk| by_shard(world, writes.into_iter(), |write| &write.key);
+        let primary = txn.identity().txn.primary;
+        let unanswered = self.sent.extract_if(.., |(.., (shard, _))| splits.divide(*shard)).map(|(.., chunk)| chunk);
+        let mut chunks = Vec::from_iter(unanswered.chain(self.waiting.drain(..)).flat_map(divide));
+        for (shard, writes) in divide((primary, std::mem::take(&mut self.last))) {
+            if shard == primary { self.last = writes } else { chunks.push((shard, writes)) }
+        }
+        self.blocked = self.blocked.drain(..).flat_map(divide).collect();
+        self.carried = self.carried.drain(..).flat_map(divide).collect();
+        let lacks_keys = |writes: &[Mutation]| writes.iter().any(|write| !is_held(txn, write));
+        let lacking =
+            chunks.iter().map(|(_, writes)| writes).chain([&self.last]).filter(|writes| lacks_keys(writes)).count();
+        if locks_first && lacking > 1 {
+            self.blocked.extend(chunks.extract_if(.., |(_, writes)| lacks_keys(writes)));
+        }
+        let written = BTreeSet::from_iter(txn.written().map(|key| world.shard_of(key)));
+        self.others = written.into_iter().filter(|&shard| shard != primary).collect();
+        (self.waiting, self.layout) = (chunks.into(), world.router.map.layout);
     }
 
     /// Only once the primary has refused the votes for good, so that no copy of a request that carries them can commit.

@@ -4,6 +4,7 @@
 //! take it, and a first read of several takes it beforehand.
 
 use super::{Advance, Progress, by_shard, pending, refusal};
+use crate::replan::Splits;
 use crate::router::Target;
 use crate::txn::Transaction;
 use crate::world::World;
@@ -93,6 +94,16 @@ impl Read {
             Part { shard, keys, places, done: 0, batch: usize::MAX, asking: false }
         });
         Read { reading: Reading::new(world, at), parts: parts.collect(), values, bytes: 0 }
+    }
+
+    pub fn replan(&mut self, world: &World, splits: &Splits) {
+        for old in Vec::from_iter(self.parts.extract_if(.., |part| splits.divide(part.shard))) {
+            for (shard, indices) in by_shard(world, old.keys.iter().enumerate(), |(_, key)| key) {
+                let done = indices.partition_point(|&(index, _)| index < old.done);
+                let (places, keys) = indices.into_iter().map(|(index, key)| (old.places[index], key.clone())).unzip();
+                self.parts.push(Part { shard, keys, places, done, batch: old.batch, asking: false });
+            }
+        }
     }
 
     /// Adds what the shards gave to the read set.

@@ -8,6 +8,7 @@
 use super::read::Read;
 use super::scan::Merge;
 use super::{Advance, Progress};
+use crate::replan::Splits;
 use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
@@ -38,6 +39,11 @@ impl Refresh {
         } else if let Some((_, read)) = &mut self.keys {
             read.reply(txn, world, reply);
         }
+    }
+
+    pub fn replan(&mut self, world: &World, splits: &Splits) {
+        self.keys.iter_mut().for_each(|(_, read)| read.replan(world, splits));
+        self.scans.iter_mut().for_each(|(_, scan)| scan.replan(world, splits));
     }
 
     /// Ends with whether all is unchanged. If not, calls may still be open.

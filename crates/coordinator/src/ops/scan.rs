@@ -4,6 +4,7 @@
 
 use super::read::Reading;
 use super::{Advance, Progress, pending};
+use crate::replan::Splits;
 use crate::router::Target;
 use crate::txn::Transaction;
 use crate::world::World;
@@ -54,7 +55,7 @@ impl Merge {
         let shards = match map.shard_of_range(&start, end.as_deref()) {
             _ if limit == 0 || end.as_ref().is_some_and(|end| *end <= start) => 0..0,
             Some(shard) => shard..shard + 1,
-            None => 0..map.shards.len() as GroupId,
+            None => map.born(),
         };
         let cursors = shards.map(|shard| Cursor { shard, rows: Vec::new(), resume: Some(start.clone()), asking: None });
         let (reading, cursors) = (Reading::new(world, at), cursors.collect());
@@ -72,6 +73,20 @@ impl Merge {
             under_deltas,
             full: false,
         }
+    }
+
+    /// An heir goes on from where its parent had got to, whose rows so far include the heir's.
+    pub fn replan(&mut self, world: &World, splits: &Splits) {
+        let (only, mut heirs) = (world.router.map.shard_of_range(&self.start, self.end.as_deref()), Vec::new());
+        for cursor in self.cursors.iter_mut().filter(|cursor| splits.divide(cursor.shard)) {
+            cursor.asking = None;
+            let heir = |shard| Cursor { shard, rows: Vec::new(), resume: cursor.resume.clone(), asking: None };
+            match only {
+                Some(shard) => cursor.shard = shard,
+                None => heirs.extend(splits.heirs_of(|parent| parent == cursor.shard).into_iter().map(heir)),
+            }
+        }
+        self.cursors.append(&mut heirs);
     }
 
     pub fn awaits(&self, call: u64) -> bool {

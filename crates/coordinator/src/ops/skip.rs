@@ -76,6 +76,10 @@ impl Skip {
         self.ruled_out.extend(offers.filter(|(index, _)| free.binary_search(index).is_err()).map(|(_, offer)| offer));
     }
 
+    pub fn replan(&mut self, world: &World) {
+        self.shards = self.offers.iter().map(|(key, _)| world.shard_of(key)).collect();
+    }
+
     pub fn reset(&mut self) {
         (self.rest, self.peeked, self.bytes) = ((0..self.offers.len()).collect(), 0, 0);
         self.ruled_out.clear();

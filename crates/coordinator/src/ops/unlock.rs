@@ -9,6 +9,7 @@
 
 use super::read::Read;
 use super::{Advance, Progress, by_shard, ended, pending};
+use crate::replan::Splits;
 use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
@@ -38,6 +39,10 @@ impl Unlocking {
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         self.unread.iter_mut().for_each(|(_, read)| read.reply(txn, world, reply.clone()));
+    }
+
+    pub fn replan(&mut self, world: &World, splits: &Splits) {
+        self.unread.iter_mut().for_each(|(_, read)| read.replan(world, splits));
     }
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<()> {

@@ -53,11 +53,16 @@ impl Router {
     }
 
     pub fn adopt_map(&mut self, map: &ClusterMap) {
-        let same_shards = map.cluster == self.map.cluster && map.shards.len() == self.map.shards.len();
-        if map.epoch <= self.map.epoch || !same_shards || !map.is_valid() {
+        let has_our_shards = map.founders() == self.map.founders() && map.parents.starts_with(&self.map.parents);
+        let is_news = map.epoch > self.map.epoch || map.layout > self.map.layout;
+        if !is_news || map.cluster != self.map.cluster || !has_our_shards || !map.is_valid() {
             return;
+        } else if map.epoch <= self.map.epoch {
+            return self.raise_layout(map.layout);
         }
-        self.map = Arc::new(map.clone());
+        self.map = Arc::new(ClusterMap { layout: self.map.layout, ..map.clone() });
+        self.add_routes();
+        self.raise_layout(map.layout);
         for target in self.targets() {
             let via = self.route_to(target).via;
             match target {

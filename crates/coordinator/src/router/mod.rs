@@ -7,6 +7,7 @@
 
 mod backlog;
 mod budget;
+mod layout;
 mod map;
 mod piggyback;
 mod replies;
@@ -56,6 +57,8 @@ pub(crate) enum Owner {
 struct OpenCall {
     owner: Owner,
     target: Target,
+    /// Under which it was planned.
+    layout: Layout,
     request: Request,
     /// The node that it was sent to. `None` while it waits to be sent.
     way: Option<NodeId>,
@@ -99,6 +102,8 @@ pub(crate) struct Router {
     turn: usize,
     /// Calls have lately waited long for some leader's window.
     backed_up_until: Micros,
+    /// It is above the map's only while that lacks a shard.
+    heard_layout: Layout,
     map_asked_at: Micros,
     looked_at: Micros,
     tick_at: Option<Micros>,
@@ -114,6 +119,7 @@ impl Router {
             routes: groups.map(|group| Route::new(map.replicas(group)[0])).collect(),
             throttle: Throttle::new(map.shards.len()),
             turn: (seed % map.nodes.len() as u64) as usize,
+            heard_layout: map.layout,
             map,
             now,
             outputs: VecDeque::new(),
@@ -158,6 +164,10 @@ impl Router {
     }
 
     pub fn open(&mut self, owner: Owner, target: Target, request: Request) -> u64 {
+        self.open_under(self.map.layout, owner, target, request)
+    }
+
+    pub fn open_under(&mut self, layout: Layout, owner: Owner, target: Target, request: Request) -> u64 {
         let id = self.next_id();
         let bytes = match request {
             Request::Get(_) | Request::Scan(_) | Request::ListWrites(_) => self.route_to(target).read_bytes,
@@ -169,6 +179,7 @@ impl Router {
         let mut call = OpenCall {
             owner,
             target,
+            layout,
             request,
             way,
             sent_at,
@@ -220,7 +231,7 @@ impl Router {
 
     /// Sends a request once, and wants no reply.
     pub fn tell(&mut self, group: GroupId, request: Request) {
-        self.send_once(Call::new(0, group, request));
+        self.send_once(Call { layout: self.map.layout, ..Call::new(0, group, request) });
     }
 
     fn send_once(&mut self, call: Call) {
@@ -246,7 +257,10 @@ impl Router {
         self.stats.messages += 1;
         self.stats.relayed += u64::from(call.relay && !is_probe);
         self.stats.probes += u64::from(is_probe);
-        self.outputs.push_back(Output::Send { node, lane, call: Call { issued: self.issued, ..call } });
+        // A node whose map lacks the shard then knows that the fault is its own.
+        let least = if call.request.depends_on_layout() { 0 } else { layout::layout_with(call.group) };
+        let call = Call { issued: self.issued, layout: call.layout.max(least), ..call };
+        self.outputs.push_back(Output::Send { node, lane, call });
     }
 
     /// Sends the call, or has it wait for the window.
@@ -281,7 +295,8 @@ impl Router {
         call.tries += u32::from(!call.reserving);
         self.stats.resends += u64::from(!call.reserving && call.tries > 1);
         self.pick_up(way, group);
-        let message = Call::new(id, group, reservation.unwrap_or_else(|| call.request.clone()));
+        let request = reservation.unwrap_or_else(|| call.request.clone());
+        let message = Call { layout: call.layout, ..Call::new(id, group, request) };
         if call.target == Target::AnyNode {
             self.send(way, Lane::Work, message)
         } else {

@@ -79,7 +79,7 @@ impl Router {
     /// Like [`Router::tell`], for a shard that will say so if it cannot wait.
     pub fn tell_soon(&mut self, group: GroupId, request: Request) {
         if self.gap(group) < if self.piggyback.round < SLOW_ROUND { SLOW_ROUND } else { LONGEST_HOLD } {
-            self.hold(Call::new(0, group, request));
+            self.hold(Call { layout: self.map.layout, ..Call::new(0, group, request) });
         } else {
             self.tell(group, request);
         }

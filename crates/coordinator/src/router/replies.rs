@@ -33,6 +33,12 @@ impl Router {
             self.went_astray(from, reply, call, term);
             return None;
         }
+        if matches!(reply.response, Response::Moved { layout } if layout > self.map.layout) {
+            // It is planned again once the map has come. Until then each repeat asks for that.
+            call.way.take_if(|way| *way == from);
+            self.calls.insert(reply.id, call);
+            return None;
+        }
         let (owner, target, repeated) = (call.owner, call.target, call.tries > 1);
         let is_first = !std::mem::replace(&mut call.answered, true) && !repeated && call.room.is_none();
         let (now, route) = (self.now, self.route_to(target));

@@ -325,7 +325,6 @@ impl Router {
         }
         match (&reply.response, ways) {
             (Response::Echo(_), _) => self.peers.entry(from).or_default().echo_at = None,
-            (Response::Map(Some(map)), _) => self.adopt_map(map),
             (&Response::Leader { leader, epoch }, _) => {
                 self.hear_epoch(from, epoch);
                 self.hint(from, group, term, leader);

@@ -56,6 +56,10 @@ impl Throttle {
         }
     }
 
+    pub fn grow(&mut self, shards: usize) {
+        self.clear_at.resize(shards, 0);
+    }
+
     pub fn is_throttling(&self) -> bool {
         self.backlogs.values().any(Backlog::is_throttling)
     }

@@ -4,6 +4,7 @@ mod counters;
 mod footprint;
 mod identity;
 mod read_set;
+mod replan;
 mod saved;
 mod unheard;
 mod unlocked;
@@ -19,6 +20,7 @@ pub(crate) use identity::hold_until;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use read_set::ReadSet;
+pub(crate) use replan::Closed;
 use rustc_hash::FxHashMap;
 pub(crate) use saved::beyond_prefixes;
 use std::collections::BTreeMap;
@@ -226,7 +228,11 @@ impl Transaction {
 
     /// Makes a call for the running operation.
     pub fn call(&mut self, world: &mut World, target: Target, request: Request) -> u64 {
-        let id = world.router.open(Owner::Txn(self.handle), target, request);
+        self.call_under(world.router.map.layout, world, target, request)
+    }
+
+    pub fn call_under(&mut self, layout: Layout, world: &mut World, target: Target, request: Request) -> u64 {
+        let id = world.router.open_under(layout, Owner::Txn(self.handle), target, request);
         self.calls.push(id);
         id
     }

@@ -142,6 +142,7 @@ impl Transaction {
         (self.phase, self.met_holder) = (Phase::Established, met_holder);
         (self.held, self.writes) = (held, writes.into_owned());
         (self.write_bytes, self.unheld_writes, self.counters) = (write_bytes, unheld_writes, counters.into_owned());
+        let secondaries = self.shards_of_hold(world, secondaries);
         self.identity().resumes.as_mut().expect("it has resumed a hold").secondaries = secondaries;
         self.set_locked_bytes(world, locked_bytes);
         self.edit_footprint(world, |own| *own = footprint);

@@ -20,6 +20,11 @@ impl Votes {
         }
     }
 
+    /// A shard that is split off may have got any of its parent's locks, and has granted none of them.
+    pub fn has_plain_locks(&mut self, shard: GroupId) {
+        self.floors.push((shard, None));
+    }
+
     pub fn floor(&self, shard: GroupId) -> Option<Timestamp> {
         self.floors.iter().find(|(known, _)| *known == shard)?.1
     }

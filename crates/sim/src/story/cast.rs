@@ -125,18 +125,18 @@ impl Story {
                 let open = status.and_then(|status| status.identity).map(|txn| (txn.id, txn.primary));
                 let (txn, group) =
                     open.or(self.cast[other].handle.map(|it| (it.txn, it.primary))).expect("a transaction");
-                Op::Raw { group, request: Request::Abort { txn } }
+                Op::Raw { group, layout: 0, request: Request::Abort { txn } }
             }
             ["announce", other, "to", shard] => {
                 let other = self.character(other);
                 let status = self.cast[other].txn.and_then(|txn| self.world.txn_status(txn));
                 let txn = status.and_then(|status| status.identity).expect("a transaction").id;
                 let request = Request::Resolve { txn, verdict: self.world.history.verdicts[&txn].0, carried: None };
-                Op::Raw { group: self.group(shard).expect("a shard"), request }
+                Op::Raw { group: self.group(shard).expect("a shard"), layout: self.world.newest_map().layout, request }
             }
             ["held", shard] => {
                 let request = Request::Held { start: Key::new(), end: None, limit: 100 };
-                Op::Raw { group: self.group(shard).expect("a shard"), request }
+                Op::Raw { group: self.group(shard).expect("a shard"), layout: self.world.newest_map().layout, request }
             }
             ["stop", "at", step] => {
                 let step = Step::ALL.into_iter().find(|it| format!("{it:?}") == step).expect("a step");

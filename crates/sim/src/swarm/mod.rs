@@ -188,7 +188,7 @@ impl Run {
                 return answer;
             }
         };
-        ask(self, Op::Raw { group: META, request: Request::SkipPast(Timestamp(1 << 53)) });
+        ask(self, Op::Raw { group: META, layout: 0, request: Request::SkipPast(Timestamp(1 << 53)) });
         self.run_until(self.world.now + 9 * SECOND);
         let Answer::Timestamp(now) = ask(self, Op::StartTs) else { unreachable!("it asked for one") };
         self.world.kill_app(app, true);

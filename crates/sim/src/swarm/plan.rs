@@ -207,9 +207,11 @@ impl Planner<'_> {
         ];
         Action::Run(match pick(self.rng, &targets) {
             Some((txn, primary)) => {
-                Op::Raw { group: pick(self.rng, &[primary, group]), request: Request::Abort { txn } }
+                Op::Raw { group: pick(self.rng, &[primary, group]), layout: 0, request: Request::Abort { txn } }
             }
-            None => Op::Raw { group, request: Request::Held { start: Key::new(), end: None, limit: u32::MAX } },
+            None => {
+                Op::Raw { group, layout: 0, request: Request::Held { start: Key::new(), end: None, limit: u32::MAX } }
+            }
         })
     }
 

@@ -153,7 +153,9 @@ impl World {
         let Some(app) = running.into_iter().choose(&mut self.rng).filter(|_| !failed) else {
             return self.queue.push(self.now + pause.min(100 * MS), Event::Consume(index, task));
         };
+        let map = self.coordinate(app, |coordinator, _| coordinator.map().clone());
         let Consumer { who, stage, .. } = &mut self.consumers[index];
+        let mut layout = 0;
         let calls = match (task, stage) {
             (_, Stage::Ended) => return,
             (Task::Read, Stage::Opening(from)) => {
@@ -162,7 +164,13 @@ impl World {
             (Task::Read, Stage::Refused(_)) => vec![(META, Request::Timestamp)],
             (Task::Read, Stage::Following(following)) => match following.0.take() {
                 Some(batch) => return self.hand_to_consumer(index, app, batch),
-                None => following.0.calls(),
+                None => {
+                    if following.0.is_stale() {
+                        following.0.follow(&map);
+                    }
+                    layout = following.0.layout();
+                    following.0.calls()
+                }
             },
             (Task::Keep, Stage::Following(following)) => {
                 Vec::from_iter(following.1.call(self.now).map(|it| (META, it)))
@@ -178,7 +186,7 @@ impl World {
         for (group, request) in calls {
             let handle = self.coordinate(app, |it, _| it.begin(Options::default())).expect("valid options");
             self.consumers[index].calls[task as usize].open.push((handle, group));
-            self.coordinate(app, |coordinator, now| coordinator.submit(now, handle, Op::Raw { group, request }));
+            self.coordinate(app, |it, now| it.submit(now, handle, Op::Raw { group, layout, request }));
         }
     }
 

@@ -252,7 +252,7 @@ impl World {
             (Op::Resume(handle) | Op::Extend { handle, .. }, &Err(Error::RolledBack(why))) => {
                 self.heard_of(handle.txn, Outcome::RolledBack(why))
             }
-            (Op::Raw { group, request }, Ok(Answer::Reply(reply))) => match (request, reply.response.clone()) {
+            (Op::Raw { group, layout, request }, Ok(Answer::Reply(reply))) => match (request, reply.response.clone()) {
                 (Request::Abort { txn }, Response::Decided(Verdict::Committed(at))) => {
                     self.heard_of(txn, Outcome::Committed(at))
                 }
@@ -260,7 +260,6 @@ impl World {
                     self.heard_of(txn, Outcome::RolledBack(reason))
                 }
                 (Request::Held { .. }, Response::Held { keys, resume: None }) => {
-                    let layout = self.newest_map().shards.len() as u32;
                     self.history.listings.push(Listing {
                         shard: group,
                         layout,
