@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
     for FeedRecord { range: (start, end), part: (index, parts), after, through, commits } in &history.feeds {
+        let part_of = |primary| history.map.ancestor(primary, *parts as u32) as usize % parts;
         let written = |txn: &'_ TxnRecord| {
             let in_range = |key: &&Key| *key >= start && end.as_ref().is_none_or(|end| *key < end);
             BTreeSet::from_iter(txn.writes.keys().chain(txn.deltas.keys()).filter(in_range).cloned())
@@ -15,7 +16,7 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
         let committed = history.txns.iter();
         let mut expected: Vec<_> = committed
             .filter_map(|txn| Some((history.committed_at(txn)?, *txn.identities.last()?, txn)))
-            .filter(|&(at, (_, primary), _)| *after < at && at <= *through && primary as usize % parts == *index)
+            .filter(|&(at, (_, primary), _)| *after < at && at <= *through && part_of(primary) == *index)
             .filter(|(.., txn)| !written(txn).is_empty())
             .collect();
         expected.sort_by_key(|&(at, id, _)| (at, id));
