@@ -60,10 +60,15 @@ late answer would name shards under the old one. A child belongs to its parent's
 
 No message, log entry or allocation. Each notice costs a match and two comparisons, and each call a comparison. A resume hashes the hold's keys once more.
 
+## The pause
+
+In the simulator, 200 coordinators lock and commit 2,000 new rows a second on one shard, which splits three times (`crates/sim/tests/crowds.rs`). Nobody fails or is refused,
+and the slowest transaction takes 20 ms. With one hot row at 100 a second it takes 17 ms. In a later second without a split, one call took 104 ms as the planner moved a leader.
+
 ## What is built, and what remains
 
 All operations, the feed and raw calls follow a split. Each rule above has a story in `crates/sim/stories/splits`, and most have a planted bug.
 
-- A verdict that is on its way to the parent at the split, or is held for the next packet, is refused like any stale call, and is not repeated. Those locks go when somebody wants them, or when their shard asks.
+- A verdict that is on its way to the parent at the split, or is held for the next packet, is refused like any stale call, and is not repeated. Whoever wants those rows waits 50 ms longer, until their shard asks the primary.
 - A commit on one shard that meets the split is rolled back unseen, and goes on with a record. It counts as having met a holder.
 - A coordinator takes no map that lacks a shard which its own lists. If a repair of the meta group lost a plan, clients that had heard of it would have to restart.

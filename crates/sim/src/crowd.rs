@@ -9,7 +9,7 @@ use crate::trouble::Trouble;
 use crate::world::{Fault, Happening, Setup, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, Op, Options};
 use leasehold_core::node::Event;
-use leasehold_proto::{Expect, Key, NodeId, Value};
+use leasehold_proto::{Command, Cut, Expect, Key, META, NodeId, Request, Value};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -41,7 +41,8 @@ pub struct Crowd {
 
 impl Crowd {
     pub fn new(seed: u64, coordinators: usize, capacity: Capacity) -> Crowd {
-        let setup = Setup { nodes: 6, shards: 1, round: 100, ..Setup::default() };
+        let mut setup = Setup { nodes: 6, shards: 1, round: 100, ..Setup::default() };
+        setup.tuning.allows_splits = true;
         let mut world = World::new(seed, setup.clone(), setup.map(), false);
         while world.next(2 * SECOND).is_some() {}
         // Queues make the network untimely.
@@ -90,6 +91,13 @@ impl Crowd {
         let figures = self.run(ms, per_sec, bytes);
         self.world.relieve(&pause);
         figures
+    }
+
+    /// Orders the next split, and returns how many shards have been born before it.
+    pub fn split(&mut self) -> u32 {
+        let (born, leader) = (self.world.newest_map().layout, self.world.leader(META).expect("nothing has failed"));
+        self.world.ask(leader, 0, META, Request::Command(Command::Split(Cut::To(born + 1)).into()));
+        born
     }
 
     pub fn violations(mut self) -> Vec<Violation> {

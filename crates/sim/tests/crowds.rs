@@ -75,6 +75,21 @@ fn a_bulk_load_on_narrow_links_deposes_nobody() {
     }
 }
 
+#[test]
+fn splits_under_load_fail_nobody_and_pause_nobody_for_long() {
+    for shares_a_row in [false, true] {
+        let (mut crowd, per_sec) = (warm(), if shares_a_row { 100 } else { 2_000 });
+        crowd.shares_a_row = shares_a_row;
+        for born in 1..=3 {
+            assert_eq!(crowd.split(), born);
+            let during = crowd.run(1_500, per_sec, 100);
+            assert!(during.refused + during.failed == 0 && during.slowest_ms < 100, "{during:?}");
+        }
+        assert_eq!(crowd.split(), 4);
+        assert_eq!(crowd.violations(), []);
+    }
+}
+
 /// An open bug: journal/starved-hot-row.md.
 #[test]
 #[should_panic(expected = "the row has collapsed")]
