@@ -8,8 +8,8 @@ use crate::spelling::{self, spell};
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use leasehold::{AbortReason, Client, Error, Key};
-use leasehold_proto::{GroupId, Reply, Request, Response, TxnId, Verdict};
+use leasehold::{AbortReason, Client, Error, Key, Portion};
+use leasehold_proto::{GroupId, Request, Response, TxnId, Verdict};
 use serde_json::json;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -33,13 +33,12 @@ pub struct Args {
 
 pub fn run(Args { holder, key, common }: Args) -> Result<ExitCode> {
     let aborted = common.target.with_client(Client::builder().name("leasehold abort"), async |db| {
-        let shards = 0..db.map().shards.len() as GroupId;
         let (txn, primaries) = match TxnId::parse(holder.trim()).filter(|_| !key) {
-            Some(txn) => (txn, shards.clone()),
+            Some(txn) => (txn, db.map().born()),
             None => holder_of(db, spelling::parse(&holder)?).await.map(|(txn, primary)| (txn, primary..primary + 1))?,
         };
         let verdict = abort(db, txn, primaries).await?;
-        let silent = deliver(db, txn, verdict, shards).await;
+        let silent = deliver(db, txn, verdict).await;
         match verdict {
             Verdict::Committed(at) => Err(Error::Committed { at }).context(format!("{txn} was not aborted")),
             Verdict::RolledBack { reason, .. } => Ok((txn, reason == AbortReason::Aborted, silent)),
@@ -69,31 +68,29 @@ fn its_locks(silent: &[GroupId]) -> String {
 }
 
 /// Tells the shards the verdict, and gives those that did not answer.
-async fn deliver(db: &Client, txn: TxnId, verdict: Verdict, shards: impl Iterator<Item = GroupId>) -> Vec<GroupId> {
-    let tell = async |shard| {
-        let told = db.call_leader(shard, Request::Resolve { txn, verdict, carried: None });
-        let heard = matches!(timeout(DELIVERY, told).await, Ok(Ok(Reply { response: Response::Done, .. })));
-        (!heard).then_some(shard)
+async fn deliver(db: &Client, txn: TxnId, verdict: Verdict) -> Vec<GroupId> {
+    let tell = async |portion: Portion| {
+        let told = db.call_portions(vec![portion], Request::Resolve { txn, verdict, carried: None });
+        let heard = matches!(timeout(DELIVERY, told).await, Ok(Ok(all)) if all.iter().all(|it| *it == Response::Done));
+        (!heard).then_some(portion.shard)
     };
-    join_all(shards.map(tell)).await.into_iter().flatten().collect()
+    join_all(db.portions().into_iter().map(tell)).await.into_iter().flatten().collect()
 }
 
 /// The transaction that holds the key, and its primary.
 async fn holder_of(db: &Client, key: Key) -> Result<(TxnId, GroupId)> {
     // No key that starts with it comes before it.
     let request = Request::Locks { prefix: key.clone(), limit: 2 };
-    match db.call_leader(db.map().shard_of(&key), request).await?.response {
-        Response::Locks(locks) => {
-            let mut locks = locks.into_iter().filter(|lock| lock.key == key);
-            let lock =
-                locks.next().with_context(|| format!("nobody holds \"{}\": see `leasehold locks`", spell(&key)))?;
-            if locks.any(|other| other.holder != lock.holder) {
-                bail!("several transactions have a share in \"{}\": name one from `leasehold locks`", spell(&key));
-            }
-            Ok((lock.holder, lock.primary))
-        }
-        refusal => Err(Error::from(refusal).into()),
+    let mut locks = Vec::new();
+    for response in db.call_portions(vec![db.portion_of(&key)], request).await? {
+        let Response::Locks(found) = response else { bail!(Error::from(response)) };
+        locks.extend(found.into_iter().filter(|lock| lock.key == key));
     }
+    let lock = locks.pop().with_context(|| format!("nobody holds \"{}\": see `leasehold locks`", spell(&key)))?;
+    if locks.iter().any(|other| other.holder != lock.holder) {
+        bail!("several transactions have a share in \"{}\": name one from `leasehold locks`", spell(&key));
+    }
+    Ok((lock.holder, lock.primary))
 }
 
 /// The verdict, from whichever of these shards is the transaction's primary.

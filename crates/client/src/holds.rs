@@ -2,9 +2,9 @@
 
 use crate::driver::micros;
 use crate::session::ask;
-use crate::{Client, Error, HoldHandle, Key, Range, Result};
+use crate::{Called, Client, Error, HoldHandle, Key, Portion, Range, Result};
 use leasehold_coordinator::Op;
-use leasehold_proto::{GroupId, Request, Response};
+use leasehold_proto::{Request, Response};
 use std::time::Duration;
 use tokio::task::JoinSet;
 
@@ -26,29 +26,34 @@ impl Client {
     /// This is advice, and not part of any snapshot. For a seat map, ask this first and scan afterwards: a seat that is sold
     /// in between then shows in one of the two.
     pub async fn held(&self, range: impl Into<Range>, limit: usize) -> Result<Vec<Key>> {
-        let (range, map) = (range.into(), self.map());
-        if let Some(shard) = map.shard_of_range(&range.start, range.end.as_deref()) {
-            return self.clone().held_on(shard, range, limit).await;
-        }
-        let shards = 0..map.shards.len() as GroupId;
-        let asking: JoinSet<_> = shards.map(|shard| self.clone().held_on(shard, range.clone(), limit)).collect();
-        let mut keys = asking.join_all().await.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        let Range { start, end } = range.into();
+        let mut keys = match self.map().shard_of_range(&start, end.as_deref()) {
+            Some(_) => self.clone().held_in(self.portion_of(&start), Range { start, end }, limit).await?,
+            None => {
+                let range = Range { start, end };
+                let asking =
+                    self.portions().into_iter().map(|portion| self.clone().held_in(portion, range.clone(), limit));
+                JoinSet::from_iter(asking).join_all().await.into_iter().collect::<Result<Vec<_>>>()?.concat()
+            }
+        };
         keys.sort_unstable();
         keys.truncate(limit);
         Ok(keys)
     }
 
-    async fn held_on(self, shard: GroupId, Range { start, end }: Range, limit: usize) -> Result<Vec<Key>> {
-        let (mut held, mut next) = (Vec::new(), Some(start));
-        while let Some(start) = next.filter(|_| held.len() < limit) {
+    /// At least the first `limit`, in no order.
+    async fn held_in(self, portion: Portion, Range { start, end }: Range, limit: usize) -> Result<Vec<Key>> {
+        let (mut held, mut cursors) = (Vec::new(), vec![(portion, start, limit)]);
+        while let Some((portion, start, left)) = cursors.pop().filter(|&(.., left)| left > 0) {
             let request =
-                Request::Held { start, end: end.clone(), limit: (limit - held.len()).try_into().unwrap_or(u32::MAX) };
-            match self.call_leader(shard, request).await?.response {
-                Response::Held { keys, resume } => {
+                Request::Held { start: start.clone(), end: end.clone(), limit: left.try_into().unwrap_or(u32::MAX) };
+            match self.call_portion(portion, request).await? {
+                Called::Divided(heirs) => cursors.extend(heirs.into_iter().map(|heir| (heir, start.clone(), left))),
+                Called::Answered(response) => {
+                    let Response::Held { keys, resume } = *response else { return Err((*response).into()) };
+                    cursors.extend(resume.filter(|_| keys.len() < left).map(|next| (portion, next, left - keys.len())));
                     held.extend(keys);
-                    next = resume;
                 }
-                refusal => return Err(refusal.into()),
             }
         }
         Ok(held)

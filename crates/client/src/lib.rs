@@ -24,6 +24,7 @@ mod failures;
 mod holds;
 mod link;
 mod pool;
+mod portions;
 mod run;
 mod runtime;
 mod session;
@@ -42,6 +43,8 @@ pub use leasehold_coordinator::Retry;
 pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Outcome, Stats, Token};
 pub use leasehold_proto as proto;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, Timestamp, Value, limits};
+#[doc(hidden)]
+pub use portions::{Called, Portion};
 pub use run::Attempt;
 pub use snapshot::{Page, Pages, Range, Snapshot};
 pub use transaction::{Locking, Transaction, TxnOptions};

@@ -49,10 +49,10 @@ async fn end_hold(db: &Client, token: Token, turn: Turn) -> Result<Kind> {
     Ok(match db.call_leader(token.primary, Request::EndHold(turn)).await?.response {
         Response::Decided(verdict @ Verdict::RolledBack { .. }) => {
             // Only the stream knew which other shards have its rows, and they would not ask for seconds.
-            for shard in (0..db.map().shards.len() as u32).filter(|&shard| shard != token.primary) {
+            for portion in db.portions() {
                 let (db, resolve) =
                     (db.clone(), Request::Resolve { txn: turn.hold, verdict, carried: Some(Vec::new()) });
-                tokio::spawn(async move { db.call_leader(shard, resolve).await });
+                tokio::spawn(async move { db.call_portions(vec![portion], resolve).await });
             }
             Kind::Done(Empty {})
         }

@@ -89,13 +89,12 @@ impl Leader {
     }
 
     pub fn shards(&self) -> GroupId {
-        self.db.map().shards.len() as GroupId
+        self.db.map().layout
     }
 
     async fn ask_every_shard(&self, request: Request) -> Result<Vec<Response>> {
-        let ask =
-            async |shard| patiently(|| self.db.call_leader(shard, request.clone())).await.map(|reply| reply.response);
-        Ok(try_join_all((0..self.shards()).map(ask)).await?)
+        let ask = async |portion| patiently(|| self.db.call_portions(vec![portion], request.clone())).await;
+        Ok(try_join_all(self.db.portions().into_iter().map(ask)).await?.concat())
     }
 
     /// The first `limit` locks of each shard.

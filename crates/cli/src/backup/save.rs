@@ -12,10 +12,10 @@ use crate::file::FileArg;
 use crate::output;
 use crate::spelling::{self, spell};
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use leasehold::{Client, Error, Key, Snapshot, Value};
+use futures_util::{TryStreamExt, stream::FuturesUnordered};
+use leasehold::{Called, Client, Error, Key, Portion, Snapshot, Value};
 use leasehold_local::Interrupts;
-use leasehold_proto::{GroupId, Request, Response, Scan};
+use leasehold_proto::{GroupId, Request, Response, Scan, Timestamp};
 use std::fs::File;
 use std::io::{BufWriter, IsTerminal, Write, stdout};
 use std::ops::RangeInclusive;
@@ -27,7 +27,7 @@ use tokio::time::Instant;
 /// Each has a page on its way.
 const SHARDS_AT_ONCE: usize = 256;
 /// Few, since a shard serves nothing else while it reads a page. It also ends one at about a megabyte.
-pub const PAGE_ROWS: u32 = 250;
+const PAGE_ROWS: u32 = 250;
 /// How long a shard may refuse before the backup gives up, or a follower says that it waits.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -84,7 +84,7 @@ pub fn run(Args { file, follow, keep, skip, common }: Args) -> Result<ExitCode> 
         FileArg::Standard => ensure!(!stdout().is_terminal(), "a backup is not text: send it to a pipe or a file"),
     }
     common.target.with_client(Client::builder(), async |db| {
-        let shards = db.map().shards.len() as GroupId;
+        let shards = db.map().layout;
         ensure!(skipped.iter().all(|it| it.shard < shards), "--skip: the cluster's shards are 0 to {}", shards - 1);
         let mut interrupts = Interrupts::catch()?;
         let saving = async {
@@ -137,30 +137,65 @@ pub async fn write(
     out: impl Write,
 ) -> Result<Summary> {
     let at = snapshot.timestamp();
-    let pages_of = |shard| {
-        Box::pin(stream::try_unfold(Some(Key::new()), move |start| async move {
-            let Some((start, end)) = start.map(|start| next_stretch(shard, start, skipped)) else {
-                return anyhow::Ok(None);
-            };
-            let scan = Scan { at, start, end, limit: PAGE_ROWS };
-            let place = || format!("shard {shard}, from the key \"{}\" on", spell(&scan.start));
-            let (rows, resume) = repeat(outage, place, || page(db, shard, &scan)).await?;
-            Ok(Some((rows, resume.or(scan.end))))
-        }))
-    };
-    let mut pages = stream::iter(0..db.map().shards.len() as GroupId).flat_map_unordered(SHARDS_AT_ONCE, pages_of);
     let (mut writer, mut progress) = (Writer::new(BufWriter::new(out), at)?, Progress::start());
-    while let Some(rows) = pages.try_next().await? {
+    each_page(db, db.portions(), at, skipped, outage, |rows| {
         rows.into_iter().try_for_each(|(key, value)| writer.push(key, value))?;
         progress.note(|| format!("{} rows ({} MB) so far", writer.summary.rows, writer.summary.bytes / 1_000_000));
-    }
+        Ok(())
+    })
+    .await?;
     writer.finish()
 }
 
-/// A shard's rows, and where the next page starts.
-pub async fn page(db: &Client, shard: GroupId, scan: &Scan) -> Result<(Vec<(Key, Value)>, Option<Key>)> {
-    match db.call_leader(shard, Request::Scan(scan.clone())).await?.response {
-        Response::Rows { rows, resume, .. } => Ok((rows, resume)),
+/// Where the reading of a portion goes on.
+struct Cursor {
+    portion: Portion,
+    /// The shard that it began on, which is the one that `--skip` names.
+    origin: GroupId,
+    start: Key,
+}
+
+/// Reads every row of the portions once, whatever shards split meanwhile.
+pub async fn each_page(
+    db: &Client,
+    portions: Vec<Portion>,
+    at: Timestamp,
+    skipped: &[Skipped],
+    outage: Outage,
+    mut take: impl FnMut(Vec<(Key, Value)>) -> Result<()>,
+) -> Result<()> {
+    let begin = |portion: Portion| Cursor { portion, origin: portion.shard, start: Key::new() };
+    let (mut waiting, mut reading) = (Vec::from_iter(portions.into_iter().rev().map(begin)), FuturesUnordered::new());
+    loop {
+        while reading.len() < SHARDS_AT_ONCE
+            && let Some(Cursor { portion, origin, start }) = waiting.pop()
+        {
+            let (start, end) = next_stretch(origin, start, skipped);
+            reading.push(async move {
+                let scan = Scan { at, start, end, limit: PAGE_ROWS };
+                let place = || format!("shard {}, from the key \"{}\" on", portion.shard, spell(&scan.start));
+                repeat(outage, place, || page(db, portion, origin, &scan)).await
+            });
+        }
+        let Some((rows, next)) = reading.try_next().await? else { return Ok(()) };
+        take(rows)?;
+        waiting.extend(next);
+    }
+}
+
+/// Rows, and where to go on.
+async fn page(db: &Client, portion: Portion, origin: GroupId, scan: &Scan) -> Result<(Vec<(Key, Value)>, Vec<Cursor>)> {
+    let cursor = |portion, start| Cursor { portion, origin, start };
+    let response = match db.call_portion(portion, Request::Scan(scan.clone())).await? {
+        Called::Divided(heirs) => {
+            return Ok((Vec::new(), heirs.into_iter().map(|it| cursor(it, scan.start.clone())).collect()));
+        }
+        Called::Answered(response) => *response,
+    };
+    match response {
+        Response::Rows { rows, resume, .. } => {
+            Ok((rows, Vec::from_iter(resume.or(scan.end.clone()).map(|it| cursor(portion, it)))))
+        }
         Response::TooOld => bail!(Error::TooOld),
         Response::Overloaded => bail!(Error::Overloaded),
         Response::Damaged { shard, key } => bail!(Error::Damaged { shard, key }),

@@ -1,9 +1,9 @@
 //! Which of a backup's rows `restore --shard` writes.
 
-use super::save::{PAGE_ROWS, page};
+use super::save::{Outage, each_page};
 use anyhow::{Result, ensure};
-use leasehold::Client;
-use leasehold_proto::{ClusterMap, GroupId, Key, Scan};
+use leasehold::{Client, Portion};
+use leasehold_proto::{ClusterMap, GroupId};
 use std::collections::HashSet;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -20,13 +20,12 @@ impl Wanted {
         let (map, mut kept) = (ClusterMap::clone(&db.map()), HashSet::new());
         ensure!(shard.is_none_or(|it| it < map.layout), "--shard: the cluster's shards are 0 to {}", map.layout - 1);
         if let Some(shard) = shard.filter(|_| !overwrite) {
-            let (snapshot, mut next) = (db.snapshot().await?, Some(Key::new()));
-            while let Some(start) = next {
-                let rows;
-                (rows, next) =
-                    page(db, shard, &Scan { at: snapshot.timestamp(), start, end: None, limit: PAGE_ROWS }).await?;
+            let (snapshot, portion) = (db.snapshot().await?, Portion { shard, layout: map.layout });
+            each_page(db, vec![portion], snapshot.timestamp(), &[], Outage::Fail, |rows| {
                 kept.extend(rows.iter().map(|(key, _)| xxh3_128(key)));
-            }
+                Ok(())
+            })
+            .await?;
         }
         Ok(Wanted { map, shard, kept })
     }

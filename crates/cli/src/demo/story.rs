@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use leasehold::limits::DEFAULT_LEASE_MS;
 use leasehold::{Client, Error, Expect, Transaction, TxnOptions};
 use leasehold_local::{Cluster, Flow};
-use leasehold_proto::{GroupId, Request, Response};
+use leasehold_proto::{Request, Response};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -148,11 +148,12 @@ impl<'a> Story<'a> {
     }
 
     async fn any_lock(&self) -> Result<bool> {
-        for shard in 0..self.cluster.shards() as GroupId {
-            match self.db.call_leader(shard, Request::Locks { prefix: Default::default(), limit: 1 }).await?.response {
+        let request = Request::Locks { prefix: Default::default(), limit: 1 };
+        for response in self.db.call_portions(self.db.portions(), request).await? {
+            match response {
                 Response::Locks(locks) if locks.is_empty() => {}
                 Response::Locks(_) => return Ok(true),
-                _ => bail!("shard {shard} did not list its locks"),
+                _ => bail!("a shard did not list its locks"),
             }
         }
         Ok(false)

@@ -1,0 +1,63 @@
+//! Raw requests about rows, which go on across a split.
+//!
+//! Invariant: the portions that a caller has left cover every key that its first ones did, each once.
+
+use crate::{Client, Result};
+use leasehold_proto::{GroupId, Layout, Request, Response};
+use tokio::task::JoinSet;
+
+/// The keys that a shard has under one layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Portion {
+    pub shard: GroupId,
+    pub layout: Layout,
+}
+
+pub enum Called {
+    Answered(Box<Response>),
+    /// The shard has split, and these have its keys. A cursor goes on from the same key in each.
+    Divided(Vec<Portion>),
+}
+
+impl Client {
+    /// All keys.
+    #[doc(hidden)]
+    pub fn portions(&self) -> Vec<Portion> {
+        let map = self.map();
+        map.born().map(|shard| Portion { shard, layout: map.layout }).collect()
+    }
+
+    #[doc(hidden)]
+    pub fn portion_of(&self, key: &[u8]) -> Portion {
+        let map = self.map();
+        Portion { shard: map.shard_of(key), layout: map.layout }
+    }
+
+    #[doc(hidden)]
+    pub async fn call_portion(&self, portion: Portion, request: Request) -> Result<Called> {
+        let layout = match self.call_planned(portion.shard, portion.layout, request).await?.response {
+            Response::Moved { layout } => layout,
+            response => return Ok(Called::Answered(response.into())),
+        };
+        let map = self.map();
+        let shards = [portion.shard].into_iter().chain(map.heirs(portion.shard, portion.layout..layout));
+        Ok(Called::Divided(shards.map(|shard| Portion { shard, layout }).collect()))
+    }
+
+    /// An answer from each shard that has keys of these portions, in no order.
+    #[doc(hidden)]
+    pub async fn call_portions(&self, mut unasked: Vec<Portion>, request: Request) -> Result<Vec<Response>> {
+        let (mut asking, mut answers) = (JoinSet::new(), Vec::new());
+        loop {
+            for portion in unasked.drain(..) {
+                let (client, request) = (self.clone(), request.clone());
+                asking.spawn(async move { client.call_portion(portion, request).await });
+            }
+            match asking.join_next().await.map(|called| called.expect("a call does not panic")).transpose()? {
+                Some(Called::Answered(response)) => answers.push(*response),
+                Some(Called::Divided(heirs)) => unasked = heirs,
+                None => return Ok(answers),
+            }
+        }
+    }
+}
