@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const STARTING: Duration = Duration::from_secs(2);
-const POLL: Duration = Duration::from_millis(250);
+pub const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum Admin {
@@ -205,7 +205,7 @@ fn find(dialler: &Dialler, address: &str) -> Result<NodeId> {
     Ok(node.with_context(|| format!("the cluster has no node {address}: see `leasehold status`"))?.id)
 }
 
-fn tell_meta(dialler: &Dialler, command: Command) -> Result<()> {
+pub fn tell_meta(dialler: &Dialler, command: Command) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     while Instant::now() < deadline {
         let request = Request::Command(Box::new(command.clone()));

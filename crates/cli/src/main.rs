@@ -12,6 +12,7 @@ mod file;
 mod inspect;
 mod output;
 mod shell;
+mod split;
 mod target;
 mod watch;
 
@@ -63,6 +64,10 @@ enum Command {
     Dashboard(dashboard::Args),
     #[command(flatten)]
     Admin(admin::Admin),
+    /// Split shards while the cluster serves
+    // Only the nodes of a test build take it yet.
+    #[command(hide = true)]
+    Split(split::Args),
     AbandonShard(abandon_shard::Args),
 }
 
@@ -109,6 +114,7 @@ fn main() -> ExitCode {
         Command::Dashboard(args) => dashboard::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Admin(command) => admin::run(command),
+        Command::Split(args) => split::run(args),
         Command::AbandonShard(args) => abandon_shard::run(args),
     };
     result.unwrap_or_else(|error| {

@@ -37,8 +37,8 @@ pub struct Tuning {
     pub oracle_askers: usize,
     /// Leaders send coordinators to followers at random, as well as when they are busy. It costs time, and is for tests.
     pub shuffles_coordinators: bool,
-    /// It takes [`leasehold_proto::Command::Split`]. Only the simulator turns this on, until the store on disk can fork and
-    /// every client follows a split. See journal/splits.md.
+    /// It takes [`leasehold_proto::Command::Split`]. Only tests turn this on, until splits have been tried under `chaos`, at
+    /// full size and by somebody who did not build them. See journal/splits.md.
     pub allows_splits: bool,
 }
 

@@ -157,6 +157,7 @@ fn config(args: &Args, address: &str, reactors: usize) -> Config {
         retained_bytes: args.checkpoint_kib << 11,
         lock_table: TableTuning { budget: LockBudget::of((args.memory_mib << 20) as usize), ..TableTuning::default() },
         shuffles_coordinators: args.shuffle_coordinators,
+        allows_splits: cfg!(feature = "testing"),
         ..Tuning::default()
     };
     Config {

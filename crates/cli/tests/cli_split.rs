@@ -1,0 +1,107 @@
+//! Shards split under running clients, on real nodes.
+
+mod cli_support;
+
+use cli_support::{Site, eventually};
+use leasehold::{Client, Error};
+use serde_json::json;
+use std::io::Read;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use tokio::runtime::Runtime;
+
+fn shards(site: &Site) -> usize {
+    site.report(&["status"])["shards"].as_array().unwrap().len()
+}
+
+#[test]
+fn the_command_does_only_what_is_missing_and_gives_its_reason_for_refusing() {
+    let mut site = Site::start(3, 1);
+    for _ in 0..2 {
+        assert_eq!(site.ok(&["split", "--to", "2"]), "The cluster has 2 shards.\n");
+    }
+    for tag in ["show42", "{show42}"] {
+        assert_eq!(site.ok(&["split", "--tag", tag]), "{show42} has shard 2 to itself.\n");
+    }
+    for args in [&["split"][..], &["split", "--to", "1025"], &["split", "--tag", "a}b"], &["split", "--tag", "{}"]] {
+        site.refused(args);
+    }
+    site.cluster.kill(2);
+    eventually(|| site.report(&["status"]), |status| status["serving"] == true);
+    assert!(site.refused(&["split", "--to", "4"]).contains("its replica on node 3 does not answer"));
+    assert_eq!(shards(&site), 3);
+}
+
+#[test]
+fn no_transfer_fails_or_is_lost_while_shards_split() {
+    const ACCOUNTS: usize = 24;
+    let (site, runtime, stop) = (Site::start(3, 1), Runtime::new().unwrap(), Arc::new(AtomicBool::new(false)));
+    let db = runtime.block_on(Client::connect(site.cluster.endpoints())).unwrap();
+    let number =
+        |value: &Option<leasehold::Value>| value.as_ref().map_or(0, |it| str::from_utf8(it).unwrap().parse().unwrap());
+    let pay = |first: usize| {
+        let (db, stop) = (db.clone(), stop.clone());
+        runtime.spawn(async move {
+            let mut paid = [0i64; ACCOUNTS];
+            for turn in (first..).take_while(|_| !stop.load(Relaxed)) {
+                let (from, to) = (turn % ACCOUNTS, (turn + 1 + turn / ACCOUNTS % (ACCOUNTS - 1)) % ACCOUNTS);
+                let keys = &[from, to].map(|account| format!("account/{account}"));
+                let transfer = db.run(async |mut txn| {
+                    let values = txn.lock(keys).await?;
+                    txn.put(&keys[0], (number(&values[0]) - 1i64).to_string());
+                    txn.put(&keys[1], (number(&values[1]) + 1i64).to_string());
+                    Ok::<_, Error>(())
+                });
+                transfer.await.unwrap();
+                (paid[from], paid[to]) = (paid[from] - 1, paid[to] + 1);
+            }
+            paid
+        })
+    };
+    let payers = [0, 5, 11, 17].map(pay);
+    site.ok(&["split", "--to", "5"]);
+    stop.store(true, Relaxed);
+    let paid = payers.map(|payer| runtime.block_on(payer).unwrap());
+    for account in 0..ACCOUNTS {
+        let balance = runtime.block_on(async { db.snapshot().await?.get(format!("account/{account}")).await }).unwrap();
+        assert_eq!(number(&balance), paid.iter().map(|paid| paid[account]).sum::<i64>(), "account {account}");
+    }
+}
+
+#[test]
+fn holds_from_before_a_split_are_listed_resumed_and_aborted() {
+    let site = Site::start(1, 1);
+    let (mut ann, mut bob, mut cat) = (site.shell(&[]), site.shell(&[]), site.shell(&[]));
+    let detached = ann.ok(&["begin", "lock a b c d e f", "put a 1", "put b 2", "put c 3", "put d 4", "detach 5m"]);
+    bob.ok(&["begin", "lock u v w x y z"]);
+    cat.ok(&["held a b"]);
+    site.ok(&["split", "--to", "4"]);
+
+    // Cat's map is from before.
+    assert_eq!(cat.ok(&["held a z"])["keys"], json!(["a", "b", "c", "d", "e", "f", "u", "v", "w", "x", "y"]));
+    site.ok(&["abort", "x"]);
+    ann.ok(&[&format!("resume {}", detached["handle"].as_str().unwrap()), "commit"]);
+    assert_eq!(site.ok(&["scan"]), "a\t1\nb\t2\nc\t3\nd\t4\n");
+    eventually(|| site.report(&["locks"]), |report| report["locks"] == json!([]));
+}
+
+#[test]
+fn a_backup_that_spans_splits_has_every_row_once() {
+    let (source, target) = (Site::start(1, 1), Site::start(1, 1));
+    let puts = (0..9_000).map(|row| format!("put row/{row} {:032x}\n", rand::random::<u128>()));
+    assert_eq!(source.script(format!("begin\n{}commit\n", String::from_iter(puts))).code, 0);
+
+    // It stands still at its first block, which is more than a pipe holds.
+    let mut backup = source.command(&["backup", "-"]).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut pipe, mut saved) = (backup.stdout.take().unwrap(), vec![0; 1_000]);
+    pipe.read_exact(&mut saved).unwrap();
+    source.ok(&["split", "--to", "4"]);
+    assert_eq!(backup.try_wait().unwrap(), None);
+    pipe.read_to_end(&mut saved).unwrap();
+    assert!(backup.wait().unwrap().success());
+
+    assert_eq!(cli_support::run(target.command(&["restore", "-"]), &saved).code, 0);
+    let rows = target.ok(&["scan"]);
+    assert_eq!((rows.lines().count(), rows), (9_000, source.ok(&["scan"])));
+}
