@@ -3,7 +3,8 @@
 **The problem.** A cluster could not outgrow the shard count that it was created with, except by a backup, a restore and hours of outage.
 A show that turned out to be huge shared its shard for ever.
 
-**The state of the work** is in [the last section](#what-is-built-and-what-remains). Nodes refuse the command unless `Tuning::allows_splits` is set, which only tests do.
+**The state of the work** is in [the last section](#what-is-built-and-what-remains). No user can start a split yet: `leasehold split` is hidden,
+and nodes refuse it unless they were built with the server's `testing` feature.
 
 ## Split, and move afterwards
 
@@ -61,6 +62,17 @@ The model's rule that a late child is never trusted needs no code: once the spli
 **Mending had to learn of it.** A peer that has applied the split may have dropped the child's rows. Had such a peer filled a parent's hole before the fork was durable, a crash
 would have forked a store with neither the rows nor the hole. So the parent takes nothing from that entry on until the child lets it go.
 
+## The pause in the simulator
+
+The goal was under 100 ms. Links take 0.5 ms and a sync 1 ms. A coordinator that knows only the old map sends one call for a moved key, at each half millisecond around the birth.
+
+| Call | Without a split | At worst |
+|---|---:|---:|
+| `lock` | 3 ms | 7 ms |
+| `commit` | 4 ms | 13 ms |
+
+A transaction that began on the parent then commits across two shards, in 6 ms. The birth comes about 350 ms after the plan, and nothing waits meanwhile.
+
 ## Measured on real processes
 
 Three nodes on one busy machine, a build with little optimisation, and one shard of 500,000 rows, about 350 MB on each node. It was split five times under one writer of a moved key, which
@@ -83,11 +95,19 @@ After a split, a commit's change record has two or three more bytes, and the pri
 
 ## What is built, and what remains
 
-The map, the meta group's steps, the shard's division, the birth of replicas and the store's fork are built. The simulator's checks follow keys.
+The map, the meta group's steps, the shard's division, the birth of replicas and the store's fork are built. Coordinators, the feed, backups and the operator's
+commands follow a split, and `status` shows it. The simulator's checks follow keys. Seeds split in the shape `splitting`, and real processes with `chaos --faults split`, in a build for tests.
 
-Remaining:
+Before users may split:
 
-- `leasehold split`, and splits in `status`, with each shard's size, load and hottest tags. Leaders are still evened out by count.
-- Splits in `chaos` and among every shape's faults, a run with a shard of 10 GB, and a sale night from 12 shards to 24.
 - A repair that loses the entry of a split that has not ended. The split is then logged again, and its second child knows nothing of a first one whose disks may come back.
+- `abandon-shard` refuses while a split is planned. A parent that loses all its disks in that time has no way out.
+- Splits among the faults of every shape and of every `chaos` run, a run with a shard of 10 GB, and a sale night from 12 shards to 24.
+- `leasehold local` remembers the shard count that it was founded with.
+- The operator's documentation, and taking the command out of hiding.
+
+Later:
+
+- Each shard's size, load and hottest tags in `status`. Leaders are still evened out by count.
 - A move that follows a split copies the other side's rows too, if their purge has not run yet.
+- A coordinator learns of a split only from a refusal. Replies could name the layout, so that it fetches the map early.

@@ -13,12 +13,16 @@ const LEASEHOLD: &str = env!("CARGO_BIN_EXE_leasehold");
 /// Runs the command, which must succeed, and returns its last line. One runs at a time, and under a
 /// light load, so that two cores are enough for every process to keep its leases.
 fn leasehold(args: &str, dir: &Path) -> Value {
+    leasehold_with_log(args, dir).0
+}
+
+fn leasehold_with_log(args: &str, dir: &Path) -> (Value, String) {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
     let output = Command::new(LEASEHOLD).args(args.split(' ')).arg(dir).output().unwrap();
     let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{args}\n{stderr}\n{stdout}");
-    stdout.lines().last().map_or(Value::Null, |line| serde_json::from_str(line).unwrap())
+    (stdout.lines().last().map_or(Value::Null, |line| serde_json::from_str(line).unwrap()), stderr.into())
 }
 
 #[track_caller]
@@ -47,6 +51,15 @@ fn the_promises_hold_while_files_are_damaged() {
     assert_judged(&report, &["p1_durable_writes", "p3_rows", "fed", "restores"]);
     let faults = std::fs::read_to_string(dir.path().join("history/auditor.jsonl")).unwrap();
     assert!(faults.contains("flipped at"), "no file was damaged");
+}
+
+#[test]
+fn the_promises_hold_while_shards_split() {
+    let dir = tempfile::tempdir().unwrap();
+    let args = "chaos --secs 15 --seed 1 --shards 2 --tasks 3 --think 30ms --faults split --json --dir";
+    let (report, log) = leasehold_with_log(args, dir.path());
+    assert_judged(&report, &["p1_durable_writes", "p3_rows", "holds", "counts", "fed", "restores"]);
+    assert!(log.contains("split to 4 shards"), "no shard was split:\n{log}");
 }
 
 #[test]

@@ -66,6 +66,11 @@ fn counters_keep_every_promise() {
     }
 }
 
+#[test]
+fn splits_break_no_promise() {
+    assert!(run_all(Shape::Splitting, 0..40).get("splits") > 0);
+}
+
 /// In those that are listed, a move ended while the leader still needed the old replica as its helper.
 #[test]
 fn sick_nodes_break_no_promise() {

@@ -19,6 +19,7 @@ mod node_faults;
 pub mod operator;
 mod recorded;
 mod rot;
+mod splits;
 mod stage;
 mod tail;
 mod workload;

@@ -63,6 +63,9 @@ pub enum NodeFault {
     Replace,
     /// A node stays dead until its replicas are rebuilt elsewhere. Needs 4 nodes
     StayDead,
+    /// A shard is split, and a node may be killed meanwhile. Only with a build for tests
+    #[value(hide = true)]
+    Split,
 }
 
 impl NodeFault {
@@ -73,7 +76,7 @@ impl NodeFault {
     /// A gentle choice leaves every shard a majority, which P4 and P5 need in order to be judged.
     fn weight(&self, nodes: usize, gentle: bool) -> u32 {
         match self {
-            Self::None => 0,
+            Self::None | Self::Split => 0,
             _ if self.needs_a_spare_node() && nodes == 3 => 0,
             Self::TwoBadDisks if nodes > 3 => 0,
             Self::Kill | Self::Pause | Self::Isolate | Self::CutLink | Self::Replace if gentle => 3,
@@ -158,6 +161,7 @@ impl Nemesis<'_> {
                 nodes.retain(|&node| node != bad_disk);
                 self.move_back(nodes[0], bad_disk, nodes[1])
             }
+            NodeFault::Split => self.split(nodes[0]),
             NodeFault::Reboot => self.reboot(nodes[0], nodes[1]),
             NodeFault::TwoBadDisks if nodes.len() == 3 => self.two_bad_disks(nodes[0], nodes[1], nodes[2]),
             NodeFault::TwoBadDisks => Ok(()),

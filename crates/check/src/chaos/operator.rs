@@ -24,6 +24,11 @@ impl Operator {
         Ok(serde_json::from_slice(&self.output(&["status", "--json"])?.stdout).unwrap_or_default())
     }
 
+    /// How many shards there are, if a node answers.
+    pub fn shards(&self) -> Result<Option<usize>> {
+        Ok(self.status()?["shards"].as_array().map(Vec::len))
+    }
+
     /// Waits until every replica has caught up. If that takes too long, returns what is still wrong.
     pub fn wait_until_healthy(&self, patience: Duration) -> Result<Option<String>> {
         self.wait_until(patience, |status| status["healthy"] == true)

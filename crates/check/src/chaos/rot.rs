@@ -34,7 +34,7 @@ impl Nemesis<'_> {
         let nodes = Vec::from_iter(0..self.cluster.node_count());
         let from = self.announce("flip bytes in two replicas of each shard", &nodes);
         let mut flips = vec![Vec::new(); nodes.len()];
-        for shard in 0..self.cluster.shards() {
+        for shard in 0..self.operator.shards()?.unwrap_or_default() {
             let mut stores = Vec::new();
             for &node in &nodes {
                 let mut own = list(&self.cluster.node(node).dir.join("stores"))?;
