@@ -23,8 +23,9 @@ condition, and would have sent every waiter in the cluster to its shard again at
 ## Decisions
 
 **Any word of the child proves its birth.** The meta group calls a split done only when every replica is born, which can take as long as a node is down.
-So the coordinator raises the layout in its own copy of the map on a `Moved`, on a reply from the child, and on any notice that names it. A token, a handle
-and a hold's saved state prove nothing, since an application chose those bytes.
+So the coordinator raises the layout in its own copy of the map on a `Moved`, on a reply from the child, and on a notice about its locks. A token, a handle,
+a hold's saved state and another transaction's primary prove nothing, since a client chose those bytes. The first version believed the last of these. A layout that is raised early
+is not just slow: a commit would file values under the child, and the parent, which still has the votes, would ask for them in vain.
 
 **The map is fetched when it is needed.** The design had every reply name the map's shard count, so that coordinators would fetch the plan early. That is a
 byte in each reply for ever, to save one round trip at each split. It was left out. The fetch skips the usual pace of 200 ms, and goes to the node that brought the news.

@@ -350,7 +350,7 @@ impl Coordinator {
             Notice::Leader { .. } | Notice::Awaited { .. } => {}
         }
         // After the reply that has it, whose word of what is issued goes along.
-        errand.into_iter().for_each(|(to, request)| self.world.router.carry(to, request));
+        errand.into_iter().for_each(|(to, request)| self.world.router.carry(from, to, request));
     }
 
     fn reply(&mut self, from: NodeId, reply: Reply) {

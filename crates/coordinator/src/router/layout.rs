@@ -3,7 +3,8 @@
 //! Invariant: the map's layout counts only shards that are known to have been born, and never falls.
 //!
 //! A node's map lists a child long before its birth, and calls it born only some time after. So any word from the child, or
-//! about it, raises the layout in this copy of the map, as soon as that lists the child.
+//! a node's about it, raises the layout in this copy of the map, as soon as that lists the child. To raise it early could lose
+//! a write: a commit would carry values for the child, and the parent would not be given them.
 
 use super::{OWN_ID, OpenCall, Route, Router, TICK, Target};
 use leasehold_proto::wire::Lane;
@@ -22,10 +23,9 @@ fn proven_layout(notice: &Notice) -> Layout {
         | Notice::Written { group, .. }
         | Notice::Awaited { group, .. }
         | Notice::Unanswered { group, .. }
-        | Notice::Unstamped(Ticket { shard: group, .. })
-        | Notice::Sealed(Envelope { to: group, .. })
-        | Notice::Superseded(Txn { primary: group, .. }) => group,
-        Notice::Committed => META,
+        | Notice::Unstamped(Ticket { shard: group, .. }) => group,
+        // Another client has chosen the primary that these name, and may have chosen a child that is only planned.
+        Notice::Sealed(_) | Notice::Superseded(_) | Notice::Committed => META,
     };
     layout_with(group)
 }

@@ -71,5 +71,10 @@ impl Router {
                 _ => {}
             }
         }
+        for (from, to, request) in std::mem::take(&mut self.unrouted) {
+            if self.has_group(to) {
+                self.carry(from, to, request);
+            }
+        }
     }
 }

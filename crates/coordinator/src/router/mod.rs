@@ -32,6 +32,8 @@ use throttle::Throttle;
 
 const TICK: Micros = 50 * MS;
 
+const MAX_UNROUTED: usize = 64;
+
 /// The id of the router's own probes, echoes and map requests, whose replies speak for themselves.
 const OWN_ID: u64 = 1;
 
@@ -104,6 +106,8 @@ pub(crate) struct Router {
     backed_up_until: Micros,
     /// It is above the map's only while that lacks a shard.
     heard_layout: Layout,
+    /// What is to be carried to shards that the next map may list, with the node that asked.
+    unrouted: Vec<(NodeId, GroupId, Request)>,
     map_asked_at: Micros,
     looked_at: Micros,
     tick_at: Option<Micros>,
@@ -135,6 +139,7 @@ impl Router {
             piggyback: Piggyback::default(),
             timestamp_checks: VecDeque::new(),
             backed_up_until: 0,
+            unrouted: Vec::new(),
             map_asked_at: 0,
             looked_at: 0,
             tick_at: None,
@@ -215,9 +220,12 @@ impl Router {
     }
 
     /// A question or an answer, between two groups that cannot reach each other. The one that asks does so again.
-    pub fn carry(&mut self, to: GroupId, request: Request) {
+    pub fn carry(&mut self, from: NodeId, to: GroupId, request: Request) {
         if self.has_group(to) {
             self.open(Owner::Until(self.now + LONG), Target::Leader(to), request);
+        } else if self.unrouted.len() < MAX_UNROUTED {
+            self.unrouted.push((from, to, request));
+            self.hear_epoch(from, u64::MAX);
         }
     }
 

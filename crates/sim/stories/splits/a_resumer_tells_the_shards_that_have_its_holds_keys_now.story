@@ -1,8 +1,10 @@
-# The hold was saved with the parent as its only other shard.
+# The hold was saved with the parent as its only other shard. The child cannot ask about it.
 ann: lock order/7
 ann: lock box/B1
 ann: detach 1m
-split box
+plan box
+hold messages of box
+advance 1s
 bob: get box/B2
 bob: resume ann
 bob: rollback
