@@ -426,6 +426,9 @@ fn an_extended_hold_lasts_for_its_new_time() {
     extended(true).at(70_000).lock("bob", 2, "x", "").shows(&[Kind::LostLiveLock]);
     extended(true).at(79_000).resume("bob", "ann").passes();
     extended(true).at(84_000).resume("bob", "ann").shows(&[Kind::ZombieCommit]);
+    let detached_again = || extended(true).resume("bob", "ann").detach("bob", 1_000).at(70_000);
+    detached_again().resume("cat", "bob").passes();
+    detached_again().try_resume("cat", "bob").failed("cat", "lapsed").shows(&[Kind::LostLiveLock]);
     // One that has failed, or has no answer, may or may not count.
     for is_answered in [true, false] {
         let story = || if is_answered { extended(false) } else { asked() };

@@ -42,6 +42,8 @@ pub struct History {
     pub superseded: Vec<(usize, TxnId, Micros)>,
     /// Each with its ttl.
     pub extensions_arrived: FxHashMap<TxnId, Vec<(Micros, Micros)>>,
+    /// The latest end that each hold has been promised by an extension.
+    pub extended_until: FxHashMap<TxnId, Micros>,
     pub aborts_arrived: FxHashSet<TxnId>,
     /// From an operator's command that may have given commits up, until all nodes were whole again.
     pub repairs: Vec<(Micros, Micros)>,
@@ -160,8 +162,6 @@ pub struct Detach {
     pub handle: Option<HoldHandle>,
     /// The places in [`History::txns`] of those that resumed it.
     pub resumers: Vec<usize>,
-    /// When each extension that succeeded was asked for, and its ttl.
-    pub extensions: Vec<(Micros, Micros)>,
 }
 
 /// All the held keys of one shard, as an application was told them.

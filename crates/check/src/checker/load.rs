@@ -144,7 +144,8 @@ impl Loader {
             }
             Event::Detach { t, txn, ttl_ms } => {
                 let (asked, ttl) = (at(t)?, micros(ttl_ms));
-                self.idle(&txn)?.detach = Some(Detach { asked, ttl, answered: None, promised: asked.t + ttl });
+                self.idle(&txn)?.detach =
+                    Some(Detach { asked, ttl, answered: None, promised: asked.t + ttl, extended: (0, 0) });
             }
             Event::Detached { t, txn } => {
                 let detach = self.begun(&txn)?.detach.as_mut().filter(|detach| detach.answered.is_none());

@@ -154,6 +154,8 @@ pub struct Detach {
     pub answered: Option<Moment>,
     /// The latest end that the detach or an extension has been granted.
     pub promised: Micros,
+    /// By extensions alone, which outlast a later detach: until when it is promised to last, and may last.
+    pub extended: (Micros, Micros),
 }
 
 #[derive(Clone, Copy)]
@@ -173,10 +175,13 @@ impl Detach {
     /// `None` if the detach has not succeeded. A copy of the request may count from an interval after it was sent.
     pub fn extend(&mut self, Extension { asked, ttl, answer }: Extension) -> Option<()> {
         let latest = answer.map_or(NEVER / 2, |(at, _)| at + SECOND + ttl);
+        self.extend_to((if let Some((_, true)) = answer { asked.t + ttl } else { 0 }, latest))
+    }
+
+    pub fn extend_to(&mut self, (promised, latest): (Micros, Micros)) -> Option<()> {
         self.ttl = self.ttl.max(latest.saturating_sub(self.answered?.t));
-        if let Some((_, true)) = answer {
-            self.promised = self.promised.max(asked.t + ttl);
-        }
+        self.promised = self.promised.max(promised);
+        self.extended = (self.extended.0.max(promised), self.extended.1.max(latest));
         Some(())
     }
 }

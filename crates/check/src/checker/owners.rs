@@ -43,6 +43,9 @@ fn hand_on(old: &mut Txn, new: &mut Txn, is_heir: bool) {
     new.dropped.clone_from(&old.dropped);
     new.inherited = old.calls.len();
     new.start_now = old.start_now;
+    if let (Some(old), Some(new)) = (old.detach, &mut new.detach) {
+        new.extend_to(old.extended);
+    }
     new.calls.splice(..0, old.calls.iter().cloned());
     new.writes.splice(..0, old.writes.iter().cloned());
     new.first_held = if old.first_held.is_some() { new.resumed() } else { new.first_held };

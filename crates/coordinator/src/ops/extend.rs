@@ -3,7 +3,7 @@
 //! Invariant: an extension never brings the end nearer, so a late or repeated one does no harm.
 
 use super::{Advance, Progress, pending, refusal};
-use crate::router::Target;
+use crate::router::{Reading, Target};
 use crate::txn::Transaction;
 use crate::world::World;
 use crate::*;
@@ -38,8 +38,10 @@ impl Extending {
         let progress = pending(world, self.give_up_at)?;
         if !txn.has_calls() {
             let HoldHandle { txn: hold, primary, secret, .. } = self.handle;
-            let (reading, prefixes) =
-                (world.router.reading(primary).clock, txn.options.permissions().prefixes().into());
+            // The shard counts from no later than the request's arrival, so this clock can only spare it an old reading.
+            let Reading { clock, heard_at, .. } = world.router.reading(primary);
+            let reading = if clock == 0 { 0 } else { clock + (world.now() - heard_at) / MS };
+            let prefixes = txn.options.permissions().prefixes().into();
             let extend = ExtendHold { hold, secret, reading, ttl_ms: self.ttl_ms, prefixes };
             txn.call(world, Target::Leader(primary), Request::ExtendHold(Box::new(extend)));
         }

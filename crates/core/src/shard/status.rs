@@ -105,6 +105,8 @@ struct Guest {
     txn: Txn,
     /// Of its latest detach, if it is a hold.
     ttl_ms: Option<u32>,
+    /// When this leader learnt of that.
+    prepared_at: LeaseTime,
     is_wanted: bool,
     /// When it was last found in somebody's way.
     wanted_at: LeaseTime,
@@ -144,6 +146,7 @@ impl Guest {
         Guest {
             txn,
             ttl_ms: None,
+            prepared_at: 0,
             is_wanted: false,
             wanted_at: 0,
             wanted_by: None,
@@ -161,10 +164,12 @@ impl Guest {
 
     /// For how long any word that it lives is believed. The word may be from before a detach, which can shorten a lease.
     /// And a verdict may be lost on its way: somebody may be waiting for it, and no coordinator misses a hold's.
-    fn trust_ms(&self, guests: usize) -> u64 {
+    /// One that has outlived its ttl has been extended, and in a crowd it is then believed for as long again.
+    fn trust_ms(&self, now: LeaseTime, guests: usize) -> u64 {
+        let age = now.saturating_sub(self.prepared_at);
         match (self.ttl_ms.map(u64::from), self.is_wanted) {
             (Some(ttl_ms), true) => ttl_ms.min(4 * REPEAT_MS),
-            (Some(ttl_ms), false) => ttl_ms.min(round_ms(guests).max(2 * SLOW_MS)),
+            (Some(ttl_ms), false) => ttl_ms.min(2 * SLOW_MS).max(round_ms(guests).min(ttl_ms.max(age))),
             (None, true) => SLOW_MS,
             (None, false) => NEVER,
         }
@@ -225,7 +230,7 @@ impl Guest {
 
     /// Takes word, as of `then`, that its lease lasts until `end`. Nothing else puts a question off. Returns whether this has.
     fn lives(&mut self, then: LeaseTime, end: LeaseTime, guests: usize) -> bool {
-        let (before, end) = (self.ask_at, end.min(then.saturating_add(self.trust_ms(guests))));
+        let (before, end) = (self.ask_at, end.min(then.saturating_add(self.trust_ms(then, guests))));
         self.ask_at = ahead_of(end).max(before);
         self.ask_at > before
     }
@@ -310,7 +315,7 @@ impl Questions {
 
     /// It is being detached for so long. Nobody will name it any more, so its primary is asked soon.
     pub fn prepared(&mut self, now: LeaseTime, txn: Txn, ttl_ms: u32) {
-        self.edit(now, txn, |guest| guest.ttl_ms = Some(ttl_ms));
+        self.edit(now, txn, |guest| (guest.ttl_ms, guest.prepared_at) = (Some(ttl_ms), now));
         self.may_end(now, txn, Some(now + u64::from(ttl_ms.min(1_000))));
     }
 
@@ -451,7 +456,9 @@ impl Questions {
         for (txn, since, prepared) in inherited {
             if let Some(Prepared { ttl_ms, .. }) = prepared {
                 let turn = now + self.guests.len() as u64 / INHERITED_HOLDS_PER_MS;
-                self.edit(now, txn, |guest| (guest.ttl_ms, guest.ask_at) = (Some(ttl_ms), guest.ask_at.min(turn)));
+                self.edit(now, txn, |guest| {
+                    (guest.ttl_ms, guest.prepared_at, guest.ask_at) = (Some(ttl_ms), now, guest.ask_at.min(turn));
+                });
                 continue;
             }
             // The log does not say which may end early.

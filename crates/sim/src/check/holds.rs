@@ -69,9 +69,8 @@ impl Hold<'_> {
     }
 
     /// Each with its ttl.
-    fn extensions_arrived(&self, detach: &Detach) -> impl Iterator<Item = (Micros, Micros)> {
-        let arrivals = self.history.extensions_arrived.get(&self.id).into_iter().flatten();
-        arrivals.copied().filter(|(arrived, _)| *arrived >= detach.asked)
+    fn extensions_arrived(&self) -> impl Iterator<Item = (Micros, Micros)> {
+        self.history.extensions_arrived.get(&self.id).into_iter().flatten().copied()
     }
 
     fn verdict(&self) -> Option<(Verdict, Micros)> {
@@ -89,7 +88,7 @@ impl Hold<'_> {
                 findings.broken(Promise::Exclusion, evidence);
             }
             let first_end = detach.answered.expect("it has given a handle") + detach.ttl;
-            let end = self.extensions_arrived(detach).map(|(at, ttl)| at + ttl).fold(first_end, Ord::max);
+            let end = self.extensions_arrived().map(|(at, ttl)| at + ttl).fold(first_end, Ord::max);
             if resumer.began > end + Self::error(end - detach.asked) && self.kept_time(detach.asked, resumer.began) {
                 let evidence =
                     format!("{} was detached until {}, and resumed after {}", self.id, At(end), At(resumer.began));
@@ -133,7 +132,7 @@ impl Hold<'_> {
     /// Whatever becomes of its resumers.
     fn is_kept(&self, detach: &Detach, findings: &mut Findings) {
         let Some((Verdict::RolledBack { reason, .. }, decided)) = self.verdict() else { return };
-        let end = detach.extensions.iter().map(|(asked, ttl)| asked + ttl).fold(detach.asked + detach.ttl, Ord::max);
+        let end = self.history.extended_until.get(&self.id).copied().unwrap_or(0).max(detach.asked + detach.ttl);
         let early = heartbeat_interval_ms(self.txn.lease_ms) * MS + Self::error(end - detach.asked);
         let is_lost = match reason {
             AbortReason::Expired if self.kept_time(detach.asked, decided) || self.never_ahead(decided) => {
@@ -158,7 +157,7 @@ impl Hold<'_> {
         let Some(answered) = detach.answered.or(self.history.verdict(self.txn).map(|it| it.1)) else { return };
         let (mut from, mut time) = (answered, detach.ttl);
         let arrivals = self.history.resumes_arrived.get(&self.id).into_iter().flatten();
-        let mut extensions = self.extensions_arrived(detach).peekable();
+        let mut extensions = self.extensions_arrived().peekable();
         for &(resumer, arrived) in arrivals.filter(|(_, arrived)| *arrived >= detach.asked) {
             (from, time) = std::iter::from_fn(|| extensions.next_if(|it| it.0 <= arrived)).fold((from, time), extended);
             (from, time) = match self.history.txns.iter().find(|it| it.identities.iter().any(|it| it.0 == resumer)) {

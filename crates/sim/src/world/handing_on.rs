@@ -33,12 +33,8 @@ impl World {
     }
 
     pub(super) fn extended(&mut self, handle: HoldHandle, asked: Micros, ttl: Micros) {
-        let mut detaches = self.history.txns.iter_mut().filter_map(|txn| txn.detach.as_mut());
-        detaches
-            .rfind(|it| it.handle == Some(handle))
-            .expect("a handle of no transaction")
-            .extensions
-            .push((asked, ttl));
+        let until = self.history.extended_until.entry(handle.txn).or_default();
+        *until = (asked + ttl).max(*until);
     }
 
     pub(super) fn resume_asked(&mut self, txn: TxnIndex, handle: HoldHandle) {

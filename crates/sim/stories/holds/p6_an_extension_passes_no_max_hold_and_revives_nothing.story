@@ -16,7 +16,7 @@ ann: begin
 ann: lock seat/A1
 ann: detach 5s
 dee: resume ann
-bob: extend ann 10s
+bob: extend ann 1s
 dee: detach 2s
 bob: extend ann 1h
 hold bob's extendhold to seat
@@ -27,7 +27,7 @@ deliver
 ann: holds seat/A1=free
 ann: detached
 dee: resumed
-bob: extended, 10 s left
+bob: extended, 5 s left
 dee: detached
 bob: fails (replaced)
 verdict: ann rolled back (lease expired)

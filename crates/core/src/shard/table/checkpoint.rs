@@ -11,7 +11,7 @@ use super::unwritten::Unwritten;
 use super::{Blob, Lease, RowLock, START, TxnState};
 use crate::format;
 use crate::shard::Result;
-use leasehold_proto::{GroupId, Nonce, Timestamp, TxnId};
+use leasehold_proto::{GroupId, LeaseTime, Nonce, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -28,6 +28,7 @@ enum Item<T, L> {
     Attempt(Nonce),
     VerdictsErased(Timestamp),
     Lineage(Box<Lineage>),
+    ExtendedUntil(LeaseTime),
 }
 
 /// Each piece is one step's work.
@@ -41,6 +42,8 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
                 add(Item::Txn(&slot.state, slot.lease));
                 slot.state.prepared.into_iter().for_each(|prepared| add(Item::Prepared(prepared)));
                 slot.state.attempt.into_iter().for_each(|nonce| add(Item::Attempt(nonce)));
+                let extended = slot.state.detached().map(|it| it.extended_until).filter(|&until| until > 0);
+                extended.into_iter().for_each(|until| add(Item::ExtendedUntil(until)));
             }
             slot.state.locks.range(numbers).for_each(|lock| add(Item::Lock(lock)));
         });
@@ -90,6 +93,10 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             }
             Item::Attempt(nonce) => {
                 txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.attempt = Some(nonce)));
+            }
+            Item::ExtendedUntil(until) => {
+                let record = txn.and_then(|txn| state.table.get_mut(txn)?.record.as_mut());
+                record.into_iter().for_each(|record| record.extend(until));
             }
             Item::Hold(txn, hold) => state.holds.insert(txn, hold),
             Item::RepeatsV2(..) => {}

@@ -150,7 +150,7 @@ pub enum Change<'a> {
         turn: u32,
         nonce: Option<Nonce>,
     },
-    /// The hold ends at this later time.
+    /// The hold ends no sooner than this.
     Extend(LeaseTime),
     /// Says which attempt at its work it is.
     Attempt(Nonce),
@@ -191,6 +191,10 @@ impl Record {
         let unowned = self.detached.as_ref().is_some_and(|detached| detached.has_no_owner());
         let limit = self.hold_until.into_iter().chain(unowned.then_some(deadline)).min().unwrap_or(LeaseTime::MAX);
         Lease { deadline: deadline.min(limit), limit, ms }
+    }
+
+    pub fn extend(&mut self, until: LeaseTime) {
+        self.detached.iter_mut().for_each(|detached| detached.extended_until = until);
     }
 
     pub fn name(&self) -> String {

@@ -7,7 +7,7 @@
 
 use super::Blob;
 use imbl::OrdMap;
-use leasehold_proto::{Nonce, Timestamp, TxnId, Verdict};
+use leasehold_proto::{LeaseTime, Nonce, Timestamp, TxnId, Verdict};
 use serde::{Deserialize, Serialize};
 
 /// A handle from further back than this is taken for a wrong one.
@@ -22,6 +22,10 @@ pub struct Detached {
     /// See [`crate::migrate::resume`].
     pub taken_by: Option<TxnId>,
     pub start_ts: Timestamp,
+    /// The latest end that an extension has been promised, which no later detach takes back. A checkpoint has this as an
+    /// item of its own.
+    #[serde(skip)]
+    pub extended_until: LeaseTime,
 }
 
 impl Detached {

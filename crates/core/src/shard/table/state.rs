@@ -317,8 +317,11 @@ impl State {
             Change::Detach { secret, start_ts, deadline } => {
                 let (hold, mut saved, mut spent) = (self.holds.hold_of(id).unwrap_or(id), None, None);
                 self.edit_record(id, 0, None, |record| saved = record.detached.take());
-                self.edit_record(hold, 0, Some(deadline), |record| {
-                    let detached = Detached { secret: Some(secret), start_ts, ..*saved.unwrap_or_default() };
+                let extended_until =
+                    self.table.get(hold).and_then(TxnState::detached).map_or(0, |it| it.extended_until);
+                self.edit_record(hold, 0, Some(deadline.max(extended_until)), |record| {
+                    let detached =
+                        Detached { secret: Some(secret), start_ts, extended_until, ..*saved.unwrap_or_default() };
                     spent = record.detached.replace(detached.into()).and_then(|earlier| earlier.secret);
                 });
                 self.holds.spend(hold, spent);
@@ -326,7 +329,10 @@ impl State {
             Change::ResumeV2 { seq, resumer, address, deadline } => {
                 self.edit_record(id, seq, Some(deadline), |record| migrate::resume(record, resumer, address));
             }
-            Change::Extend(deadline) => self.edit_record(id, 0, Some(deadline), |_| {}),
+            Change::Extend(until) => {
+                let deadline = table.slot(id).and_then(|slot| slot.lease).map(|lease| lease.deadline.max(until));
+                self.edit_record(id, 0, deadline, |record| record.extend(until));
+            }
             Change::Prepare(prepared) => table.edit(id, |edit| edit.txn.prepared = Some(prepared)),
             Change::Resumes { hold, turn, nonce } => self.holds.resume(hold, id, turn, nonce),
             Change::Attempt(nonce) => table.get_mut(id).into_iter().for_each(|holder| holder.attempt = Some(nonce)),
