@@ -1,0 +1,217 @@
+import { LeaseholdError, TooOld } from "./errors.js";
+import { Gateways } from "./gateways.js";
+import { advice, errorOf } from "./kinds.js";
+import { Link } from "./link.js";
+import { noteCommit } from "./order.js";
+import * as pb from "./protocol.js";
+import { randomId } from "./random.js";
+import { sleep } from "./time.js";
+import { Transaction } from "./transaction.js";
+import { checkOptions, count, flag, milliseconds, RANGE_OPTIONS, rangeOf, refuse, text } from "./values.js";
+import type { Data, ScanOptions } from "./values.js";
+import { Watch, type WatchOptions } from "./watch.js";
+
+export interface CallOptions {
+  signal?: AbortSignal;
+}
+
+interface Settings {
+  /** What operators see beside the locks. */
+  name?: string;
+  /** How long locks outlive this process's last sign of life. The default is 5,000. */
+  leaseMs?: number;
+  /** How long a lock call waits in line. The default is 30,000. */
+  lockWaitMs?: number;
+  /** A transaction is rolled back this long after its first lock request, however alive it is. */
+  maxHoldMs?: number;
+}
+
+export interface ClientOptions extends Settings {
+  /** How long a call waits on silent gateways, and how long a lost commit is asked after. The default is 10,000. */
+  timeoutMs?: number;
+  /** A `client` folder from `leasehold certs`. The default is `LEASEHOLD_TLS`. */
+  tls?: string;
+}
+
+export interface TransactionOptions extends Settings, CallOptions {
+  /** The start timestamp never moves. */
+  pinned?: boolean;
+}
+
+export interface RunOptions extends TransactionOptions {
+  /** The default is 10. */
+  attempts?: number;
+}
+
+export type Work<T> = (txn: Transaction) => Promise<T> | T;
+export type Outcome = "committed" | "rolled_back" | "undecided";
+
+const SETTINGS = ["name", "leaseMs", "lockWaitMs", "maxHoldMs"];
+const TRANSACTION_OPTIONS = [...SETTINGS, "pinned", "signal"];
+const RUN_OPTIONS = [...TRANSACTION_OPTIONS, "attempts"];
+const OUTCOMES: Partial<Record<pb.Outcome_State, Outcome>> = {
+  [pb.Outcome_State.COMMITTED]: "committed",
+  [pb.Outcome_State.ROLLED_BACK]: "rolled_back",
+  [pb.Outcome_State.UNDECIDED]: "undecided",
+};
+
+/** Pings are answered from the event loop, so one that is blocked for a whole lease loses its locks. */
+export class Client {
+  readonly #gateways: Gateways;
+  readonly #settings: Settings;
+
+  /** Connects at its first call. The default is `LEASEHOLD_GATEWAY`, or else `127.0.0.1:7500`. */
+  constructor(gateways?: string | readonly string[], options: ClientOptions = {}) {
+    checkOptions(options, [...SETTINGS, "timeoutMs", "tls"]);
+    const { timeoutMs = 10_000, tls, ...settings } = options;
+    this.#gateways = new Gateways(
+      gateways ?? (process.env.LEASEHOLD_GATEWAY || "127.0.0.1:7500"),
+      text("tls", tls ?? "") || process.env.LEASEHOLD_TLS,
+      milliseconds("timeoutMs", timeoutMs, 1),
+    );
+    this.#settings = settings;
+    this.#optionsOf({});
+  }
+
+  /** Runs `work` once and commits, or rolls back if it throws. */
+  async transaction<T>(work: Work<T>, options: TransactionOptions = {}): Promise<T> {
+    checkWork(work, options, TRANSACTION_OPTIONS);
+    const txn = new Transaction(new Link(this.#gateways, this.#optionsOf(options)));
+    return txn.perform(() => work(txn), options.signal);
+  }
+
+  /** Runs `work` and commits, again after transient errors, but never if it has committed or may have. */
+  async run<T>(work: Work<T>, options: RunOptions = {}): Promise<T> {
+    checkWork(work, options, RUN_OPTIONS);
+    const [attempts, shared] = [count("attempts", options.attempts ?? 10, 1), this.#optionsOf(options)];
+    const rerun: pb.Rerun = { token: "", state: Buffer.alloc(0) };
+    for (let failures = 1; ; failures++) {
+      const link = new Link(this.#gateways, shared);
+      const txn = new Transaction(link);
+      try {
+        return await txn.perform(async () => {
+          if (rerun.token || rerun.state.length > 0) await txn.call({ rerun });
+          rerun.token = "";
+          return work(txn);
+        }, options.signal);
+      } catch (error) {
+        if (!(error instanceof LeaseholdError)) throw error;
+        error.transient &&= txn.mayRunAgain;
+        if (!error.transient || failures >= attempts) throw error;
+        const retry = advice.get(error);
+        rerun.token ||= link.token;
+        rerun.state = retry?.state ?? rerun.state;
+        await sleep(retry?.afterMs ?? Math.random() * 2 ** Math.min(failures + 1, 10), options.signal);
+      }
+    }
+  }
+
+  /**
+   * Takes over a detached transaction, runs `work` and commits.
+   * Unless it commits, rolls back or detaches, the hold is given back and the handle works again.
+   */
+  resume(handle: string, work?: undefined, options?: CallOptions): Promise<void>;
+  resume<T>(handle: string, work: Work<T>, options?: CallOptions): Promise<T>;
+  async resume(handle: string, work: Work<unknown> = () => undefined, options: CallOptions = {}): Promise<unknown> {
+    checkWork(work, options, ["signal"]);
+    const resume = text("a handle", handle);
+    const link = new Link(this.#gateways, this.#optionsOf({}));
+    const txn = new Transaction(link);
+    return txn.perform(async () => {
+      await txn.call({ resume });
+      return work(txn);
+    }, options.signal);
+  }
+
+  /** Keeps a detached transaction for at least `ttlMs` from now, under the same handle. Gives the time that it has left. */
+  async extend(handle: string, ttlMs: number, options: CallOptions = {}): Promise<number> {
+    checkOptions(options, ["signal"]);
+    const request = { handle: text("a handle", handle), ttlMs: milliseconds("ttlMs", ttlMs) };
+    const check = ({ error }: pb.HoldExtended): void => {
+      if (error) throw errorOf(error);
+    };
+    return (await this.#gateways.ask(pb.GatewayService.extendHold, request, { ...options, check })).leftMs;
+  }
+
+  /** Reads the latest committed value. */
+  get(key: Data, options?: CallOptions): Promise<Buffer | null> {
+    return this.transaction((txn) => txn.get(key), options);
+  }
+
+  /** Writes one row in a transaction of its own. */
+  put(key: Data, value: Data, options?: CallOptions): Promise<void> {
+    return this.run((txn) => txn.put(key, value), options);
+  }
+
+  delete(key: Data, options?: CallOptions): Promise<void> {
+    return this.run((txn) => txn.delete(key), options);
+  }
+
+  add(key: Data, amount: number | bigint, options?: CallOptions): Promise<void> {
+    return this.run((txn) => txn.add(key, amount), options);
+  }
+
+  /** The keys of a range that are locked. For a seat map, ask this first and scan afterwards. */
+  async held(options: ScanOptions & CallOptions = {}): Promise<Buffer[]> {
+    checkOptions(options, [...RANGE_OPTIONS, "limit", "signal"]);
+    const held = rangeOf(options);
+    const { rows } = await this.transaction((txn) => txn.call({ held }), { signal: options.signal });
+    return rows?.rows.map((row) => row.key) ?? [];
+  }
+
+  /** The commits to a range. Without `since` or a known `name`, those from when this resolves. */
+  watch(options: WatchOptions = {}): Promise<Watch> {
+    return Watch.open(this.#gateways, options);
+  }
+
+  /** What became of a transaction, whichever client ran it. */
+  outcome(token: string, options: CallOptions = {}): Promise<Outcome> {
+    return this.#outcome(token, false, options);
+  }
+
+  /** Like `outcome`, but rolls an undecided transaction back, so the answer is final. */
+  settle(token: string, options: CallOptions = {}): Promise<Outcome> {
+    return this.#outcome(token, true, options);
+  }
+
+  /** Rolls open transactions back, gives resumed holds back, and closes watches. */
+  close(): Promise<void> {
+    return this.#gateways.close();
+  }
+
+  async #outcome(token: string, settle: boolean, options: CallOptions): Promise<Outcome> {
+    checkOptions(options, ["signal"]);
+    const request = { token: text("a token", token), settle };
+    const answer = await this.#gateways.ask(pb.GatewayService.getOutcome, request, options).catch((error: unknown) => {
+      // The work may have committed.
+      if (error instanceof LeaseholdError) error.transient = false;
+      throw error;
+    });
+    const outcome = OUTCOMES[answer.state];
+    if (!outcome) throw new TooOld("the store no longer remembers that transaction");
+    noteCommit(answer.timestamp);
+    return outcome;
+  }
+
+  #optionsOf(own: TransactionOptions): pb.Options {
+    const maxHoldMs = own.maxHoldMs ?? this.#settings.maxHoldMs;
+    return {
+      name: text("name", own.name ?? this.#settings.name ?? ""),
+      // To the gateway, zero would mean the default.
+      leaseMs: milliseconds("leaseMs", own.leaseMs ?? this.#settings.leaseMs ?? 5000, 1),
+      lockWaitMs: milliseconds("lockWaitMs", own.lockWaitMs ?? this.#settings.lockWaitMs ?? 30_000),
+      maxHoldMs: maxHoldMs === undefined ? undefined : BigInt(milliseconds("maxHoldMs", maxHoldMs)),
+      pinned: flag("pinned", own.pinned),
+      pingMs: Math.ceil(this.#gateways.timeoutMs / 4),
+      // It sends nothing ahead of an answer.
+      commitDespiteErrors: true,
+      runId: randomId(),
+      attempt: 0,
+    };
+  }
+}
+
+function checkWork(work: unknown, options: unknown, known: string[]): void {
+  if (typeof work !== "function") refuse("the work", "a function", work);
+  checkOptions(options, known);
+}

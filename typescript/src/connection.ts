@@ -1,0 +1,110 @@
+/** One gRPC channel to one gateway, and the calls that are open on it. */
+
+import type { EventEmitter } from "node:events";
+import { isIP } from "node:net";
+import * as grpc from "@grpc/grpc-js";
+import { Forbidden, Incompatible, Invalid, type LeaseholdError, Overloaded, Unavailable } from "./errors.js";
+import { Countdown } from "./time.js";
+
+const OPTIONS: grpc.ChannelOptions = {
+  // Or a new channel would share the connection of the one that it replaces.
+  "grpc.use_local_subchannel_pool": 1,
+  // Clients spread over the addresses of a name.
+  "grpc.service_config": '{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true}}]}',
+  // Neither http_proxy and its like, nor a DNS record, has a say in where calls go or whether they are repeated.
+  "grpc.enable_http_proxy": 0,
+  "grpc.service_config_disable_resolution": 1,
+  "grpc.enable_retries": 0,
+  "grpc.enable_channelz": 0,
+  "grpc-node.flow_control_window": 4 << 20,
+};
+
+const STATUSES: Partial<Record<grpc.status, typeof LeaseholdError>> = {
+  [grpc.status.INVALID_ARGUMENT]: Invalid,
+  [grpc.status.OUT_OF_RANGE]: Invalid,
+  [grpc.status.PERMISSION_DENIED]: Forbidden,
+  [grpc.status.FAILED_PRECONDITION]: Incompatible,
+};
+
+interface Endpoint {
+  address: string;
+  host: string;
+  credentials: grpc.ChannelCredentials;
+}
+
+export class Connection {
+  readonly #calls = new Set<grpc.Call>();
+  #client: grpc.Client | undefined;
+  #unanswered: Countdown | undefined;
+  #wasHeard = false;
+  #onIdle: (() => void) | undefined;
+
+  constructor(readonly endpoint: Endpoint) {}
+
+  get address(): string {
+    return this.endpoint.address;
+  }
+
+  /** Connects at its first use. */
+  get client(): grpc.Client {
+    if (this.#client) return this.#client;
+    const { address, host, credentials } = this.endpoint;
+    // gRPC would send an IP address as the TLS server name, which Node deprecates. The credentials check the real host.
+    const name = isIP(host) && { "grpc.ssl_target_name_override": "gateway.invalid" };
+    // Without the scheme, a host called `unix` would be taken for one.
+    return (this.#client = new grpc.Client(`dns:///${address}`, credentials, { ...OPTIONS, ...name }));
+  }
+
+  /** Keeps the channel open until the call has ended. */
+  track<Call extends grpc.Call>(call: Call): Call {
+    this.#calls.add(call);
+    (call as EventEmitter).on("error", () => undefined); // Its status says the same.
+    call.on("metadata", () => this.hear());
+    call.on("status", () => {
+      this.#calls.delete(call);
+      if (this.#calls.size === 0) this.#onIdle?.();
+    });
+    return call;
+  }
+
+  /** Calls back unless the gateway says something by then, even if the calls that it owes have been cancelled. */
+  expectWord(ms: number, silent: () => void): void {
+    this.#unanswered ??= new Countdown(ms, silent);
+  }
+
+  hear(): void {
+    this.#wasHeard = true;
+    this.#unanswered?.stop();
+    this.#unanswered = undefined;
+  }
+
+  silence(): Unavailable {
+    return new Unavailable(`gateway ${this.address} has fallen silent`, { transient: true });
+  }
+
+  explain({ code, details }: Pick<grpc.StatusObject, "code" | "details">): LeaseholdError {
+    const message = `gateway ${this.address}: ${details.trim() || "the stream was closed"}`;
+    const Lasting = STATUSES[code];
+    if (Lasting) return new Lasting(message);
+    if (code === grpc.status.RESOURCE_EXHAUSTED) return new Overloaded(message, { transient: true });
+    const isObscure = !this.#wasHeard && !/ECONNREFUSED|resolution failed|certificate/i.test(details);
+    const hint = " (is that a gateway's address, and is `tls` set if and only if the gateway uses TLS?)";
+    return new Unavailable(message + (isObscure ? hint : ""), { transient: true });
+  }
+
+  /** Closes it once its calls have ended. No more may be started. */
+  retire(closed: () => void): void {
+    this.#unanswered?.stop();
+    this.#onIdle = () => {
+      this.#client?.close();
+      closed();
+    };
+    if (this.#calls.size === 0) this.#onIdle();
+  }
+
+  close(): void {
+    this.#unanswered?.stop();
+    for (const call of this.#calls) call.cancel();
+    this.#client?.close();
+  }
+}

@@ -1,0 +1,168 @@
+/** A client's gateways. It uses one, drawn at random, until that fails, and then the next. */
+
+import { randomInt } from "node:crypto";
+import { ChannelCredentials, type MethodDefinition } from "@grpc/grpc-js";
+import { Connection } from "./connection.js";
+import { Invalid, Overloaded } from "./errors.js";
+import { clientClosed, mayBeTheGateways } from "./kinds.js";
+import { Countdown, sleep, waitAtMost } from "./time.js";
+import { credentialsOf } from "./tls.js";
+import { refuse, text } from "./values.js";
+
+/** The first try is short, since the connection may be stuck while a new one would work. */
+const FIRST_TRY_MS = 2000;
+export const ROUND_PAUSE_MS = 50;
+const CLOSE_MS = 1000;
+
+export interface Question<Answer> {
+  signal?: AbortSignal;
+  /** Throws the error that an answer holds, so that another gateway is asked if that may help. */
+  check?: (answer: Answer) => void;
+}
+
+export class Gateways {
+  /** What must end before the client closes: its open transactions and watches. */
+  readonly users = new Set<{ close(): Promise<void> | void }>();
+  /** The one in use comes first. */
+  readonly #connections: Connection[] = [];
+  readonly #retired = new Set<Connection>();
+  readonly #questions = new Set<Promise<unknown>>();
+  #closing: Promise<void> | undefined;
+  #closed = false;
+
+  constructor(
+    addresses: unknown,
+    tls: string | undefined,
+    readonly timeoutMs: number,
+  ) {
+    const credentials = tls ? credentialsOf(tls) : () => ChannelCredentials.createInsecure();
+    const listed = [addresses].flat().flatMap((one) => text("a gateway's address", one).match(/[^\s,]+/g) ?? []);
+    if (listed.length === 0) throw new Invalid("a gateway's address is missing");
+    for (const address of listed) {
+      const [, ipv6, name, port] = /^(?:\[([^\]]+)\]|([^:/[\]]+)):(\d+)$/.exec(address) ?? [];
+      const host = ipv6 ?? name;
+      if (!host || !(Number(port) > 0 && Number(port) < 2 ** 16))
+        refuse("a gateway's address", "like host:7500 or [::1]:7500", address);
+      this.#connections.splice(
+        randomInt(this.size + 1),
+        0,
+        new Connection({ address, host, credentials: credentials(host) }),
+      );
+    }
+  }
+
+  get size(): number {
+    return this.#connections.length;
+  }
+
+  checkOpen(): void {
+    if (this.#closing) throw clientClosed();
+  }
+
+  /** The connection for a call that is about to start. */
+  current(): Connection {
+    const connection = this.#connections[0];
+    if (this.#closed || !connection) throw clientClosed();
+    // Calls that are aborted sooner than they would time out must not keep the client on a dead gateway.
+    connection.expectWord(this.timeoutMs / 2, () => this.moveOn(connection));
+    return connection;
+  }
+
+  /** Later calls go to the next gateway, and to this one on a new connection. The calls that are open go on. */
+  moveOn(connection: Connection): void {
+    const place = this.#connections.indexOf(connection);
+    if (place < 0 || this.#closed) return;
+    this.#connections.splice(place, 1);
+    this.#connections.push(new Connection(connection.endpoint));
+    this.#retired.add(connection);
+    connection.retire(() => this.#retired.delete(connection));
+  }
+
+  /** Asks each gateway in turn until the timeout. */
+  ask<Request, Answer>(
+    method: MethodDefinition<Request, Answer>,
+    request: Request,
+    question: Question<Answer> = {},
+  ): Promise<Answer> {
+    const asking = this.#goRound(method, request, question);
+    const forget = (): boolean => this.#questions.delete(asking);
+    this.#questions.add(asking);
+    asking.then(forget, forget);
+    return asking;
+  }
+
+  close(): Promise<void> {
+    return (this.#closing ??= this.#close());
+  }
+
+  async #close(): Promise<void> {
+    await Promise.all([...this.users].map(async (user) => user.close()));
+    // The calls that this has interrupted now ask what became of them.
+    await sleep(0);
+    await waitAtMost(CLOSE_MS, Promise.allSettled(this.#questions));
+    this.#closed = true;
+    for (const connection of [...this.#connections, ...this.#retired]) connection.close();
+  }
+
+  async #goRound<Request, Answer>(
+    method: MethodDefinition<Request, Answer>,
+    request: Request,
+    { signal, check }: Question<Answer>,
+  ): Promise<Answer> {
+    const total = new Countdown(this.timeoutMs, () => undefined);
+    const patience = { ms: Math.min(FIRST_TRY_MS, this.timeoutMs / 2) };
+    try {
+      for (let tries = 1, refusals = 0; ; tries++) {
+        signal?.throwIfAborted();
+        const connection = this.current();
+        patience.ms = Math.min(patience.ms, total.leftMs);
+        try {
+          const answer = await askOnce(connection, method, request, patience, signal);
+          check?.(answer);
+          return answer;
+        } catch (error) {
+          signal?.throwIfAborted();
+          if (!mayBeTheGateways(error) && !(error instanceof Overloaded)) throw error;
+          this.moveOn(connection);
+          refusals = error.transient ? 0 : refusals + 1;
+          if (refusals >= this.size || total.leftMs <= ROUND_PAUSE_MS) throw error;
+        }
+        if (tries % this.size === 0) await sleep(ROUND_PAUSE_MS, signal);
+      }
+    } finally {
+      total.stop();
+    }
+  }
+}
+
+/** Doubles the patience if it runs out. */
+function askOnce<Request, Answer>(
+  connection: Connection,
+  { path, requestSerialize, responseDeserialize }: MethodDefinition<Request, Answer>,
+  request: Request,
+  patience: { ms: number },
+  signal: AbortSignal | undefined,
+): Promise<Answer> {
+  return new Promise((resolve, reject) => {
+    const call = connection.client.makeUnaryRequest(
+      path,
+      requestSerialize,
+      responseDeserialize,
+      request,
+      (status, answer) => {
+        limit.stop();
+        signal?.removeEventListener("abort", cancel);
+        if (status) reject(connection.explain(status));
+        else resolve(answer as Answer);
+      },
+    );
+    const cancel = (): void => call.cancel();
+    const limit = new Countdown(patience.ms, () => {
+      patience.ms *= 2;
+      reject(connection.silence());
+      cancel();
+    });
+    connection.track(call);
+    signal?.addEventListener("abort", cancel);
+  });
+}

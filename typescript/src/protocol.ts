@@ -1,0 +1,2 @@
+/** The gateway's messages, which `npm run build` generates from gateway.proto. */
+export * from "./generated/leasehold/v1/gateway.js";

@@ -1,0 +1,413 @@
+/**
+ * A transaction, as the application sees it.
+ *
+ * Invariant: from when a commit is sent until its outcome is known, every error is `CommitUnknown`.
+ *
+ * Invariant: `perform` ends well only if the transaction has committed or detached, or the application has given it up.
+ *
+ * No commit or detach is sent without a token, with which any gateway can `Finish` it.
+ */
+
+import { AlreadyCommitted, CommitUnknown, Detached, Invalid, RolledBack, Unavailable } from "./errors.js";
+import { clientClosed, errorOf } from "./kinds.js";
+import type { Call, Link } from "./link.js";
+import { lastCommit, noteCommit } from "./order.js";
+import type * as pb from "./protocol.js";
+import type { Answer } from "./stream.js";
+import * as values from "./values.js";
+import type { Data, Expectations, Keys, Row, ScanOptions } from "./values.js";
+
+const PART_BYTES = 1 << 20;
+/** At least what a key and its value take in a message, beyond their own bytes. */
+const FRAMING_BYTES = 24;
+
+export interface WaitOptions {
+  /** How long to wait while another holds a row. Zero does not wait. The default is the client's `lockWaitMs`. */
+  waitMs?: number;
+}
+
+/** A transaction is `open` until it is committed or given up, even if it has failed. */
+type State = "open" | "inDoubt" | "committed" | "detached" | "rolledBack";
+
+/** Reads see the committed state at one timestamp, and the transaction's own writes. It takes one call at a time. */
+export class Transaction {
+  readonly #link: Link;
+  #state: State = "open";
+  #writes: pb.Write[] = [];
+  #hasWritten = false;
+  #isBusy = false;
+  #isGivenUp = false;
+  /** While it is open, why it cannot commit. Afterwards, why its commit failed. A signal's reason can be any value. */
+  #failure: { error: unknown } | undefined;
+  #committing: Promise<void> | undefined;
+  #commitTs: bigint | null = null;
+
+  /** @internal */
+  constructor(link: Link) {
+    this.#link = link;
+  }
+
+  /** Reads without a lock. */
+  async get(key: Data): Promise<Buffer | null> {
+    return (await this.batchGet([key]))[0] ?? null;
+  }
+
+  /** One value for each key, in the order asked. */
+  async batchGet(keys: Keys): Promise<(Buffer | null)[]> {
+    const answers = await this.#callInParts(keys, (keys) => ({ get: { keys } }));
+    return answers.flatMap(valuesOf);
+  }
+
+  /** The rows of a range, in key order. */
+  async scan(range: ScanOptions = {}): Promise<Row<Buffer>[]> {
+    values.checkOptions(range, [...values.RANGE_OPTIONS, "limit"]);
+    const answer = await this.call({ scan: { ...values.rangeOf(range), onePage: false } });
+    return rowsOf(answer).map(({ key, value }) => ({ key, value: value ?? Buffer.alloc(0) }));
+  }
+
+  /** Locks all the keys or none, and gives their values. */
+  async lock(keys: Keys, options: WaitOptions = {}): Promise<(Buffer | null)[]> {
+    const all = values.keysOf(keys).map((key) => ({ key }));
+    return valuesOf(await this.#lock({ keys: all, waitMs: this.#waitMs(options) }));
+  }
+
+  /** Like `lock`, but fails with `Unexpected` as soon as a row is not as expected. */
+  async lockIf(expected: Expectations, options: WaitOptions = {}): Promise<(Buffer | null)[]> {
+    return valuesOf(await this.#lock({ keys: values.expectationsOf(expected), waitMs: this.#waitMs(options) }));
+  }
+
+  /** Locks the first `limit` keys that nobody holds and that are as expected, without waiting. */
+  async skipLocked(keys: Keys | Expectations, limit: number): Promise<Row[]> {
+    return rowsOf(await this.#lock({ keys: values.lockKeysOf(keys), skipLocked: values.count("limit", limit) }));
+  }
+
+  /** Locks the first group whose keys are all free and as expected, without waiting. Gives its index, or `null`. */
+  async lockFirst(groups: readonly (Keys | Expectations)[]): Promise<number | null> {
+    if (!Array.isArray(groups)) values.refuse("the groups", "an array", groups);
+    const all = Array.from(groups, values.lockKeysOf);
+    return (await this.#lock({ keys: all.flat(), groupSizes: all.map((group) => group.length) })).rows?.group ?? null;
+  }
+
+  /** Frees the keys and drops their writes. A resumed hold keeps its own until this detaches or commits. */
+  async unlock(keys: Keys): Promise<void> {
+    await this.#callInParts(keys, (keys) => ({ unlock: { keys } }));
+  }
+
+  /** Buffers a write. */
+  put(key: Data, value: Data): void {
+    this.#write({ key: values.keyOf(key), value: values.valueOf(value) });
+  }
+
+  delete(key: Data): void {
+    this.#write({ key: values.keyOf(key) });
+  }
+
+  /** Adds to the row's decimal 64-bit integer at the commit, without reading it. An absent row is zero. */
+  add(key: Data, amount: number | bigint): void {
+    this.#write({ key: values.keyOf(key), add: values.int64("an amount", amount) });
+  }
+
+  /** Reserves part of a counter under the lease, or fails with `Insufficient`. The commit subtracts it. */
+  async take(key: Data, amount: number | bigint, options: WaitOptions = {}): Promise<void> {
+    const take = { key: values.keyOf(key), amount: values.int64("an amount", amount), waitMs: this.#waitMs(options) };
+    if (take.amount < 0n) throw new Invalid("a negative amount cannot be taken");
+    await this.#alone(async () => {
+      await this.#call({ take });
+      this.#hasWritten = true;
+    });
+  }
+
+  /** The timestamp of all that the transaction reads. A lock call may move it up. */
+  async startTs(): Promise<bigint> {
+    return (await this.call({ startTs: {} })).startTs ?? 0n;
+  }
+
+  /** A name under which any client can ask for the outcome. Costs a round trip unless a key is locked. */
+  async token(): Promise<string> {
+    if (!this.#link.token) await this.call({ token: {} });
+    return this.#link.token;
+  }
+
+  /** The lease is lost or in doubt, so do not charge the card. This is advice: the commit is what counts. */
+  get leaseLost(): boolean {
+    return this.#state !== "open" || this.#failure !== undefined || this.#link.leaseLost;
+  }
+
+  /** For a resumed hold: what `detach` will give. If that fails, either this works or the old handle. */
+  get nextHandle(): string | undefined {
+    return this.#link.resumed?.nextHandle;
+  }
+
+  /**
+   * Keeps the locks and the writes for `ttlMs`, with no process to renew them, and gives the handle to resume.
+   * It first locks the rows that are written, and fails as a commit would. What it accepts can commit.
+   */
+  async detach(ttlMs: number): Promise<string> {
+    const detach = { ttlMs: values.milliseconds("ttlMs", ttlMs) };
+    return this.#alone(async () => {
+      if (!this.#link.token) await this.#call({ token: {} });
+      const answer = await this.#exchange({ detach }).catch(async (error: unknown) => {
+        const late = await this.#link.finish("detach").catch(() => undefined);
+        if (late?.handle === undefined) throw error;
+        return late;
+      });
+      const { handle = "" } = this.#check(answer);
+      // A rollback that crossed the answer ends a first hold.
+      if (this.#state !== "open" && !this.#link.resumed) this.#checkOpen();
+      this.#close("detached");
+      return handle;
+    });
+  }
+
+  /**
+   * Gives the commit timestamp, or `null` if there was nothing to commit.
+   * A second call gives the first one's result, and asks again if that was `CommitUnknown`.
+   */
+  async commit(): Promise<bigint | null> {
+    this.#committing ??= this.#commit().finally(() => (this.#committing = undefined));
+    await this.#committing;
+    if (this.#state === "rolledBack" && this.#failure) throw this.#failure.error;
+    if (this.#state !== "committed") this.#checkOpen();
+    return this.#commitTs;
+  }
+
+  /**
+   * Frees the locks. It does not undo a commit.
+   * It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
+   */
+  async rollback(): Promise<void> {
+    this.#isGivenUp = true;
+    if (!this.#link.resumed) return this.#giveBack();
+    if (this.#state === "inDoubt") await this.#committing;
+    if (this.#state === "committed") throw new AlreadyCommitted("the hold has committed");
+    if (this.#state === "detached") this.#checkOpen();
+    if (!(this.#state === "open" && (await this.#end("rollback")))) await this.#finishRollback();
+    this.#link.resumed = undefined;
+  }
+
+  /** Leaves a resumed hold as it was detached, and rolls any other transaction back. It never fails. */
+  async giveBack(): Promise<void> {
+    this.#isGivenUp = true;
+    await this.#giveBack();
+  }
+
+  /** @internal Runs the work, and then commits, or gives back after an error. */
+  async perform<T>(work: () => Promise<T> | T, signal: AbortSignal | undefined): Promise<T> {
+    const { gateways } = this.#link;
+    gateways.checkOpen();
+    signal?.throwIfAborted();
+    const abort = (): void => this.#fail(signal?.reason);
+    const user = { close: () => this.#fail(clientClosed()) };
+    signal?.addEventListener("abort", abort);
+    gateways.users.add(user);
+    try {
+      const result = await work();
+      if (this.#state === "inDoubt" || !(this.#state === "detached" || this.#isGivenUp)) await this.commit();
+      return result;
+    } catch (error) {
+      await this.#giveBack();
+      throw error;
+    } finally {
+      signal?.removeEventListener("abort", abort);
+      gateways.users.delete(user);
+    }
+  }
+
+  /** @internal */
+  call(call: Call): Promise<Answer> {
+    return this.#alone(() => this.#call(call));
+  }
+
+  /** @internal */
+  get mayRunAgain(): boolean {
+    return this.#commitTs === null && this.#state !== "inDoubt" && this.#state !== "detached";
+  }
+
+  async #commit(): Promise<void> {
+    if (this.#state === "open") {
+      try {
+        this.#checkReady();
+        if (!this.#hasWritten && !this.#link.token) {
+          this.#close("committed");
+          return;
+        }
+        if (!this.#link.token) await this.call({ token: {} });
+        this.#checkOpen();
+      } catch (error) {
+        await this.#giveBack();
+        this.#close("rolledBack", { error });
+        return;
+      }
+      this.#state = "inDoubt";
+      this.#conclude(await this.#exchange({ commit: {}, after: lastCommit() }).catch(() => undefined));
+      this.#link.close();
+    }
+    if (this.#state === "inDoubt") this.#conclude(await this.#link.finish("commit").catch(() => undefined));
+  }
+
+  /** Takes the answer to its commit. */
+  #conclude(answer: Answer | undefined): void {
+    const error = answer?.error ?? answer?.ended;
+    if (answer?.committed) {
+      noteCommit((this.#commitTs = answer.committed.timestamp));
+      this.#close("committed");
+    } else if (error && error.kind !== "unknown") {
+      this.#close("rolledBack", this.#failure ?? { error: errorOf(error) });
+    }
+  }
+
+  async #giveBack(): Promise<void> {
+    if (this.#state === "open" && !(await this.#end("giveBack"))) await this.#link.giveBackElsewhere();
+  }
+
+  /** Says whether its own stream has done that. */
+  async #end(call: "rollback" | "giveBack"): Promise<boolean> {
+    const mayAsk = !this.#isBusy && !this.#failure;
+    this.#state = "rolledBack";
+    this.#failure = undefined;
+    const isDone = mayAsk && (await this.#link.end(call));
+    this.#link.close();
+    return isDone;
+  }
+
+  async #finishRollback(): Promise<void> {
+    const answer = await this.#link.finish("rollback").catch((cause: unknown) => {
+      if (this.#state === "inDoubt") throw new CommitUnknown(this.#link.token);
+      if (!(cause instanceof Unavailable)) throw cause;
+      throw new Unavailable(`the hold may not have ended: ${cause.message}`, { transient: cause.transient, cause });
+    });
+    if (answer.error?.kind === "detached") this.#close("detached");
+    if (answer.done && this.#state === "inDoubt") {
+      this.#close("rolledBack", { error: new RolledBack("the hold has been rolled back") });
+    }
+    this.#check(answer);
+  }
+
+  #write(write: pb.Write): void {
+    this.#checkReady();
+    this.#writes.push(write);
+    this.#hasWritten = true;
+  }
+
+  #waitMs(options: WaitOptions): number | undefined {
+    values.checkOptions(options, ["waitMs"]);
+    return options.waitMs === undefined ? this.#link.lockWaitMs : values.milliseconds("waitMs", options.waitMs);
+  }
+
+  #lock(lock: Partial<pb.Lock>): Promise<Answer> {
+    return this.call({ lock: { keys: [], more: false, groupSizes: [], ...lock } });
+  }
+
+  #callInParts(keys: Keys, callOf: (keys: Buffer[]) => Call): Promise<Answer[]> {
+    const parts = inParts(values.keysOf(keys), (key) => key.length);
+    return this.#alone(async () => {
+      const answers = [];
+      for (const part of parts) answers.push(await this.#call(callOf(part)));
+      return answers;
+    });
+  }
+
+  /** Calls are not queued: a lock call that was not awaited could then fail without stopping the commit. */
+  async #alone<T>(calls: () => Promise<T>): Promise<T> {
+    this.#checkReady();
+    this.#isBusy = true;
+    try {
+      return await calls();
+    } finally {
+      this.#isBusy = false;
+    }
+  }
+
+  async #call(call: Call): Promise<Answer> {
+    this.#checkOpen();
+    return this.#check(await this.#exchange(call));
+  }
+
+  /** Sends a call with the buffered writes, in messages that are small enough for the gateway. */
+  async #exchange(call: Call): Promise<Answer> {
+    const writes = inParts(this.#writes.splice(0), ({ key, value }) => key.length + (value?.length ?? 0));
+    const messages: Call[] = writes.map((writes) => ({ writes }));
+    const last = { ...call, ...messages.pop() };
+    if (call.lock) {
+      const parts = inParts(call.lock.keys, ({ key, equals }) => key.length + (equals?.length ?? 0));
+      if (parts.length > 1) {
+        messages.push(
+          { writes: last.writes },
+          ...parts.map((keys) => ({ lock: { keys, more: true, groupSizes: [] } })),
+        );
+        Object.assign(last, { writes: [], lock: { ...call.lock, keys: [] } });
+      }
+    }
+    try {
+      return await this.#link.exchange([...messages, last]);
+    } catch (error) {
+      if (this.#state === "inDoubt") throw error;
+      this.#fail(error);
+      // The application may have ended it meanwhile, or aborted it.
+      this.#checkOpen();
+      throw error;
+    }
+  }
+
+  #check(answer: Answer): Answer {
+    const reported = answer.error ?? answer.ended;
+    if (!reported) return answer;
+    const error = errorOf(reported);
+    if (answer.ended) this.#fail(error);
+    throw error;
+  }
+
+  #checkReady(): void {
+    this.#checkOpen();
+    if (this.#isBusy) throw new Invalid("a transaction takes one call at a time, so await each");
+  }
+
+  #checkOpen(): void {
+    switch (this.#state) {
+      case "open":
+        if (this.#failure) throw this.#failure.error;
+        return;
+      case "inDoubt":
+        throw new CommitUnknown(this.#link.token);
+      case "detached":
+        throw new Detached("the transaction has been detached, and only its handle can resume it");
+      default:
+        throw new Invalid(`the transaction has ended${this.#commitTs === null ? "" : ": it has committed"}`);
+    }
+  }
+
+  /** Breaks the stream. A commit or a detach that is under way then asks what became of it. */
+  #fail(error: unknown): void {
+    if (this.#state !== "open" && this.#state !== "inDoubt") return;
+    this.#failure ??= { error };
+    this.#link.close();
+  }
+
+  #close(state: State, failure?: { error: unknown }): void {
+    this.#state = state;
+    this.#failure = failure;
+    this.#link.close();
+  }
+}
+
+/** At least one part, and none larger than `PART_BYTES` and one item. */
+function inParts<Item>(items: Item[], sizeOf: (item: Item) => number): Item[][] {
+  const parts: Item[][] = [];
+  let [first, size] = [0, 0];
+  items.forEach((item, index) => {
+    if (size >= PART_BYTES) {
+      parts.push(items.slice(first, index));
+      [first, size] = [index, 0];
+    }
+    size += sizeOf(item) + FRAMING_BYTES;
+  });
+  return [...parts, items.slice(first)];
+}
+
+function rowsOf(answer: Answer): Row[] {
+  return answer.rows?.rows.map(values.rowOf) ?? [];
+}
+
+function valuesOf(answer: Answer): (Buffer | null)[] {
+  return answer.rows?.rows.map((row) => row.value ?? null) ?? [];
+}
