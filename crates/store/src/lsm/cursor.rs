@@ -15,6 +15,8 @@ pub struct Loss {
     pub part: Part,
     pub range: Range,
     pub table: Arc<Table>,
+    /// Otherwise the table has only versions that its run has replaced.
+    pub has_newest: bool,
     /// Of its cursor in the [`Merge`].
     pub age: usize,
 }
@@ -51,7 +53,8 @@ impl Salvaging {
             match salvage.next()? {
                 Some(Found::Lost(lost)) => {
                     let lost = Ranges::from(self.range.as_ref().map_or(lost.clone(), |it| ranges::overlap(it, &lost)));
-                    let loss = |range| Loss { part: self.part, range, table: table.clone(), age: 0 };
+                    let (part, has_newest) = (self.part, self.has_each_key_once);
+                    let loss = |range| Loss { part, range, table: table.clone(), has_newest, age: 0 };
                     self.losses.extend(lost.without(cuts).iter().map(loss));
                 }
                 Some(Found::Entry(entry)) if self.range.as_ref().is_none_or(|range| *entry.key() < *range.end) => {

@@ -145,7 +145,9 @@ impl Rows {
             };
             self.is_key_cut_short &= entry.replaced.is_some();
             self.losses.retain(|loss| *loss.range.end > *entry.key());
-            for loss in self.losses.iter().filter(|loss| loss.age <= age) {
+            // A run that has older versions of a key also has its newest, so only the loss of that hides a key altogether.
+            let may_hide = |loss: &&Loss| loss.age <= age && (loss.has_newest || entry.replaced.is_some());
+            for loss in self.losses.iter().filter(may_hide) {
                 self.is_key_cut_short = self.is_key_cut_short || may_have_had(loss, space, entry.key())?;
             }
             if self.is_key_cut_short || is_foreign(&self.owned, space, entry.key()) {

@@ -318,6 +318,28 @@ fn a_reading_out_shows_no_older_version_through_a_lost_one() {
 }
 
 #[test]
+fn the_loss_of_replaced_versions_hides_no_row_from_a_reading_out_or_an_erasure() {
+    let mut replica = Replica::with_rows(100, 20, |_| ());
+    let old = |n| Put { value: value(false, 2, b"replaced"), ..row(n, 2, 20) };
+    replica.store.write(2, vec![old(7), old(90)]);
+    replica.store.write(3, vec![row(7, 3, 20), row(90, 3, 20)]);
+    checkpoint(&mut *replica.store, 3);
+    let (mut replica, _) = replica.restart(|root| {
+        let is_old = |path: &PathBuf| memchr::memmem::find(&fs::read(path).unwrap(), b"replaced").is_some();
+        fs::remove_file(paths(root, "table").into_iter().find(is_old).unwrap()).unwrap();
+    });
+    let newest = Vec::from_iter((0..100).map(|n| row(n, if n == 7 || n == 90 { 3 } else { 1 }, 20)));
+    for _ in 0..2 {
+        let batches = read_out(&mut *replica.store, None);
+        assert_eq!(Vec::from_iter(batches.into_iter().flat_map(|batch| batch.puts)), newest);
+        eventually("the hole is listed", || replica.store.holes().len() == 1);
+    }
+    let (hole, mut kept) = (replica.store.holes().remove(0), 0);
+    replica.store.scan_readable(&hole, &mut |_, _| (kept += 1, true).1).unwrap();
+    assert_eq!(kept, (7..=90).count());
+}
+
+#[test]
 fn a_scan_that_has_learnt_to_jump_over_deleted_rows_finds_those_that_are_mended_among_them() {
     let [mut replica, mut peer] = [(); 2].map(|()| Replica::with_rows(1, 200, |_| ()));
     let deletion = |n: u64| Put { space: Space::Rows, key: format!("row/{n}").into(), value: value(true, 2, &[]) };
@@ -416,6 +438,24 @@ fn an_erasure_gives_a_hole_up_and_keeps_the_rows_that_still_read() {
     }
 }
 
+/// Every key in a hole that the store answers is in its reading out, and is kept if the hole is given up.
+fn check_offered(model: &StoreModel, store: &dyn Store, batches: &[Batch]) {
+    let read_out = BTreeSet::from_iter(batches.iter().flat_map(|it| &it.puts).map(|put| (put.space, &put.key)));
+    for hole in store.holes() {
+        let (space, mut kept) = (hole.part.space(), BTreeSet::new());
+        store.scan_readable(&hole, &mut |key, _| (kept.insert(Bytes::copy_from_slice(key)), true).1).unwrap();
+        for key in model.spaces[space as usize]
+            .keys()
+            .filter(|key| hole.contains(leasehold_core::rows::Part::of(space, key), key))
+        {
+            let value = store.get(space, key, NEWEST).ok().flatten();
+            if value.is_some_and(|value| !leasehold_core::rows::expired(&value, model.retention.expiry(space))) {
+                assert!(read_out.contains(&(space, key)) && kept.contains(key), "{key:?} reads, and is left out");
+            }
+        }
+    }
+}
+
 /// Three replicas that are given the same entries.
 struct Group {
     seed: u64,
@@ -492,6 +532,10 @@ impl Group {
     fn settle(mut self) -> (usize, bool) {
         self.mends.clear();
         self.replicas.iter_mut().for_each(|it| scrub(&mut *it.store));
+        for Replica { store, .. } in &mut self.replicas {
+            let batches = read_out(&mut **store, None);
+            check_offered(&self.model, &**store, &batches);
+        }
         let holes = |replicas: &[Replica]| Vec::from_iter(replicas.iter().map(|it| it.store.holes()));
         let failing =
             |group: &Group| Vec::from_iter(group.replicas.iter().map(|it| group.model.check_keys(&*it.store)));

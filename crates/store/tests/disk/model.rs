@@ -42,7 +42,7 @@ pub fn entry(seed: u64, index: u64) -> Vec<Put> {
 
 #[derive(Default)]
 pub struct StoreModel {
-    spaces: [BTreeMap<Bytes, BTreeMap<Timestamp, Bytes>>; 2],
+    pub spaces: [BTreeMap<Bytes, BTreeMap<Timestamp, Bytes>>; 2],
     pub retention: Retention,
 }
 
