@@ -107,6 +107,19 @@ fn overwrite_leaves_every_row_that_the_restored_moment_lacks() {
     assert_eq!(restored(&folder, &[]), "back\tagain\n");
 }
 
+#[test]
+fn the_advice_for_an_interrupted_restore_of_one_shard_replaces_no_newer_row() {
+    let site = Site::start(1, 1);
+    let (mut follower, folder) = follow(&site, "kept");
+    kept(&site, &folder, &["put", "seat", "free"]);
+    follower.process.kill();
+    site.ok(&["put", "seat", "sold"]);
+    let advice = site.run(&["restore", "kept", "--shard", "0"]).err;
+    let flags = advice.lines().find_map(|line| line.split_once("run it again with ")).unwrap().1;
+    site.ok(&Vec::from_iter(["restore", "kept", "--shard", "0"].into_iter().chain(flags.split(' '))));
+    assert_eq!(site.ok(&["scan"]), "seat\tsold\n");
+}
+
 /// The first restore stands for one that was interrupted after its last write.
 #[test]
 fn a_restore_that_is_repeated_after_the_folder_has_grown_mixes_no_two_moments() {

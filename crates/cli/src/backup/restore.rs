@@ -105,15 +105,15 @@ pub fn run(Args { file: path, until, before, check, overwrite, shard, common }: 
                 }
             }
             let mut interrupts = Interrupts::catch()?;
-            let moment = open_end.map(|(_, end)| format!(" --until {end}")).unwrap_or_default();
+            let again = again(shard, overwrite, open_end.map(|&(_, end)| end));
             if open_end.is_some() {
-                output::note(format_args!("If this restore is interrupted, run it again with --overwrite{moment}"));
+                output::note(format_args!("If this restore is interrupted, {again}"));
             }
             let loaded = tokio::select! {
                 loaded = source.load(db, |key| wanted.has(key)) => loaded,
                 _ = interrupts.next() => Err(anyhow::anyhow!("interrupted")),
             };
-            loaded.with_context(|| format!("the restore is incomplete: run it again with --overwrite{moment}"))
+            loaded.with_context(|| format!("the restore is incomplete: {again}"))
         })?;
     }
     let restored = shard.map_or("Restored".into(), |shard| format!("Restored shard {shard}, from a backup of"));
@@ -139,6 +139,13 @@ pub fn run(Args { file: path, until, before, check, overwrite, shard, common }: 
         ));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// How to finish a restore that has stopped. With `--shard`, `--overwrite` would replace rows that are newer than the backup.
+fn again(shard: Option<GroupId>, overwrite: bool, end: Option<Timestamp>) -> String {
+    let flags = [(shard.is_none() || overwrite).then(|| "--overwrite".into()), end.map(|end| format!("--until {end}"))];
+    let flags = Vec::from_iter(flags.into_iter().flatten()).join(" ");
+    if flags.is_empty() { "run it again".into() } else { format!("run it again with {flags}") }
 }
 
 /// A backup is read twice, which a pipe cannot be.
