@@ -27,6 +27,7 @@ The rules for transactions, the feed, the birth of a replica and the order of lo
 record, its own vote, a follower's vote, and its first entry. Instead every replica is born in the term after the split's entry, having voted for the leader that
 logged it. No other can win that term, since any candidate begins above it. That leader takes office only if it still leads the parent when it applies the entry,
 which happens once. One sync is left. Its first messages can reach a node before the child is born there, so the node keeps the last 64 for a planned child.
+A replica that is born after its parent has lost that leader stands at once. A seed showed it waiting out a second timeout.
 
 **The child travels as a checkpoint.** It may belong to another reactor, and its store needs a first checkpoint anyway. So a birth is a local snapshot whose rows
 are not copied. Dividing the table is one step. From the order to split until the child leads, the steps took this long together, in a build with little optimisation:

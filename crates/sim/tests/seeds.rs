@@ -66,9 +66,10 @@ fn counters_keep_every_promise() {
     }
 }
 
+/// In the one that is listed, a child that was born after its parent's election waited for the old leader.
 #[test]
 fn splits_break_no_promise() {
-    assert!(run_all(Shape::Splitting, 0..40).get("splits") > 0);
+    assert!(run_all(Shape::Splitting, (0..40).chain([6143])).get("splits") > 0);
 }
 
 /// In those that are listed, a move ended while the leader still needed the old replica as its helper.

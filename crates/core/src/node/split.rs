@@ -40,6 +40,8 @@ pub(super) struct Newborn {
     pub disk: RecoveryState,
     /// It has led the parent ever since it logged the entry.
     pub leads: bool,
+    /// The parent's replica has since lost the leader that logged the entry, so the child does not wait for that one.
+    pub is_orphan: bool,
     pub clock: Option<ClockSetting>,
     /// `None` if the parent's replica got a snapshot in place of the entry.
     pub fork: Option<Fork>,
@@ -87,7 +89,7 @@ impl Node {
         }
     }
 
-    pub(super) fn bear(&mut self, Newborn { child, at, founders, disk, leads, clock, fork }: Newborn) {
+    pub(super) fn bear(&mut self, Newborn { child, at, founders, disk, leads, is_orphan, clock, fork }: Newborn) {
         let io = &mut self.io;
         // An older map than the plan lists nobody.
         let is_omitted = !io.map.replicas(child).is_empty() && !io.map.replicas(child).contains(&io.id);
@@ -108,6 +110,9 @@ impl Node {
             replica.raft.lead_from_birth(io);
         } else if is_new {
             replica.raft.start_election_timer(io);
+            if is_orphan {
+                replica.raft.leader_gone(io);
+            }
         }
         replica.react(io);
         for (from, part) in std::mem::take(&mut self.early) {

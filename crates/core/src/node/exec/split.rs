@@ -116,7 +116,8 @@ impl Executor {
             let clock = self.clock.setting().filter(|_| raft.term() == at.term);
             let (disk, leads) =
                 (raft.disk_since(&founders), fork.is_some() && raft.is_leader() && raft.term() == at.term);
-            io.newborns.push(Newborn { child, at, founders, disk, leads, clock, fork });
+            let is_orphan = raft.term() != at.term || raft.leader().is_none();
+            io.newborns.push(Newborn { child, at, founders, disk, leads, is_orphan, clock, fork });
         }
         Ok(())
     }
