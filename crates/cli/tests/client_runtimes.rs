@@ -4,9 +4,10 @@ mod client_support;
 
 use client_support::{LEASE, Store, some};
 use leasehold::proto::{Request, Response};
-use leasehold::{Client, Error, Transaction, TxnOptions};
+use leasehold::{Client, ClientBuilder, Error, Transaction, TxnOptions};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
 async fn hold(db: &Client, lease: Duration) -> Transaction {
@@ -14,6 +15,26 @@ async fn hold(db: &Client, lease: Duration) -> Transaction {
     txn.lock(["seat"]).await.unwrap();
     txn.put("seat", "ann");
     txn
+}
+
+fn impatient() -> ClientBuilder {
+    Client::builder().hang_timeout(Duration::from_millis(500))
+}
+
+fn one_thread() -> Runtime {
+    Builder::new_current_thread().enable_all().build().unwrap()
+}
+
+/// Runs a future on no runtime at all.
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let (mut future, began) = (std::pin::pin!(future), Instant::now());
+    loop {
+        if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return value;
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "it waits for a runtime");
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 /// Each task has a turn every 6 s, by a timetable that a slow machine does not stretch.
@@ -37,7 +58,7 @@ async fn a_busy_runtime_keeps_its_locks() {
 fn a_runtime_that_runs_no_task_loses_its_locks() {
     let (rival, hung) = (Runtime::new().unwrap(), tokio::runtime::Builder::new_current_thread().enable_all().build());
     let (store, hung) = (rival.block_on(Store::small()), hung.unwrap());
-    let txn = hung.block_on(async { hold(&store.connect(Client::builder()).await, LEASE).await });
+    let txn = hung.block_on(async { hold(&store.connect(impatient()).await, LEASE).await });
     drop(rival.block_on(hold(&store.db, LEASE)));
     assert!(txn.lease_lost());
     assert!(matches!(hung.block_on(txn.commit()), Err(Error::RolledBack(_))));
@@ -63,7 +84,7 @@ fn a_runtime_that_runs_no_task_does_not_get_back_in_line_until_it_does() {
     let (store, hung) = (rival.block_on(Store::small()), hung.unwrap());
     let long = Duration::from_secs(300);
     let holder = rival.block_on(hold(&store.db, long));
-    let db = hung.block_on(store.connect(Client::builder().timeout(long).lock_wait(long)));
+    let db = hung.block_on(store.connect(impatient().timeout(long).lock_wait(long)));
     let shard = db.map().shard_of(b"seat");
     let until_a_second_with = async |waiters| {
         let (began, mut since) = (Instant::now(), Instant::now());
@@ -88,7 +109,7 @@ fn a_hung_runtime_loses_its_locks_although_a_former_worker_keeps_the_client_busy
     let (rival, hung) =
         (Runtime::new().unwrap(), tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build());
     let (store, hung) = (rival.block_on(Store::small()), hung.unwrap());
-    let db = hung.block_on(store.connect(Client::builder()));
+    let db = hung.block_on(store.connect(impatient()));
     let (_txn, mut other) = hung.block_on(async { (hold(&db, LEASE).await, db.begin().await.unwrap()) });
     let (release, stuck) = std::sync::mpsc::channel::<()>();
     hung.spawn(async move {
@@ -103,4 +124,74 @@ fn a_hung_runtime_loses_its_locks_although_a_former_worker_keeps_the_client_busy
     });
     drop(rival.block_on(hold(&store.db, LEASE)));
     drop(release);
+}
+
+/// No task ends or calls the client for longer than the lease, and tokio's metrics stand still.
+#[test]
+fn long_tasks_that_only_yield_keep_their_locks() {
+    let runtimes = [one_thread(), Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()];
+    let purchase = async || {
+        let store = Store::small().await;
+        let txn = hold(&store.db, Duration::from_secs(5)).await;
+        let busy = |_| async {
+            for _ in 0..2 {
+                std::thread::sleep(Duration::from_millis(200));
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::spawn(async move { JoinSet::from_iter((0..20).map(busy)).join_all().await }).await.unwrap();
+        txn.commit().await.unwrap();
+    };
+    std::thread::scope(|scope| runtimes.iter().for_each(|it| drop(scope.spawn(|| it.block_on(purchase())))));
+}
+
+#[test]
+fn calls_are_answered_and_leases_renewed_while_the_runtime_runs_nothing() {
+    let stalled = one_thread();
+    let store = stalled.block_on(Store::small());
+    let txn = stalled.block_on(hold(&store.db, Duration::from_secs(5)));
+    std::thread::sleep(Duration::from_secs(8));
+    block_on(txn.commit()).unwrap();
+    assert_eq!(block_on(store.get("seat")), some("ann"));
+}
+
+#[test]
+fn a_runtime_that_has_hung_keeps_its_locks_if_it_is_back_within_their_lease() {
+    let runtime = one_thread();
+    let store = runtime.block_on(Store::small());
+    let txn = runtime.block_on(async { hold(&store.connect(impatient()).await, Duration::from_secs(6)).await });
+    std::thread::sleep(Duration::from_millis(1_500));
+    runtime.block_on(async { tokio::time::sleep(Duration::from_secs(8)).await });
+    runtime.block_on(txn.commit()).unwrap();
+}
+
+#[test]
+fn the_runtime_that_takes_the_first_ones_place_can_hang_too() {
+    let rival = Runtime::new().unwrap();
+    let store = rival.block_on(Store::small());
+    let (db, hung) =
+        (one_thread().block_on(store.connect(impatient())), Builder::new_current_thread().build().unwrap());
+    let txn = hung.block_on(hold(&db, LEASE));
+    drop(rival.block_on(hold(&store.db, LEASE)));
+    assert!(txn.lease_lost());
+}
+
+#[test]
+fn a_client_needs_no_io_driver_no_timers_and_no_runtime() {
+    let other = Runtime::new().unwrap();
+    let store = other.block_on(Store::small());
+    let purchase = async || {
+        let db = store.connect(Client::builder()).await;
+        hold(&db, Duration::from_secs(5)).await.commit().await.unwrap();
+    };
+    block_on(purchase());
+    Builder::new_current_thread().enable_time().build().unwrap().block_on(purchase());
+    Builder::new_current_thread().enable_io().build().unwrap().block_on(purchase());
+    Builder::new_multi_thread().worker_threads(2).build().unwrap().block_on(purchase());
+}
+
+#[tokio::test]
+async fn a_hang_timeout_of_nothing_is_refused() {
+    let refused = Client::builder().hang_timeout(Duration::ZERO).connect([""; 0]).await.unwrap_err();
+    assert!(matches!(&refused, Error::Invalid(why) if why.contains("hang_timeout")), "{refused}");
 }

@@ -3,6 +3,7 @@
 use crate::dial::Dialer;
 use crate::driver::micros;
 use crate::pool::Pool;
+use crate::runtime::Threads;
 use crate::{Client, Error, Result, TxnOptions};
 use leasehold_coordinator::Config;
 use leasehold_net::parse_address;
@@ -13,8 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
+const DEFAULT_HANG_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_HANG_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct ClientBuilder {
@@ -23,6 +27,7 @@ pub struct ClientBuilder {
     pub(crate) lock_wait: Duration,
     pub(crate) max_hold: Option<Duration>,
     pub(crate) timeout: Duration,
+    pub(crate) hang_timeout: Option<Duration>,
     pub(crate) check_lease: bool,
     pub(crate) routes: Vec<(String, String)>,
     pub(crate) tls: Option<PathBuf>,
@@ -37,6 +42,7 @@ impl Default for ClientBuilder {
             lock_wait: Duration::from_secs(30),
             max_hold: None,
             timeout: Duration::from_secs(10),
+            hang_timeout: None,
             check_lease: true,
             routes: Vec::new(),
             tls: None,
@@ -51,7 +57,7 @@ impl ClientBuilder {
         ClientBuilder { name: name.into(), ..self }
     }
 
-    /// How long locks outlive this client's last sign of life: from 2 s to 10 min, 5 s by default.
+    /// How long locks outlive this client's last renewal: from 2 s to 10 min, 5 s by default.
     pub fn lease(self, lease: Duration) -> Self {
         ClientBuilder { lease, ..self }
     }
@@ -69,6 +75,12 @@ impl ClientBuilder {
     /// How long connecting, or any call, may go without an answer: 10 s by default.
     pub fn timeout(self, timeout: Duration) -> Self {
         ClientBuilder { timeout, ..self }
+    }
+
+    /// Leases are no longer renewed once the application's runtime has kept a task waiting for this long. It is at least
+    /// 100 ms. The default is 30 s, or the client's lease if that is longer.
+    pub fn hang_timeout(self, hang_timeout: Duration) -> Self {
+        ClientBuilder { hang_timeout: Some(hang_timeout), ..self }
     }
 
     /// Dials `actual` in place of `advertised`. This wins over `LEASEHOLD_ROUTES`.
@@ -91,17 +103,25 @@ impl ClientBuilder {
     /// Fetches the cluster map from whichever endpoint (`host:port`) answers first.
     pub async fn connect(self, endpoints: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Client> {
         TxnOptions::default().resolve(&self).check()?;
+        let hang_timeout = self.hang_timeout.unwrap_or(DEFAULT_HANG_TIMEOUT.max(self.lease));
+        if hang_timeout < MIN_HANG_TIMEOUT {
+            return Err(Error::Invalid(format!("hang_timeout must be at least {MIN_HANG_TIMEOUT:?}")));
+        }
         let dialer = Arc::new(Dialer::new(&self)?);
         let address = |text: &str| parse_address(text).map_err(|error| Error::Invalid(format!("{text:?}: {error}")));
         let endpoints: Vec<_> =
             endpoints.into_iter().map(|endpoint| address(endpoint.as_ref())).collect::<Result<_>>()?;
-        let map = first_map(&dialer, &endpoints, self.timeout).await?;
+        let cannot_start = |error| Error::Unavailable(format!("the client cannot start: {error}"));
+        let threads = Threads::start().await.map_err(cannot_start)?;
+        let search = threads.work.spawn(first_map(dialer.clone(), endpoints.clone(), self.timeout));
+        let map = AbortOnDropHandle::new(search).await.map_err(|error| cannot_start(error.into()))??;
         let config = Config { timeout: micros(self.timeout), check_lease: self.check_lease, ..Config::new(0) };
-        Ok(Client::new(Pool::start(config, map, dialer, endpoints)?, self))
+        let pool = Pool::start(config, map, dialer, endpoints, threads, hang_timeout).map_err(cannot_start)?;
+        Ok(Client::new(pool, self))
     }
 }
 
-async fn first_map(dialer: &Arc<Dialer>, endpoints: &[String], limit: Duration) -> Result<ClusterMap> {
+async fn first_map(dialer: Arc<Dialer>, endpoints: Vec<String>, limit: Duration) -> Result<ClusterMap> {
     if endpoints.is_empty() {
         return Err(Error::Invalid("no endpoint was given".into()));
     }
@@ -167,6 +187,6 @@ mod tests {
             }
         });
         let dialer = Arc::new(Dialer::new(&Client::builder()).unwrap());
-        first_map(&dialer, &[address], Duration::from_secs(600)).await.unwrap();
+        first_map(dialer, vec![address], Duration::from_secs(600)).await.unwrap();
     }
 }

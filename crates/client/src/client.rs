@@ -32,7 +32,7 @@ struct Shared {
 impl Drop for Shared {
     fn drop(&mut self) {
         for driver in &self.pool.drivers {
-            driver.runtime.spawn(driver.clone().shut_down());
+            driver.threads.work.spawn(driver.clone().shut_down());
         }
     }
 }

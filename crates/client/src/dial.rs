@@ -11,7 +11,7 @@
 //! TCP repeats a connection's first packet only after a second, or longer. Under [`Pressure`] the heartbeats' do not wait for that.
 
 use crate::causes::dial_error;
-use crate::socket::{Backoff, Socket};
+use crate::socket::{Backoff, Handover, Socket};
 use crate::trust::Trust;
 use crate::{ClientBuilder, Error, Result};
 use leasehold_net::{Credential, Routes, TLS_VARIABLE, Tls, explain, most_telling, withdrawn};
@@ -256,7 +256,8 @@ async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello, pressure: P
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL))?;
-    let socket = Socket::new(socket);
+    let handover = Handover::default();
+    let socket = Socket::new(socket, handover.clone());
     let (stream, credential): (Box<dyn Stream>, _) = match tls {
         Some(tls) => {
             let stream = TlsConnector::from(tls.client_config()).connect(Tls::server_name(), socket).await?;
@@ -267,7 +268,7 @@ async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello, pressure: P
     };
     let (reader, mut writer) = tokio::io::split(stream);
     send(&mut writer, &hello).await?;
-    let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1, backoff, credential };
+    let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1, backoff, credential, handover };
     let theirs = frames.hello().await?;
     theirs.check(hello.cluster)?;
     if theirs.cluster == 0 && hello.cluster != 0 {
@@ -294,6 +295,7 @@ pub(crate) struct Frames {
     pub backoff: Backoff,
     /// The node's.
     pub credential: Option<Arc<Credential>>,
+    pub handover: Handover,
 }
 
 impl Frames {

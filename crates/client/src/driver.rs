@@ -1,4 +1,4 @@
-//! Runs one coordinator on tokio.
+//! Runs one coordinator on an [engine](crate::engine).
 //!
 //! Invariant: ordinary inputs reach the coordinator in the order they were given, and its outputs are carried out in order.
 //!
@@ -11,19 +11,19 @@
 use crate::Result;
 use crate::causes::Causes;
 use crate::dial::Dialer;
+use crate::engine::{self, Engine};
 use crate::link::{Link, LinkId};
-use crate::runtime::{Runtimes, is_spinning, worked_for};
+use crate::runtime::Threads;
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
 use leasehold_proto::wire::{Lane, STALL};
 use leasehold_proto::{ClusterMap, META, Request, Response};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
-use tokio::runtime::Id;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -36,6 +36,10 @@ const MAX_INBOX: usize = 4_096;
 
 /// How long the coordinator works through its input before leases get a turn.
 const SLICE: Micros = 5_000;
+
+/// The timer is set for no less and no more.
+const SHORTEST_SLEEP: Micros = 1_000;
+const LONGEST_SLEEP: Micros = 3_600_000_000;
 
 /// The least time between two searches for the map.
 const MAP_PACE: Duration = Duration::from_secs(1);
@@ -50,7 +54,7 @@ pub(crate) fn micros(duration: Duration) -> Micros {
 /// For a loop that waits only for a [`Notify`]. While that is always ready, no socket would be read or written.
 async fn yield_now_and_then(last: &mut Instant) {
     if micros(last.elapsed()) > SLICE {
-        tokio::task::yield_now().await;
+        engine::yield_now().await;
         *last = Instant::now();
     }
 }
@@ -63,8 +67,8 @@ pub(crate) struct Driver {
     pub dialer: Arc<Dialer>,
     /// Those that the application gave.
     endpoints: Vec<String>,
-    pub runtime: tokio::runtime::Handle,
-    pub pulse: tokio::runtime::Handle,
+    pub threads: Threads,
+    pub engine: Arc<Engine>,
     /// [`State::stopped`] has grown.
     pub stops: Notify,
     rearm: Notify,
@@ -75,25 +79,6 @@ pub(crate) struct Driver {
 struct Inbox {
     ordinary: VecDeque<Input>,
     urgent: Vec<Input>,
-    /// For each worker that is [`HeldUp`]: its runtime, and since when.
-    held_up: Vec<(Id, std::time::Instant)>,
-}
-
-/// A worker that waits in [`Driver::update`]. It can give no sign of life meanwhile, so after a slice that is taken for one.
-struct HeldUp<'a>(&'a Driver, (Id, std::time::Instant));
-
-impl HeldUp<'_> {
-    fn note(driver: &Driver, since: std::time::Instant) -> Option<HeldUp<'_>> {
-        let entry = (worked_for()?, since);
-        driver.inbox.lock().held_up.push(entry);
-        Some(HeldUp(driver, entry))
-    }
-}
-
-impl Drop for HeldUp<'_> {
-    fn drop(&mut self) {
-        self.0.inbox.lock().held_up.extract_if(.., |entry| *entry == self.1).next();
-    }
 }
 
 pub(crate) struct State {
@@ -105,8 +90,8 @@ pub(crate) struct State {
     /// The transactions that have reached the step at which a test stops them.
     pub stopped: FxHashMap<Handle, Step>,
     pub clock: Clock,
-    /// The runtime that leases depend on.
-    pub application: Option<Id>,
+    /// As the [watchdog](crate::watchdog) last reported.
+    pub application_hangs: bool,
     /// What has left the inbox and has yet to be served, and how many have been.
     taken: VecDeque<Input>,
     served: u64,
@@ -114,6 +99,17 @@ pub(crate) struct State {
     is_seeking_map: bool,
     /// When the timer will next fire.
     armed: Option<Micros>,
+}
+
+impl State {
+    /// Reads the clock. Leases may be renewed up to then, unless the application hangs.
+    fn advance(&mut self) -> Micros {
+        let now = self.clock.now();
+        if !self.application_hangs {
+            self.coordinator.application_runs(now, 0);
+        }
+        now
+    }
 }
 
 /// Those to wake once the state has been released.
@@ -140,14 +136,14 @@ impl Clock {
 }
 
 impl Driver {
-    pub fn start(
+    pub fn new(
         config: Config,
         map: Arc<ClusterMap>,
         dialer: Arc<Dialer>,
         endpoints: Vec<String>,
-        Runtimes { work: runtime, pulse }: Runtimes,
+        threads: Threads,
         feed_news: watch::Sender<()>,
-    ) -> Arc<Driver> {
+    ) -> std::io::Result<Arc<Driver>> {
         let clock = Clock { origin: BootInstant::now(), shift: 0, frozen: None };
         let state = State {
             coordinator: Coordinator::new(config, map, clock.now()),
@@ -156,28 +152,37 @@ impl Driver {
             callers: FxHashMap::default(),
             stopped: FxHashMap::default(),
             clock,
-            application: None,
+            application_hangs: false,
             taken: VecDeque::new(),
             served: 0,
             closed: false,
             is_seeking_map: false,
             armed: None,
         };
-        let driver = Arc::new(Driver {
+        Ok(Arc::new(Driver {
             state: Mutex::new(state),
             inbox: Mutex::default(),
             mail: Notify::new(),
             dialer,
             endpoints,
-            runtime,
-            pulse,
+            engine: Engine::new(&threads)?,
+            threads,
             stops: Notify::new(),
             rearm: Notify::new(),
             feed_news,
+        }))
+    }
+
+    /// It runs until [`Driver::shut_down`].
+    pub fn start(self: &Arc<Self>) {
+        let driver = self.clone();
+        self.threads.work.spawn(async move {
+            tokio::select! {
+                () = driver.engine.run(driver.clone().serve_inbox()) => {}
+                () = driver.engine.run(driver.clone().keep_time()) => {}
+                () = driver.engine.deputize() => {}
+            }
         });
-        driver.runtime.spawn(driver.clone().serve_inbox());
-        driver.runtime.spawn(driver.clone().keep_time());
-        driver
     }
 
     pub fn status(self: &Arc<Self>, handle: Handle) -> Option<Status> {
@@ -194,14 +199,12 @@ impl Driver {
 
     /// Gives the coordinator input without waiting for it. Any later call on any thread comes after this one.
     pub fn post(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
-        // It may be one of a loop that fills the inbox.
-        is_spinning();
         if self.enqueue(Box::new(input)) {
             self.update(|_, _| {});
         }
     }
 
-    /// Likewise, for a task on the client's own runtime.
+    /// Likewise, for one of the engine's tasks.
     pub async fn post_in_turn(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
         if self.enqueue(Box::new(input)) {
             self.update_in_turns(|_, _| {}).await;
@@ -229,7 +232,8 @@ impl Driver {
 
     async fn serve_inbox(self: Arc<Self>) {
         let mut yielded = Instant::now();
-        while self.update_in_turns(|state, _| !state.closed).await {
+        loop {
+            self.update_in_turns(|_, _| {}).await;
             self.mail.notified().await;
             yield_now_and_then(&mut yielded).await;
         }
@@ -237,15 +241,9 @@ impl Driver {
 
     /// Steps the coordinator here and now, after the inbox. For what is rare, or needs an answer at once.
     pub fn update<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
-        let (mut place, mut input, since) = (None, Some(input), std::time::Instant::now());
-        let spins = is_spinning();
-        let mut value = self.state.try_lock().and_then(|state| self.slice(state, &mut place, &mut input));
-        if let Some(value) = value.take_if(|_| micros(since.elapsed()) <= SLICE) {
-            return value;
-        }
-        let _held_up = if spins { None } else { HeldUp::note(self, since) };
+        let (mut place, mut input) = (None, Some(input));
         loop {
-            if let Some(value) = self.slice(self.state.lock(), &mut place, &mut input).or(value.take()) {
+            if let Some(value) = self.slice(&mut place, &mut input) {
                 return value;
             }
         }
@@ -255,20 +253,20 @@ impl Driver {
     pub async fn update_in_turns<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
         let (mut place, mut input) = (None, Some(input));
         loop {
-            if let Some(value) = self.slice(self.state.lock(), &mut place, &mut input) {
+            if let Some(value) = self.slice(&mut place, &mut input) {
                 return value;
             }
-            tokio::task::yield_now().await;
+            engine::yield_now().await;
         }
     }
 
     /// Works for one [`SLICE`] at most. The first gives `input` its `place` behind the inbox, and the last runs it.
     fn slice<T>(
         self: &Arc<Self>,
-        mut guard: MutexGuard<State>,
         place: &mut Option<u64>,
         input: &mut Option<impl FnOnce(&mut State, Micros) -> T>,
     ) -> Option<T> {
+        let mut guard = self.state.lock();
         let (state, mut wakeups) = (&mut *guard, Wakeups::default());
         let mut inbox = self.inbox.lock();
         let urgent = std::mem::take(&mut inbox.urgent);
@@ -277,7 +275,7 @@ impl Driver {
             state.served + state.taken.len() as u64
         });
         drop(inbox);
-        let now = state.clock.now();
+        let now = state.advance();
         urgent.into_iter().for_each(|input| input(state, now));
         self.carry_out(state, &mut wakeups);
         while state.served < place
@@ -292,7 +290,9 @@ impl Driver {
             }
         }
         let value = input.take_if(|_| state.served >= place).map(|input| input(state, now));
-        self.renew(state);
+        // The timer's task may wait long for its turn.
+        let now = state.advance();
+        state.coordinator.renew(now);
         self.carry_out(state, &mut wakeups);
         let due = state.coordinator.next_tick();
         let sooner = due.is_some_and(|due| state.armed.is_none_or(|armed| due < armed));
@@ -306,18 +306,6 @@ impl Driver {
             self.rearm.notify_one();
         }
         value
-    }
-
-    /// Ends every slice, since the timer's task may wait long for its turn.
-    fn renew(&self, state: &mut State) {
-        let now = state.clock.now();
-        let counts = |&(runtime, since): &(Id, std::time::Instant)| {
-            Some(runtime) == state.application && micros(since.elapsed()) > SLICE
-        };
-        if self.inbox.lock().held_up.iter().any(counts) {
-            state.coordinator.application_runs(now, 0);
-        }
-        state.coordinator.renew(now);
     }
 
     fn carry_out(self: &Arc<Self>, state: &mut State, wakeups: &mut Wakeups) {
@@ -363,7 +351,7 @@ impl Driver {
         let mut addresses = BTreeSet::from_iter(self.endpoints.iter().cloned());
         addresses.insert(address.into());
         let driver = self.clone();
-        self.runtime.spawn(async move {
+        self.threads.work.spawn(async move {
             let mut asking = JoinSet::new();
             for (address, driver) in addresses.into_iter().zip(std::iter::repeat(driver.clone())) {
                 asking.spawn(async move {
@@ -384,10 +372,14 @@ impl Driver {
             let wait = self.update_in_turns(|state, now| {
                 state.coordinator.tick(now);
                 state.armed = state.coordinator.next_tick();
-                (!state.closed).then(|| state.armed.map_or(Micros::MAX, |due| due.saturating_sub(now)))
+                state.armed.map_or(Micros::MAX, |due| due.saturating_sub(now))
             });
-            let Some(wait) = wait.await else { return };
-            _ = timeout(Duration::from_micros(wait), self.rearm.notified()).await;
+            let wait = Duration::from_micros(wait.await.clamp(SHORTEST_SLEEP, LONGEST_SLEEP));
+            tokio::select! {
+                biased;
+                () = self.rearm.notified() => {}
+                () = self.engine.sleep(wait) => {}
+            }
         }
     }
 
@@ -411,8 +403,7 @@ impl Driver {
             std::mem::take(&mut state.links)
         });
         drop(links);
-        self.mail.notify_one();
-        self.rearm.notify_one();
+        self.engine.close();
     }
 }
 
@@ -513,14 +504,10 @@ mod tests {
         heartbeats_pass(|driver, seen, done| {
             let ((stuck, is_stuck), (_release, released)) = (mpsc::channel(), mpsc::channel::<()>());
             let (driver, application) = (driver.clone(), Builder::new_current_thread().build().unwrap());
-            driver.runtime.spawn(async move { (stuck.send(()), released.recv()) });
+            driver.threads.work.spawn(async move { (stuck.send(()), released.recv()) });
             is_stuck.recv().unwrap();
             std::thread::spawn(move || {
-                let (_release, id) = (_release, application.handle().id());
-                driver.post(move |state, now| {
-                    state.application = Some(id);
-                    state.coordinator.application_runs(now, 0);
-                });
+                let _release = _release;
                 std::iter::repeat_n(seen.clone(), 4_000).for_each(|seen| driver.post(move |_, _| work(&seen)));
                 application.block_on(async { driver.update(|_, _| {}) });
                 _ = done.send(seen.round_trip.load(Relaxed));
@@ -529,12 +516,12 @@ mod tests {
         .await;
     }
 
-    /// Its inbox is served only by those who call it, since `idle` runs no task.
+    /// Its inbox is served only by those who call it.
     fn unserved(idle: &tokio::runtime::Runtime) -> Arc<Driver> {
         let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 600_000).unwrap().into();
         let dialer = Dialer::new(&crate::Client::builder()).unwrap().into();
-        let runtimes = Runtimes { work: idle.handle().clone(), pulse: idle.handle().clone() };
-        Driver::start(Config::new(1), map, dialer, Vec::new(), runtimes, Default::default())
+        let threads = Threads::of(idle.handle(), idle.handle());
+        Driver::new(Config::new(1), map, dialer, Vec::new(), threads, Default::default()).unwrap()
     }
 
     #[test]
@@ -551,46 +538,6 @@ mod tests {
         assert_eq!(messages, 0, "it begins a lease for an owner that has been silent");
     }
 
-    fn counts_as_held_up(driver: &Arc<Driver>) -> bool {
-        driver.post(|_, _| std::thread::sleep(Duration::from_micros(2 * SLICE)));
-        driver.post(|_, _| {});
-        driver.update(|_, _| !driver.inbox.lock().held_up.is_empty())
-    }
-
-    #[test]
-    fn a_loop_of_calls_that_need_no_answer_is_no_sign_of_life_however_slow() {
-        for (calls, pause) in [(10_000, 0), (20, 4)] {
-            let [idle, application] = [(); 2].map(|()| Builder::new_current_thread().build().unwrap());
-            let driver = unserved(&idle);
-            let other = driver.clone();
-            let spins = application.spawn(async move {
-                assert!(counts_as_held_up(&driver));
-                for _ in 0..calls {
-                    driver.post(|_, _| {});
-                    std::thread::sleep(Duration::from_millis(pause));
-                }
-                assert!(!counts_as_held_up(&driver));
-            });
-            let next = application.spawn(async move { counts_as_held_up(&other) });
-            application.block_on(spins).unwrap();
-            assert!(application.block_on(next).unwrap(), "the next task is taken for the loop");
-        }
-    }
-
-    #[test]
-    fn a_task_that_keeps_calling_is_no_sign_of_life_until_it_yields() {
-        let [idle, application] = [(); 2].map(|()| Builder::new_current_thread().build().unwrap());
-        let driver = unserved(&idle);
-        let counts_as_held_up = || counts_as_held_up(&driver);
-        application.block_on(async {
-            assert!(counts_as_held_up());
-            (0..10_000).for_each(|_| driver.update(|_, _| {}));
-            assert!(!counts_as_held_up());
-            tokio::task::yield_now().await;
-            assert!(counts_as_held_up());
-        });
-    }
-
     /// The client has one thread, and `load` gives it a minute of [`work`].
     async fn heartbeats_pass(load: impl FnOnce(&Arc<Driver>, Arc<Seen>, Done)) {
         let (listener, seen) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Seen::default()));
@@ -601,11 +548,11 @@ mod tests {
                 tokio::spawn(serve(socket, node.clone()));
             }
         });
-        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let (map, dialer) = (ClusterMap::new(1, nodes, 1, 1, 600_000).unwrap(), Dialer::new(&crate::Client::builder()));
         let config = Config { timeout: 600_000_000, ..Config::new(1) };
-        let own = Runtimes { work: runtime.handle().clone(), ..crate::runtime::shared().unwrap() };
-        let driver = Driver::start(config, map.into(), dialer.unwrap().into(), Vec::new(), own, Default::default());
+        let (dialer, own) = (dialer.unwrap().into(), Threads::start().await.unwrap());
+        let driver = Driver::new(config, map.into(), dialer, Vec::new(), own, Default::default()).unwrap();
+        driver.start();
         driver.post(|state, now| {
             let handle = state.coordinator.begin(Options::default()).unwrap();
             state.coordinator.submit(
@@ -619,7 +566,6 @@ mod tests {
         let (done, passed) = oneshot::channel();
         load(&driver, seen, done);
         let passed = passed.await.unwrap();
-        runtime.shutdown_background();
         assert!(passed, "no heartbeat has echoed the answer to another");
     }
 }

@@ -12,14 +12,15 @@
 //! # Ok(()) }
 //! ```
 //!
-//! A client's connections and heartbeats run on threads of their own, so a busy application keeps its locks. If the
-//! tokio runtime that connected it runs no task for a whole lease, its transactions lose them.
+//! A client renews its leases for as long as its process runs, however busy the application is. It stops only while the
+//! tokio runtime that connected it has hung for longer than [`ClientBuilder::hang_timeout`].
 
 mod builder;
 mod causes;
 mod client;
 mod dial;
 mod driver;
+mod engine;
 mod failures;
 mod holds;
 mod link;
@@ -35,6 +36,7 @@ pub mod testing;
 mod transaction;
 mod trust;
 mod watch;
+mod watchdog;
 
 pub use builder::ClientBuilder;
 pub use client::Client;

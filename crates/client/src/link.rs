@@ -7,7 +7,7 @@
 //! does not queue behind them, but takes a new connection.
 
 use crate::causes::{Causes, dial_error};
-use crate::dial::{Frames, stalled};
+use crate::dial::{Connection, Frames, stalled};
 use crate::driver::{Driver, State};
 use leasehold_coordinator::Micros;
 use leasehold_proto::wire::{self, Hello, Lane, Refusal, STALL};
@@ -52,10 +52,10 @@ struct Outbox {
 impl Link {
     pub fn open(driver: &Arc<Driver>, id: LinkId, address: String, cluster: u64) -> Link {
         let outbox = Arc::new(Mutex::default());
-        let runtime = if id.1 == Lane::Pulse { &driver.pulse } else { &driver.runtime };
+        let runtime = if id.1 == Lane::Pulse { &driver.threads.pulse } else { &driver.threads.work };
         let serving =
             AbortOnDropHandle::new(runtime.spawn(serve(driver.clone(), id, address.clone(), cluster, outbox.clone())));
-        let task = driver.runtime.spawn({
+        let task = driver.threads.work.spawn({
             let (driver, outbox) = (driver.clone(), outbox.clone());
             async move {
                 let Ok(served) = serving.await else { return };
@@ -136,18 +136,22 @@ async fn serve(
             dialled => dialled?,
         };
         outbox.lock().connected = true;
-        let Frames { reactors, backoff, .. } = frames;
+        let (reactors, credential) = (frames.reactors, frames.credential.clone());
         driver.post_urgent(move |state, now| {
             state.coordinator.set_reactors(id.0, reactors);
             note(state, now, |causes| causes.connected(id.0));
         });
-        // Another lane that shares the connection must hear of its end.
-        let is_stuck = || is_pressed() && backoff.has_begun() && !outbox.lock().is_shared;
+        let handover = frames.handover.clone();
+        let exchange = exchange(driver.clone(), id, outbox.clone(), (frames, writer));
         let ended = tokio::select! {
             biased;
-            error = driver.dialer.until_withdrawn(frames.credential.clone()) => Err(error),
-            ended = read(&driver, id, frames) => ended,
-            ended = write(&outbox, writer, is_stuck) => ended,
+            error = driver.dialer.until_withdrawn(credential) => Err(error),
+            ended = async {
+                if id.1 == Lane::Pulse {
+                    return exchange.await;
+                }
+                handover.get_or_init(|| driver.engine.clone()).run(exchange).await
+            } => ended,
         };
         if let Err(error) = ended {
             tracing::debug!(address, %error, "lost a connection to a node");
@@ -155,6 +159,23 @@ async fn serve(
         }
         outbox.lock().connected = false;
         driver.post_urgent(move |state, now| state.coordinator.disconnected(now, id.0, id.1));
+    }
+}
+
+/// Ends as [`read`] or [`write()`] does.
+async fn exchange(
+    driver: Arc<Driver>,
+    id: LinkId,
+    outbox: Arc<Mutex<Outbox>>,
+    connection: Connection,
+) -> io::Result<()> {
+    let (backoff, (frames, writer)) = (connection.0.backoff, connection);
+    // Another lane that shares the connection must hear of its end.
+    let is_stuck = || driver.dialer.pressure.is_on(id.1) && backoff.has_begun() && !outbox.lock().is_shared;
+    tokio::select! {
+        biased;
+        ended = read(&driver, id, frames) => ended,
+        ended = write(&outbox, writer, is_stuck) => ended,
     }
 }
 
@@ -208,6 +229,7 @@ async fn write(
 mod tests {
     use super::*;
     use crate::dial::Dialer;
+    use crate::runtime::Threads;
     use leasehold_coordinator::Config;
     use leasehold_proto::{ClusterMap, Request};
     use socket2::{SockFilter, SockRef};
@@ -236,9 +258,10 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let map = ClusterMap::new(1, vec![(address.clone(), String::new())], 1, 1, 600_000).unwrap().into();
-        let (dialer, own) = (Dialer::new(&crate::Client::builder()).unwrap(), crate::runtime::shared().unwrap());
+        let (dialer, own) = (Dialer::new(&crate::Client::builder()).unwrap(), Threads::start().await.unwrap());
         dialer.pressure.keep_for(pressure);
-        let driver = Driver::start(Config::new(1), map, dialer.into(), Vec::new(), own, Default::default());
+        let driver = Driver::new(Config::new(1), map, dialer.into(), Vec::new(), own, Default::default()).unwrap();
+        driver.start();
         let mut link = Link::open(&driver, (1, Lane::Pulse, 0), address, 1);
         let calls = async {
             while !link.task.is_finished() {

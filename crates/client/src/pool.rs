@@ -5,18 +5,20 @@
 //! One coordinator runs on one core at a time. Each has connections and heartbeats of its own, so the others are used only
 //! while one would be too few, and never on a runtime with too few threads to run them.
 
-use crate::Result;
 use crate::dial::Dialer;
 use crate::driver::Driver;
-use crate::runtime::{self, Beacon};
+use crate::runtime::{Threads, random};
+use crate::watchdog::Watchdog;
+use crate::{Error, Result};
 use leasehold_coordinator::{Config, Handle, LastCommit};
 use leasehold_proto::ClusterMap;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::time::Instant;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 const MOST_COORDINATORS: usize = 16;
 /// Another coordinator is used for each this many transactions a second.
@@ -34,7 +36,7 @@ pub(crate) struct Pool {
     in_use: AtomicUsize,
     begun: AtomicU64,
     sampled_at: Mutex<Instant>,
-    beacon: Beacon,
+    watchdog: Watchdog,
 }
 
 /// One for all of a process's clients of a cluster, such as a gateway's workers. It outlives them, for those that connect later.
@@ -44,36 +46,48 @@ fn last_commit(cluster: u64) -> Arc<LastCommit> {
 }
 
 impl Pool {
-    pub fn start(config: Config, map: ClusterMap, dialer: Arc<Dialer>, endpoints: Vec<String>) -> Result<Pool> {
-        let runtimes = runtime::shared()?;
-        let (map, threads) = (Arc::new(map), tokio::runtime::Handle::current().metrics().num_workers());
+    /// The caller's runtime, if it has one, runs the engines for as long as it is prompt.
+    pub fn start(
+        config: Config,
+        map: ClusterMap,
+        dialer: Arc<Dialer>,
+        endpoints: Vec<String>,
+        threads: Threads,
+        hang_timeout: Duration,
+    ) -> io::Result<Pool> {
+        let (map, application) = (Arc::new(map), tokio::runtime::Handle::try_current().ok());
+        let workers = application.as_ref().map_or(1, |application| application.metrics().num_workers());
         let config = Config { last_commit: last_commit(map.cluster), ..config };
         let feed_news = tokio::sync::watch::Sender::new(());
         let start = |_| {
-            Driver::start(
-                Config { id: rand::random(), ..config.clone() },
-                map.clone(),
-                dialer.clone(),
-                endpoints.clone(),
-                runtimes.clone(),
-                feed_news.clone(),
-            )
+            let config = Config { id: random(), ..config.clone() };
+            Driver::new(config, map.clone(), dialer.clone(), endpoints.clone(), threads.clone(), feed_news.clone())
         };
-        let pool = Pool {
-            drivers: (0..(threads / 2).clamp(1, MOST_COORDINATORS)).map(start).collect(),
-            feed_news,
-            in_use: AtomicUsize::new(1),
-            begun: AtomicU64::new(0),
-            sampled_at: Mutex::new(Instant::now()),
-            beacon: Beacon::default(),
-        };
-        pool.watch_application();
-        Ok(pool)
+        let drivers: Vec<_> = (0..(workers / 2).clamp(1, MOST_COORDINATORS)).map(start).collect::<io::Result<_>>()?;
+        for driver in &drivers {
+            driver.start();
+            application.iter().for_each(|application| drop(application.spawn(driver.engine.clone().attend())));
+        }
+        let watched = Vec::from_iter(drivers.iter().map(Arc::downgrade));
+        let watchdog = Watchdog::new(hang_timeout, &threads.pulse, move |hangs| {
+            for driver in watched.iter().filter_map(Weak::upgrade) {
+                driver.post_urgent(move |state, _| state.application_hangs = hangs);
+            }
+        });
+        watchdog.watch();
+        let (in_use, begun, sampled_at) = (AtomicUsize::new(1), AtomicU64::new(0), Mutex::new(Instant::now()));
+        Ok(Pool { drivers, feed_news, in_use, begun, sampled_at, watchdog })
     }
 
     /// Has leases depend on the caller's runtime, unless they do on one that has not shut down.
-    pub fn watch_application(&self) {
-        self.beacon.light(&self.drivers);
+    pub fn before_call(&self) -> Result<()> {
+        if self.drivers[0].threads.process.is_ancestor() {
+            return Err(Error::Invalid(
+                "this client was connected before the process forked: connect a new one".into(),
+            ));
+        }
+        self.watchdog.watch();
+        Ok(())
     }
 
     pub fn new_handle(&self) -> Handle {

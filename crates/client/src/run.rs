@@ -59,14 +59,14 @@ impl Client {
         E: From<Error> + Debug,
         F: Future<Output = Result<T, E>>,
     {
-        let (run_id, mut retry, mut last) = (rand::random(), Retry::default(), None);
+        let (run_id, mut retry, mut last) = (crate::runtime::random(), Retry::default(), None);
         loop {
             let options = options.clone().attempt(run_id, retry.failures());
             let Failure { error, cause } = match self.attempt(options, &retry, &mut last, &mut work).await {
                 Ok(value) => return Ok(value),
                 Err(failure) => failure,
             };
-            let pause = cause.and_then(|cause| retry.after(&cause, rand::random()));
+            let pause = cause.and_then(|cause| retry.after(&cause, crate::runtime::random()));
             let Some(pause) = pause.filter(|_| retry.failures() < Retry::ATTEMPTS) else { return Err(error) };
             drop(error);
             if pause > 0 {

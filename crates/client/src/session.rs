@@ -38,7 +38,7 @@ impl Session {
     }
 
     pub async fn run(&mut self, op: Op) -> Result<Answer> {
-        self.client.pool().watch_application();
+        self.client.pool().before_call()?;
         let (handle, (caller, result)) = (self.handle, oneshot::channel());
         self.client.driver(handle).post(move |state, now| {
             state.callers.insert(handle, caller);

@@ -4,26 +4,58 @@
 //! whenever one has waited in vain. A coordinator of a large cluster is often that long without a call
 //! for one node, and would answer most replies with a packet of their own. So a write after a lull asks
 //! for the delay again.
+//!
+//! It is opened on tokio, and may then be handed to an engine.
 
+use crate::engine::{self, Engine};
+use socket2::SockRef;
 use std::io;
 use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
 
 /// Linux waits at least 40 ms for data to send with an acknowledgement.
 const LULL: Duration = Duration::from_millis(30);
 
 pub(crate) struct Socket {
-    stream: TcpStream,
+    stream: Stream,
+    handover: Handover,
     written_at: Instant,
 }
 
+enum Stream {
+    Tokio(TcpStream),
+    Engine(engine::Stream),
+    /// The handover has failed.
+    Lost,
+}
+
+/// Reaches a socket that is wrapped in TLS. Once set, the socket moves to that engine with its next read or write.
+pub(crate) type Handover = Arc<OnceLock<Arc<Engine>>>;
+
 impl Socket {
-    pub fn new(stream: TcpStream) -> Socket {
-        Socket { stream, written_at: Instant::now() }
+    pub fn new(stream: TcpStream, handover: Handover) -> Socket {
+        Socket { stream: Stream::Tokio(stream), handover, written_at: Instant::now() }
+    }
+
+    fn stream(&mut self) -> io::Result<&mut Stream> {
+        if let (Stream::Tokio(_), Some(engine)) = (&self.stream, self.handover.get())
+            && let Stream::Tokio(stream) = std::mem::replace(&mut self.stream, Stream::Lost)
+        {
+            self.stream = Stream::Engine(engine::Stream::new(engine, stream.into_std()?)?);
+        }
+        Ok(&mut self.stream)
+    }
+
+    fn raw(&self) -> io::Result<SockRef<'_>> {
+        match &self.stream {
+            Stream::Tokio(stream) => Ok(stream.into()),
+            Stream::Engine(stream) => Ok((&stream.socket).into()),
+            Stream::Lost => Err(io::ErrorKind::NotConnected.into()),
+        }
     }
 }
 
@@ -64,26 +96,34 @@ impl Backoff {
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        match self.stream()? {
+            Stream::Tokio(stream) => Pin::new(stream).poll_read(cx, buffer),
+            Stream::Engine(stream) => stream.poll_read(cx, buffer),
+            Stream::Lost => Poll::Ready(Err(io::ErrorKind::NotConnected.into())),
+        }
     }
 }
 
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let written = std::task::ready!(Pin::new(&mut self.stream).poll_write(cx, bytes))?;
+        let written = std::task::ready!(match self.stream()? {
+            Stream::Tokio(stream) => Pin::new(stream).poll_write(cx, bytes),
+            Stream::Engine(stream) => stream.poll_write(cx, bytes),
+            Stream::Lost => Poll::Ready(Err(io::ErrorKind::NotConnected.into())),
+        })?;
         let now = Instant::now();
         if now - std::mem::replace(&mut self.written_at, now) > LULL {
             #[cfg(target_os = "linux")]
-            socket2::SockRef::from(&self.stream).set_tcp_quickack(false)?;
+            self.raw()?.set_tcp_quickack(false)?;
         }
         Poll::Ready(Ok(written))
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(self.raw()?.shutdown(std::net::Shutdown::Write))
     }
 }

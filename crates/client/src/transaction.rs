@@ -102,7 +102,7 @@ impl Transaction {
     pub(crate) async fn resume(client: &Client, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
         let mut txn = Transaction::begin(client, TxnOptions { start_now: false, ..options }).await?;
         txn.session.run(Op::Resume(handle)).await?;
-        txn.resumed = Some((handle, rand::random()));
+        txn.resumed = Some((handle, crate::runtime::random()));
         Ok(txn)
     }
 
@@ -260,7 +260,7 @@ impl Transaction {
     /// After [`Error::Invalid`] or a wait for a lock the transaction is as it was. After any other error it may have been rolled back.
     pub async fn detach(&mut self, ttl: Duration) -> Result<HoldHandle> {
         self.token().await?;
-        let secret = self.resumed.map_or_else(rand::random, |(_, secret)| secret);
+        let secret = self.resumed.map_or_else(crate::runtime::random, |(_, secret)| secret);
         let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait) };
         let result = ask!(self.session, op, Detached);
         let result = self.session.client.name_holder(result).await;

@@ -75,7 +75,7 @@ impl Member {
             member.let_go();
         }
         match new {
-            Some(hub) => drop(reader.client.pool().drivers[0].runtime.spawn(hub.run())),
+            Some(hub) => drop(reader.client.pool().drivers[0].threads.work.spawn(hub.run())),
             // An idle hub may already be past a commit of this range.
             None => reader.client.pool().feed_news.send_replace(()),
         }

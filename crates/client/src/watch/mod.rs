@@ -63,14 +63,14 @@ impl fmt::Display for Stall {
 
 impl Drop for Watch {
     fn drop(&mut self) {
-        self.reader.client.pool().drivers[0].runtime.spawn(self.consumer.clone().flush());
+        self.reader.client.pool().drivers[0].threads.work.spawn(self.consumer.clone().flush());
     }
 }
 
 impl Watch {
     fn new(reader: Reader, consumer: Consumer, manual_ack: bool) -> Watch {
         let (mut keeper, read) = (JoinSet::new(), reader.cursor());
-        keeper.spawn_on(consumer.clone().keep_history(), &reader.client.pool().drivers[0].runtime);
+        keeper.spawn_on(consumer.clone().keep_history(), &reader.client.pool().drivers[0].threads.work);
         Watch {
             reader,
             member: None,

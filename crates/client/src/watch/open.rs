@@ -108,7 +108,7 @@ impl WatchOptions {
     fn subscriber(&self, client: &Client, Range { start, end }: Range) -> Subscriber {
         let unnamed = || {
             let client = &client.settings().name;
-            let (id, client) = (rand::random::<u64>(), &client[..client.floor_char_boundary(64)]);
+            let (id, client) = (crate::runtime::random::<u64>(), &client[..client.floor_char_boundary(64)]);
             if client.is_empty() { format!("watch-{id:016x}") } else { format!("watch-{client}-{id:016x}") }
         };
         let narrow = |number: usize| number.try_into().unwrap_or(u32::MAX);

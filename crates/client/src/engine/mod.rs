@@ -1,0 +1,268 @@
+//! Runs a coordinator's inbox, timer and ordinary connections: on the application's runtime while that is prompt, and on the
+//! client's own thread when it is not.
+//!
+//! Invariant: none of them waits for the application for longer than twice [`PATIENCE`].
+//!
+//! They are tasks of a small executor with an epoll of its own, so any thread can give them a *turn*. One task on each runtime
+//! does that. The application's is always ready to. The other one, the *deputy*, listens only while the first has taken no
+//! turn lately, so a call to a prompt application's client wakes no other thread.
+
+mod stream;
+
+pub(crate) use stream::Stream;
+
+use crate::runtime::{Process, Threads};
+use mio::Events;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
+use stream::Sockets;
+use tokio::io::{Interest, unix::AsyncFd};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+/// How often the deputy looks whether the application still takes turns.
+const PATIENCE: Duration = Duration::from_millis(20);
+/// No task begins later in a turn, so that the sockets and the application's own tasks get theirs.
+const LONGEST_TURN: Duration = Duration::from_millis(2);
+const EVENTS_PER_TURN: usize = 256;
+
+pub(crate) struct Engine {
+    /// Held for a whole turn.
+    events: Mutex<Events>,
+    sockets: Mutex<Sockets>,
+    queue: Mutex<Queue>,
+    /// What the tasks spawn or time with tokio is on this runtime, which never hangs.
+    own: Handle,
+    process: Process,
+}
+
+#[derive(Default)]
+struct Queue {
+    ready: VecDeque<Arc<Task>>,
+    /// The application's task and the deputy, while they wait for work.
+    application: Option<Waker>,
+    deputy: Option<Waker>,
+    alarm: Option<(Instant, Waker)>,
+    applications_turns: u64,
+    is_turning: bool,
+    is_closed: bool,
+}
+
+/// Who takes turns.
+#[derive(Clone, Copy, PartialEq)]
+enum Taker {
+    Application,
+    /// Until the application has taken more than this many.
+    Deputy(u64),
+}
+
+impl Queue {
+    fn has_use_for(&self, taker: Taker) -> bool {
+        !self.is_closed && [Taker::Application, Taker::Deputy(self.applications_turns)].contains(&taker)
+    }
+
+    fn takers(&mut self) -> impl Iterator<Item = Waker> + use<> {
+        self.application.take().into_iter().chain(self.deputy.take())
+    }
+}
+
+struct Task {
+    future: Mutex<Option<Pin<Box<dyn Future<Output = ()> + Send>>>>,
+    is_queued: AtomicBool,
+    engine: Weak<Engine>,
+}
+
+impl Task {
+    /// A panic ends the task, and not the turn.
+    fn poll(self: Arc<Self>) {
+        self.is_queued.store(false, SeqCst);
+        let waker = Waker::from(self.clone());
+        self.future.lock().take_if(|future| {
+            let poll = AssertUnwindSafe(|| future.as_mut().poll(&mut Context::from_waker(&waker)));
+            !matches!(catch_unwind(poll), Ok(Poll::Pending))
+        });
+    }
+}
+
+impl Wake for Task {
+    fn wake(self: Arc<Self>) {
+        let Some(engine) = self.engine.upgrade().filter(|_| !self.is_queued.swap(true, SeqCst)) else { return };
+        let mut queue = engine.queue.lock();
+        queue.ready.push_back(self);
+        if !queue.is_turning {
+            let takers = queue.takers();
+            drop(queue);
+            takers.for_each(Waker::wake);
+        }
+    }
+}
+
+struct CancelOnDrop(Arc<Task>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        let future = self.0.future.lock().take();
+        drop(future);
+    }
+}
+
+impl AsRawFd for Engine {
+    fn as_raw_fd(&self) -> RawFd {
+        self.sockets.lock().as_raw_fd()
+    }
+}
+
+impl Engine {
+    pub fn new(threads: &Threads) -> io::Result<Arc<Engine>> {
+        Ok(Arc::new(Engine {
+            events: Mutex::new(Events::with_capacity(EVENTS_PER_TURN)),
+            sockets: Mutex::new(Sockets::new()?),
+            queue: Mutex::default(),
+            own: threads.work.clone(),
+            process: threads.process,
+        }))
+    }
+
+    /// No task gets another turn.
+    pub fn close(&self) {
+        let mut queue = self.queue.lock();
+        queue.is_closed = true;
+        let takers = queue.takers();
+        drop(queue);
+        takers.for_each(Waker::wake);
+    }
+
+    /// Runs `future` as one of its tasks. The caller must not be one.
+    pub async fn run<T: Send + 'static>(self: &Arc<Self>, future: impl Future<Output = T> + Send + 'static) -> T {
+        let (done, result) = oneshot::channel();
+        // Tokio would put off the wake-up of a task that is out of budget, on a runtime that may then hang.
+        let future = Box::pin(tokio::task::unconstrained(async move { _ = done.send(future.await) }));
+        let task = Task { future: Mutex::new(Some(future)), is_queued: false.into(), engine: Arc::downgrade(self) };
+        let task = CancelOnDrop(Arc::new(task));
+        task.0.clone().wake();
+        result.await.expect("an engine's task has panicked")
+    }
+
+    /// For the application's runtime. If that lacks I/O or timers, tokio ends this with a panic that says so, and the deputy
+    /// takes every turn.
+    pub async fn attend(self: Arc<Self>) {
+        _ = self.take_turns(Taker::Application).await;
+    }
+
+    /// For the client's own runtime. Returns once the engine is closed.
+    pub async fn deputize(self: &Arc<Self>) {
+        loop {
+            let Some(seen) = Some(self.queue.lock()).filter(|it| !it.is_closed).map(|it| it.applications_turns) else {
+                return;
+            };
+            if seen > 0 {
+                tokio::time::sleep(PATIENCE).await;
+            }
+            if let Err(error) = self.take_turns(Taker::Deputy(seen)).await {
+                tracing::warn!(%error, "cannot wait for the client's sockets");
+                tokio::time::sleep(PATIENCE).await;
+            }
+        }
+    }
+
+    async fn take_turns(self: &Arc<Self>, taker: Taker) -> io::Result<()> {
+        if !self.queue.lock().has_use_for(taker) {
+            return Ok(());
+        }
+        // SAFETY: an engine keeps its epoll open, and never replaces it.
+        #[allow(unsafe_code)]
+        let epoll = unsafe { AsyncFd::register_with_interest(self.clone(), Interest::READABLE) }?;
+        let (mut alarm, mut set_for) = (pin!(tokio::time::sleep(Duration::ZERO)), None);
+        // A forked child must not touch its parent's connections.
+        while !self.process.is_ancestor()
+            && let Some(is_done) = self.turn(taker)
+        {
+            if !is_done {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let has_work = |cx: &mut Context| {
+                let mut queue = self.queue.lock();
+                if !queue.ready.is_empty() || !queue.has_use_for(taker) {
+                    return true;
+                }
+                *(if taker == Taker::Application { &mut queue.application } else { &mut queue.deputy }) =
+                    Some(cx.waker().clone());
+                let due = queue.alarm.as_ref().map(|(at, _)| *at);
+                drop(queue);
+                if let Some(due) = due.filter(|&due| set_for.replace(due) != Some(due) || alarm.is_elapsed()) {
+                    // The runtime's clock need not be the system's.
+                    alarm.as_mut().reset(tokio::time::Instant::now() + due.saturating_duration_since(Instant::now()));
+                }
+                epoll.poll_read_ready(cx).is_ready() || due.is_some() && alarm.as_mut().poll(cx).is_ready()
+            };
+            suspend(has_work).await;
+            // The next turn takes all that has happened until now.
+            _ = epoll.try_io(Interest::READABLE, |_| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        }
+        Ok(())
+    }
+
+    /// Returns whether it has left nothing to do, or `None` if `taker` is to take no more.
+    fn turn(&self, taker: Taker) -> Option<bool> {
+        let (mut events, _own, began) = (self.events.lock(), self.own.enter(), Instant::now());
+        let mut queue = Some(self.queue.lock()).filter(|queue| queue.has_use_for(taker))?;
+        queue.is_turning = true;
+        queue.applications_turns += u64::from(taker == Taker::Application);
+        // The deputy would go on waiting for events that this turn takes, and miss what it leaves.
+        let deputy = queue.deputy.take().filter(|_| taker == Taker::Application);
+        let alarm = queue.alarm.take_if(|(at, _)| *at <= began).map(|(_, task)| task);
+        drop(queue);
+        deputy.into_iter().chain(alarm).for_each(Waker::wake);
+        let has_all_events = self.sockets.lock().wake_ready(&mut events);
+        loop {
+            let mut queue = self.queue.lock();
+            let Some(task) = queue.ready.pop_front_if(|_| began.elapsed() < LONGEST_TURN) else {
+                queue.is_turning = false;
+                return Some(queue.ready.is_empty() && has_all_events);
+            };
+            drop(queue);
+            task.poll();
+        }
+    }
+
+    /// For one of its tasks only. A timer of tokio's would wake the client's own thread.
+    pub async fn sleep(&self, time: Duration) {
+        let at = Instant::now() + time;
+        poll_fn(|cx| {
+            if Instant::now() >= at {
+                return Poll::Ready(());
+            }
+            self.queue.lock().alarm = Some((at, cx.waker().clone()));
+            Poll::Pending
+        })
+        .await;
+    }
+}
+
+/// Lets other tasks run, until this one is woken. That is at once if it `has_work`.
+async fn suspend(has_work: impl FnOnce(&mut Context) -> bool) {
+    let mut has_work = Some(has_work);
+    poll_fn(|cx| {
+        let Some(has_work) = has_work.take() else { return Poll::Ready(()) };
+        if has_work(cx) {
+            cx.waker().wake_by_ref();
+        }
+        Poll::Pending
+    })
+    .await;
+}
+
+/// Tokio's would leave an engine's task to be woken by a runtime that may hang first.
+pub(crate) async fn yield_now() {
+    suspend(|_| true).await;
+}
