@@ -266,3 +266,72 @@ async fn suspend(has_work: impl FnOnce(&mut Context) -> bool) {
 pub(crate) async fn yield_now() {
     suspend(|_| true).await;
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::thread::current;
+    use tokio::io::ReadBuf;
+    use tokio::runtime::{Builder, Runtime};
+    use tokio::time::{sleep, timeout};
+
+    /// With the application's runtime and its own, which run only while a test blocks on them.
+    fn engine() -> (Arc<Engine>, Runtime, Runtime) {
+        let [application, own] = [(); 2].map(|()| Builder::new_current_thread().enable_all().build().unwrap());
+        let engine = Engine::new(&Threads::of(own.handle(), own.handle())).unwrap();
+        application.spawn(engine.clone().attend());
+        let same = engine.clone();
+        own.spawn(async move { same.deputize().await });
+        (engine, application, own)
+    }
+
+    fn finish<T>(runtime: &Runtime, work: impl Future<Output = T>) -> T {
+        runtime.block_on(async { timeout(Duration::from_secs(30), work).await }).expect("nobody takes a turn")
+    }
+
+    #[test]
+    fn the_deputy_finishes_what_the_application_began_with_an_event_that_only_it_saw() {
+        let ((engine, application, own), listener) = (engine(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let (mut stream, (read, has_read)) = (Stream::new(&engine, socket).unwrap(), oneshot::channel());
+        let same = engine.clone();
+        let task = async move {
+            poll_fn(|cx| stream.poll_read(cx, &mut ReadBuf::new(&mut [0]))).await.unwrap();
+            read.send(()).unwrap();
+            same.sleep(5 * PATIENCE).await;
+        };
+        let task = own.spawn(async move { engine.run(task).await });
+        own.block_on(async { sleep(PATIENCE).await });
+        listener.accept().unwrap().0.write_all(b"x").unwrap();
+        finish(&application, has_read).unwrap();
+        finish(&own, task).unwrap();
+    }
+
+    #[test]
+    fn a_task_that_always_has_work_starves_neither_the_others_nor_the_application() {
+        let (engine, application, _own) = engine();
+        let busy = engine.run(async {
+            loop {
+                yield_now().await;
+            }
+        });
+        let other = async {
+            sleep(PATIENCE).await;
+            engine.run(async { current().id() }).await
+        };
+        let thread = finish(&application, async { tokio::select!(() = busy => unreachable!(), it = other => it) });
+        assert_eq!(thread, current().id());
+    }
+
+    #[test]
+    fn a_panic_ends_only_its_own_task() {
+        let (engine, application, _own) = engine();
+        let same = engine.clone();
+        let panics = application.spawn(async move { same.run::<()>(async { panic!("on purpose") }).await });
+        assert!(finish(&application, panics).unwrap_err().is_panic());
+        assert_eq!(finish(&application, engine.run(async { 7 })), 7);
+    }
+}
