@@ -1,5 +1,7 @@
 # A busy Rust application lost its leases
 
+The design below has been [replaced](client-engine.md), and what it left open is fixed.
+
 **Found by** an independent tester of leases. With 2,000 tasks that each had a turn every 3.8 s, a 5 s lease expired. A tester of the clients found the related hang: once the runtime
 that had connected a client was shut down, every call waited for ever.
 
