@@ -37,7 +37,7 @@ pub fn monotonic() -> Micros {
     now.tv_sec * SECOND + now.tv_nsec / 1_000
 }
 
-/// A loop that is late still yields now and then, or its runtime would count as hung and lose its locks.
+/// A loop that is late still yields now and then, so that other tasks and the client's I/O get their turns.
 pub async fn sleep(span: Micros) {
     if span > 0 {
         tokio::time::sleep(duration(span)).await;
