@@ -134,12 +134,10 @@ fn long_tasks_that_only_yield_keep_their_locks() {
         let store = Store::small().await;
         let txn = hold(&store.db, Duration::from_secs(5)).await;
         let busy = |_| async {
-            for _ in 0..2 {
-                std::thread::sleep(Duration::from_millis(200));
-                tokio::task::yield_now().await;
-            }
+            std::thread::sleep(Duration::from_millis(300));
+            tokio::task::yield_now().await;
         };
-        tokio::spawn(async move { JoinSet::from_iter((0..20).map(busy)).join_all().await }).await.unwrap();
+        tokio::spawn(async move { JoinSet::from_iter((0..30).map(busy)).join_all().await }).await.unwrap();
         txn.commit().await.unwrap();
     };
     std::thread::scope(|scope| runtimes.iter().for_each(|it| drop(scope.spawn(|| it.block_on(purchase())))));

@@ -178,9 +178,9 @@ impl Engine {
         if !self.queue.lock().has_use_for(taker) {
             return Ok(());
         }
-        // SAFETY: an engine keeps its epoll open, and never replaces it.
-        #[allow(unsafe_code)]
-        let epoll = unsafe { AsyncFd::register_with_interest(self.clone(), Interest::READABLE) }?;
+        // It is sound, since an engine keeps its epoll open and never replaces it.
+        #[allow(deprecated, reason = "its successor would make applications update tokio")]
+        let epoll = AsyncFd::with_interest(self.clone(), Interest::READABLE)?;
         let (mut alarm, mut set_for) = (pin!(tokio::time::sleep(Duration::ZERO)), None);
         // A forked child must not touch its parent's connections.
         while !self.process.is_ancestor()
