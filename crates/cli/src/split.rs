@@ -10,8 +10,8 @@ use leasehold_proto::{Command, Cut, Key, MAX_SHARDS, SLOTS, slot};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-/// A refusal stands once nothing has been under way for this long. A replica that has just been born or moved is not current at once.
-const SETTLING: Duration = Duration::from_secs(3);
+/// A refusal stands once nothing has been under way for this long. A new or busy replica is not always current.
+const SETTLING: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("cut").required(true)))]

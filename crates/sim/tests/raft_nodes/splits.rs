@@ -165,6 +165,18 @@ fn a_split_that_cannot_be_done_is_refused_with_its_reason() {
     assert_eq!(unfinished, "this release cannot split shards");
 }
 
+#[test]
+fn a_stall_that_is_over_is_no_reason_to_refuse() {
+    let mut cluster = loaded(3);
+    cluster.host(3).log_stalled = true;
+    assert!(cluster.put(1, "more"));
+    cluster.pass(1_500);
+    cluster.host(3).log_stalled = false;
+    cluster.pass(300);
+    plan(&mut cluster, 2);
+    await_end(&mut cluster, 1, 2);
+}
+
 /// Runs `fault` at each moment from a little before the birth until the parents have dropped the child's rows.
 fn at_every_step(fault: impl Fn(&mut Cluster)) {
     let mut rehearsal = loaded(4);

@@ -34,9 +34,10 @@ impl Consensus {
         is_settled.then(|| Founders { leader: io.id, voters: voters.clone(), epoch: io.map.epoch, incarnations })
     }
 
-    /// Whether it would bear a child at once.
+    /// Whether it would bear a child soon. That is less than being fit to lead, which a busy node often is not.
     pub fn could_found(&self, io: &Io) -> bool {
-        self.is_fit(io) && self.is_current(io.now)
+        let is_member = self.recovery.is_proven() && !io.leaving && self.members().voters.contains(&io.id);
+        is_member && !self.is_behind() && !self.is_stalled(io) && self.is_current(io.now)
     }
 
     /// Whether this disk is sure to have all that was written to it since the founders were chosen.

@@ -265,7 +265,7 @@ impl Consensus {
         self.execution.applied.map_or(0, |_| io.now - self.execution.progress_at)
     }
 
-    fn is_stalled(&self, io: &Io) -> bool {
+    pub(super) fn is_stalled(&self, io: &Io) -> bool {
         // A leader that has yet to serve has nothing to lose, so it gets no more patience than a candidate.
         let store_limit = if self.execution.starting { STALL / 2 } else { STALL };
         self.store_delay(io) > store_limit + slack(io) || io.wal.delay(io.now) > STALL + slack(io)
