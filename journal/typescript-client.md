@@ -26,3 +26,16 @@ None of these alternatives was built, so they have no numbers.
 
 `KeepAlive` is left out. Python needs it because each message costs turns at the GIL. Its other uses, slow links and cuts that
 lose packets, apply here too, and `docs/typescript.md` states the weaker promise.
+
+## What was measured
+
+`examples/rate.ts` with 128 buyers made 2,458 and 3,205 checkouts a second in two runs of 8 s, at 438 and 379 µs of the process's CPU
+each. The cluster was a debug build, and the machine's load was 85 on 32 cores, so the rate says little. The profile is flat: the
+collector has 8%, and the stack trace that `grpc-js` takes for each stream 4%. Nothing has been tuned.
+
+For 42 s, 64 buyers ran checkouts and holds on skewed keys, three in ten under a signal of up to 60 ms, while two gateways were killed,
+paused and stopped in turn. All 10,596 that succeeded were stored and watched once, none of the 1,310 that were cancelled was, and no lock was left.
+
+Ten bugs were planted in the client by a script, and the first tests missed three. Two hid behind the speed of loopback: the answer or the `ended` came
+in the same turn of the loop as the wrong conclusion. Those tests now hold the gateway's messages back in a proxy. The third, a rerun after a
+detach, had no test.

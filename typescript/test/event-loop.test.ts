@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import * as lh from "leasehold";
-import { fresh, open, startCluster, timeoutMs } from "./support.js";
+import { fresh, open, Proxy, startCluster, timeoutMs } from "./support.js";
 
 const { db, gateway } = await startCluster();
 const block = (ms: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
@@ -25,11 +25,13 @@ test("a loop that is blocked for a lease loses its locks, and knows at once", as
 });
 
 test("a loop that is blocked for longer than the timeout does not blame the gateway", async (t) => {
-  const [k, own] = [fresh(), open(t, gateway, { timeoutMs, leaseMs: 60_000 })];
-  await own.transaction(async (txn) => {
+  const [k, way] = [fresh(), await Proxy.to(t, gateway)];
+  await open(t, way.address, { timeoutMs, leaseMs: 60_000 }).transaction(async (txn) => {
     await txn.lock([k]);
+    way.loseAnswers();
     const locking = txn.lock([`${k}more`]);
     block(timeoutMs + 500);
+    setTimeout(() => way.passAnswers(), 300);
     await locking;
     assert.equal(txn.leaseLost, false);
     txn.put(k, "ann");

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as lh from "leasehold";
 import { eventually, fresh, open, Proxy, startCluster, timeoutMs, twoGateways } from "./support.js";
 
@@ -53,7 +54,10 @@ describe("faults", { concurrency: true }, () => {
   test("a first call is not refused by the copy that it left behind", async (t) => {
     const [k, { db, way }] = [fresh(), await twoGateways(t, endpoints)];
     way.loseAnswers();
-    await db.transaction((txn) => txn.lock([k], { waitMs: 0 }).then(() => txn.put(k, "ann")), { leaseMs });
+    const buying = db.transaction((txn) => txn.lock([k], { waitMs: 0 }).then(() => txn.put(k, "ann")), { leaseMs });
+    await eventually(async () => (await direct.held({ prefix: k })).length > 0 || (await read(k)));
+    way.cut();
+    await buying;
     assert.equal(await read(k), "ann");
   });
 
@@ -113,6 +117,22 @@ describe("faults", { concurrency: true }, () => {
     };
     await assert.rejects(db.transaction(work, { leaseMs: 3000 }), lh.RolledBack);
     assert.equal(await read(k), "bob");
+  });
+
+  test("a ping that comes late does not prove the lease", async (t) => {
+    const [k, { db, way }] = [fresh(), await throughProxy(t)];
+    const work = async (txn: lh.Transaction) => {
+      await txn.lock([k]);
+      way.loseAnswers();
+      await sleep(2000);
+      const deliver = way.takeAnswers();
+      await direct.transaction((bob) => bob.lock([k]));
+      deliver();
+      await sleep(300);
+      assert.equal(txn.leaseLost, true);
+      await txn.rollback();
+    };
+    await db.transaction(work, { leaseMs: 4000 });
   });
 
   test("a rollback that is cut off goes another way", async (t) => {

@@ -20,6 +20,11 @@ const BINARY = process.env.LEASEHOLD_BINARY ?? assert.fail("set LEASEHOLD_BINARY
 export const timeoutMs = 6000;
 export const folder = mkdtempSync(join(tmpdir(), "leasehold-"));
 
+// A file that times out is sent SIGTERM, and must not leave its servers behind.
+const children: ChildProcess[] = [];
+process.on("SIGTERM", () => process.exit(1));
+process.on("exit", () => children.forEach((child) => child.kill()));
+
 /** A key, or a prefix, that no other test uses. */
 export const fresh = (): string => `${randomUUID()}/`;
 export const texts = (values: (Buffer | null)[]): (string | null)[] => values.map((value) => value?.toString() ?? null);
@@ -39,6 +44,7 @@ export async function cli(...words: string[]): Promise<string> {
 /** Starts a program that prints where it listens. */
 export async function serve(t: TestContext, words: string[], program = BINARY, env = {}): Promise<Server> {
   const child = spawn(program, words, { stdio: ["ignore", "pipe", "ignore"], env: { ...process.env, ...env } });
+  children.push(child);
   t.after(() => child.kill("SIGKILL"));
   for await (const line of createInterface(child.stdout)) {
     return { child, address: line.replace(/^Listening on (.*)\.$/, "$1") };
@@ -60,7 +66,7 @@ export function open(t: TestContext, gateways: string | string[], options?: Clie
 export async function startCluster(): Promise<{ db: Client; gateway: string; endpoints: string }> {
   const up = spawn(BINARY, ["up", "--dir", join(folder, "up"), "--shards", "4", "--port", "0"], { stdio: "ignore" });
   const ended = once(up, "exit");
-  process.on("exit", () => up.kill());
+  children.push(up);
   let manifest: { gateway?: { address: string }; nodes?: { address: string }[] } = {};
   await eventually(() => {
     assert.equal(up.exitCode, null);
@@ -114,6 +120,17 @@ export class Proxy {
   /** The present connections lose the gateway's messages. */
   loseAnswers(): void {
     for (const [near, far] of this.#pairs) far.unpipe(near);
+  }
+
+  /** Undoes `loseAnswers`, as TCP does by resending. */
+  passAnswers(): void {
+    for (const [near, far] of this.#pairs) far.pipe(near);
+  }
+
+  /** Takes the answers that have been held up so far, and gives a function that delivers them. */
+  takeAnswers(): () => void {
+    const taken = this.#pairs.map(([near, far]) => [near, far.read() as Buffer | null] as const);
+    return () => taken.forEach(([near, bytes]) => near.write(bytes ?? ""));
   }
 
   cut(): void {

@@ -188,6 +188,17 @@ describe("transactions", { concurrency: true }, () => {
     assert.equal(attempts, 2);
   });
 
+  test("run leaves a hold that it has detached", async () => {
+    let handle = "";
+    const detached = db.run(async (txn) => {
+      await txn.lock([fresh()]);
+      handle = await txn.detach(60_000);
+      throw new lh.Unavailable("a later call failed", { transient: true });
+    });
+    await assert.rejects(detached, { message: "a later call failed", transient: false });
+    await db.resume(handle);
+  });
+
   test("outcomes follow the transaction, and a failed commit cannot be swallowed", async () => {
     const k = fresh();
     const settled = db.transaction(async (txn) => {

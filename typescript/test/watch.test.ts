@@ -94,6 +94,7 @@ describe("watches", { concurrency: true }, () => {
     await sleep(1500);
     await watch.close();
     assert.equal((await waiting).done, true);
+    await db.put(prefix, "4");
     assert.equal(await next(await db.watch(options)), "2");
   });
 
