@@ -3,7 +3,7 @@
 mod cli_support;
 
 use cli_support::{Site, eventually};
-use leasehold::{Client, Error};
+use leasehold::{Client, Error, Key, Since, Timestamp, Watch};
 use serde_json::json;
 use std::io::Read;
 use std::process::Stdio;
@@ -104,4 +104,88 @@ fn a_backup_that_spans_splits_has_every_row_once() {
     assert_eq!(cli_support::run(target.command(&["restore", "-"]), &saved).code, 0);
     let rows = target.ok(&["scan"]);
     assert_eq!((rows.lines().count(), rows), (9_000, source.ok(&["scan"])));
+}
+
+/// The first keys of the commits up to `end`.
+async fn watched(watch: &mut Watch, end: Timestamp) -> Vec<Key> {
+    let mut keys = Vec::new();
+    while watch.cursor().complete_through() < end {
+        for committed in watch.next_batch().await.unwrap() {
+            assert_eq!(committed.writes.len(), 3, "{committed:?}");
+            keys.push(committed.writes[0].0.clone());
+        }
+    }
+    keys
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watches_have_each_commit_once_and_whole_while_shards_split() {
+    let site = Site::start(1, 2);
+    let connect = async || Client::connect(site.cluster.endpoints()).await.unwrap();
+    let (db, reader, idle) = (connect().await, connect().await, connect().await);
+    let (start, stop) = (db.timestamp().await.unwrap(), Arc::new(AtomicBool::new(false)));
+    let follow = async |db: &Client, index, parts| db.watch_part(.., start, index, parts).await.unwrap();
+    let (mut behind, mut halves) = (follow(&reader, 0, 1).await, Vec::new());
+    let (tell_end, end) = tokio::sync::watch::channel(None);
+    for index in 0..2 {
+        let (mut watch, end) = (follow(&reader, index, 2).await, end.clone());
+        halves.push(tokio::spawn(async move {
+            let mut keys = Vec::new();
+            while end.borrow().is_none_or(|end| watch.cursor().complete_through() < end) {
+                let next = Timestamp(watch.cursor().complete_through().0 + 1);
+                keys.extend(watched(&mut watch, next).await);
+            }
+            keys
+        }));
+    }
+    let (writer, stopped) = (db.clone(), stop.clone());
+    let writing = tokio::spawn(async move {
+        let mut written = Vec::new();
+        while !stopped.load(Relaxed) {
+            let keys = ["a", "b", "c"].map(|row| format!("{:06}/{row}", written.len()));
+            let mut txn = writer.begin().await.unwrap();
+            txn.lock(&keys).await.unwrap();
+            keys.iter().for_each(|key| txn.put(key, "sold"));
+            txn.commit().await.unwrap();
+            written.push(Key::from(keys[0].clone()));
+        }
+        written
+    });
+    site.ok(&["split", "--to", "5"]);
+    stop.store(true, Relaxed);
+    let (written, end) = (writing.await.unwrap(), db.timestamp().await.unwrap());
+    tell_end.send_replace(Some(end));
+
+    assert_eq!(watched(&mut behind, end).await, written);
+    let (mut in_halves, mut in_fifths) = (Vec::new(), Vec::new());
+    for half in halves {
+        in_halves.extend(half.await.unwrap());
+    }
+    // This client has heard of only two shards.
+    for index in 0..5 {
+        in_fifths.extend(watched(&mut follow(&idle, index, 5).await, end).await);
+    }
+    for mut keys in [in_halves, in_fifths] {
+        keys.sort();
+        assert_eq!(keys, written);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watch_that_opens_with_an_old_map_has_every_commit_that_follows() {
+    let site = Site::start(1, 1);
+    let mut clients = Vec::new();
+    for _ in 0..8 {
+        clients.push(Client::connect(site.cluster.endpoints()).await.unwrap());
+    }
+    site.ok(&["split", "--to", "2"]);
+    let db = Client::connect(site.cluster.endpoints()).await.unwrap();
+    for (round, idle) in clients.iter().enumerate() {
+        let (keys, mut txn) = (["a", "b", "c"].map(|row| format!("{round}/{row}")), db.begin().await.unwrap());
+        txn.lock(&keys).await.unwrap();
+        keys.iter().for_each(|key| txn.put(key, "sold"));
+        let mut watch = idle.watch(.., Since::Now).await.unwrap();
+        let at = txn.commit().await.unwrap();
+        assert_eq!(watched(&mut watch, at).await, [&keys[0]]);
+    }
 }

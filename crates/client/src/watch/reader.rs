@@ -119,8 +119,17 @@ impl Reader {
         }
     }
 
-    /// Makes one round of calls, or goes on with the one that is under way.
+    /// Makes one round of calls, or goes on with the one that is under way. One that meets a split is made again, so every
+    /// shard has served its call.
     pub async fn call_shards(&mut self) -> Result<()> {
+        self.call_once().await?;
+        while self.feed.is_stale() {
+            self.call_once().await?;
+        }
+        Ok(())
+    }
+
+    async fn call_once(&mut self) -> Result<()> {
         if self.calls.is_empty() {
             if self.feed.is_stale() {
                 self.feed.follow(&self.client.map());
