@@ -57,6 +57,9 @@ list the parent's half for the whole. `Client::call_leader` names the layout bef
 **The feed begins its batch again.** On `Moved` it forgets all that has been listed, adds the child at its cursor, and asks again. It changes layout only between rounds, since a
 late answer would name shards under the old one. A child belongs to its parent's part, so a consumer needs to hear only of the splits that it meets.
 
+**Two bugs that only the real client had.** A watch from now makes one round of calls before it returns, so that no later commit lands behind its cursor. The first version took
+a `Moved` for an answer there, and a client with an old map missed the next commit. Such a round is now made again. That client also refused to watch in more parts than it knew of shards, and now looks the last one up first.
+
 ## What the plain checkout pays
 
 No message, log entry or allocation. Each notice costs a match and two comparisons, and each call a comparison. A resume hashes the hold's keys once more.

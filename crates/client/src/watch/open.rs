@@ -5,7 +5,8 @@ use super::{Consumer, Watch, WatchMemory};
 use crate::driver::micros;
 use crate::{Client, Cursor, Error, Range, Result, Timestamp};
 use leasehold_coordinator::Subscription;
-use leasehold_proto::{DEFAULT_KEEP_MS, META, Ranges, Subscriber, limits};
+use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, META, Ranges, Request, Subscriber, limits};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -137,7 +138,8 @@ impl Client {
     }
 
     pub async fn watch_with(&self, range: impl Into<Range>, options: WatchOptions) -> Result<Watch> {
-        let (map, who) = (self.map(), options.subscriber(self, range.into()));
+        let who = options.subscriber(self, range.into());
+        let map = self.map_for(&who).await?;
         let from = match options.since {
             None if who.named => None,
             None | Some(Since::Now) => Some(Cursor::after(map.cluster, self.timestamp().await?)),
@@ -173,6 +175,18 @@ impl Client {
         Ok(watch)
     }
 
+    /// There may be a part for each shard, also for those that this client has yet to hear of.
+    async fn map_for(&self, who: &Subscriber) -> Result<Arc<ClusterMap>> {
+        let (_, parts) = who.part;
+        if parts > self.map().layout {
+            match self.call_leader(parts - 1, Request::Probe).await {
+                Ok(_) | Err(Error::Invalid(_)) => self.pool().gather_maps(),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(self.map())
+    }
+
     /// Acknowledges for a watch that may run elsewhere, and has a name or else an `id`. It has had no commit between
     /// `quiet_since` and `cursor`. Says how soon to do so again.
     #[doc(hidden)]
@@ -187,7 +201,7 @@ impl Client {
         self.before_refusing(Some(cursor.cluster)).await?;
         let who = options.subscriber(self, range);
         let who = Subscriber { name: id.map_or(who.name, |id| format!("watch-{id:016x}")), ..who };
-        let mut subscription = Subscription::new(&self.map(), who, quiet_since, 0)?;
+        let mut subscription = Subscription::new(&*self.map_for(&who).await?, who, quiet_since, 0)?;
         subscription.handled(cursor, None)?;
         let period = subscription.period();
         // One without a name needs no bookmark while it is current. No timestamp is older than its distance from a new one.
