@@ -30,6 +30,9 @@ The model lets a receipt raise the floor of a disk that is behind it. Here such 
 
 The replica first gives the third voter 0.5 s to answer. A start that only one peer has recorded is the weaker kind, so it should be rare.
 
+The receipt first went to the leader. If that had died in the last 0.3 s, the replica still followed it, and the receipt was lost: 4 of 12 shards stayed down.
+Trying the other peer afterwards would risk two holders. So the replica now asks the leader, after 0.1 s the other too, and chooses the first that answers. That costs one round trip.
+
 The marker is voided by writing a position of zero, and not by deleting its file. That write already must not leave an older marker behind, and the file also holds the node's lock.
 
 ## Measured

@@ -14,9 +14,13 @@ use super::incarnation::Incarnation;
 use crate::node::io::Io;
 use crate::node::record::LogEnd;
 use crate::node::transport::message::Body;
+use crate::timing::MS;
 use leasehold_proto::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// How long only the leader is asked to hold a receipt. Its log is the newest, so it helps most after the boot.
+const LEADER_FIRST: u64 = 100 * MS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) struct Receipt {
@@ -35,10 +39,12 @@ struct Held {
 }
 
 struct Given {
-    to: NodeId,
-    receipt: Receipt,
-    /// The WAL write with all that it says.
+    /// The holder and what it gets, once a peer has answered.
+    to: Option<(NodeId, Receipt)>,
+    /// The WAL write with the replica's last term and entry.
     write: u64,
+    /// The leader that it followed, and until when nobody else is asked.
+    first: Option<(NodeId, u64)>,
     is_kept: bool,
 }
 
@@ -46,8 +52,6 @@ struct Given {
 pub(super) struct Receipts {
     held: BTreeMap<NodeId, Held>,
     given: Option<Given>,
-    /// The peer whose message came last.
-    pub last_heard: NodeId,
 }
 
 impl Receipts {
@@ -70,16 +74,26 @@ impl Consensus {
 
     /// Its machine is shutting down. If it can give a receipt, it takes no further part.
     pub fn give_receipt(&mut self, io: &mut Io) {
-        let to = self.leader().filter(|&leader| leader != io.id).unwrap_or(self.receipts.last_heard);
-        if self.receipts.has_given() || !self.is_settled_with(to) {
+        if self.receipts.has_given() || !self.is_settled_with(io.id) {
             return;
         }
+        let first = self.leader().filter(|&leader| leader != io.id).map(|leader| (leader, io.now + LEADER_FIRST));
         io.disk.void_marker((io.map.cluster, io.id));
         self.resign(io, "its machine is shutting down");
         self.become_follower(io, self.term(), 0);
-        let (write, holder) = (self.persist(io), self.incarnations.of(to));
+        self.receipts.given = Some(Given { to: None, write: self.persist(io), first, is_kept: false });
+        self.tick_receipt(io);
+    }
+
+    /// The holder is the first proven peer that answers. The last known leader may have just died.
+    pub(super) fn offer_receipt(&mut self, io: &Io, peer: NodeId) {
+        let holder = self.incarnations.of(peer);
         let receipt = Receipt { term: self.term(), log: self.log_end(), members: self.members().index, holder };
-        self.receipts.given = Some(Given { to, receipt, write, is_kept: false });
+        let is_settled = self.is_settled_with(peer);
+        if let Some(given) = self.receipts.given.as_mut().filter(|given| is_settled && given.to.is_none()) {
+            given.to = Some((peer, receipt));
+            self.tick_receipt(io);
+        }
     }
 
     pub fn awaits_holder(&self) -> bool {
@@ -87,11 +101,18 @@ impl Consensus {
     }
 
     pub(super) fn tick_receipt(&mut self, io: &Io) {
-        if let Some(Given { to, receipt, write, is_kept: false }) = self.receipts.given
-            && io.wal.is_synced(write)
-            && self.recovery.is_proven()
-        {
-            self.send(to, Body::Receipt(Box::new(receipt)));
+        let Some(Given { to, write, first, is_kept: false }) = self.receipts.given else { return };
+        match to {
+            _ if !self.recovery.is_proven() => {}
+            None => {
+                let is_asked =
+                    |&id: &NodeId| id != io.id && first.is_none_or(|(leader, until)| id == leader || io.now >= until);
+                for peer in self.members().voters.clone().into_iter().filter(is_asked) {
+                    self.send(peer, Body::AskReport { nonce: 0 });
+                }
+            }
+            Some((to, receipt)) if io.wal.is_synced(write) => self.send(to, Body::Receipt(Box::new(receipt))),
+            Some(_) => {}
         }
     }
 

@@ -327,7 +327,6 @@ impl Consensus {
     /// Returns whether to act on the message.
     pub fn hear_incarnations(&mut self, io: &mut Io, from: NodeId, gossip: &Known, body: &Body) -> bool {
         let News { restarted, superseded, fenced } = self.incarnations.hear(&io.wal, from, gossip);
-        self.receipts.last_heard = from;
         restarted.into_iter().for_each(|id| self.forget_peer(io, id));
         if superseded {
             self.start_over(io);
@@ -379,6 +378,10 @@ impl Consensus {
 
     /// Reports only what is durable, since the asker will wait for a log that new.
     pub(super) fn report(&mut self, io: &mut Io, to: NodeId, nonce: u64) {
+        if self.receipts.has_given() {
+            // It is about to stop, so it must not be chosen to hold a receipt.
+            return;
+        }
         let (write, term) = (self.persist(io), self.term());
         let Membership { current: mut members, proposed, .. } = self.members.clone();
         let Recovery { state: disk, gave_up, floor, .. } = self.recovery;
@@ -394,6 +397,9 @@ impl Consensus {
     }
 
     pub(super) fn hear_report(&mut self, io: &mut Io, from: NodeId, nonce: u64, report: Report) {
+        if self.receipts.has_given() && report.disk == RecoveryState::Proven {
+            self.offer_receipt(io, from);
+        }
         if self.recovery.hear(from, nonce, report) {
             self.try_to_rejoin(io);
         }
