@@ -55,8 +55,12 @@ class Cluster:
 
     def locks(self, prefix: str) -> list[dict[str, object]]:
         direct = os.environ | {"LEASEHOLD_ROUTES": ""}
-        output = subprocess.check_output([BINARY, "locks", prefix, "--json", "--endpoints", self.endpoints], env=direct)
-        return list(json.loads(output)["locks"])
+        command = [BINARY, "locks", prefix, "--json", "--endpoints", self.endpoints]
+        deadline = time.monotonic() + 20
+        # The command does not wait for a shard that is electing a leader.
+        while (done := subprocess.run(command, env=direct, capture_output=True, check=False)).returncode != 0:
+            assert b"did not answer" in done.stderr and time.monotonic() < deadline, done.stderr
+        return list(json.loads(done.stdout)["locks"])
 
 
 class Gateway:
