@@ -239,6 +239,8 @@ impl Node {
             {
                 let write = self.io.wal.add(Change::Remove(group));
                 self.orphans.extend(replica.close(&mut self.io).into_iter().map(|store| (write, store)));
+                // Nothing corrects its lease clock now. If it came back ahead, it would take the group's with it.
+                self.io.disk.set_lease_clock((self.io.map.cluster, self.io.id), group, Default::default());
                 self.io.tell(group, "the replica has moved to another node");
             }
         }
