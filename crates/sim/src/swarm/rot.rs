@@ -19,22 +19,13 @@ impl Run {
         let key = pick(&mut self.world.rng, &self.mix.keys);
         let shard = self.world.newest_map().shard_of(&key);
         let replicas = self.world.newest_map().replicas(shard).to_vec();
-        if self.has_copies_to_spare(shard, &replicas) {
+        let good_disks = replicas.iter().filter(|&&node| !self.world.is_bad(node)).count();
+        if good_disks >= 2 && self.mislaid.is_none() {
             for _ in 0..=self.within(5) {
                 let (node, range) = (pick(&mut self.world.rng, &replicas), self.range_near(&key));
                 self.damage(node, shard, range);
             }
         }
-    }
-
-    /// Whether two or more disks are good, and any of them could bring the others up to date from its log.
-    fn has_copies_to_spare(&self, shard: GroupId, replicas: &[NodeId]) -> bool {
-        let replica = |&node: &NodeId| self.world.status(node)?.replicas.into_iter().find(|it| it.group == shard);
-        let good: Option<Vec<_>> = replicas.iter().filter(|&&node| !self.world.is_bad(node)).map(replica).collect();
-        good.filter(|good| good.len() >= 2 && self.mislaid.is_none()).is_some_and(|good| {
-            good.iter()
-                .all(|it| it.waiting.is_none() && good.iter().all(|other| other.first_index <= it.last_index + 1))
-        })
     }
 
     fn range_near(&mut self, key: &Key) -> Hole {
@@ -65,21 +56,28 @@ impl Run {
         self.world.medium(node).damage_range(shard, Rot { range, spared, found_at });
     }
 
-    /// The only sound copy of a range can end up on a replica that is too old to catch up: if the others are damaged or rebuilt
-    /// while it is away, and a rebuilt one leads. The cluster then needs an operator, but must still give no wrong answer.
+    /// The only sound copy of a range can be on a replica that no log reaches, if the others find the damage after they have
+    /// trimmed theirs. That shard then needs an operator, but must still give no wrong answer.
     pub(super) fn excuse_lost_ranges(&mut self) {
-        if self.world.findings.tally.get("holes left by an old store") > 0 && self.has_rot() {
+        let rotten = self.rotten_shards();
+        if !rotten.is_empty() && rotten.iter().all(|shard| self.world.history.stranded.contains(shard)) {
             let findings = &mut self.world.findings;
             findings.tally.count("runs that lost a range to an old store");
             findings.violations.retain(|it| !matches!(it.promise, Promise::Recovery | Promise::Service));
         }
     }
 
-    /// In a store that the map has.
     pub(super) fn has_rot(&self) -> bool {
-        let map = self.world.newest_map();
-        let is_damaged =
-            |node| self.world.medium(node).damaged_ranges().any(|(it, _)| map.replicas(it).contains(&node));
-        self.world.nodes().any(is_damaged)
+        !self.rotten_shards().is_empty()
+    }
+
+    /// Those with damage in a store that the map has.
+    fn rotten_shards(&self) -> Vec<GroupId> {
+        let (map, mut shards) = (self.world.newest_map(), Vec::new());
+        for node in self.world.nodes() {
+            let medium = self.world.medium(node);
+            shards.extend(medium.damaged_ranges().map(|(it, _)| it).filter(|&it| map.replicas(it).contains(&node)));
+        }
+        shards
     }
 }

@@ -200,6 +200,17 @@ impl World {
         self.wake(Host::Node(id), deadline.max(now + 20));
     }
 
+    /// A replica says that no log can bring it up to date. That counts only if the others' logs bear it out.
+    fn witness_stranded(&mut self, id: NodeId, group: GroupId) {
+        let replica = |node| self.status(node)?.replicas.into_iter().find(|it| it.group == group);
+        let Some(own) = replica(id) else { return };
+        let others = Vec::from_iter(self.nodes().filter(|&node| node != id).filter_map(replica));
+        let needed = others.iter().map(|it| it.first_index - 1).max().unwrap_or(0);
+        if !others.iter().any(|it| it.first_index <= own.committed + 1 && it.committed >= needed) {
+            self.history.stranded.push(group);
+        }
+    }
+
     fn send_outputs(&mut self, id: NodeId, outputs: Outputs) {
         let host = Host::Node(id);
         for event in outputs.events {
@@ -216,8 +227,8 @@ impl World {
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
                 node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
-                node::Event::Replica { ref what, .. } if what.contains("too far behind to supply") => {
-                    self.findings.tally.count("holes left by an old store")
+                node::Event::Replica { group, ref what } if what.contains("no replica has the log") => {
+                    self.witness_stranded(id, group)
                 }
                 node::Event::Superseded { group } => self.superseded(id, group),
                 node::Event::Map { .. } => {

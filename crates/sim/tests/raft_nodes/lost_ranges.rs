@@ -244,3 +244,58 @@ fn the_many_small_holes_that_one_peer_leaves_are_fetched_together_from_the_other
     let took = cluster.wait_for(5_000, |cluster| integrity(cluster, 1).found > 0 && integrity(cluster, 1).holes == 0);
     assert!(took < 200 && (0..100).all(|row| is_sound(&mut cluster, 1, &key(row))), "it took {took} ms");
 }
+
+/// Node 3 is down, lacks `missed` commits, and has the only sound copy of a verdict. Node 1 has been rebuilt from node 2 and
+/// leads, so only node 2 has the log that node 3 needs. Returns the commit that the verdict is of.
+fn with_a_rebuilt_leader(seed: u64, missed: usize) -> (Cluster, Request) {
+    let mut cluster = selling(seed, 10);
+    let start_ts = now(&mut cluster);
+    let Request::Commit(commit) = cluster.writing("order") else { unreachable!() };
+    let (txn, commit) = (commit.txn.id, Request::Commit(Commit { start_ts, ..commit }));
+    assert!(matches!(ask(&mut cluster, SHARD, commit.clone()), Some(Response::Decided(Verdict::Committed(_)))));
+    cluster.pass(100);
+    cluster.kill(3);
+    (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_key(SHARD, Space::Verdicts, &verdict_key(txn)));
+    scrub(&mut cluster, &[1, 2]);
+    (10..10 + missed).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster.host(1).disk.medium().damage_store(SHARD);
+    cluster.wait_for(10_000, |cluster| {
+        cluster.said("shard 0: installed a snapshot") == 1 && cluster.leader(SHARD) == Some(2)
+    });
+    cluster.pass(1_000);
+    cluster.node(2).transfer_leaders();
+    cluster.wait_for(5_000, |cluster| cluster.leader(SHARD) == Some(1));
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.pass(1_000);
+    assert_eq!(cluster.leader(SHARD), Some(1));
+    (cluster, commit)
+}
+
+fn assert_mended(cluster: &mut Cluster, commit: Request) {
+    cluster.wait_for(5_000, agree);
+    assert!(matches!(ask(cluster, SHARD, commit), Some(Response::Decided(Verdict::Committed(_)))));
+    assert_eq!(cluster.said("shard 0: installed a snapshot"), 1);
+}
+
+#[test]
+fn a_replica_that_can_fill_a_rebuilt_leaders_hole_catches_up_from_a_peers_log() {
+    for missed in [1, 600] {
+        let (mut cluster, commit) = with_a_rebuilt_leader(12, missed);
+        cluster.start(3);
+        assert_mended(&mut cluster, commit);
+    }
+}
+
+#[test]
+fn a_store_is_kept_while_the_only_log_that_reaches_it_is_away() {
+    let (mut cluster, commit) = with_a_rebuilt_leader(13, 1);
+    cluster.kill(2);
+    cluster.start(3);
+    cluster.pass(10_000);
+    let said = cluster.replica(1, SHARD).unwrap().damage.unwrap();
+    assert!(said.contains("node 2 does not answer"), "{said}");
+    cluster.start(2);
+    assert_mended(&mut cluster, commit);
+}

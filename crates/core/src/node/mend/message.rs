@@ -1,5 +1,6 @@
-//! What replicas say to each other to mend holes. None of it depends on a term, or on who leads.
+//! What replicas say to each other to mend holes.
 
+use crate::node::disk::Entry;
 use crate::node::holes::Batch;
 use crate::node::raft::Consensus;
 use crate::node::record::LogEnd;
@@ -14,6 +15,8 @@ pub enum Message {
     /// Asks for a report, and keeps the sender's fetch alive.
     Probe {
         fetching: Option<u64>,
+        /// From a leader with holes whose log is too short for this peer: the entry before its first.
+        goal: Option<LogEnd>,
     },
     Report(Report),
     /// Asks for the piece of this number.
@@ -21,6 +24,16 @@ pub enum Message {
     Piece(Piece),
     /// The fetch of this id cannot go on.
     Refused(u64),
+    /// Asks for the entries up to `goal` that a log with these ends of terms lacks.
+    Borrow {
+        goal: LogEnd,
+        has: Vec<LogEnd>,
+    },
+    /// The first of them, and the entry before. `None` if the sender does not have them all.
+    Loan {
+        goal: LogEnd,
+        loan: Option<(LogEnd, Vec<Entry>)>,
+    },
 }
 
 impl Message {
@@ -35,10 +48,20 @@ pub struct Report {
     pub applied: Option<u64>,
     /// Its log ends before its leader's begins.
     pub is_behind: bool,
+    pub prospect: Prospect,
     /// Changes when its store can read more than before.
     pub edition: u64,
     /// It has scrubbed its store since this move began, and needs nothing from the replica that leaves.
     pub cleared: Option<Move>,
+}
+
+/// Whether a peer's log can bring a replica up to date, if its leader's cannot.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Prospect {
+    Open,
+    /// Only if this silent peer comes back.
+    Awaits(NodeId),
+    Stranded,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@
 
 mod fetch;
 mod message;
+mod old_log;
 mod operator;
 mod peers;
 mod source;
@@ -25,7 +26,8 @@ use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part, StoreError};
 use fetch::{End, Fetch};
 use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId};
-use message::Report;
+use message::{Prospect, Report};
+use old_log::{Borrower, Lender};
 use peers::{Choice, PROBE, Peers};
 use source::Source;
 use std::task::Poll;
@@ -52,6 +54,8 @@ pub(super) struct Mender {
     /// The last fetch got only a part of its range.
     has_large_hole: bool,
     source: Source,
+    borrower: Option<Borrower>,
+    lender: Lender,
     /// The move for which it has begun to scrub.
     scrubs_for: Option<Move>,
     /// The move that may let its old replica go.
@@ -88,14 +92,18 @@ impl Mender {
         raft.is_leader() && move_of(io, raft).is_some_and(|under_way| self.releases != Some(under_way))
     }
 
-    pub fn receive(&mut self, io: &Io, raft: &mut Consensus, exec: &Executor, from: NodeId, message: Message) {
+    pub fn receive(&mut self, io: &mut Io, raft: &mut Consensus, exec: &Executor, from: NodeId, message: Message) {
         let fetch = self.fetch.as_mut().filter(|fetch| fetch.from == from);
         match message {
-            Message::Probe { fetching } => {
+            Message::Probe { fetching, goal } => {
+                if raft.leader() == Some(from) {
+                    Borrower::hear_leader(&mut self.borrower, io, raft, goal.filter(|_| exec.opened().is_some()));
+                }
+                let prospect = self.borrower.as_ref().map_or(Prospect::Open, |it| it.prospect(io, raft));
                 self.source.hear_probe(io.now, from, fetching);
                 let (applied, edition) = (exec.execution().applied, self.edition);
                 let cleared = exec.opened().and_then(|state| self.cleared(raft, state));
-                Message::Report(Report { applied, is_behind: raft.is_behind(), edition, cleared }).send(raft, from);
+                Message::Report(Report { applied, is_behind: raft.is_behind(), prospect, edition, cleared }).send(raft, from);
             }
             Message::Report(report) => {
                 self.peers.hear(io.now, raft, from, report);
@@ -105,6 +113,8 @@ impl Mender {
             Message::Fetch(ask, number) => self.source.hear_fetch(io.now, raft, from, ask, number),
             Message::Piece(piece) => _ = fetch.map(|fetch| fetch.hear_piece(piece)),
             Message::Refused(id) => _ = fetch.map(|fetch| fetch.hear_refusal(id)),
+            Message::Borrow { goal, has } => self.lender.hear_borrow(from, goal, has),
+            Message::Loan { goal, loan } => _ = self.borrower.as_mut().map(|it| it.hear_loan(io, raft, from, goal, loan)),
         }
     }
 
@@ -115,6 +125,7 @@ impl Mender {
             *self =
                 Mender { store, edition: io.start ^ io.now, mended: self.mended, is_due: true, ..Mender::default() };
         }
+        self.lender.poll(io, raft);
         let Some(state) = exec.state() else { return };
         if !state.erased.is_empty() {
             self.erased.add(&state.erased.drain(..).collect());
@@ -164,7 +175,7 @@ impl Mender {
             self.peers = Peers::default();
             false
         } else {
-            self.peers.probe(io, raft, self.fetch.as_ref().map(|fetch| fetch.ask.id))
+            self.peers.probe(io, raft, self.fetch.as_ref().map(|fetch| fetch.ask.id), !self.holes.is_empty())
         };
         self.watch_move(io, raft, state, under_way);
         self.begin_fetch(io, raft, state);
@@ -237,10 +248,6 @@ impl Mender {
                 false
             }
         };
-        if ask.since.is_none() && peer.lacks.iter().any(|lacked| lacked.overlaps(&ask.range)) {
-            let range = DamagedRange::from(&ask.range);
-            io.tell(raft.group, format!("node {from} is too far behind to supply all of {range}"));
-        }
         if is_done {
             peer.failures = 0;
         } else {

@@ -68,8 +68,8 @@ impl Mender {
             let is_whole = named(&self.holes.without(&self.erased)).is_empty();
             return Some(if is_whole { Response::Done } else { Response::Invalid("it is being mended".into()) });
         };
-        if let Some(id) = self.peers.awaited(io, &RangeSet::of(range.clone())) {
-            return Some(Response::Invalid(away(id)));
+        if let Some(why) = self.wait_for_peer(io, &RangeSet::of(range.clone())) {
+            return Some(Response::Invalid(why));
         }
         let (mut kept, mut bytes, mut rest) = (Vec::new(), 0, None);
         let scanned = exec.opened()?.store.scan_readable(&range, &mut |key, value| {
@@ -121,12 +121,16 @@ impl Mender {
                  are given up"
             )
         };
-        let more = self.peers.awaited(io, &self.lost).map(away).or(self.peers.with_older_rows(&self.lost).map(older));
+        let more = self.wait_for_peer(io, &self.lost).or(self.peers.with_older_rows(&self.lost).map(older));
         let lost = "a part of its store cannot be read on any replica that answers";
         Some(more.map_or(lost.into(), |more| format!("{lost}; {more}")))
     }
-}
 
-fn away(id: NodeId) -> String {
-    format!("node {id} does not answer, and may have a sound copy: start it, or drain it if it is gone for good")
+    /// Names a silent node with which some of `lost` may come back.
+    fn wait_for_peer(&self, io: &Io, lost: &RangeSet) -> Option<String> {
+        let log = |(id, lender)| (lender, format!("the log that node {id} needs before it can supply its copy"));
+        let copy = self.peers.awaited(io, lost).map(|id| (id, "a sound copy".into()));
+        let (id, what) = copy.or(self.peers.awaiting_log().map(log))?;
+        Some(format!("node {id} does not answer, and may have {what}: start it, or drain it if it is gone for good"))
+    }
 }

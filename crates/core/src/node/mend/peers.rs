@@ -4,7 +4,7 @@
 //!
 //! It knows anything only while it probes them: while it has holes, or leads a move.
 
-use super::message::{Message, Report};
+use super::message::{Message, Prospect, Report};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
 use crate::range_set::RangeSet;
@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 pub const PROBE: u64 = 200 * MS;
 
 /// A peer that has not reported for this long is away, and no call waits for it.
-const AWAY: u64 = 3_000 * MS;
+pub const AWAY: u64 = 3_000 * MS;
 
 /// How long a fetch waits for a piece. It doubles with each failure, so that a slow peer gets its chance.
 const PATIENCE: u64 = 1_000 * MS;
@@ -47,6 +47,16 @@ pub struct Peer {
 impl Peer {
     fn is_away(&self, now: u64) -> bool {
         now >= self.heard_at + AWAY
+    }
+
+    /// `None` unless it has a store that its leader's log cannot bring up to date.
+    fn prospect(&self) -> Option<Prospect> {
+        self.report.filter(|report| self.is_old && report.applied.is_some()).map(|report| report.prospect)
+    }
+
+    /// Whether it may yet catch up from another log, and then have more than it has given.
+    fn may_return(&self) -> bool {
+        self.prospect().is_some_and(|it| it != Prospect::Stranded)
     }
 
     fn forget(&mut self) {
@@ -80,9 +90,13 @@ pub fn is_given_up(io: &Io, id: NodeId) -> bool {
     io.map.node(id).is_none_or(|node| node.draining && io.dead.lock().unwrap().contains(&id))
 }
 
+fn needs_snapshot(raft: &Consensus, id: NodeId) -> bool {
+    raft.followers().iter().any(|it| it.id == id && raft.needs_snapshot(it))
+}
+
 impl Peers {
     /// Returns whether it was time.
-    pub fn probe(&mut self, io: &Io, raft: &mut Consensus, fetching: Option<u64>) -> bool {
+    pub fn probe(&mut self, io: &Io, raft: &mut Consensus, fetching: Option<u64>, has_holes: bool) -> bool {
         if io.now < self.probe_at {
             return false;
         }
@@ -94,14 +108,15 @@ impl Peers {
             if io.now < io.waking_until {
                 peer.heard_at = io.now;
             }
-            Message::Probe { fetching }.send(raft, id);
+            let goal = (has_holes && needs_snapshot(raft, id)).then(|| raft.log().base());
+            Message::Probe { fetching, goal }.send(raft, id);
         }
         true
     }
 
     pub fn hear(&mut self, now: u64, raft: &Consensus, from: NodeId, report: Report) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
-        let is_old = report.is_behind || raft.followers().iter().any(|it| it.id == from && raft.needs_snapshot(it));
+        let is_old = report.is_behind || needs_snapshot(raft, from);
         if is_old != peer.is_old {
             peer.forget();
         }
@@ -158,6 +173,9 @@ impl Peers {
     /// Those of `holes` that no peer which answers can mend.
     pub fn lost(&self, now: u64, holes: &RangeSet) -> RangeSet {
         let answering = self.peers.values().filter(|peer| !peer.is_away(now));
+        if answering.clone().any(|peer| peer.prospect() == Some(Prospect::Open)) {
+            return RangeSet::default();
+        }
         answering.fold(holes.clone(), |lost, peer| lost.without(&peer.may_cover(holes)))
     }
 
@@ -167,6 +185,14 @@ impl Peers {
         away.find(|(_, peer)| !peer.may_cover(holes).is_empty()).map(|(&id, _)| id)
     }
 
+    /// A peer that may have more once it has caught up, and the silent one whose log it needs for that.
+    pub fn awaiting_log(&self) -> Option<(NodeId, NodeId)> {
+        self.peers.iter().find_map(|(&id, peer)| match peer.prospect()? {
+            Prospect::Awaits(lender) => Some((id, lender)),
+            _ => None,
+        })
+    }
+
     /// Whether what some peer lacks may be out of date.
     pub fn have_gained(&self) -> bool {
         self.peers.values().any(|peer| peer.has_gained)
@@ -174,7 +200,7 @@ impl Peers {
 
     /// Whether some peer may have more in `holes` than we do.
     pub fn may_cover(&self, holes: &RangeSet) -> bool {
-        self.peers.values().any(|peer| !peer.may_cover(holes).is_empty())
+        self.peers.values().any(|peer| peer.may_return() || !peer.may_cover(holes).is_empty())
     }
 
     /// A peer whose old store has rows in `holes`.
@@ -185,7 +211,7 @@ impl Peers {
     /// Whether that peer's store may have something in `holes` that ours has not.
     pub fn needs(&self, id: NodeId, holes: &RangeSet) -> bool {
         let has_more = |peer: &Peer| {
-            peer.has_gained || !peer.may_cover(holes).is_empty() || !holes.within(&peer.unproven).is_empty()
+            peer.has_gained || peer.may_return() || !peer.may_cover(holes).is_empty() || !holes.within(&peer.unproven).is_empty()
         };
         !holes.is_empty() && self.peers.get(&id).is_none_or(has_more)
     }

@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::mpsc::{Receiver, TryRecvError};
 
 /// The old entries in one message, unless a single one is larger.
-pub(super) const MESSAGE_BYTES: usize = 128 << 10;
+pub const MESSAGE_BYTES: usize = 128 << 10;
 
 /// The messages of old entries that a follower may have unacknowledged.
 const MESSAGES_IN_FLIGHT: usize = 16;

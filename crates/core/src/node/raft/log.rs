@@ -74,6 +74,20 @@ impl Log {
         Some(LogEnd { term: run.term, index })
     }
 
+    /// The last entry of each term.
+    pub fn run_ends(&self) -> Vec<LogEnd> {
+        let ends = self.terms[1..].iter().map(|next| next.index - 1).chain([self.last]);
+        self.terms.iter().zip(ends).map(|(run, index)| LogEnd { term: run.term, index }).collect()
+    }
+
+    /// The last entry, up to `limit`, that it shares with a log of these [`Log::run_ends`].
+    pub fn last_shared(&self, theirs: &[LogEnd], limit: u64) -> Option<LogEnd> {
+        self.run_ends().into_iter().rev().find_map(|own| {
+            let their = theirs.iter().find(|it| it.term == own.term)?;
+            self.at(own.index.min(their.index).min(limit)).filter(|shared| shared.term == own.term)
+        })
+    }
+
     pub fn first_cached(&self) -> u64 {
         self.last + 1 - self.cache.len() as u64
     }
@@ -181,6 +195,20 @@ impl raft::Storage for Log {
 mod tests {
     use super::*;
     use raft::Storage;
+
+    #[test]
+    fn two_logs_share_the_entries_before_they_diverge() {
+        let log = |terms: &[(u64, u64)], last| {
+            Log::new(terms.iter().map(|&(term, index)| LogEnd { term, index }).collect(), last)
+        };
+        let own = log(&[(2, 10), (4, 20)], 30);
+        let shared = |other: Log, limit| own.last_shared(&other.run_ends(), limit).map(|it| it.index);
+        assert_eq!(shared(log(&[(2, 5)], 15), 30), Some(15));
+        assert_eq!(shared(log(&[(2, 5)], 25), 30), Some(19));
+        assert_eq!(shared(log(&[(2, 5), (3, 12)], 25), 30), Some(11));
+        assert_eq!(shared(log(&[(2, 5), (4, 20)], 25), 22), Some(22));
+        assert_eq!(shared(log(&[(2, 5), (3, 10)], 25), 30), None);
+    }
 
     #[test]
     fn raft_sends_by_itself_only_what_one_message_takes_to_the_end() {

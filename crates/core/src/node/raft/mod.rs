@@ -29,7 +29,7 @@ mod stable;
 mod transfer;
 
 pub(super) use birth::Founders;
-pub(super) use catch_up::Reader;
+pub(super) use catch_up::{MESSAGE_BYTES, Reader};
 pub(super) use incarnation::Known;
 pub(super) use log::{Log, size};
 pub(super) use receipt::Receipt;

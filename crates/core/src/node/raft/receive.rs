@@ -91,6 +91,13 @@ impl Consensus {
         None
     }
 
+    /// Takes a peer's entries as it would its leader's, whose log begins after `base`. They must lead to that.
+    pub fn append_borrowed(&mut self, io: &mut Io, prev: LogEnd, entries: Vec<Entry>, base: LogEnd) {
+        if let Some(leader) = self.leader().filter(|_| self.takes_part() && !self.is_leader()) {
+            self.append(io, leader, prev, base.index, entries);
+        }
+    }
+
     fn append(&mut self, io: &mut Io, from: NodeId, prev: LogEnd, commit: u64, entries: Vec<Entry>) {
         let term = self.term();
         let ends =

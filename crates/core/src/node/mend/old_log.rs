@@ -1,0 +1,130 @@
+//! Brings a replica up to date from a peer's log, where the leader's is too short.
+//!
+//! Invariant: borrowed entries are those that the leader once had. The lender's log has the entry before the leader's first,
+//! so it matches the leader's up to there.
+//!
+//! A leader that has been rebuilt has no older log. It would replace the store of a replica that lacks a single entry, and that
+//! store may be the only one that can fill its holes. So a leader with holes tells such a replica where its log begins. The
+//! replica asks the others for what lies between, and is *stranded* only once each has refused.
+
+use super::message::{Message, Prospect};
+use super::peers::{AWAY, is_given_up};
+use crate::node::disk::Entry;
+use crate::node::io::Io;
+use crate::node::raft::{Consensus, MESSAGE_BYTES, Reader, size};
+use crate::node::record::LogEnd;
+use leasehold_proto::NodeId;
+use std::collections::BTreeMap;
+
+pub struct Borrower {
+    /// The leader's term, and the entry before its first.
+    term: u64,
+    goal: LogEnd,
+    refused: Vec<NodeId>,
+    progress_at: u64,
+}
+
+impl Borrower {
+    /// At each probe of its leader, which names `goal` while its log is too short.
+    pub fn hear_leader(this: &mut Option<Borrower>, io: &Io, raft: &mut Consensus, goal: Option<LogEnd>) {
+        this.take_if(|it| (it.term, Some(it.goal)) != (raft.term(), goal));
+        let Some(goal) = goal else { return };
+        let it = this.get_or_insert(Borrower { term: raft.term(), goal, refused: Vec::new(), progress_at: io.now });
+        it.lenders(io, raft).into_iter().for_each(|id| it.ask(raft, id));
+    }
+
+    fn lenders(&self, io: &Io, raft: &Consensus) -> Vec<NodeId> {
+        let mut others = raft.others(io);
+        others.retain(|&id| Some(id) != raft.leader() && !self.refused.contains(&id) && !is_given_up(io, id));
+        others
+    }
+
+    fn ask(&self, raft: &mut Consensus, id: NodeId) {
+        Message::Borrow { goal: self.goal, has: raft.log().run_ends() }.send(raft, id);
+    }
+
+    pub fn hear_loan(
+        &mut self,
+        io: &mut Io,
+        raft: &mut Consensus,
+        from: NodeId,
+        goal: LogEnd,
+        loan: Option<(LogEnd, Vec<Entry>)>,
+    ) {
+        if (self.term, self.goal) != (raft.term(), goal) {
+            return;
+        }
+        let Some((prev, entries)) = loan else {
+            if self.lenders(io, raft) == [from] {
+                io.tell(raft.group, format!("no replica has the log that it lacks before entry {}", goal.index + 1));
+            }
+            return self.refused.push(from);
+        };
+        let before = raft.log_end();
+        raft.append_borrowed(io, prev, entries, goal);
+        self.progress_at = io.now;
+        if raft.log_end() != before && raft.log_end().index < goal.index {
+            self.ask(raft, from);
+        }
+    }
+
+    pub fn prospect(&self, io: &Io, raft: &Consensus) -> Prospect {
+        match self.lenders(io, raft).first() {
+            _ if self.term != raft.term() || raft.reaches(self.goal) => Prospect::Open,
+            None => Prospect::Stranded,
+            Some(&id) if io.now >= self.progress_at + AWAY => Prospect::Awaits(id),
+            Some(_) => Prospect::Open,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Loan {
+    /// The borrower's goal, and where each term ends in its log.
+    asked: Option<(LogEnd, Vec<LogEnd>)>,
+    reader: Reader,
+    /// Its next turn under the snapshots' throttle.
+    send_at: u64,
+}
+
+#[derive(Default)]
+pub struct Lender(BTreeMap<NodeId, Loan>);
+
+impl Lender {
+    pub fn hear_borrow(&mut self, from: NodeId, goal: LogEnd, has: Vec<LogEnd>) {
+        self.0.entry(from).or_default().asked = Some((goal, has));
+    }
+
+    pub fn poll(&mut self, io: &mut Io, raft: &mut Consensus) {
+        self.0.retain(|&to, loan| {
+            loan.poll(io, raft, to);
+            loan.asked.is_some() || io.now < loan.send_at + AWAY
+        });
+    }
+}
+
+impl Loan {
+    fn poll(&mut self, io: &mut Io, raft: &mut Consensus, to: NodeId) {
+        let Some((goal, has)) = &self.asked else { return };
+        if io.now < self.send_at {
+            return io.wake_at(self.send_at, raft.group);
+        }
+        let (goal, log) = (*goal, raft.log());
+        let mut loan = None;
+        if let Some(prev) = log.last_shared(has, goal.index).filter(|_| log.at(goal.index) == Some(goal)) {
+            let entries = match prev.index + 1 {
+                next if next >= log.first_cached() => Ok(Some(log.message_from(next).cloned().collect())),
+                next => self.reader.poll(io, raft.group, log, next, MESSAGE_BYTES),
+            };
+            let Some(entries) = entries.transpose() else { return };
+            // A log that cannot be read is as good as none.
+            loan = entries.ok().map(|mut entries: Vec<Entry>| {
+                entries.retain(|entry| entry.index <= goal.index);
+                (prev, entries)
+            });
+        }
+        let bytes = loan.iter().flat_map(|(_, entries)| entries).map(size).sum::<usize>();
+        (self.asked, self.send_at) = (None, io.throttle.charge(io.now, bytes as u64));
+        Message::Loan { goal, loan }.send(raft, to);
+    }
+}
