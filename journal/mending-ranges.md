@@ -43,15 +43,20 @@ The simulated store really drops what is damaged, so a wrong mend shows as a wro
 | 2,000 seeds | 1 | Calls failed as `damaged` with every replica up. A peer counted as too old if it had *applied* less than our log's start, and followers hear of a commit late. | It goes by the peer's log. |
 | The same | 2 | The only sound copy of some verdicts was on a replica that was already down or behind when the damage struck. | None. That is beyond the promise, so damage now strikes only while the good replicas are up and within each other's logs. |
 | 4,800 seeds | 1 | The log was trimmed all the same. I blamed the first tick after a restart, but a test of that passed without the fix. The seed kept no log at all, and the limit was a multiple of that. With a limit of its own, the restart mattered too. | At least 64 MiB are kept, from the first tick on. |
-One case stays. A replica is rebuilt from a damaged one while the sound one is away, and then leads. Its log is too short for the sound one, even if that lacks a single entry.
-Unchanged rows are still mended, but a hole in the verdicts is not. Handing the lead back to the replica with the longer log would help only while that is up, and would teach Raft about damage.
-Such seeds are counted, and must keep every promise but recovery and service.
+
+One more case was excused at first, and is now closed by [borrowing a peer's log](borrowed-log.md).
 
 Real processes found two more. A scan returned rows twice, because the store could not yet say where its hole began, and the page resumed before rows that it had already shown.
 And giving up a shard with hundreds of lost ranges took 14 to 21 s. Reports carried a hash of the peer's holes, so each erased range made every replica ask for all the others again. They now carry a number that changes only when a hole has been mended.
 
 A peer that is damaged in scattered values leaves many small holes in a wide one, and a busy node mended about 50 of those a second. The next peer is now asked for all of them as one range.
 In the simulator 100 rows, of which each peer lacks every other one, took 358 ms and now take 112.
+
+## Open: new transactions in a lost range of verdicts
+
+Opening a transaction asks whether it has a verdict already, since the request may be a repeat. In a lost range the store cannot say, so a client whose id is there is refused until the range is given up.
+A transaction that began after the damage can have no lost verdict. But the store does not know the newest timestamp that a hole has lost, and more damage inside a hole changes nothing that the shard sees.
+A guess could commit a repeated request twice. The sound fix is for each hole to carry that bound, through snapshots and mends, and for the shard to treat it as it does collected verdicts.
 
 ## Cost to the checkout
 

@@ -103,7 +103,8 @@ impl Mender {
                 self.source.hear_probe(io.now, from, fetching);
                 let (applied, edition) = (exec.execution().applied, self.edition);
                 let cleared = exec.opened().and_then(|state| self.cleared(raft, state));
-                Message::Report(Report { applied, is_behind: raft.is_behind(), prospect, edition, cleared }).send(raft, from);
+                Message::Report(Report { applied, is_behind: raft.is_behind(), prospect, edition, cleared })
+                    .send(raft, from);
             }
             Message::Report(report) => {
                 self.peers.hear(io.now, raft, from, report);
@@ -114,7 +115,9 @@ impl Mender {
             Message::Piece(piece) => _ = fetch.map(|fetch| fetch.hear_piece(piece)),
             Message::Refused(id) => _ = fetch.map(|fetch| fetch.hear_refusal(id)),
             Message::Borrow { goal, has } => self.lender.hear_borrow(from, goal, has),
-            Message::Loan { goal, loan } => _ = self.borrower.as_mut().map(|it| it.hear_loan(io, raft, from, goal, loan)),
+            Message::Loan { goal, loan } => {
+                _ = self.borrower.as_mut().map(|it| it.hear_loan(io, raft, from, goal, loan))
+            }
         }
     }
 
@@ -276,11 +279,23 @@ impl Mender {
 
     fn cleared(&self, raft: &Consensus, state: &State) -> Option<Move> {
         let is_scrubbed = |_: &Move| !state.store.scrub().is_hurried && !raft.is_behind();
-        self.scrubs_for.filter(is_scrubbed).filter(|under_way| !self.needs_store_of(under_way.from, state))
+        let is_needed = |id| self.needs_store_of(id, state) || self.may_fill_later(id);
+        self.scrubs_for.filter(is_scrubbed).filter(|under_way| !is_needed(under_way.from))
+    }
+
+    /// For a leader: whether no snapshot may replace that follower's store yet. A shard with no majority does not wait for a
+    /// log that is away, since it has taken all that the old store has.
+    pub fn keeps_store_of(&self, io: &Io, raft: &Consensus, id: NodeId, state: &State) -> bool {
+        let can_wait = || raft.has_majority(|it| it.id != id && it.is_live(io.now) && !raft.needs_snapshot(it));
+        self.needs_store_of(id, state) || self.may_fill_later(id) && can_wait()
+    }
+
+    fn may_fill_later(&self, id: NodeId) -> bool {
+        !self.holes.is_empty() && self.peers.may_return(id)
     }
 
     /// Whether that replica may have something that this one cannot read.
-    pub fn needs_store_of(&self, id: NodeId, state: &State) -> bool {
+    fn needs_store_of(&self, id: NodeId, state: &State) -> bool {
         state.store.is_examining() || self.peers.needs(id, &RangeSet::from_iter(state.store.holes()))
     }
 }

@@ -211,9 +211,13 @@ impl Peers {
     /// Whether that peer's store may have something in `holes` that ours has not.
     pub fn needs(&self, id: NodeId, holes: &RangeSet) -> bool {
         let has_more = |peer: &Peer| {
-            peer.has_gained || peer.may_return() || !peer.may_cover(holes).is_empty() || !holes.within(&peer.unproven).is_empty()
+            peer.has_gained || !peer.may_cover(holes).is_empty() || !holes.within(&peer.unproven).is_empty()
         };
         !holes.is_empty() && self.peers.get(&id).is_none_or(has_more)
+    }
+
+    pub fn may_return(&self, id: NodeId) -> bool {
+        self.peers.get(&id).is_some_and(Peer::may_return)
     }
 
     pub fn has_cleared(&self, now: u64, id: NodeId, under_way: Move) -> bool {

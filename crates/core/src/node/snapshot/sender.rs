@@ -161,7 +161,7 @@ impl Sender {
             let rebuild = self.rebuilds.entry(id).or_default();
             rebuild.stream.take_if(|stream| {
                 let trimmed = stream.index < raft.log().base().index;
-                let is_withheld = stream.window.is_stuck(io.now) && mender.needs_store_of(id, state);
+                let is_withheld = stream.window.is_stuck(io.now) && mender.keeps_store_of(io, raft, id, state);
                 trimmed || is_withheld || io.now >= follower.heard_at + SILENCE || stream.window.is_forgotten(io.now)
             });
             if rebuild.stream.is_some() {
@@ -173,7 +173,7 @@ impl Sender {
             let ready =
                 follower.is_live(io.now) && io.now >= rebuild.not_before && raft.members().index <= state.applied();
             let has_turn = || io.throttle.has_slot(id) || raft.is_needed_for_majority(io, id);
-            if needed && ready && has_turn() && !mender.needs_store_of(id, state) {
+            if needed && ready && has_turn() && !mender.keeps_store_of(io, raft, id, state) {
                 io.throttle.take_slot(id);
                 let stream = rebuild.stream.insert(Stream::begin(io, raft, state));
                 io.tell(raft.group, format!("sending node {id} a snapshot at entry {}", stream.index));
@@ -181,7 +181,7 @@ impl Sender {
         }
         for (&to, Rebuild { stream, copied, .. }) in &mut self.rebuilds {
             if let Some(mut going) = stream.take() {
-                let may_end = going.rows.is_none() && !mender.needs_store_of(to, state);
+                let may_end = going.rows.is_none() && !mender.keeps_store_of(io, raft, to, state);
                 going.send(io, raft, to, may_end)?;
                 *copied = going.window.total_bytes.max(window::MAX_BYTES as u64).max(*copied);
                 *stream = Some(going);
