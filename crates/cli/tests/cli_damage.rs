@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use serde_json::json;
 use server_support::{free_address, http_get};
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
 
 #[test]
@@ -230,4 +230,25 @@ fn a_backup_skips_rows_only_on_the_shard_that_is_named() {
     let others = String::from_iter(others.map(|lock| format!("{}\tpaid\n", lock["key"].as_str().unwrap())));
     assert!(!others.is_empty());
     assert_eq!(new.ok(&["scan"]), others);
+}
+
+#[test]
+fn rows_that_are_only_in_damaged_wals_outlive_a_restart_after_a_scrub() {
+    let mut site = Site::start(3, 1);
+    let rows = [1, 11, 21];
+    site.write((0..30).map(|row| (key(row), value(row))));
+    for (node, row) in rows.into_iter().enumerate() {
+        let flip = |file: fs::DirEntry| {
+            let text = fs::read(file.path()).ok()?;
+            let at = text.windows(6).position(|bytes| bytes == &value(row).as_bytes()[..6])?;
+            fs::File::options().write(true).open(file.path()).ok()?.write_all_at(b"Z", at as u64).ok()
+        };
+        let folder = site.cluster.node(node).dir.join("log");
+        eventually(|| fs::read_dir(&folder).unwrap().flatten().find_map(flip), Option::is_some);
+    }
+    site.scrub();
+    (0..3).for_each(|node| site.cluster.kill(node));
+    (0..3).for_each(|node| site.cluster.restart(node).unwrap());
+    assert!((0..3).all(|node| !site.cluster.node(node).dir.join("log.damaged").exists()));
+    assert_eq!(site.ok(&["scan"]), listing(0..30));
 }

@@ -1,6 +1,6 @@
 //! What nodes say of damage in their stores.
 
-use crate::Key;
+use crate::{Key, NodeId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -43,6 +43,8 @@ pub struct Integrity {
     pub lost: u32,
     /// The first of those, for [`crate::Command::GiveUp`]. A limited certificate is shown none.
     pub lost_ranges: Vec<DamagedRange>,
+    /// A node whose store has rows there, and is too old to catch up. It keeps that store until they are given up.
+    pub older_copy: Option<NodeId>,
     /// Ranges that it has mended since the node started.
     pub mended: u64,
     /// Whether a pass that [`crate::Command::Scrub`] or a move has asked for is yet to end. A restart forgets it.

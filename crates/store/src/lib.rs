@@ -26,6 +26,7 @@ pub use report::Event;
 
 use bytes::Bytes;
 use leasehold_core::node::disk::{ClockSetting, Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
+use leasehold_core::node::holes::LogScrub;
 use leasehold_core::rows::StoreError;
 use leasehold_proto::{GroupId, NodeId};
 use report::Reporter;
@@ -48,7 +49,7 @@ pub struct Options {
     pub table_bytes: usize,
     /// The size of the WAL's files.
     pub segment_bytes: usize,
-    /// How often each store's files are read and checked.
+    /// How often each store's files, and the WAL, are read and checked.
     pub scrub_period: Duration,
 }
 
@@ -131,6 +132,14 @@ impl Disk for DataFolder {
 
     fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Receiver<Vec<Entry>> {
         self.wal.entries_later(group, low, high, max_bytes)
+    }
+
+    fn scrub_log(&mut self) {
+        self.wal.scrub_now();
+    }
+
+    fn log_scrub(&self, group: GroupId) -> LogScrub {
+        self.wal.scrub(group)
     }
 
     fn marker(&mut self, cluster: u64, node: NodeId) -> Option<Position> {

@@ -3,6 +3,7 @@
 //! Invariant: nothing is given up without `--yes`, and nothing but ranges that the shard's leader listed when the command began.
 
 use super::{Lost, SHOW_EVERY, check_request};
+use crate::inspect::damage::older_copy;
 use crate::inspect::survey::Survey;
 use crate::output::{self, count};
 use crate::spelling;
@@ -48,6 +49,10 @@ pub fn run(Args { shard, key, yes, target }: Args) -> Result<ExitCode> {
 
     output::line(format!("In shard {shard}, no replica that answers can read:"))?;
     chosen.iter().try_for_each(|range| output::line(format!("- {}", Lost::new(shard, range))))?;
+    if let Some(node) = survey.older_copy(shard) {
+        let (has, keep) = older_copy(&spelling::spell(survey.address(node)));
+        output::line(format!("{has} {keep}"))?;
+    }
     let records = chosen
         .iter()
         .any(|range| range.contents == Contents::Records)

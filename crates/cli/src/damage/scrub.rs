@@ -183,6 +183,9 @@ impl Scrub {
         let Integrity { holes, lost, mended, is_scrubbing, scrubbed_bytes, total_bytes, .. } = status.integrity;
         report.total_bytes += total_bytes;
         report.damaged += u64::from(holes);
+        if survey.older_copy(group) == Some(node) {
+            return Some(("it has older copies of lost rows, and cannot catch up while it keeps them".into(), false));
+        }
         let waiting = status.waiting.as_ref().map(|why| (format!("it is recovering: {}", spell(why)), is_led));
         let Some(pass) = self.passes.get_mut(&(node, group)) else {
             let refusal = self.refusals.remove(&(node, group)).map(|why| (spell(why), false));

@@ -27,5 +27,18 @@ pub fn problem(group: &Group) -> Option<(String, String)> {
             )
         }
     };
-    Some((format!("no replica that answers can read {ranges}. Calls that need them fail."), advice))
+    let what = format!("no replica that answers can read {ranges}. Calls that need them fail.");
+    let Some(old) = group.replicas.iter().find(|replica| replica.has_older_copy) else { return Some((what, advice)) };
+    let (has, keep) = older_copy(&old.address);
+    Some((format!("{what} {has}"), format!("{keep} {advice}")))
+}
+
+/// What a replica that is too old to catch up has of the lost rows, and how to keep that.
+pub fn older_copy(address: &str) -> (String, String) {
+    (
+        format!("{address} has older copies of them, but is too far behind to catch up while it keeps those."),
+        format!(
+            "Giving the rows up deletes those copies: first stop that node, copy the folder of {address} aside, and start it."
+        ),
+    )
 }

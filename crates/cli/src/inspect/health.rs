@@ -98,6 +98,8 @@ pub struct Replica {
     pub damaged_ranges: u32,
     /// Those of them that no replica which answers can read.
     pub lost_ranges: u32,
+    /// It is too old to catch up, and keeps its store because no other replica can read some of the rows in it.
+    pub has_older_copy: bool,
     #[serde(skip)]
     pub has_store: bool,
 }
@@ -233,7 +235,8 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         let damage = status.and_then(|status| status.damage.as_ref()).map(spell);
         let has_store = status.is_some_and(|status| status.applied > 0);
         let (damaged_ranges, lost_ranges) = status.map_or((0, 0), |it| (it.integrity.holes, it.integrity.lost));
-        Replica { address: spell(survey.address(node)), state, waiting, damage, damaged_ranges, lost_ranges, has_store }
+        let (address, has_older_copy) = (spell(survey.address(node)), survey.older_copy(id) == Some(node));
+        Replica { address, state, waiting, damage, damaged_ranges, lost_ranges, has_older_copy, has_store }
     };
     let activity = leader.map(|(_, status)| &status.activity);
     Group {
@@ -286,6 +289,7 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
                 ))
             ),
         ),
+        (_, Some(replica)) if replica.has_older_copy => return None,
         (Some(_), Some(replica)) => {
             (format!("serving, but {}.", why(replica)), "Wait: it catches up by itself.".into())
         }
@@ -428,8 +432,22 @@ mod tests {
             damage: None,
             damaged_ranges: 0,
             lost_ranges: 0,
+            has_older_copy: false,
             has_store: false,
         }
+    }
+
+    #[test]
+    fn a_damaged_shard_that_serves_names_the_replica_that_has_older_rows_and_cannot_catch_up() {
+        let copy = |address, state| Replica { state, damaged_ranges: 1, lost_ranges: 1, ..recovering(address, "") };
+        let old = recovering("c", "it is behind its leader's log; it waits for a snapshot");
+        let old = Replica { has_store: true, has_older_copy: true, ..old };
+        let (leader, replicas) = (Some("b".into()), vec![copy("a", State::Follower), copy("b", State::Leader), old]);
+        let group = Group { id: Some(0), leader, term: 0, replicas, open: 0, locks: 0, waiters: 0, lost: Vec::new() };
+        assert_eq!(group_problem(&group), None, "it does not catch up by itself");
+        let (what, advice) = crate::inspect::damage::problem(&group).unwrap();
+        assert!(what.contains("c has older copies") && what.contains("too far behind"), "{what}");
+        assert!(advice.contains("the folder of c aside") && advice.contains("abandon-range"), "{advice}");
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! What operators see. Everything here asks nodes directly, so it works when part of the cluster does not.
 
 mod consumers;
-mod damage;
+pub mod damage;
 pub mod health;
 pub mod locks;
 pub mod status;

@@ -91,6 +91,11 @@ impl Survey {
         self.nodes.get(&node)?.as_ref().ok()?.replicas.iter().find(|replica| replica.group == group)
     }
 
+    /// The node whose store is kept because it has older copies of rows that the group has lost.
+    pub fn older_copy(&self, group: GroupId) -> Option<NodeId> {
+        self.map.replicas(group).iter().find_map(|&node| self.replica(node, group)?.integrity.older_copy)
+    }
+
     /// Of the nodes that say they lead the group, the one elected last.
     pub fn leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
         let replicas = self.nodes.keys().filter_map(|&node| Some((node, self.replica(node, group)?)));

@@ -5,7 +5,7 @@
 //! No method may wait for a sync. The records and checkpoints are the node's own bytes, which carry
 //! their format's version. The disk checks that it returns what it was given.
 
-use super::holes::Holes;
+use super::holes::{Holes, LogScrub};
 pub use super::record::LogEnd;
 use crate::machine::Checkpoint;
 use crate::retention::Retention;
@@ -114,6 +114,13 @@ pub trait Disk: Send {
 
     /// Does [`Disk::entries`] on another thread, whatever is written meanwhile. Nothing is sent if that fails.
     fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Receiver<Vec<Entry>>;
+
+    /// Begins to check the log at once. It does that about once a day unasked.
+    fn scrub_log(&mut self) {}
+
+    fn log_scrub(&self, _group: GroupId) -> LogScrub {
+        LogScrub::default()
+    }
 
     /// What [`Disk::set_marker`] was last given for this node, unless the machine has booted since.
     fn marker(&mut self, cluster: u64, node: NodeId) -> Option<Position>;

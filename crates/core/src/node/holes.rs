@@ -54,6 +54,16 @@ pub struct Scrub {
     pub found: u64,
 }
 
+/// The same for the node's log, as one group sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogScrub {
+    /// From [`super::disk::Disk::scrub_log`] until a pass that began after that call has ended, and no damaged part is needed.
+    pub is_hurried: bool,
+    pub found: u64,
+    /// A restart would meet damage, until the group has trimmed this entry.
+    pub damaged_through: Option<u64>,
+}
+
 /// The part of a [`super::disk::Store`] that deals with damage. It scrubs its files about once a day unasked.
 pub trait Holes {
     /// By part and then in order, and none overlaps another. Cheap while there are none.

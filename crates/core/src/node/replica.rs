@@ -96,6 +96,9 @@ impl Replica {
             needs = snapshot::Needs { from: 0, bytes: needs.bytes.max(LOG_FOR_HOLES) };
         }
         self.exec.trim_log(io, &mut self.raft, needs);
+        if heartbeat {
+            self.exec.trim_damaged_log(io, &mut self.raft);
+        }
         self.abandonment.take_if(|it| heartbeat && it.tick(io, &mut self.raft, &mut self.exec));
         self.react(io);
         self.raft.tick(io, heartbeat);
@@ -216,7 +219,7 @@ impl Replica {
             checkpointed,
             waiting,
             damage: self.mender.in_words(io),
-            integrity: self.mender.integrity(self.exec.opened()),
+            integrity: self.mender.integrity(io.disk.log_scrub(raft.group), self.exec.opened()),
             elections: raft.elections(),
             activity,
         }

@@ -3,6 +3,7 @@
 //! Invariant: the WAL has their writes in the order in which they were made, and the synced-position marker only advances, until it is voided for good.
 
 use super::disk::{Change, ClockSetting, Disk, Entry, LogWrite, Opened, Position, StoreId};
+use super::holes::LogScrub;
 use crate::rows::StoreError;
 use leasehold_proto::{GroupId, NodeId};
 use std::sync::mpsc::Receiver;
@@ -64,6 +65,14 @@ impl SharedDisk {
 
     pub fn entries_later(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Receiver<Vec<Entry>> {
         self.lock().disk.entries_later(group, low, high, max_bytes)
+    }
+
+    pub fn scrub_log(&self) {
+        self.lock().disk.scrub_log();
+    }
+
+    pub fn log_scrub(&self, group: GroupId) -> LogScrub {
+        self.lock().disk.log_scrub(group)
     }
 
     pub fn open(&self, id: StoreId) -> Result<Opened, StoreError> {

@@ -207,6 +207,7 @@ fn a_store_that_is_older_than_the_change_log_is_kept_until_the_range_is_given_up
     assert!((10..20).all(|row| matches!(get(&mut cluster, Timestamp::NONE, row), Some(Response::Damaged { .. }))));
     assert!(is_sound(&mut cluster, 3, &key(10)), "the old store is gone");
     assert!(cluster.replica(1, SHARD).unwrap().damage.unwrap().contains("node 3 has older copies"));
+    assert_eq!(integrity(&cluster, 1).older_copy, Some(3));
     assert_eq!(command(&mut cluster, 1, Command::GiveUp(rows(10..20))), Some(Response::Done));
     cluster.wait_for(15_000, agree);
     assert!(!cluster.has(3, &key(10)) && cluster.has(3, &key(20)));
@@ -289,13 +290,27 @@ fn a_replica_that_can_fill_a_rebuilt_leaders_hole_catches_up_from_a_peers_log() 
 }
 
 #[test]
-fn a_store_is_kept_while_the_only_log_that_reaches_it_is_away() {
+fn an_old_store_gives_its_verdicts_and_the_shard_serves_while_the_only_log_that_reaches_it_is_away() {
     let (mut cluster, commit) = with_a_rebuilt_leader(13, 1);
     cluster.kill(2);
     cluster.start(3);
-    cluster.pass(10_000);
-    let said = cluster.replica(1, SHARD).unwrap().damage.unwrap();
-    assert!(said.contains("node 2 does not answer"), "{said}");
-    cluster.start(2);
-    assert_mended(&mut cluster, commit);
+    cluster.wait_for(2_000, |cluster| cluster.leader(SHARD).is_some() && cluster.replica(3, SHARD).unwrap().is_current);
+    assert!(matches!(ask(&mut cluster, SHARD, commit), Some(Response::Decided(Verdict::Committed(_)))));
+}
+
+/// An open bug: journal/mending-ranges.md.
+#[test]
+#[should_panic(expected = "a new transaction is refused")]
+fn a_new_transaction_commits_although_its_id_is_in_a_lost_range_of_verdicts() {
+    let mut cluster = selling(14, 10);
+    let [start, end] = [1, 2].map(|coordinator| verdict_key(TxnId { coordinator, number: 0 }).to_vec().into());
+    let range = Hole { part: Part::Verdicts, start, end };
+    for id in 1..=3 {
+        cluster.host(id).disk.medium().damage_range(SHARD, Rot { range: range.clone(), spared: 0, found_at: u64::MAX });
+    }
+    assert_eq!(scrub(&mut cluster, &[1, 2, 3]).len(), 1);
+    let start_ts = now(&mut cluster);
+    let Request::Commit(commit) = cluster.writing("order") else { unreachable!() };
+    let answer = ask(&mut cluster, SHARD, Request::Commit(Commit { start_ts, ..commit }));
+    assert_ne!(answer, Some(Response::Damaged { shard: SHARD, key: None }), "a new transaction is refused");
 }

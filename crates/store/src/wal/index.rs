@@ -7,12 +7,14 @@
 use super::record::{Entries, Item};
 use bytes::Bytes;
 use leasehold_proto::GroupId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// About what a chunk takes in a record beyond its entries.
 const CHUNK_OVERHEAD: u64 = 32;
+
+const CHUNKS_AT_ONCE: usize = 256;
 
 /// Where some consecutive entries are.
 #[derive(Clone, Copy, PartialEq)]
@@ -72,6 +74,24 @@ pub fn release_trimmed(index: &Mutex<Index>) {
     }
     let mut index = index.lock().unwrap();
     released.0.into_iter().for_each(|(place, (bytes, _))| index.live.subtract(place, bytes));
+}
+
+/// The last entry that each group has in a segment below `number`, without holding the lock for long.
+pub fn last_entries_before(index: &Mutex<Index>, number: u64) -> BTreeMap<GroupId, u64> {
+    release_trimmed(index);
+    let groups = BTreeSet::from_iter(index.lock().unwrap().live.0.range(..(number, 0)).map(|(place, _)| place.1));
+    let last = |group| Some((group, each_chunk(index, group, 0).filter(|(_, it)| it.segment < number).last()?.1.last));
+    groups.into_iter().filter_map(last).collect()
+}
+
+/// The group's chunks from entry `next` on, each with its first index. The index is locked for a few at a time.
+pub fn each_chunk(index: &Mutex<Index>, group: GroupId, mut next: u64) -> impl Iterator<Item = (u64, Chunk)> {
+    let batch = move || {
+        let chunks = Vec::from_iter(index.lock().unwrap().chunks(group, next, u64::MAX).take(CHUNKS_AT_ONCE));
+        next = chunks.last()?.1.last + 1;
+        Some(chunks)
+    };
+    std::iter::from_fn(batch).flatten()
 }
 
 impl Index {

@@ -4,6 +4,7 @@ mod index;
 mod record;
 mod recovery;
 mod recycler;
+mod scrubber;
 mod segment;
 mod spacing;
 mod writer;
@@ -14,15 +15,17 @@ use crate::lsm::{Pacer, Priority, Workers};
 use crate::report::Reporter;
 use index::{Chunk, Index};
 use leasehold_core::node::disk::{Entry, LogWrite, Recovered, RecoveredReplica};
+use leasehold_core::node::holes::LogScrub;
 use leasehold_core::rows::StoreError;
 use leasehold_proto::GroupId;
 use recovery::Found;
 use recycler::Recycler;
+use scrubber::{Scrubber, Scrubbing};
 use spacing::Spacing;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use writer::{Message, Writer};
@@ -39,6 +42,9 @@ struct Shared {
     /// The oldest segment that the last durable record needs, and the one being written.
     oldest: AtomicU64,
     newest: Arc<AtomicU64>,
+    /// How many records have ever become durable.
+    records: AtomicU64,
+    scrubbing: Scrubbing,
 }
 
 pub struct Wal {
@@ -86,10 +92,18 @@ impl Wal {
             reading: Mutex::default(),
             oldest: tail.last.map_or(0, |head| head.oldest).into(),
             newest: Arc::new(tail.segment.number.into()),
+            records: tail.last.map_or(0, |head| head.serial + 1).into(),
+            scrubbing: Scrubbing::default(),
         });
         let ((messages, inbox), (prepared, ready), (nudge, nudges)) =
             (mpsc::channel(), mpsc::channel(), mpsc::sync_channel(1));
         spares.into_iter().for_each(|spare| drop(prepared.send(spare)));
+        let scrubber = Scrubber {
+            shared: shared.clone(),
+            writer: messages.clone(),
+            pacer: pacer.clone(),
+            period: options.scrub_period,
+        };
         let writer =
             Writer { shared: shared.clone(), tail, inbox, spares: ready, nudge, pacer, spacing: Spacing::default() };
         let mut recycler = Recycler {
@@ -104,6 +118,7 @@ impl Wal {
         let mut wal = Wal { shared, writer: messages, threads: Vec::new(), reader };
         wal.spawn("recycler", move |reporter| recycler.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
         wal.spawn("wal", move |reporter| writer.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
+        wal.spawn("wal-scrub", move |reporter| scrubber.run().unwrap_or_else(|fault| reporter.fail(&fault)))?;
         Ok((wal, recovered))
     }
 
@@ -117,6 +132,15 @@ impl Wal {
     /// Follows the number of the segment that is being written.
     pub fn newest_segment(&self) -> Arc<AtomicU64> {
         self.shared.newest.clone()
+    }
+
+    pub fn scrub_now(&self) {
+        self.shared.scrubbing.asked.fetch_add(1, SeqCst);
+        self.shared.scrubbing.wake();
+    }
+
+    pub fn scrub(&self, group: GroupId) -> LogScrub {
+        self.shared.scrubbing.progress(group)
     }
 
     pub fn write(&mut self, write: LogWrite) {
@@ -183,6 +207,8 @@ impl Shared {
 impl Drop for Wal {
     fn drop(&mut self) {
         let _ = self.writer.send(Message::Stop);
+        self.shared.scrubbing.stop.store(true, SeqCst);
+        self.threads.iter().for_each(|it| it.thread().unpark());
         for thread in self.threads.drain(..) {
             // A thread that panicked has said so already.
             let _ = thread.join();

@@ -8,8 +8,9 @@
 use super::segment::{self, Segment};
 use super::writer::{Message, Move};
 use super::{Shared, index, read_chunk};
-use crate::error::{At, Result};
+use crate::error::{At, Result, unless_missing};
 use crate::file;
+use leasehold_core::rows::StoreError;
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -24,9 +25,6 @@ const SLACK: u64 = 16;
 
 /// Unneeded segments that are kept for reuse, since trimming frees them in bursts.
 const KEPT: u64 = 32;
-
-/// The index is locked for this many chunks at a time.
-const CHUNKS_AT_ONCE: usize = 256;
 
 /// Copying is spread out, in pieces of this size with a pause after each.
 const MOVE_BYTES: usize = 64 << 10;
@@ -50,17 +48,20 @@ impl Recycler {
             index::release_trimmed(&self.shared.index);
             let movable = self.worth_moving().filter(|&number| Some(number) > moved);
             if self.files.end <= self.shared.newest.load(SeqCst) + SPARES {
-                let reuse = self.take_unneeded(0);
+                let reuse = self.take_unneeded(0).filter(|&it| segment::path(&self.shared.folder, it).exists());
                 let spare = Segment::prepare(&self.shared.folder, self.files.end, self.segment_bytes, reuse)?;
                 self.files.end += 1;
                 let _ = self.spares.send(spare);
             } else if let Some(number) = self.take_unneeded(KEPT) {
                 let path = segment::path(&self.shared.folder, number);
-                std::fs::remove_file(&path).writing(&path)?;
+                unless_missing(std::fs::remove_file(&path)).writing(&path)?;
                 file::sync_parent(&path)?;
             } else if let Some(number) = movable {
                 moved = movable;
-                self.move_entries(number)?;
+                match self.move_entries(number) {
+                    Err(StoreError::Damaged(why)) => self.shared.scrubbing.note_damage(number, &why),
+                    moved => moved?,
+                }
             } else {
                 let _ = self.nudges.recv();
             }
@@ -90,22 +91,17 @@ impl Recycler {
 
     fn move_entries(&self, segment: u64) -> Result<()> {
         let path = segment::path(&self.shared.folder, segment);
-        let (file, index) = (File::open(&path).reading(&path)?, || self.shared.index.lock().unwrap());
-        let (groups, mut moves, mut bytes) = (index().groups_in(segment), Vec::new(), 0);
-        for (group, mut next) in groups {
-            loop {
-                let chunks: Vec<_> = index().chunks(group, next, u64::MAX).take(CHUNKS_AT_ONCE).collect();
-                let Some((_, last)) = chunks.last() else { break };
-                next = last.last + 1;
-                for (first, chunk) in chunks.into_iter().filter(|(_, chunk)| chunk.segment == segment) {
-                    let (encoded, end) = (read_chunk(&file, &path, &chunk)?, (chunk.offset + chunk.bytes) as usize);
-                    bytes += encoded.len();
-                    moves.push(Move { group, indexes: first..chunk.last + 1, encoded, segment, end });
-                    if bytes >= MOVE_BYTES {
-                        bytes = 0;
-                        let _ = self.writer.send(Message::Move(std::mem::take(&mut moves)));
-                        std::thread::sleep(MOVE_PAUSE);
-                    }
+        let (file, index) = (File::open(&path).reading(&path)?, &self.shared.index);
+        let (groups, mut moves, mut bytes) = (index.lock().unwrap().groups_in(segment), Vec::new(), 0);
+        for (group, lowest) in groups {
+            for (first, chunk) in index::each_chunk(index, group, lowest).filter(|(_, it)| it.segment == segment) {
+                let (encoded, end) = (read_chunk(&file, &path, &chunk)?, (chunk.offset + chunk.bytes) as usize);
+                bytes += encoded.len();
+                moves.push(Move { group, indexes: first..chunk.last + 1, encoded, segment, end });
+                if bytes >= MOVE_BYTES {
+                    bytes = 0;
+                    let _ = self.writer.send(Message::Move(std::mem::take(&mut moves)));
+                    std::thread::sleep(MOVE_PAUSE);
                 }
             }
         }

@@ -4,6 +4,7 @@
 //! salt. So appending a record changes no metadata, and its sync is one write and one flush.
 
 use super::record::{self, Record, Salt};
+use crate::direct::{DirectFile, PIECE_BYTES};
 use crate::error::{At, Result, damaged, unknown};
 use crate::{file, os};
 use std::fs::{self, File};
@@ -126,6 +127,21 @@ impl Contents {
         let length = file.metadata().reading(&path)?.len();
         let mut data = vec![0; length.min(limit) as usize];
         file.read_exact(&mut data).reading(&path)?;
+        Contents::of(path, number, data, length)
+    }
+
+    /// Past the page cache. `pace` hears of each piece, and says whether to go on.
+    pub fn read_from_disk(folder: &Path, number: u64, pace: impl Fn(usize) -> bool) -> Result<Contents> {
+        let path = path(folder, number);
+        let (mut file, mut data) = (DirectFile::open(&path).reading_rows(&path)?, Vec::new());
+        let length = fs::metadata(&path).reading_rows(&path)?.len() as usize;
+        for offset in (0..length).step_by(PIECE_BYTES).take_while(|_| pace(PIECE_BYTES)) {
+            data.extend(file.read_at(offset as u64, PIECE_BYTES.min(length - offset)).reading_rows(&path)?);
+        }
+        Contents::of(path, number, data, length as u64)
+    }
+
+    fn of(path: PathBuf, number: u64, data: Vec<u8>, length: u64) -> Result<Contents> {
         let found = data.get(..HEADER_BYTES).ok_or_else(|| damaged(&path, "it is too short"))?;
         let (salt, bytes) = (found[..8].try_into().unwrap(), u64::from_le_bytes(found[8..16].try_into().unwrap()));
         if found != header(number, salt, bytes) {

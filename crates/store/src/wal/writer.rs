@@ -23,6 +23,8 @@ const BATCH_BYTES: usize = 1 << 20;
 pub enum Message {
     Write(LogWrite),
     Move(Vec<Move>),
+    /// Write in no segment below this one, and say now which are needed.
+    Leave(u64),
     Stop,
 }
 
@@ -79,6 +81,7 @@ impl Writer {
         let mut stop = false;
         while !stop {
             let (mut writes, mut moves, mut bytes) = (Vec::new(), Vec::new(), 0);
+            let mut sound_from = 0;
             for message in self.inbox.recv().into_iter().chain(self.inbox.try_iter()) {
                 match message {
                     Message::Write(write) => {
@@ -86,6 +89,7 @@ impl Writer {
                         writes.push(write);
                     }
                     Message::Move(more) => moves.extend(more),
+                    Message::Leave(number) => sound_from = number,
                     Message::Stop => stop = true,
                 }
                 if bytes >= BATCH_BYTES {
@@ -95,9 +99,9 @@ impl Writer {
             if self.shared.reporter.has_failed() {
                 break;
             }
-            if !writes.is_empty() || !moves.is_empty() {
+            if !writes.is_empty() || !moves.is_empty() || sound_from > 0 {
                 let began = Instant::now();
-                self.commit(&writes, &moves)?;
+                self.commit(&writes, &moves, sound_from)?;
                 let gap = self.spacing.after(began, bytes);
                 if bytes < BATCH_BYTES {
                     self.pacer.synced(began.elapsed());
@@ -108,8 +112,8 @@ impl Writer {
         Ok(())
     }
 
-    fn commit(&mut self, writes: &[LogWrite], moves: &[Move]) -> Result<()> {
-        if Segment::is_full(self.tail.segment.bytes, self.tail.block) {
+    fn commit(&mut self, writes: &[LogWrite], moves: &[Move], sound_from: u64) -> Result<()> {
+        if Segment::is_full(self.tail.segment.bytes, self.tail.block) || self.tail.segment.number < sound_from {
             // The recycler leaves only after it has reported a failure.
             let Ok(segment) = self.spares.recv() else { return Ok(()) };
             self.tail = Tail { last: self.tail.last, ..Tail::empty(segment) };
@@ -125,6 +129,7 @@ impl Writer {
             record.items.iter().for_each(|(item, end)| index.apply(item, number, block + end));
         })?;
         self.tail.last = Some(head);
+        self.shared.records.store(head.serial + 1, SeqCst);
         if !writes.is_empty() {
             self.shared.reporter.synced(head.position.sequence);
         }

@@ -2,6 +2,8 @@ use crate::harness::*;
 use crate::model::*;
 use leasehold_core::node::disk::{Change, Disk, Entry};
 use rand::prelude::*;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 
 #[test]
 fn the_log_returns_what_was_written_across_restarts() {
@@ -69,4 +71,67 @@ fn a_start_does_not_read_the_segments_that_are_no_longer_needed() {
     drop(node);
     std::fs::write(&files(&folder)[0].0, "unreadable").unwrap();
     assert_eq!(Node::open(root.path()).disk.entries(1, 40, 41, 0).unwrap(), [entry(40)]);
+}
+
+/// Does as a replica would.
+fn scrub_log(node: &mut Node) -> (u64, Option<u64>) {
+    let mut trimmed = None;
+    node.disk.scrub_log();
+    eventually("the pass has ended", || {
+        if let Some(index) = node.disk.log_scrub(1).damaged_through.filter(|&index| Some(index) > trimmed) {
+            node.write(vec![Change::Trim(1, index + 1)]);
+            trimmed = Some(index);
+        }
+        !node.disk.log_scrub(1).is_hurried
+    });
+    (node.disk.log_scrub(1).found, trimmed)
+}
+
+#[test]
+fn a_scrub_retires_a_damaged_segment_so_that_a_restart_needs_none_of_it() {
+    let entry = |index| Entry { index, term: 1, members: false, data: format!("<{index}>").repeat(1_000).into() };
+    for (hit, is_removed) in [(1, false), (20, false), (20, true), (39, false), (40, false), (40, true)] {
+        let root = tempfile::tempdir().unwrap();
+        let mut node = Node::open(root.path());
+        node.write(vec![Change::Node("node".into()), Change::Replica(1, "replica".into())]);
+        for index in 1..=40 {
+            node.write(vec![Change::Append(1, vec![entry(index)])]);
+            node.sync().unwrap();
+        }
+        assert_eq!(scrub_log(&mut node), (0, None));
+        for (path, _) in files(&root.path().join("data/log")) {
+            let text = std::fs::read(&path).unwrap_or_default();
+            match memchr::memmem::find(&text, &entry(hit).data) {
+                Some(_) if is_removed => std::fs::remove_file(path).unwrap(),
+                Some(at) => File::options().write(true).open(path).unwrap().write_all_at(b"Z", at as u64).unwrap(),
+                None => {}
+            }
+        }
+        let (found, trimmed) = scrub_log(&mut node);
+        assert!(found > 0 && trimmed >= Some(hit) && (hit > 1 || trimmed < Some(40)), "{hit}: {found}, {trimmed:?}");
+        node.write(vec![Change::Append(1, vec![entry(41)])]);
+        node.sync().unwrap();
+        let (sequence, first) = (node.sequence, trimmed.unwrap() + 1);
+        drop(node);
+        let node = Node::open(root.path());
+        assert_eq!(node.sequence, sequence, "{hit}");
+        assert_eq!(node.disk.entries(1, first, 42, usize::MAX).unwrap(), Vec::from_iter((first..42).map(entry)));
+    }
+}
+
+#[test]
+fn the_log_is_scrubbed_unasked_and_no_write_under_way_is_taken_for_damage() {
+    let root = tempfile::tempdir().unwrap();
+    let often = leasehold_store::Options { scrub_period: std::time::Duration::from_millis(1), ..options(root.path()) };
+    let mut node = Node::try_open_with(root.path(), "data", often).unwrap();
+    for index in 1..=500 {
+        let entry = Entry { index, term: 1, members: false, data: vec![0; 9_000].into() };
+        node.write(vec![Change::Append(1, vec![entry]), Change::Trim(1, index.saturating_sub(20))]);
+        node.sync().unwrap();
+    }
+    assert_eq!(scrub_log(&mut node), (0, None));
+    for (path, _) in files(&root.path().join("data/log")) {
+        _ = File::options().write(true).open(path).map(|file| file.write_all_at(&[1; 24], 0));
+    }
+    eventually("the damage has been found", || node.disk.log_scrub(1).damaged_through.is_some());
 }

@@ -168,6 +168,17 @@ impl Executor {
         }
     }
 
+    /// Lets go of the entries in a damaged part of the WAL, once a checkpoint has what they did.
+    pub fn trim_damaged_log(&mut self, io: &mut Io, raft: &mut Consensus) {
+        let damaged = io.disk.log_scrub(raft.group).damaged_through.filter(|&index| index > raft.log().base().index);
+        let (Some(base), Ok(state)) = (damaged.and_then(|index| raft.log().at(index)), &mut self.state) else { return };
+        if state.checkpointed() < base.index {
+            return state.hasten_checkpoint();
+        }
+        raft.trim(io, base);
+        state.forget_checkpoints(base.index);
+    }
+
     fn give_up_store(&mut self, io: &mut Io, group: GroupId, error: StoreError) {
         self.state = Err(format!("its store is damaged: {error}"));
         match error {

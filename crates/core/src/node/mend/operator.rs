@@ -6,6 +6,7 @@ use super::Mender;
 use crate::machine::ReplyTo;
 use crate::node::Node;
 use crate::node::exec::{Executor, State};
+use crate::node::holes::LogScrub;
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
 use crate::node::replica::Replica;
@@ -31,8 +32,9 @@ impl Node {
                 response
             }
             (Command::GiveUp(_), _) => not_leader,
-            (_, replica) => match replica.and_then(|(replica, _)| replica.exec.state()) {
-                Some(state) => {
+            (_, replica) => match replica.and_then(|(replica, io)| Some((replica.exec.state()?, io))) {
+                Some((state, io)) => {
+                    io.disk.scrub_log();
                     state.store.scrub_now();
                     Response::Done
                 }
@@ -91,7 +93,7 @@ impl Mender {
         None
     }
 
-    pub fn integrity(&self, state: Option<&State>) -> Integrity {
+    pub fn integrity(&self, log: LogScrub, state: Option<&State>) -> Integrity {
         let Some(State { store, .. }) = state else { return Integrity { mended: self.mended, ..Integrity::default() } };
         // In this order, so that a pass which has ended is shown with its holes.
         let (scrub, holes) = (store.scrub(), RangeSet::from_iter(store.holes()));
@@ -101,8 +103,9 @@ impl Mender {
             lost: lost.len() as u32,
             lost_ranges: lost.iter().take(MAX_LISTED_RANGES).map(DamagedRange::from).collect(),
             mended: self.mended,
-            is_scrubbing: scrub.is_hurried,
-            found: scrub.found,
+            is_scrubbing: scrub.is_hurried || log.is_hurried,
+            found: scrub.found + log.found,
+            older_copy: self.peers.with_older_rows(&lost),
             scrubbed_at: scrub.ended_at,
             scrubbed_bytes: scrub.done_bytes,
             total_bytes: scrub.total_bytes,
