@@ -15,6 +15,7 @@ The lender need not be current, or even have a store. It checks that its log has
 By then the leader has taken every verdict and every unchanged row from the old store, and rows that it cannot prove keep that store anyway. Waiting could only show that the hole has no *other* verdicts. So a shard without a majority goes on.
 
 **The seeds.** Damage used to strike only while all good replicas were up and within each other's logs. It now strikes whenever two disks are good.
-A run is excused from recovery and service only if all the damage left is in shards where a replica was beyond every log, which the simulator checks against the logs themselves.
+A run is excused from recovery and service only if all the damage left is in shards where a replica was beyond every log, which the simulator checks against the logs themselves,
+or where an operator accepted a loss and the repair replaced a store. The wider fault found that second case: one disk empty, one rebooted and damaged, and the sound one with an entry that the repair gave up.
 
 **Cost to the checkout.** None: each round looks at one empty map.
