@@ -16,6 +16,9 @@ By then the leader has taken every verdict and every unchanged row from the old 
 
 **The seeds.** Damage used to strike only while all good replicas were up and within each other's logs. It now strikes whenever two disks are good.
 A run is excused from recovery and service only if all the damage left is in shards where a replica was beyond every log, which the simulator checks against the logs themselves,
-or where an operator accepted a loss and the repair replaced a store. The wider fault found that second case: one disk empty, one rebooted and damaged, and the sound one with an entry that the repair gave up.
+or where an operator accepted a loss and the repair replaced a store.
+
+The wider fault found a bug. With one disk empty and one rebooted and damaged, a repair that lost no commit discarded the sound store, because its log had an uncommitted entry that the new leader lacked.
+A store records how far its rows go, so it is now discarded only if they may include an entry that was given up.
 
 **Cost to the checkout.** None: each round looks at one empty map.

@@ -200,10 +200,10 @@ impl World {
         self.wake(Host::Node(id), deadline.max(now + 20));
     }
 
-    /// A replica says that no log can bring it up to date. That counts only if the others' logs bear it out.
+    /// The nodes say that no log can bring this replica up to date. That counts only if the running ones' logs bear it out.
     fn witness_stranded(&mut self, id: NodeId, group: GroupId) {
         let replica = |node| self.status(node)?.replicas.into_iter().find(|it| it.group == group);
-        let Some(own) = replica(id) else { return };
+        let Some(own) = replica(id).filter(|own| own.applied > 0) else { return };
         let others = Vec::from_iter(self.nodes().filter(|&node| node != id).filter_map(replica));
         let needed = others.iter().map(|it| it.first_index - 1).max().unwrap_or(0);
         if !others.iter().any(|it| it.first_index <= own.committed + 1 && it.committed >= needed) {
@@ -234,6 +234,11 @@ impl World {
                 }
                 node::Event::Replica { group, ref what } if what.contains("no replica has the log") => {
                     self.witness_stranded(id, group)
+                }
+                node::Event::Replica { group, ref what } if what.starts_with("sending node") => {
+                    if self.medium(id).damaged_ranges().any(|(of, _)| of == group) {
+                        self.witness_stranded(what.split(' ').nth(2).unwrap().parse().unwrap(), group);
+                    }
                 }
                 node::Event::Superseded { group } => self.superseded(id, group),
                 node::Event::Map { .. } => {

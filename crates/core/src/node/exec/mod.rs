@@ -82,7 +82,14 @@ impl Executor {
 
     pub fn execution(&self) -> Execution {
         let (applied, progress_at) = self.state.as_ref().map_or((None, 0), |it| (Some(it.applied()), it.progress_at()));
-        Execution { applied, progress_at, starting: self.is_starting(), ..Execution::default() }
+        let has_only_committed_rows = self.state.as_ref().is_ok_and(|it| !it.may_be_ahead);
+        Execution {
+            applied,
+            has_only_committed_rows,
+            progress_at,
+            starting: self.is_starting(),
+            ..Execution::default()
+        }
     }
 
     /// The last durable checkpoint, and what the machine is doing.
@@ -131,8 +138,9 @@ impl Executor {
                 )));
             }
             // Those entries were committed, so it can replay them without a majority.
-            if let Some(end) = logged.filter(|&end| raft.log().at(end.index) == Some(end)) {
-                state.flushed = at.index.max(end.index);
+            match logged.filter(|&end| end.index <= at.index || raft.log().at(end.index) == Some(end)) {
+                Some(end) => state.flushed = at.index.max(end.index),
+                None => state.may_be_ahead = true,
             }
             raft.commit_to(state.flushed);
             Ok(state)

@@ -57,6 +57,8 @@ pub struct State {
     applied: u64,
     /// The store was opened with rows of the entries up to this one.
     pub flushed: u64,
+    /// It did not say how far, so it may have later ones too.
+    pub(super) may_be_ahead: bool,
     /// The last entry that wrote to the store.
     pub(super) written: u64,
     /// The last that it has been told is durable here.
@@ -108,6 +110,7 @@ impl State {
             store,
             applied: at.index,
             flushed: at.index,
+            may_be_ahead: false,
             written: 0,
             logged: at.index,
             erased: Vec::new(),

@@ -78,6 +78,8 @@ pub(super) enum Action {
 pub(super) struct Execution {
     /// `None` without a usable store.
     pub applied: Option<u64>,
+    /// The store has no row of an entry that this replica does not know to be committed.
+    pub has_only_committed_rows: bool,
     /// When the store last made progress, or had nothing to do.
     pub progress_at: u64,
     /// It leads, and has yet to serve.

@@ -117,7 +117,8 @@ impl Consensus {
             false => self.raft.raft_log.term(end.index).ok().filter(|&term| term != 0),
         };
         let replaced = ends().find_map(|end| Some((end.index, own_term(end).filter(|&own| own != end.term)?)));
-        if let Some((index, _)) = replaced.filter(|&(index, own)| index <= committed || self.may_be_given_up(own)) {
+        let may_be_stored = |own| !self.execution.has_only_committed_rows && self.may_be_given_up(own);
+        if let Some((index, _)) = replaced.filter(|&(index, own)| index <= committed || may_be_stored(own)) {
             self.actions.push_back(Action::DiscardStore(self.store_id()));
             (self.stable.generation, self.stable.changed) = (None, true);
             if index <= committed {
