@@ -15,8 +15,8 @@ The lender need not be current, or even have a store. It checks that its log has
 By then the leader has taken every verdict and every unchanged row from the old store, and rows that it cannot prove keep that store anyway. Waiting could only show that the hole has no *other* verdicts. So a shard without a majority goes on.
 
 **The seeds.** Damage used to strike only while all good replicas were up and within each other's logs. It now strikes whenever two disks are good.
-A run is excused from recovery and service only if all the damage left is in shards where a replica was beyond every log, which the simulator checks against the logs themselves,
-or where an operator accepted a loss and the repair replaced a store.
+A run is excused from recovery and service only if all the damage left is in shards where a replica was beyond every log, which the simulator checks against the logs themselves.
+Such a run, about one in 1,000 with overlapping faults, is not audited at its end.
 
 The wider fault found a bug. With one disk empty and one rebooted and damaged, a repair that lost no commit discarded the sound store, because its log had an uncommitted entry that the new leader lacked.
 A store records how far its rows go, so it is now discarded only if they may include an entry that was given up.

@@ -47,7 +47,7 @@ pub struct History {
     pub aborts_arrived: FxHashSet<TxnId>,
     /// From an operator's command that may have given commits up, until all nodes were whole again.
     pub repairs: Vec<(Micros, Micros)>,
-    /// The shards in which a replica with a store was beyond every log while the leader had holes, or was given up by a repair.
+    /// The shards in which a replica with a store was beyond every log while the leader had holes.
     pub stranded: Vec<leasehold_proto::GroupId>,
     /// The holds that an application has asked to roll back or to settle.
     pub ends_asked: FxHashSet<TxnId>,

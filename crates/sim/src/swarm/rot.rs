@@ -57,8 +57,7 @@ impl Run {
     }
 
     /// The only sound copy of a range can be on a replica that no log reaches, if the others find the damage after they have
-    /// trimmed theirs, or if a repair has given up entries of its own. That shard then needs an operator, but must still give
-    /// no wrong answer.
+    /// trimmed theirs. That shard then needs an operator, but must still give no wrong answer.
     pub(super) fn excuse_lost_ranges(&mut self) {
         let rotten = self.rotten_shards();
         if !rotten.is_empty() && rotten.iter().all(|shard| self.world.history.stranded.contains(shard)) {

@@ -226,12 +226,7 @@ impl World {
                 node::Event::SteppedDown { group, .. } => {
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
-                node::Event::Damaged { group, ref error } => {
-                    self.findings.tally.count("replicas found damaged");
-                    if error.contains("the group has given up") && !self.history.repairs.is_empty() {
-                        self.history.stranded.push(group);
-                    }
-                }
+                node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
                 node::Event::Replica { group, ref what } if what.contains("no replica has the log") => {
                     self.witness_stranded(id, group)
                 }

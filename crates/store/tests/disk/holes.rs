@@ -438,22 +438,22 @@ fn an_erasure_gives_a_hole_up_and_keeps_the_rows_that_still_read() {
     }
 }
 
-/// Every key in a hole that the store answers is in its reading out, and is kept if the hole is given up.
-fn check_offered(model: &StoreModel, store: &dyn Store, batches: &[Batch]) {
-    let read_out = BTreeSet::from_iter(batches.iter().flat_map(|it| &it.puts).map(|put| (put.space, &put.key)));
+/// Every key in a hole that the store answers is in its reading out, and is kept if the hole is given up. The reads go first,
+/// since a mend may yet end.
+fn check_offered(model: &StoreModel, store: &mut dyn Store) {
+    let mut answered = BTreeSet::new();
     for hole in store.holes() {
-        let (space, mut kept) = (hole.part.space(), BTreeSet::new());
-        store.scan_readable(&hole, &mut |key, _| (kept.insert(Bytes::copy_from_slice(key)), true).1).unwrap();
-        for key in model.spaces[space as usize]
-            .keys()
-            .filter(|key| hole.contains(leasehold_core::rows::Part::of(space, key), key))
-        {
-            let value = store.get(space, key, NEWEST).ok().flatten();
-            if value.is_some_and(|value| !leasehold_core::rows::expired(&value, model.retention.expiry(space))) {
-                assert!(read_out.contains(&(space, key)) && kept.contains(key), "{key:?} reads, and is left out");
-            }
-        }
+        let space = hole.part.space();
+        let is_live = |value: Bytes| !leasehold_core::rows::expired(&value, model.retention.expiry(space));
+        let keys = model.spaces[space as usize].keys().filter(|key| hole.contains(Part::of(space, key), key));
+        let keys = keys.filter(|key| store.get(space, key, NEWEST).ok().flatten().is_some_and(is_live));
+        let mut keys = BTreeSet::from_iter(keys.cloned());
+        answered.extend(keys.iter().map(|key| (space, key.clone())));
+        store.scan_readable(&hole, &mut |key, _| (keys.remove(key), true).1).unwrap();
+        assert!(keys.is_empty(), "{keys:?} read, and would be erased");
     }
+    read_out(store, None).into_iter().flat_map(|it| it.puts).for_each(|put| _ = answered.remove(&(put.space, put.key)));
+    assert!(answered.is_empty(), "{answered:?} read, and are not read out");
 }
 
 /// Three replicas that are given the same entries.
@@ -532,10 +532,7 @@ impl Group {
     fn settle(mut self) -> (usize, bool) {
         self.mends.clear();
         self.replicas.iter_mut().for_each(|it| scrub(&mut *it.store));
-        for Replica { store, .. } in &mut self.replicas {
-            let batches = read_out(&mut **store, None);
-            check_offered(&self.model, &**store, &batches);
-        }
+        self.replicas.iter_mut().for_each(|it| check_offered(&self.model, &mut *it.store));
         let holes = |replicas: &[Replica]| Vec::from_iter(replicas.iter().map(|it| it.store.holes()));
         let failing =
             |group: &Group| Vec::from_iter(group.replicas.iter().map(|it| group.model.check_keys(&*it.store)));
