@@ -230,10 +230,11 @@ impl World {
                 node::Event::Replica { group, ref what } if what.contains("no replica has the log") => {
                     self.witness_stranded(id, group)
                 }
-                node::Event::Replica { group, ref what } if what.starts_with("sending node") => {
-                    if self.medium(id).damaged_ranges().any(|(of, _)| of == group) {
-                        self.witness_stranded(what.split(' ').nth(2).unwrap().parse().unwrap(), group);
-                    }
+                node::Event::Replica { group, ref what }
+                    if what.starts_with("sending node")
+                        && self.medium(id).damaged_ranges().any(|(of, _)| of == group) =>
+                {
+                    self.witness_stranded(what.split(' ').nth(2).unwrap().parse().unwrap(), group);
                 }
                 node::Event::Superseded { group } => self.superseded(id, group),
                 node::Event::Map { .. } => {
