@@ -24,5 +24,5 @@ I first meant to add the bound to the asker's floor and always go on. A rebooted
 
 `a_leader_that_boots_while_it_refills_a_replica_needs_no_operator` shows the fix. The test of the wording now boots on an old copy, so it also shows that such a one still waits.
 
-**Advice that cost more than it had to.** With an old disk beside two rebooted machines, an independent tester saw `status` advise plain `accept-risk` on the old disk's node. That lost no row in two tries,
+**Advice that cost more than it had to.** With an old disk beside two rebooted machines, `status` advised plain `accept-risk` on the old disk's node. That lost no row in two tries,
 but it ends holds, consumers and continuous backups, which the manual's `--intact` on the rebooted nodes does not. `status` now gives that command, wherever most of the disks are there and not known to be bad.

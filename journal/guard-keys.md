@@ -16,7 +16,7 @@ The rule needs one thing at a grant: the commit timestamp of the key's last hold
 reads have changed or it is pinned.
 
 The percentages are the chance of a false move for a key that nobody held. They come from a small model of one shard, with guard keys drawn
-from a million (Zipf 0.8), 30 to 200 trials each. A shard of the customer's size that guarded every checkout would have 2,500 a second.
+from a million (Zipf 0.8), 30 to 200 trials each. At the sale night's peak, a shard that guarded every transaction would have 2,500 a second.
 
 | Design | Guards a second | Age 10 ms | 1.2 s | 15 s | 60 s | The plain checkout pays |
 |---|---|---|---|---|---|---|
