@@ -55,6 +55,7 @@ without keys, so that a consumer finds it on both sides. That needs no mark on t
 
 **Each replica says whether it is fit.** The meta group knows of moves, but not whether a replica is current, sound, or has as much free disk as its store takes. Adding that to the shards'
 reports would have made it up to 2.5 s old. Asking only the parent's leader came next, and it cannot see its followers' disks. So the command asks all the replicas, and the refusal gives their reason.
+At first each had to be fit to lead. A busy node often is not, for seconds after one slow sync, so now it only has to be current.
 
 **A node that has missed a whole split is in doubt, not bad.** Its empty replica first counted as a lost disk, like any other. A seed then rebooted one more node, and the
 child waited for an operator although nothing had been lost. If the node did have a replica there, its peers know that incarnation, and tell it so.

@@ -1,6 +1,7 @@
 //! When the lead goes back to the map's first replica, which is node 1's.
 
 use crate::cluster::{Cluster, SHARD};
+use leasehold_core::node::disk::Disk;
 use leasehold_proto::{Command, Response};
 
 /// Node 1 has just come back, and the others lead.
@@ -74,4 +75,19 @@ fn a_replica_that_loses_the_lead_twice_rests() {
     cluster.add_node();
     assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
     cluster.wait_for(10_000, |cluster| !cluster.node(3).map().unwrap().replicas(SHARD).contains(&2));
+}
+
+/// Or it would run on unchecked, and bring its drift into the group if a replica ever came back.
+#[test]
+fn a_replica_that_moves_away_leaves_no_lease_clock() {
+    let mut cluster = Cluster::new(1);
+    assert!(cluster.put(1, "row"));
+    let id = cluster.node(3).map().unwrap().cluster;
+    let has_clock = |cluster: &mut Cluster| cluster.host(3).disk.lease_clock(id, 3, SHARD).is_some_and(|it| it.ms != 0);
+    cluster.wait_for(2_000, has_clock);
+    cluster.add_node();
+    assert_eq!(cluster.command(1, Command::Drain { node: 3 }), Some(Response::Done));
+    cluster.wait_for(30_000, |cluster| cluster.replica(3, SHARD).is_none());
+    cluster.pass(1_000);
+    assert!(!has_clock(&mut cluster));
 }
