@@ -21,4 +21,6 @@ Such a run, about one in 1,000 with overlapping faults, is not audited at its en
 The wider fault found a bug. With one disk empty and one rebooted and damaged, a repair that lost no commit discarded the sound store, because its log had an uncommitted entry that the new leader lacked.
 A store records how far its rows go, so it is now discarded only if they may include an entry that was given up.
 
+It also showed that the check of service took every `damaged` for groundless while the shard had a majority. That answer is right if the replicas that answer are all damaged and the third is away, and only then is it accepted.
+
 **Cost to the checkout.** None: each round looks at one empty map.

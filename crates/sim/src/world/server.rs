@@ -200,6 +200,16 @@ impl World {
         self.wake(Host::Node(id), deadline.max(now + 20));
     }
 
+    /// Notes each replica that is away while all those that answer are damaged.
+    fn witness_damage(&mut self, group: GroupId) {
+        let replicas = self.newest_map().replicas(group).to_vec();
+        let (away, answering): (Vec<_>, Vec<_>) =
+            replicas.into_iter().partition(|&node| self.timeline.has(Trouble::Node(node), self.now));
+        if answering.iter().all(|&node| self.medium(node).damaged_ranges().any(|(of, _)| of == group)) {
+            self.history.last_copies.extend(away.into_iter().map(|node| (group, node, self.now)));
+        }
+    }
+
     /// The nodes say that no log can bring this replica up to date. That counts only if the running ones' logs bear it out.
     fn witness_stranded(&mut self, id: NodeId, group: GroupId) {
         let replica = |node| self.status(node)?.replicas.into_iter().find(|it| it.group == group);
@@ -226,7 +236,10 @@ impl World {
                 node::Event::SteppedDown { group, .. } => {
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
-                node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
+                node::Event::Damaged { group, .. } => {
+                    self.findings.tally.count("replicas found damaged");
+                    self.witness_damage(group);
+                }
                 node::Event::Replica { group, ref what } if what.contains("no replica has the log") => {
                     self.witness_stranded(id, group)
                 }
