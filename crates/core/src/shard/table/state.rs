@@ -309,6 +309,15 @@ impl State {
                         counters.leave(id, key, commit_ts, puts);
                     }
                 });
+                if keep > 0 && !writes.is_empty() {
+                    // A later step would take the rows that this one has written for unwritten ones.
+                    let held =
+                        writes.iter().filter_map(|it| if let Target::Held(it) = it.row { Some(it) } else { None });
+                    let left = held.filter(|&number| number < keep);
+                    table.edit(id, |edit| {
+                        left.for_each(|number| edit.update(number, |lock| lock.kind = Kind::Released))
+                    });
+                }
             }
             Change::Save { seq, part, saved } => self.edit_record(id, seq, None, |record| {
                 let earlier = record.detached.take().filter(|_| part > 0);

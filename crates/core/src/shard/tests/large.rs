@@ -50,6 +50,38 @@ fn a_lock_that_would_not_wait_is_not_refused_for_a_commit_that_is_being_applied(
     assert_eq!(lock(&mut rig, txn(2, 0), [key(0)].into_iter()), None);
 }
 
+/// Commits 12,000 locked rows, of which it writes the first so many, and stops after the entry that has the verdict.
+fn start_large_commit(rig: &mut Rig, written: usize) {
+    let large = txn(1, 0);
+    assert_eq!(lock(rig, large, (0..12_000).map(key)), None);
+    let write = |number| Mutation { key: key(number), value: Some("new".into()), delta: None, held: true };
+    for writes in Vec::from_iter((1_000..written).map(write)).chunks(1_000) {
+        rig.prewrite(large, writes.into());
+        rig.settle();
+    }
+    let (start_ts, writes, carried, others) = (rig.timestamp(), (0..1_000).map(write).collect(), vec![], vec![]);
+    let min_commit = start_ts;
+    let commit = Commit { txn: large, start_ts, min_commit, writes, carried, patience_ms: 0, others, one_shot: false };
+    rig.send(1, Request::Commit(commit));
+    rig.flush();
+    assert!(rig.shard.applied.table.decided().is_some());
+}
+
+#[test]
+fn a_pinned_lock_beside_a_large_commit_conflicts_only_on_its_keys() {
+    for (written, wanted, is_granted) in [(12_000, SEAT, true), (1_000, SEAT, true), (1_000, key(1_000), false)] {
+        let mut rig = Rig::new();
+        let pinned =
+            Lock { pinned: Pinned::Wholly, ..rig.lock_request(txn(2, 0), vec![(wanted, Expect::Any)], Wait::No) };
+        start_large_commit(&mut rig, written);
+        rig.send(2, Request::Lock(pinned));
+        let reply = only_reply(&mut rig);
+        let is_conflict = matches!(reply, Response::Conflict { .. });
+        assert_eq!((matches!(reply, Response::Granted(_)), is_conflict), (is_granted, !is_granted), "{reply:?}");
+        assert_eq!(rig.shard.applied.unwritten.last_commit(&key(0)), Timestamp::NONE, "that row was written");
+    }
+}
+
 #[test]
 fn a_large_rollback_frees_a_wanted_row_in_its_first_entry() {
     let (mut rig, large) = (Rig::new(), txn(1, 1));
