@@ -58,6 +58,13 @@ Opening a transaction asks whether it has a verdict already, since the request m
 A transaction that began after the damage can have no lost verdict. But the store does not know the newest timestamp that a hole has lost, and more damage inside a hole changes nothing that the shard sees.
 A guess could commit a repeated request twice. The sound fix is for each hole to carry that bound, through snapshots and mends, and for the shard to treat it as it does collected verdicts.
 
+## Open: thousands of small holes
+
+A quarter of each of a shard's files was zeroed on all three replicas, under the sale night at 400 a second, with an unoptimised build on a busy machine. Of seven runs, four settled in 20 to 63 s.
+The other three had not after 70 s or more. The two that were looked at had 2,000 and 24,000 holes, many of one row, and mended at most about 40 a second. Once settled, `abandon-range` took 2.4 and 3.0 s.
+
+Fetching more than 32 holes as one range did not help: three of four runs still had 40,000 holes after 50 s. It was dropped. Why the holes split so finely is not known.
+
 ## Cost to the checkout
 
 No message, log entry or allocation. Each round of a replica tests a few flags, each applied entry asks whether it erased a range, and each tick asks the store for its list of holes, which is empty.

@@ -314,3 +314,15 @@ fn a_new_transaction_commits_although_its_id_is_in_a_lost_range_of_verdicts() {
     let answer = ask(&mut cluster, SHARD, Request::Commit(Commit { start_ts, ..commit }));
     assert_ne!(answer, Some(Response::Damaged { shard: SHARD, key: None }), "a new transaction is refused");
 }
+
+/// An open bug: journal/mending-ranges.md.
+#[test]
+#[should_panic(expected = "the mend is slow")]
+fn hundreds_of_holes_of_one_row_are_fetched_together() {
+    let mut cluster = selling(15, 400);
+    (0..400).step_by(2).for_each(|row| cluster.host(1).disk.medium().damage_row(SHARD, &key(row)));
+    assert_eq!(command(&mut cluster, 1, Command::Scrub), Some(Response::Done));
+    let took = cluster.wait_for(5_000, |cluster| integrity(cluster, 1).found > 0 && integrity(cluster, 1).holes == 0);
+    assert!((0..400).all(|row| is_sound(&mut cluster, 1, &key(row))));
+    assert!(took < 300, "the mend is slow: {took} ms");
+}
