@@ -48,6 +48,23 @@ where the nodes were the limit. So they show what a call costs the client, and s
 
 A runtime with many threads gains least, probably because its own workers wake each other.
 
+### The sale night on an idle machine
+
+60 s at 30,000 a second on 32 cores, each build in turn with 8638042. Nothing was refused, and every audit passed.
+
+| Build | Checkout's p50 / p99, ms | CPU for each, µs: nodes | Clients |
+|---|---|---|---|
+| 2b01db3: range mending and the new snapshot rules, without the engine | 23 / 69*, 15 / 41, 16 / 57 | 327-368 | 364-393 |
+| 8638042, beside that | 27 / 148*, 13 / 36, 13 / 34 | 328-374 | 357-391 |
+| 286b5fc: with the engine | 7.9 / 14, 7.6 / **163**, 7.6 / 17 | 458-460 | 201-207 |
+| 8638042, beside that | 16 / 70, 14 / 55, 15 / 77 | 360-367 | 387-388 |
+
+\* The machine waited over 100 s for its host.
+
+The engine halves the median and the clients' CPU. The nodes use a quarter more, as they did with the prototype, probably because spare cores go to smaller rounds.
+The run with 163 ms is not explained. Its median was as usual and its seat maps' p99 was 6 ms, so only writes waited, which points to the disk.
+The first pair leaves open whether the changes before the engine cost a little: the CPU is the same, and the two quiet runs were slower.
+
 ## What the prototype had wrong
 
 - **A lost wake-up.** The deputy waited for the epoll. If the application took an event first and then hung, the deputy never heard of the timer or the tasks that this turn had left. Each of the application's turns now wakes a deputy that is waiting:

@@ -34,4 +34,12 @@ The `checkouts` example, with 6 stores of 100 MB and 10,000 checkouts a second, 
 | Passes on demand without a break | 15.1 | 34.7 | 14.7 |
 
 The first two rows are the same program, so the noise is as large as any effect. Passes on demand took 0.1 to 0.3 of a core. The daily pass reads at a fiftieth of their limit, and an idle scrubber used no measurable time.
-**Whether either shows in the p99 has yet to be measured on a quiet machine.** Use `--scrub-now`, and `--scrub-secs` with a run that is longer than the period.
+
+On an otherwise idle 32-core machine, a 60 s sale night of 15,000 a second ran on a3a61db alone, and on 73f828e beside `leasehold scrub` in a loop: 14 or 15 passes of up to 8 GB in each run. That was before passes read the WAL.
+
+| Checkout's p50 / p99 in ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| No pass | 14.2 / 30.8, with 245 s lost to the host | 6.8 / 21.0 | 7.1 / 11.2 |
+| Passes without a break | 9.4 / 22.0 | 8.5 / 13.1 | 9.1 / 39.1 |
+
+So passes at full speed add about 2 ms to the median, and the p99's medians are 21 and 22. The daily pass was not timed by itself.
