@@ -53,6 +53,9 @@ changed hands costs what a written row does. The list takes 16 bytes and a share
   was sold out. It fails with a conflict instead.
 - A large commit frees its plain locks with its verdict and clears them in steps. Noting 100,000 keys in one step would stall the shard, so its timestamp
   stands for every key until it has been cleared.
+- That mark gave pinned transactions conflicts on keys that the commit never held. A new request now waits for the clearing. I first missed the waiter
+  whose turn comes meanwhile. It now stays at the head of its line, and is tried again when the commit has been cleared. The checks at the grant
+  are the same, so it cannot miss a holder. Those behind it wait that much longer. Other handoffs pay a lookup and a comparison.
 
 ## Left
 

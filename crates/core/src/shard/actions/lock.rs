@@ -49,7 +49,9 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
     let (start_ts, record) = begin(s, call, lock, slot, fx)?;
     let ask = Ask { lock, holder, start_ts };
     check_age(s, ask)?;
-    await_holders(s, ask)?;
+    if awaits_holders(s, lock.pinned, start_ts) {
+        return Err(Until::Cleared.into());
+    }
     if lock.wait == Wait::Peek {
         let free = take_first(s, call, ask, usize::MAX, fx)?.rows;
         return Ok(Response::Free(free.into_iter().map(|(index, _)| index as u32).collect()).into());
@@ -264,9 +266,9 @@ fn last_unknown_holder(s: &Snapshot) -> Timestamp {
 }
 
 /// A large commit notes its keys as it is cleared. A transaction that cannot move past it waits for that.
-fn await_holders(s: &Snapshot, Ask { lock, start_ts, .. }: Ask) -> Act<()> {
+pub fn awaits_holders(s: &Snapshot, pinned: Pinned, start_ts: Timestamp) -> bool {
     let will_be_known = || (s.state.unwritten.of_any_key(false)..last_unknown_holder(s)).contains(&start_ts);
-    if lock.pinned == Pinned::Wholly && will_be_known() { Err(Until::Cleared.into()) } else { Ok(()) }
+    pinned == Pinned::Wholly && will_be_known()
 }
 
 /// Refuses a transaction that cannot move, and is older than what this shard knows of its keys' holders. Even a call that

@@ -194,6 +194,7 @@ impl Leader {
             self.out.hurry();
             if keep == 0 {
                 self.parked.wake(Event::TableReady);
+                self.queues.retry_deferred();
             }
         }
     }

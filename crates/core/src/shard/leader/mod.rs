@@ -392,6 +392,12 @@ impl Leader {
             }
             // A dead waiter is skipped. One that a noted heartbeat may yet save keeps its turn.
             self.expire(cx, txn);
+            if let Some(Lock { pinned, start_ts, .. }) = self.queues.waiter(txn).map(|it| &it.request)
+                && lock::awaits_holders(&self.snapshot(cx), *pinned, *start_ts)
+            {
+                self.queues.defer(txn);
+                continue;
+            }
             let (Some(waiter), mut effects) = (&self.queues.leave(txn), Effects::default()) else { continue };
             let (Ok(outcome) | Err(outcome)) = lock::hand_over(&self.snapshot(cx), waiter, &mut effects);
             self.apply_unless_failed(cx, &outcome, &mut effects, waiter.reply);

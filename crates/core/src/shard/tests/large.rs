@@ -83,6 +83,30 @@ fn a_pinned_lock_beside_a_large_commit_conflicts_only_on_its_keys() {
 }
 
 #[test]
+fn a_pinned_waiter_whose_turn_comes_beside_a_large_commit_conflicts_only_on_its_keys() {
+    for (wanted, is_granted) in [(vec![SEAT], true), (vec![SEAT, key(1_000)], false)] {
+        let (mut rig, holder) = (Rig::new(), txn(2, 0));
+        rig.lock(holder, Expect::Any);
+        let keys = wanted.into_iter().map(|key| (key, Expect::Any)).collect();
+        let pinned = Lock { pinned: Pinned::Wholly, ..rig.lock_request(txn(3, 0), keys, in_line(Holding::Nothing)) };
+        rig.send(3, Request::Lock(pinned));
+        rig.lock(txn(4, 0), Expect::Any);
+        rig.advance(10);
+        start_large_commit(&mut rig, 1_000);
+        rig.send(2, Request::Rollback { txn: holder.id, start_ts: Timestamp::NONE });
+        let outputs = rig.settle();
+        let to_waiters = Vec::from_iter(replies(&outputs).into_iter().filter(|(to, _)| *to > 2));
+        match to_waiters[..] {
+            [(3, Response::Granted(_))] if is_granted => {}
+            [(3, Response::Conflict { key: held }), (4, Response::Granted(_))] if !is_granted => {
+                assert_eq!(*held, key(1_000))
+            }
+            _ => panic!("{to_waiters:?}"),
+        }
+    }
+}
+
+#[test]
 fn a_large_rollback_frees_a_wanted_row_in_its_first_entry() {
     let (mut rig, large) = (Rig::new(), txn(1, 1));
     assert_eq!(lock(&mut rig, large, std::iter::once(SEAT).chain((0..ROWS).map(key))), None);

@@ -106,8 +106,10 @@ pub struct WaitQueues {
     /// Nothing is handed on before this, once an earlier leader's waiter has come back.
     formed_at: LeaseTime,
     is_forming: bool,
-    /// Those that joined meanwhile with nobody in their way. No release will bring their turn.
+    /// Those that joined meanwhile with nobody in their way, or were deferred. No release will bring their turn.
     unblocked: BTreeMap<Turn, TxnId>,
+    /// Those whose turn has come, and who keep it until a large commit has been cleared.
+    deferred: BTreeMap<Turn, TxnId>,
     memory: Shares,
     /// Kept keys whose head has not been tried since it became the head.
     offers: VecDeque<Blob>,
@@ -135,6 +137,14 @@ impl WaitQueues {
 
     pub fn try_once_formed(&mut self, txn: TxnId) {
         self.unblocked.insert(self.waiters[&txn].place, txn);
+    }
+
+    pub fn defer(&mut self, txn: TxnId) {
+        self.deferred.insert(self.waiters[&txn].place, txn);
+    }
+
+    pub fn retry_deferred(&mut self) {
+        self.unblocked.append(&mut self.deferred);
     }
 
     /// Where the request stands, or would if it joined now.
