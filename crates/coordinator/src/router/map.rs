@@ -45,6 +45,13 @@ impl Router {
         }
     }
 
+    /// A leader names its followers in every answer. One that this map lacks could not be dialled once the leader is dead.
+    pub(super) fn hear_followers(&mut self, from: NodeId, ways: Ways) {
+        if ways.followers.iter().any(|&(node, _)| node != 0 && self.map.node(node).is_none()) {
+            self.hear_epoch(from, u64::MAX);
+        }
+    }
+
     pub(super) fn hear_epoch(&mut self, from: NodeId, epoch: u64) {
         if epoch > self.map.epoch && self.now - self.map_asked_at >= MAP_PACE {
             self.map_asked_at = self.now;

@@ -323,6 +323,7 @@ impl Router {
         if let Some(ways) = ways.filter(|_| term > route.term) {
             self.hint(from, group, term, Some(ways.leader));
         }
+        ways.into_iter().for_each(|ways| self.hear_followers(from, ways));
         match (&reply.response, ways) {
             (Response::Echo(_), _) => self.peers.entry(from).or_default().echo_at = None,
             (&Response::Leader { leader, epoch }, _) => {

@@ -353,6 +353,17 @@ fn a_long_search_asks_other_nodes_and_takes_the_map_from_one_that_has_a_newer() 
     assert!(rig.sent.contains(&(4, Request::Map)));
 }
 
+#[test]
+fn the_map_is_asked_for_only_while_the_leader_names_a_follower_that_it_lacks_and_at_most_five_times_a_second() {
+    for (follower, expected) in [(0, 0..=0), (3, 0..=0), (4, 1..=5)] {
+        let mut rig = Rig::with_calls(0);
+        rig.followers = [(2, 0), (follower, 0)];
+        rig.flow(2_000);
+        let asked = rig.sent.iter().filter(|(_, request)| *request == Request::Map).count();
+        assert!(expected.contains(&asked), "{asked} times for {follower}");
+    }
+}
+
 /// Prewrites at this pace that take this long, and then a verdict. Gives the router, with what that sent.
 fn told_after_prewrites(pace: Micros, took: Micros) -> Router {
     let mut router = router(3, 1);
