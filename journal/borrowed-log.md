@@ -24,3 +24,6 @@ A store records how far its rows go, so it is now discarded only if they may inc
 It also showed that the check of service took every `damaged` for groundless while the shard had a majority. That answer is right if the replicas that answer are all damaged and the third is away, and only then is it accepted.
 
 **Cost to the checkout.** None: each round looks at one empty map.
+
+**A lead from reading, not reproduced.** `reaches` ignores terms at or below the commit index. After `accept-risk`, a returning replica with given-up commits past the leader's base may therefore
+count as able to catch up for ever, if every lender refuses. A leader with holes would then withhold its snapshot, and the range would never fail by name.

@@ -53,10 +53,10 @@ class Cluster:
         self.gateway: str = described["gateway"]["address"]
         self.endpoints = ",".join(node["address"] for node in described["nodes"])
 
-    def locks(self, prefix: str) -> list[dict[str, object]]:
+    def locks(self, prefix: str, patience: float = 20) -> list[dict[str, object]]:
         direct = os.environ | {"LEASEHOLD_ROUTES": ""}
         command = [BINARY, "locks", prefix, "--json", "--endpoints", self.endpoints]
-        deadline = time.monotonic() + 20
+        deadline = time.monotonic() + patience
         # The command does not wait for a shard that is electing a leader.
         while (done := subprocess.run(command, env=direct, capture_output=True, check=False)).returncode != 0:
             assert b"did not answer" in done.stderr and time.monotonic() < deadline, done.stderr

@@ -107,7 +107,7 @@ def test_zombies_cannot_commit_even_if_nobody_wanted_their_rows(
     for victim in victims:
         victim.send_signal(signal.SIGSTOP)
     time.sleep(7)
-    assert cluster.locks(key) == []
+    assert cluster.locks(key, patience=0) == []
     time.sleep(6)
     for victim in victims:
         victim.send_signal(signal.SIGCONT)

@@ -42,7 +42,9 @@ fn block_on<T>(future: impl Future<Output = T>) -> T {
 async fn a_busy_runtime_keeps_its_locks() {
     const TASKS: u32 = 600;
     let store = Store::small().await;
-    let (txn, began) = (hold(&store.db, Duration::from_secs(9)).await, Instant::now());
+    // If it were taken for hung, its lease would end well before the tasks do.
+    let db = store.connect(Client::builder().hang_timeout(Duration::from_secs(8))).await;
+    let (txn, began) = (hold(&db, Duration::from_secs(9)).await, Instant::now());
     let busy = |task| async move {
         for turn in 0..4 {
             let until = began + Duration::from_millis(10) * (turn * TASKS + task);
