@@ -340,6 +340,21 @@ fn the_loss_of_replaced_versions_hides_no_row_from_a_reading_out_or_an_erasure()
 }
 
 #[test]
+fn a_flushed_memtable_answers_for_its_damaged_table_only_until_the_next_tick() {
+    let mut replica = Replica::new();
+    replica.store.write(1, vec![row(0, 1, 20)]);
+    // It flushes the row.
+    read_out(&mut *replica.store, None);
+    flip_in("table", 40)(replica.root.path());
+    scrub(&mut *replica.store);
+    let hole = Hole::of_key(Space::Rows, &key(0));
+    assert_eq!(read_out(&mut *replica.store, None), [Batch { puts: Vec::new(), holes: vec![hole] }]);
+    assert!(replica.failing(1, 20).is_empty());
+    replica.store.checkpointed().unwrap();
+    assert_eq!(replica.failing(1, 20), [0]);
+}
+
+#[test]
 fn a_scan_that_has_learnt_to_jump_over_deleted_rows_finds_those_that_are_mended_among_them() {
     let [mut replica, mut peer] = [(); 2].map(|()| Replica::with_rows(1, 200, |_| ()));
     let deletion = |n: u64| Put { space: Space::Rows, key: format!("row/{n}").into(), value: value(true, 2, &[]) };
@@ -441,6 +456,8 @@ fn an_erasure_gives_a_hole_up_and_keeps_the_rows_that_still_read() {
 /// Every key in a hole that the store answers is in its reading out, and is kept if the hole is given up. The reads go first,
 /// since a mend may yet end.
 fn check_offered(model: &StoreModel, store: &mut dyn Store) {
+    // As in each tick of a node. Until then a memtable that has been flushed answers for its damaged table.
+    store.checkpointed().unwrap();
     let mut answered = BTreeSet::new();
     for hole in store.holes() {
         let space = hole.part.space();
