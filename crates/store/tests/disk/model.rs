@@ -43,6 +43,8 @@ pub fn entry(seed: u64, index: u64) -> Vec<Put> {
 #[derive(Default)]
 pub struct StoreModel {
     pub spaces: [BTreeMap<Bytes, BTreeMap<Timestamp, Bytes>>; 2],
+    /// The values that a later put of the same version has replaced.
+    overwritten: BTreeSet<(Space, Bytes, Bytes)>,
     pub retention: Retention,
 }
 
@@ -54,11 +56,9 @@ impl StoreModel {
     }
 
     pub fn apply(&mut self, puts: Vec<Put>) {
-        for put in puts {
-            self.spaces[put.space as usize]
-                .entry(put.key)
-                .or_default()
-                .insert(put.space.version(&put.value), put.value);
+        for Put { space, key, value } in puts {
+            let versions = self.spaces[space as usize].entry(key.clone()).or_default();
+            self.overwritten.extend(versions.insert(space.version(&value), value).map(|earlier| (space, key, earlier)));
         }
     }
 
@@ -136,7 +136,9 @@ impl StoreModel {
                     assert!(put.is_none() || !has_lacked, "{key:?} has {at:?} under a version that is lost");
                     // Of two puts of a version that no read needs, the later may have been dropped first.
                     let is_read = self.retention.needs(at, until);
-                    assert!(put.is_none_or(|put| put.value == value || !is_read), "{key:?} is wrong at {at:?}");
+                    let was_put = |put: &Put| self.overwritten.contains(&(space, key.clone(), put.value.clone()));
+                    let is_right = |put: &Put| put.value == value || !is_read && was_put(put);
+                    assert!(put.is_none_or(is_right), "{key:?} is wrong at {at:?}");
                     let is_needed = is_read && !expired(value, self.retention.expiry(space));
                     (has_lacked, until) = (has_lacked || put.is_none() && is_needed, at);
                 }
