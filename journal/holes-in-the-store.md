@@ -47,3 +47,8 @@ A store without holes pays one test of an empty list for each run that a read vi
 Three stores harmed at random during writes, compactions, mends and restarts pass 400 seeds against the model.
 
 **Open.** A read inside a hole tries the bad sector again, on the node's loop. A disk that takes seconds to fail it holds the loop that long, until the mend.
+
+## An unexplained failure
+
+Seed 11 of the three replicas' random test failed once on 957eefb, and not in over 1,300 later runs: a reading out had a verdict whose value was not its key's last put.
+The test writes a verdict's key again and again, so a guess is that an expired put was dropped before the expired one under it. That would be harmless. It was not confirmed, so the check stays as it is.
