@@ -11,6 +11,7 @@ from conftest import Cluster, Gateway, Spawn, eventually
 from proxy import Proxy
 
 import leasehold
+from leasehold._stream import Stream
 from leasehold.v1 import gateway_pb2 as pb
 
 Work = Callable[[leasehold.aio.Transaction], Coroutine[Any, Any, None]]
@@ -225,3 +226,51 @@ def test_a_rerun_that_is_wrong_lets_no_work_run(cluster: Cluster, db: leasehold.
         transact: Any = channel.stream_stream(method, pb.Request.SerializeToString, pb.Response.FromString)
         last = list(transact(iter(requests)))[-1]
     assert (last.ended.kind or last.error.kind) == ("committed" if wrong == "committed" else "invalid")
+
+
+@pytest.mark.parametrize("limit", [1, 3])
+@pytest.mark.parametrize("repeats", [1, 3])
+def test_skip_locked_does_not_take_its_own_rows_or_a_repeated_key_for_the_copys(
+    cluster: Cluster, db: leasehold.Client, key: str, limit: int, repeats: int
+) -> None:
+    seats = [f"{{{key}}}{seat}".encode() for seat in "ABCDEFGH"]
+    offers = [seat for seat in seats for _ in range(repeats)]
+
+    async def buy(txn: leasehold.aio.Transaction) -> None:
+        assert [seat for seat, _ in await txn.skip_locked(offers, 2)] == seats[:2]
+        await txn.lock(seats[2:3])
+        assert await txn.skip_locked(seats[:3], limit) == []
+        assert [seat for seat, _ in await txn.skip_locked(offers, limit)] == seats[3 : 3 + limit]
+        txn.put(seats[0], "ann")
+        await txn.commit()
+
+    begin_again(cluster, seats[0].decode(), buy)
+    assert db.get(seats[0]) == b"ann"
+
+
+@pytest.mark.parametrize("call", ["take", "lock", "skip_locked"])
+def test_run_is_not_turned_away_by_a_first_call_that_was_answered_unavailable(
+    cluster: Cluster, db: leasehold.Client, key: str, call: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The call runs, but its answer is an error, and the gateway never hears that it should release the row."""
+    held = list[bool]()
+    receive = Stream.receive
+
+    async def fail(stream: Stream, *arguments: Any) -> pb.Response:
+        monkeypatch.setattr(Stream, "receive", receive)
+        await receive(stream, *arguments)
+        proxy.stick()
+        return pb.Response(error=pb.Error(kind="unavailable", transient=True))
+
+    def buy(txn: leasehold.Transaction) -> object:
+        held.append(bool(cluster.locks(key)))
+        if len(held) == 1:
+            monkeypatch.setattr(Stream, "receive", fail)
+        if call == "skip_locked":
+            return txn.skip_locked([key], 1)
+        return txn.take(key, 1) if call == "take" else txn.lock([key], wait=0)
+
+    db.put(key, "1")
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=600, timeout=60) as app:
+        assert app.run(buy) == {"take": None, "lock": [b"1"], "skip_locked": [(key.encode(), b"1")]}[call]
+    assert (held, db.get(key)) == ([False, True], b"0" if call == "take" else b"1")
