@@ -46,6 +46,9 @@ The simulated store really drops what is damaged, so a wrong mend shows as a wro
 
 One more case was excused at first, and is now closed by [borrowing a peer's log](borrowed-log.md).
 
+A few seeds in a thousand still leave a range's only sound copy beyond every log. At first those runs were excused from recovery and service altogether, which could hide any hang in them.
+Now they audit the other rows, and are judged. Then an operator gives the lost ranges up, and the replicas must be whole and agree. Giving up comes last, since it erases rows and ends the history.
+
 Real processes found two more. A scan returned rows twice, because the store could not yet say where its hole began, and the page resumed before rows that it had already shown.
 And giving up a shard with hundreds of lost ranges took 14 to 21 s. Reports carried a hash of the peer's holes, so each erased range made every replica ask for all the others again. They now carry a number that changes only when a hole has been mended.
 

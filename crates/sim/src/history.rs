@@ -49,8 +49,8 @@ pub struct History {
     pub repairs: Vec<(Micros, Micros)>,
     /// The shards in which a replica with a store was beyond every log while the leader had holes.
     pub stranded: Vec<leasehold_proto::GroupId>,
-    /// When a node was away that may have had the only sound copy of some of a shard's rows.
-    pub last_copies: Vec<(leasehold_proto::GroupId, leasehold_proto::NodeId, Micros)>,
+    /// When a shard called a key damaged, while the replicas that may have had a sound copy were away.
+    pub last_copies: Vec<(leasehold_proto::GroupId, Option<Key>, Micros)>,
     /// The holds that an application has asked to roll back or to settle.
     pub ends_asked: FxHashSet<TxnId>,
     /// When the first entry of each of a group's terms was written.

@@ -30,12 +30,9 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                 // Whether it had to keep its lease is judged with the leases.
                 _ if *error == Error::given_back() => txn.resumed.is_none(),
                 Error::Unavailable(_) | Error::Unknown { .. } => undisturbed(),
-                Error::Damaged { shard, .. } => {
-                    let is_still_away = |node, at| {
-                        timeline.spells(Trouble::Node(node)).iter().any(|it| it.from <= at && at.max(from) < it.until)
-                    };
-                    let mut copies = history.last_copies.iter().filter(|&&(of, _, at)| of == *shard && at <= *when);
-                    undisturbed() && !copies.any(|&(_, node, at)| is_still_away(node, at))
+                Error::Damaged { shard, key } => {
+                    let mut answers = history.last_copies.iter().filter(|(of, it, _)| of == shard && it == key);
+                    undisturbed() && !answers.any(|(.., at)| (txn.began..=*when).contains(at))
                 }
                 Error::Overloaded => timeline.never(Trouble::Overload, from, *when) && undisturbed(),
                 // A transaction that lives and reaches the cluster holds its history.

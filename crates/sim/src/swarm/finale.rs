@@ -1,12 +1,14 @@
 //! Once the faults stop, the cluster must heal by itself, let go of every lock, and serve every row.
+//!
+//! Only a [lost range](Run::lost_ranges) needs an operator. What it can hold up is required once it has been given up.
 
 use super::Run;
 use crate::check::{HANDOFF, Promise};
 use crate::history::History;
-use crate::time::{MS, Micros, SECOND};
+use crate::time::{MS, Micros, NEVER, SECOND};
 use crate::world::{Damage, Fault};
 use leasehold_coordinator::{Op, Options};
-use leasehold_proto::{Expect, GroupId, Key, NodeId, ReplicaStatus};
+use leasehold_proto::{Command, Contents, Expect, GroupId, Key, NodeId, ReplicaStatus, Request};
 
 type Step = Result<(), String>;
 
@@ -15,7 +17,11 @@ impl Run {
         self.calm = true;
         self.ambush = None;
         self.world.note(format_args!("! faults stop"));
-        if let Err(evidence) = self.recover() {
+        let recovered = self.recover();
+        // Giving a range up erases rows and ends the history, so the checks come first.
+        self.world.judge();
+        self.excuse_errors_in_lost_ranges();
+        if let Err(evidence) = recovered.and_then(|()| self.give_up_lost_ranges()) {
             self.world.findings.broken(Promise::Recovery, evidence);
         }
     }
@@ -26,7 +32,8 @@ impl Run {
             run.pending == 0 && run.faults.iter().all(Option::is_none)
         })?;
         self.attend_to_disks()?;
-        self.await_whole()?;
+        // An old store with the last copy of a range neither catches up nor leaves.
+        self.await_whole().or_else(|evidence| if self.lost_ranges().is_empty() { Err(evidence) } else { Ok(()) })?;
         self.await_that("every transaction ends", 60 * SECOND, |run| run.is_idle())?;
         // A request that the network has delayed for 6 s may yet take a lock.
         let lease = Micros::from(self.mix.lease_ms.max(2_500)) * MS;
@@ -42,9 +49,29 @@ impl Run {
         self.audit()?;
         let last = self.world.history.txns.iter().filter_map(|txn| self.world.history.committed_at(txn)).max();
         self.await_that("the feed catches up", 30 * SECOND, |run| {
-            run.world.feeds_have_passed(last.unwrap_or_default())
+            // A feed may not pass a commit that it cannot read.
+            run.world.feeds_have_passed(last.unwrap_or_default()) || !run.lost_ranges().is_empty()
         })?;
-        self.await_that("all damage is mended", 15 * SECOND, |run| !run.has_rot())?;
+        self.await_that("all damage is mended, or lost", 15 * SECOND, |run| {
+            let lost = run.lost_ranges();
+            run.rotten_shards().iter().all(|shard| lost.iter().any(|(of, _)| of == shard))
+        })
+    }
+
+    fn give_up_lost_ranges(&mut self) -> Step {
+        if !self.lost_ranges().is_empty() {
+            self.world.findings.tally.count("runs that lost a range to an old store");
+            // As after a repair, a consumer may now be too old.
+            self.world.history.repairs.push((self.world.now, NEVER));
+            self.await_that("the lost ranges are given up, and all others mended", 15 * SECOND, |run| {
+                for (shard, range) in run.lost_ranges() {
+                    let leader = run.world.leader(shard).expect("it has listed the range");
+                    run.world.ask(leader, 0, shard, Request::Command(Command::GiveUp(range).into()));
+                }
+                run.rotten_shards().is_empty()
+            })?;
+        }
+        self.await_whole()?;
         self.await_that("replicas hold the same rows", 15 * SECOND, |run| run.world.replicas_agree())
     }
 
@@ -134,16 +161,20 @@ impl Run {
             && self.world.newest_map().groups().all(|group| self.world.leader(group).is_some())
     }
 
-    /// A new coordinator locks, reads and rewrites every row. The checks judge what it read.
+    /// A new coordinator locks, reads and rewrites every row that is not lost. The checks judge what it read.
     fn audit(&mut self) -> Step {
         let app = self.world.add_app(SECOND, true);
         let txn = self.world.begin(app, Options::default());
-        let keys = self.mix.keys.iter().map(|key| (key.clone(), Expect::Any)).collect();
+        let is_sound = |key: &&Key| !self.is_lost(self.world.newest_map().shard_of(key), Some(key));
+        let sound = Vec::from_iter(self.mix.keys.iter().filter(is_sound).cloned());
+        let keys = sound.iter().map(|key| (key.clone(), Expect::Any)).collect();
         let wait = 20 * SECOND;
         let scan = Op::Scan { start: Key::new(), end: None, limit: self.mix.keys.len() + 1 };
-        for op in [Op::Lock { keys, wait }, scan, Op::Commit { wait }] {
+        let can_scan = self.lost_ranges().iter().all(|(_, range)| range.contents != Contents::Rows);
+        let ops = [Some(Op::Lock { keys, wait }), can_scan.then_some(scan), Some(Op::Commit { wait })];
+        for op in ops.into_iter().flatten() {
             if let Op::Commit { .. } = op {
-                self.mix.keys.iter().for_each(|key| self.world.write(txn, key.clone(), Some("audited".into())));
+                sound.iter().for_each(|key| self.world.write(txn, key.clone(), Some("audited".into())));
             }
             self.world.submit(txn, op);
             self.await_that("the audit is answered", 2 * wait, |run| run.audit_answer.is_some())?;

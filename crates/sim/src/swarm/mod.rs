@@ -114,7 +114,6 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         run.world.findings.broken(Promise::NoPanic, message.unwrap_or_default().to_owned());
     }
-    run.excuse_lost_ranges();
     let World { findings, events, now, trace, .. } = run.world;
     Report { findings, events, simulated: std::time::Duration::from_micros(now), trace: trace.unwrap_or_default() }
 }
@@ -142,7 +141,6 @@ impl Run {
         }
         self.run_until(self.world.now + self.mix.length);
         self.finale();
-        self.world.judge();
     }
 
     /// A third of the runs have consumers of the change feed, which share one range among them. Half of those clusters

@@ -8,9 +8,11 @@ use super::{Cue, Run};
 use crate::check::Promise;
 use crate::disk::Rot;
 use crate::time::{MS, SECOND};
+use leasehold_coordinator::Error;
 use leasehold_core::rows::{Hole, Part, Space};
-use leasehold_proto::{GroupId, Key, NodeId};
+use leasehold_proto::{Contents, DamagedRange, GroupId, Key, NodeId};
 use rand::Rng;
+use std::collections::BTreeSet;
 
 impl Run {
     pub(super) fn rot(&mut self) {
@@ -57,22 +59,38 @@ impl Run {
     }
 
     /// The only sound copy of a range can be on a replica that no log reaches, if the others find the damage after they have
-    /// trimmed theirs. That shard then needs an operator, but must still give no wrong answer.
-    pub(super) fn excuse_lost_ranges(&mut self) {
-        let rotten = self.rotten_shards();
-        if !rotten.is_empty() && rotten.iter().all(|shard| self.world.history.stranded.contains(shard)) {
-            let findings = &mut self.world.findings;
-            findings.tally.count("runs that lost a range to an old store");
-            findings.violations.retain(|it| !matches!(it.promise, Promise::Recovery | Promise::Service));
-        }
+    /// trimmed theirs. These are the ranges that the leaders of such shards call lost.
+    pub(super) fn lost_ranges(&self) -> Vec<(GroupId, DamagedRange)> {
+        let of = |shard| {
+            let replicas = self.world.status(self.world.leader(shard)?)?.replicas;
+            let ranges = replicas.into_iter().find(|it| it.group == shard)?.integrity.lost_ranges;
+            Some(ranges.into_iter().map(move |range| (shard, range)))
+        };
+        BTreeSet::from_iter(&self.world.history.stranded).into_iter().copied().filter_map(of).flatten().collect()
     }
 
-    pub(super) fn has_rot(&self) -> bool {
-        !self.rotten_shards().is_empty()
+    /// Whether a row is in one of the lost ranges. With no key, whether a verdict or a record of the feed is.
+    pub(super) fn is_lost(&self, shard: GroupId, key: Option<&Key>) -> bool {
+        self.lost_ranges().iter().filter(|(of, _)| *of == shard).any(|(_, range)| match key {
+            Some(key) => {
+                range.contents == Contents::Rows && range.start <= *key && range.end.as_ref().is_none_or(|it| key < it)
+            }
+            None => range.contents == Contents::Records,
+        })
     }
 
-    /// Those with damage in a store that the map has.
-    fn rotten_shards(&self) -> Vec<GroupId> {
+    /// To be told that something is damaged is right if it is lost.
+    pub(super) fn excuse_errors_in_lost_ranges(&mut self) {
+        let errors = self.world.history.txns.iter().flat_map(|txn| &txn.errors).map(|(error, _)| error);
+        let is_true =
+            |error: &&Error| matches!(error, Error::Damaged { shard, key } if self.is_lost(*shard, key.as_ref()));
+        let excused = Vec::from_iter(errors.filter(is_true).map(|error| format!(": {error}")));
+        let violations = &mut self.world.findings.violations;
+        violations.retain(|it| it.promise != Promise::Service || !excused.iter().any(|end| it.evidence.ends_with(end)));
+    }
+
+    /// The shards with damage in a store that the map has.
+    pub(super) fn rotten_shards(&self) -> Vec<GroupId> {
         let (map, mut shards) = (self.world.newest_map(), Vec::new());
         for node in self.world.nodes() {
             let medium = self.world.medium(node);

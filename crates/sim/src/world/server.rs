@@ -7,9 +7,10 @@ use super::reactors::Reactors;
 use super::{Event, Happening, Process, World};
 use crate::disk::MemoryDisk;
 use crate::net::Host;
-use crate::time::{MS, Micros};
+use crate::time::{MS, Micros, SECOND};
 use crate::trouble::{RECOVERY, Spell, Trouble};
 use leasehold_core::node::{self, Config, Node, Outputs};
+use leasehold_core::rows::{Hole, Part, Space};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rand::Rng;
@@ -200,13 +201,19 @@ impl World {
         self.wake(Host::Node(id), deadline.max(now + 20));
     }
 
-    /// Notes each replica that is away while all those that answer are damaged.
-    fn witness_damage(&mut self, group: GroupId) {
-        let replicas = self.newest_map().replicas(group).to_vec();
-        let (away, answering): (Vec<_>, Vec<_>) =
-            replicas.into_iter().partition(|&node| self.timeline.has(Trouble::Node(node), self.now));
-        if answering.iter().all(|&node| self.medium(node).damaged_ranges().any(|(of, _)| of == group)) {
-            self.history.last_copies.extend(away.into_iter().map(|node| (group, node, self.now)));
+    /// Notes a true answer: the key is damaged on every replica but those that are away, or have only just come back.
+    fn witness_damage(&mut self, shard: GroupId, key: &Option<Key>) {
+        let covers = |hole: &Hole| match key {
+            Some(key) => hole.contains(Part::of(Space::Rows, key), key),
+            None => hole.part == Part::Verdicts,
+        };
+        let (away, answering): (Vec<NodeId>, Vec<_>) =
+            self.newest_map().replicas(shard).iter().partition(|&&node| {
+                !self.timeline.never(Trouble::Node(node), self.now.saturating_sub(SECOND), self.now)
+            });
+        let is_damaged = |&node: &NodeId| self.medium(node).damaged_ranges().any(|(of, it)| of == shard && covers(it));
+        if !away.is_empty() && answering.iter().all(is_damaged) {
+            self.history.last_copies.push((shard, key.clone(), self.now));
         }
     }
 
@@ -236,10 +243,7 @@ impl World {
                 node::Event::SteppedDown { group, .. } => {
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
-                node::Event::Damaged { group, .. } => {
-                    self.findings.tally.count("replicas found damaged");
-                    self.witness_damage(group);
-                }
+                node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
                 node::Event::Replica { group, ref what } if what.contains("no replica has the log") => {
                     self.witness_stranded(id, group)
                 }
@@ -277,6 +281,9 @@ impl World {
     fn notify(&mut self, node: NodeId, number: usize, notice: Notice) {
         if number == OWN {
             return self.witness_reply(notice);
+        }
+        if let Notice::Reply(Reply { response: Response::Damaged { shard, key }, .. }) = &notice {
+            self.witness_damage(*shard, key);
         }
         let connection = &self.links.connections[number];
         assert_eq!(connection.node, node, "a notice for another node's connection");
