@@ -71,3 +71,14 @@ Fetching more than 32 holes as one range did not help: three of four runs still 
 ## Cost to the checkout
 
 No message, log entry or allocation. Each round of a replica tests a few flags, each applied entry asks whether it erased a range, and each tick asks the store for its list of holes, which is empty.
+
+## Open: three seeds
+
+They fail once the finale gives lost ranges up, where it used to excuse the run, or failed before that too. None gives a wrong answer, and none has been traced to its cause.
+Their tests replay the seeds, so another change can make one pass without a fix. They should become scripts.
+
+| Seed | What happens |
+|---|---|
+| `stormy` 1151 | Two old stores leave the shard without a leader, so its range cannot even be given up. |
+| 1304 | Two replicas have lost some verdicts. The third is damaged elsewhere and behind the leader's log, and never gets its snapshot. |
+| 841 | A read waits 2.06 s. The leader finds the hole while one peer is cut off, and mends it from the other only after 2.8 s. |
