@@ -184,6 +184,10 @@ pub struct Steering {
     /// Orders may overtake each other. The highest version holds.
     pub version: u64,
     pub rate: f64,
+    /// The share of those arrivals that stay away. The gaps are still drawn at the full rate, so a change acts at once.
+    pub absent: f64,
+    /// Further seat maps, for each arrival of the usual mix.
+    pub extra_maps: f64,
     pub hot_block: u32,
 }
 

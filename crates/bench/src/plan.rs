@@ -16,6 +16,7 @@ const MAP_SEATS: u32 = 1_000;
 const LARGEST_PARTY: u32 = 4;
 const CHECKOUT_SHARE: f64 = 0.60;
 const PAYMENT_SHARE: f64 = 0.25;
+pub const SEAT_MAP_SHARE: f64 = 1.0 - CHECKOUT_SHARE - PAYMENT_SHARE;
 const DECLINED: f64 = 0.10;
 /// A show's number is its rank, and above that how often it has been replaced.
 const RANK_BITS: u32 = 14;
@@ -154,8 +155,12 @@ impl Night {
             let merchant = scatter(rng.sample(self.merchants) as u64, MERCHANTS);
             Arrival::Payment(Plan::transfer(rng.random_range(0..self.accounts), (Table::Merchants, merchant), rng))
         } else {
-            Arrival::SeatMap(anywhere(self.show(since_opening, rng), MAP_SEATS, rng))
+            self.seat_map(since_opening, rng)
         }
+    }
+
+    pub fn seat_map(&self, since_opening: Micros, rng: &mut impl Rng) -> Arrival {
+        Arrival::SeatMap(anywhere(self.show(since_opening, rng), MAP_SEATS, rng))
     }
 
     pub fn hot_checkout(&self, block: u32, rng: &mut impl Rng) -> Plan {

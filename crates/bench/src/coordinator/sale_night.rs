@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use crate::clock::{Micros, SECOND, duration, from_secs};
-use crate::messages::{End, HotAttempt, Kind, Sample, Window};
+use crate::messages::{End, HotAttempt, Kind, Sample, Steering, Window};
 use crate::plan::{self, Arrival, Night, Plan};
 use crate::rows::{self, Seats, Ticket};
 use anyhow::{Result, ensure};
@@ -32,7 +32,7 @@ async fn arrivals(coordinator: Arc<Coordinator>, night: Arc<Night>, window: Wind
     let (mut rng, mut steering) = (coordinator.fork_rng(), coordinator.steering.subscribe());
     let mut due = window.opens.max(coordinator.clock.now());
     loop {
-        let rate = steering.borrow_and_update().rate;
+        let Steering { rate, absent, extra_maps, .. } = *steering.borrow_and_update();
         if rate <= 0.0 {
             if timeout(duration(window.to - coordinator.clock.now()), steering.changed()).await.is_err() {
                 return;
@@ -40,13 +40,20 @@ async fn arrivals(coordinator: Arc<Coordinator>, night: Arc<Night>, window: Wind
             due = due.max(coordinator.clock.now());
             continue;
         }
-        due += from_secs(rng.sample::<f64, _>(Exp1) / rate);
+        due += from_secs(rng.sample::<f64, _>(Exp1) / (rate * (1.0 + extra_maps)));
         if due >= window.to {
             return;
         }
         coordinator.clock.sleep_until(due).await;
+        if absent > 0.0 && rng.random_bool(absent) {
+            continue;
+        }
         coordinator.tick.lock().arrivals += u64::from(window.contains(due));
-        let arrival = night.arrival(due - window.opens, &mut rng);
+        let arrival = if extra_maps > 0.0 && rng.random_bool(extra_maps / (1.0 + extra_maps)) {
+            night.seat_map(due - window.opens, &mut rng)
+        } else {
+            night.arrival(due - window.opens, &mut rng)
+        };
         if coordinator.tasks.len() < MAX_OPEN {
             coordinator.tasks.spawn(serve(coordinator.clone(), arrival, due, rng.random()));
         } else {

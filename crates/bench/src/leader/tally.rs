@@ -1,6 +1,6 @@
 //! Merges what every coordinator reports.
 
-use crate::clock::{Micros, SECOND};
+use crate::clock::{Micros, SECOND, in_ms};
 use crate::latency::{Latencies, REFUSAL};
 use crate::messages::{Complaints, End, HotAttempt, Kind, Sample, Tick, Window};
 use serde_json::{Value, json};
@@ -24,6 +24,10 @@ pub struct Totals {
 pub struct Span {
     pub committed: u64,
     pub refused: u64,
+    /// A part of `refused`.
+    pub seat_maps_refused: u64,
+    /// The longest store time of a [`Kind::Main`] that began within the span, and was not refused.
+    pub slowest: Micros,
     /// Of [`Kind::Main`].
     pub store_time: Latencies,
     /// The same for those that began within the span. A checkout ends a hold after its lock was slow.
@@ -91,6 +95,7 @@ impl Tally {
             second.committed += u64::from(committed);
             second.refused += u64::from(refused && !sample.apart);
             if refused && !sample.apart {
+                second.seat_maps_refused += u64::from(sample.kind == Kind::SeatMap);
                 second.refusals.record(sample.ended - sample.began - sample.held);
             }
             if sample.kind == Kind::Payment && !sample.apart {
@@ -98,7 +103,9 @@ impl Tally {
             }
             if sample.kind == Kind::Main && !sample.apart {
                 second.store_time.record(took);
-                self.seconds.entry(self.second_of(sample.began)).or_default().begun.record(took);
+                let first = self.seconds.entry(self.second_of(sample.began)).or_default();
+                first.begun.record(took);
+                first.slowest = first.slowest.max(if refused { 0 } else { took });
             }
         }
         if self.window.contains(sample.began) {
@@ -139,6 +146,8 @@ impl Tally {
         self.seconds.range(seconds).fold(Span::default(), |mut sum, (_, second)| {
             sum.committed += second.committed;
             sum.refused += second.refused;
+            sum.seat_maps_refused += second.seat_maps_refused;
+            sum.slowest = sum.slowest.max(second.slowest);
             sum.store_time.add(&second.store_time);
             sum.begun.add(&second.begun);
             sum.payments.add(&second.payments);
@@ -149,15 +158,18 @@ impl Tally {
 
     pub fn series(&self) -> Value {
         let point = |second| {
-            let Span { committed, refused, store_time, begun, payments, refusals } = self.span(second..second + 1);
+            let Span { committed, refused, seat_maps_refused, slowest, store_time, begun, payments, refusals } =
+                self.span(second..second + 1);
             json!({
                 "second": second,
                 "committed": committed,
                 "refused": refused,
+                "seat_maps_refused": seat_maps_refused,
                 "p50_ms": store_time.ms(0.5),
                 "p99_ms": store_time.ms(0.99),
                 "histogram_ms": store_time.buckets(),
                 "begun_p99_ms": begun.ms(0.99),
+                "begun_max_ms": in_ms(slowest),
                 "payment_p99_ms": payments.ms(0.99),
                 "refusal_p50_ms": refusals.ms(0.5),
                 "refusal_p99_ms": refusals.ms(0.99),

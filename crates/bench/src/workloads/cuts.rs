@@ -88,7 +88,7 @@ impl<'a> Fleet<'a> {
             killed: Mutex::default(),
             steering: Mutex::default(),
         };
-        fleet.set_rate(args.rate);
+        fleet.change(|steering| *steering = args.steering());
         try_join_all(actors.iter().enumerate().map(|(place, actor)| actor.tell(fleet.opening_order(place)))).await?;
         Ok(fleet)
     }
@@ -106,13 +106,8 @@ impl<'a> Fleet<'a> {
         [self.running(), self.killed.lock().clone()].concat()
     }
 
-    pub fn put_on_sale(&self, block: u32) {
-        self.steering.lock().hot_block = block;
-        self.steer();
-    }
-
-    pub fn set_rate(&self, rate: u32) {
-        self.steering.lock().rate = rate.into();
+    pub fn change(&self, change: impl FnOnce(&mut Steering)) {
+        change(&mut self.steering.lock());
         self.steer();
     }
 

@@ -6,8 +6,8 @@ use super::storm::{Size, Storm};
 use super::{Load, hot_sale, seconds};
 use crate::clock::{self, MILLISECOND, Micros, SECOND, in_secs};
 use crate::leader::{Actor, Leader, Stock};
-use crate::messages::{Kind, Order, Window};
-use crate::plan::{HOT_BLOCK_SEATS, MERCHANTS, hot_block};
+use crate::messages::{Kind, Order, Steering, Window};
+use crate::plan::{HOT_BLOCK_SEATS, MERCHANTS, SEAT_MAP_SHARE, hot_block};
 use crate::rows::ORDER_BYTES;
 use anyhow::{Result, ensure};
 
@@ -51,10 +51,24 @@ pub struct Args {
     /// Arrivals each second during that burst [default: four times --rate]
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=10_000_000))]
     pub burst_rate: Option<u32>,
+    /// Let that burst multiply only the seat maps, by this much
+    #[arg(long, value_name = "TIMES", requires = "burst_at", conflicts_with = "burst_rate")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000))]
+    pub burst_seat_maps: Option<u32>,
+    /// Open the sale this many seconds into the measurement. Until then a tenth of the arrivals come
+    #[arg(long, value_name = "SECS")]
+    pub open_at: Option<u32>,
     #[command(flatten)]
     pub cuts: cuts::Args,
     #[command(flatten)]
     pub load: Load,
+}
+
+impl Args {
+    /// At the night's beginning.
+    pub fn steering(&self) -> Steering {
+        Steering { rate: self.rate.into(), absent: self.open_at.map_or(0.0, |_| 0.9), ..Steering::default() }
+    }
 }
 
 pub async fn run(leader: &Leader, args: Args) -> Result<()> {
@@ -83,6 +97,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
         replace_hot_blocks(leader, &fleet, window),
         storm(leader, &args, window),
         burst(leader, &fleet, &args, window),
+        open_sale(leader, &fleet, &args, window),
     )?;
     leader.say("waiting for the last payments");
     Actor::tell_all(&fleet.running(), Order::Finish).await?;
@@ -104,9 +119,19 @@ async fn storm(leader: &Leader, args: &Args, window: Window) -> Result<()> {
 async fn burst(leader: &Leader, fleet: &Fleet<'_>, args: &Args, window: Window) -> Result<()> {
     let Some(at) = args.burst_at else { return Ok(()) };
     leader.clock.sleep_until(window.from + seconds(at)).await;
-    fleet.set_rate(args.burst_rate.unwrap_or(4 * args.rate));
+    fleet.change(|steering| match args.burst_seat_maps {
+        Some(times) => steering.extra_maps = f64::from(times - 1) * SEAT_MAP_SHARE,
+        None => steering.rate = args.burst_rate.unwrap_or(4 * args.rate).into(),
+    });
     clock::sleep(seconds(args.burst_secs)).await;
-    fleet.set_rate(args.rate);
+    fleet.change(|steering| (steering.rate, steering.extra_maps) = (args.rate.into(), 0.0));
+    Ok(())
+}
+
+async fn open_sale(leader: &Leader, fleet: &Fleet<'_>, args: &Args, window: Window) -> Result<()> {
+    let Some(at) = args.open_at else { return Ok(()) };
+    leader.clock.sleep_until(window.to.min(window.from + seconds(at))).await;
+    fleet.change(|steering| steering.absent = 0.0);
     Ok(())
 }
 
@@ -118,7 +143,7 @@ async fn replace_hot_blocks(leader: &Leader, fleet: &Fleet<'_>, window: Window) 
         let sold = leader.db.begin().await?.scan(seats, HOT_BLOCK_SEATS as usize).await;
         if sold.is_ok_and(|sold| sold.len() * 10 >= HOT_BLOCK_SEATS as usize * 9) {
             block += 1;
-            fleet.put_on_sale(block);
+            fleet.change(|steering| steering.hot_block = block);
         }
     }
     leader.set("hot_blocks_sold", block);
@@ -153,6 +178,9 @@ fn report(leader: &Leader, window: Window) -> u64 {
     report.set_latencies("payment_", &payments.store_time);
     report.set_latencies("seat_map_", &seat_maps.store_time);
     report.set("refused", refused);
+    report.set("checkouts_refused", checkouts.refused);
+    report.set("payments_refused", payments.refused);
+    report.set("seat_maps_refused", seat_maps.refused);
     report.set("apart_share", apart_share);
     report.set("apart_p50_ms", checkouts.apart.ms(0.5));
     let quick = mix.iter().all(|totals| totals.store_time.ms(0.99).is_none_or(|p99| p99 <= P99_LIMIT_MS));
