@@ -32,12 +32,13 @@ impl HoldUps {
     }
 
     /// The thread has waited for input from `from` until `now`, and meant to for `timeout` at most. Returns the hold-up
-    /// since the last one, from time to time.
-    pub fn after_wait(&mut self, from: u64, timeout: u64, now: u64) -> Option<u64> {
+    /// and the processor time since the last one, from time to time.
+    pub fn after_wait(&mut self, from: u64, timeout: u64, now: u64) -> Option<(u64, u64)> {
         self.rested += (now - from).min(timeout.next_multiple_of(TIMER_MICROS));
         (now >= self.since + INTERVAL_MICROS).then(|| {
             let last = std::mem::replace(self, HoldUps::new(now));
-            (now - last.since).saturating_sub(last.rested + self.processor_then - last.processor_then)
+            let worked = self.processor_then - last.processor_then;
+            ((now - last.since).saturating_sub(last.rested + worked), worked)
         })
     }
 }
@@ -50,11 +51,11 @@ mod tests {
     fn only_what_is_neither_rest_nor_work_counts() {
         let mut hold_ups = HoldUps::new(0);
         assert_eq!(hold_ups.after_wait(0, 9_000, 9_000), None);
-        assert_eq!(hold_ups.after_wait(9_000, 9_000, 18_000), Some(0));
-        assert!(hold_ups.after_wait(18_000, 10_000, 528_000).is_some_and(|micros| micros > 450_000));
+        assert!(matches!(hold_ups.after_wait(9_000, 9_000, 18_000), Some((0, _))));
+        assert!(hold_ups.after_wait(18_000, 10_000, 528_000).is_some_and(|(micros, _)| micros > 450_000));
 
         let began = processor_micros();
         while processor_micros() < began + 20_000 {}
-        assert_eq!(hold_ups.after_wait(548_000, 0, 548_000), Some(0));
+        assert!(matches!(hold_ups.after_wait(548_000, 0, 548_000), Some((0, 20_000..))));
     }
 }

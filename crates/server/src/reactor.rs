@@ -102,7 +102,9 @@ impl Reactor {
 
             let now = clock.now();
             polling.after_wait(now, now - rested_from, self.busy_micros);
-            hold_ups.after_wait(rested_from, idle, now).into_iter().for_each(|micros| self.intake.node.held_up(micros));
+            if let Some((micros, worked)) = hold_ups.after_wait(rested_from, idle, now) {
+                self.intake.node.held_up(micros, worked);
+            }
             for event in &events {
                 match event.token() {
                     LISTENER => accepting = true,

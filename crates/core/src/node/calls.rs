@@ -191,7 +191,7 @@ impl Node {
 
     /// To a combiner or a witness. If that is slow, the next request goes to another.
     fn send_for_oracle(&mut self, to: NodeId, part: Part) {
-        if self.io.transport.delay_of(self.io.now, to).is_far_above(self.io.transport.health.delay()) {
+        if self.io.transport.delay_of(self.io.now, to).is_far_above(self.io.health.vitals.delay()) {
             self.io.oracle.pass_over();
         }
         self.io.send(to, part);

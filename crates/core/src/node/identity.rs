@@ -62,8 +62,8 @@ impl Node {
             Node::empty(config, number, start, micros, rng, disk.clone(), throttle.clone())
         };
         let mut reactors: Vec<_> = (0..config.reactors).map(empty).collect();
-        let dead = reactors[0].io.dead.clone();
-        reactors.iter_mut().for_each(|reactor| reactor.io.dead = dead.clone());
+        let (dead, health) = (reactors[0].io.dead.clone(), reactors[0].io.health.sibling());
+        reactors.iter_mut().for_each(|Node { io, .. }| (io.dead, io.health) = (dead.clone(), health.sibling()));
         let first = &mut reactors[0];
         (first.io.id, first.io.map, first.io.founding) = (id, map.into(), founding);
         first.greetings.follow_map(id, &first.io.map, &first.io.map);
@@ -90,7 +90,7 @@ impl Node {
             place: Place { number, reactors: config.reactors },
             start,
             now: micros,
-            waking_until: 0,
+            health: Default::default(),
             throttle,
             reservations: super::reservations::Reservations::new(),
             tuning: config.tuning,
@@ -112,7 +112,6 @@ impl Node {
             admission: Default::default(),
             refusing: false,
             next_transfer_at: 0,
-            congested_until: 0,
         };
         Node {
             address: config.address,

@@ -1,6 +1,7 @@
 //! What the replicas of one reactor share: the node's identity and disk, the links, and the output of this round.
 
 use super::admission::Admission;
+use super::health::Health;
 use super::issued::KnownIssued;
 use super::oracle_client::{Asker, OracleClient};
 use super::reactors::Place;
@@ -34,12 +35,9 @@ pub(super) struct Io {
     pub tuning: Tuning,
 
     pub now: u64,
-    /// The node has just been standing still, so before this it takes nobody's silence for a failure.
-    pub waking_until: u64,
+    pub health: Health,
     /// When the node may next transfer a group that can wait.
     pub next_transfer_at: u64,
-    /// Until then the node gets no group from a leader that is only slow.
-    pub congested_until: u64,
     /// The node is shutting down.
     pub leaving: bool,
     pub admission: Admission,

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`raft`] | A replica's log, term and vote; elections, leader transfer, ReadIndex and recovery |
 //! | [`exec`] | A replica's machine, store and lease clock; a leader's answers |
+//! | [`health`] | How well the node is, and who should lead next |
 //! | [`relay`] | Clients' calls on their way through a follower |
 //! | [`reservations`] | When a large call or answer may be on its way |
 //! | [`snapshot`] | Snapshots on their way out and in |
@@ -25,6 +26,7 @@ mod config;
 pub mod disk;
 mod exec;
 mod greetings;
+mod health;
 pub mod holes;
 mod identity;
 mod io;
@@ -65,9 +67,6 @@ use replica::Replica;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use transport::Leaders;
 use transport::message::{Part, Work};
-
-/// A node whose tick is this late has stood still, and gives its peers as long to be heard again.
-const WAKING: u64 = 120 * MS;
 
 /// How often a node tells its neighbours what it leads.
 const GREETING: u64 = 1_000 * MS;
@@ -124,7 +123,7 @@ impl Node {
     pub fn synced(&mut self, micros: u64, sequence: u64) {
         self.advance(micros);
         let io = &mut self.io;
-        io.wal.age_of(io.now, sequence).into_iter().for_each(|took| io.transport.health.synced(took));
+        io.wal.age_of(io.now, sequence).into_iter().for_each(|took| io.health.vitals.synced(took));
         io.wal.sync(&io.disk, (io.map.cluster, io.id), sequence, &mut self.woken);
         while let Some((_, to)) = self.after_sync.pop_front_if(|(write, _)| io.wal.is_synced(*write)) {
             io.reply(to, META, (0, 0), Response::Done);
@@ -188,9 +187,10 @@ impl Node {
         self.io.admission.shed([])
     }
 
-    /// The driver has been unable to run for so many microseconds, though it had work or a timer was due.
-    pub fn held_up(&mut self, micros: u64) {
-        self.io.transport.health.held_up(micros);
+    /// The driver has been unable to run for so many microseconds, though it had work or a timer was due. In between it has
+    /// `worked` for so many.
+    pub fn held_up(&mut self, micros: u64, worked: u64) {
+        self.io.health.vitals.held_up(micros, worked);
     }
 
     /// Before a shutdown: transfers every group that it leads, and stands for no election.
@@ -238,10 +238,7 @@ impl Node {
 
     fn tick(&mut self) {
         let now = self.io.now;
-        // When a whole machine stalls, its nodes would otherwise all wake to an election.
-        if now >= self.next_tick + WAKING && now >= self.io.waking_until + 4 * WAKING {
-            self.io.waking_until = now + WAKING;
-        }
+        let ping = self.io.health.vitals.tick(now, self.next_tick, self.io.admission.delay());
         let heartbeat = now >= self.next_heartbeat;
         self.next_tick = now + TICK;
         // All leaders send theirs on the same tick, so that they share a message.
@@ -251,7 +248,8 @@ impl Node {
         self.io.reservations.tick(now);
         let slots = self.replicas.values().flat_map(|replica| replica.sender.slots(self.io.now)).collect();
         self.io.throttle.recount(slots);
-        if self.io.transport.tick(now) {
+        self.io.transport.tick(now, self.io.health.vitals.advertised());
+        if ping {
             let fellows = self.replicas.values().flat_map(|replica| replica.raft.others(&self.io));
             BTreeSet::from_iter(fellows).into_iter().for_each(|to| self.io.send(to, Part::Ping));
         }

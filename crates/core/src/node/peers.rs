@@ -43,7 +43,9 @@ impl Node {
         if self.io.place.is_first() {
             self.heard_from(from, epoch);
         }
-        if let Some(delivery) = self.io.transport.receive(self.io.now, &self.io.map, message) {
+        if let Some(delivery) =
+            self.io.transport.receive(self.io.now, &mut self.io.health.vitals, &self.io.map, message)
+        {
             self.deliver(delivery);
         }
     }

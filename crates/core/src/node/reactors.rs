@@ -44,8 +44,6 @@ pub(super) enum Order {
     Follow(Box<Share>),
     Deliver(Delivery),
     Bear(Box<super::split::Newborn>),
-    /// The node's link counts as congested for so long.
-    Congested(u64),
     /// This and the next pass through all reactors in turn, and the last one answers.
     Status(ReplyTo, Box<NodeStatus>),
     AcceptRisk {
@@ -142,7 +140,6 @@ impl Node {
             Order::Follow(share) => self.follow(*share),
             Order::Deliver(delivery) => self.receive(delivery),
             Order::Bear(newborn) => self.bear(*newborn),
-            Order::Congested(time) => self.io.congested_until = self.io.now + time,
             Order::Status(to, mut status) => {
                 status.merge(self.status());
                 self.pass_status(to, status);

@@ -14,7 +14,7 @@
 //! | `move WHO`, `move back WHO` | Each kills it. It restarts on a copy on a new machine, or on what it left on the last |
 //! | `reimage WHO` | Like `restore`, and its machine boots |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
-//! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, or `leaders` for the processor while it leads |
+//! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, `leaders` for the processor while it leads, `cores` if its own load does that, or `host` for a noisy one |
 //! | `congest WHO to 4000 behind 100ms` | Until `heal`, it sends so many bytes a second, behind a queue of others' traffic |
 //! | `starve WHO` | Until `heal`, it runs only every 0.3 to 0.7 s |
 //! | `damage KEY on WHO`, `damage records of SHARD on WHO` | The store loses the row, or all verdicts and change records, when next read |
@@ -101,6 +101,8 @@ impl Story {
                 let sickness = match part {
                     "processor" => Sickness::SlowProcessor,
                     "leaders" => Sickness::SlowWhenBusy,
+                    "cores" => Sickness::Contended,
+                    "host" => Sickness::NoisyHost,
                     "disk" => Sickness::SlowDisk,
                     "link" => Sickness::Congested { bytes: 20_000, foreign: 600 * MS, until: crate::time::NEVER },
                     "sending" => Sickness::Congested { bytes: 50_000, foreign: 0, until: crate::time::NEVER },

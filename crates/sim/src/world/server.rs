@@ -158,7 +158,8 @@ impl World {
         let Some(node) = &mut server.node else { return server.process.inbox.clear() };
         let micros = server.process.clock.read(now);
         server.disk.medium().advance(now);
-        node.each(|reactor| reactor.held_up(self.sick.hold_up(id)));
+        let (held_up, worked) = self.sick.measure(id, now);
+        node.each(|reactor| reactor.held_up(held_up, worked));
         if let Some(sequence) = server.synced.take() {
             node.each(|reactor| reactor.synced(micros, sequence));
         }

@@ -16,6 +16,9 @@ const DELAY: Micros = 30 * MS;
 /// A node with a slow processor runs for this long, and then stands still for as long.
 const SLICE: Micros = 50 * MS;
 
+/// A noisy host takes so much of each such period.
+const STOLEN: (Micros, Micros) = (40 * MS, 250 * MS);
+
 /// A starved node gets one round in about this time. Each has its own pace, so that they drift against each other.
 fn starvation(node: NodeId) -> Micros {
     [310, 730, 530][node as usize % 3] * MS
@@ -36,6 +39,10 @@ pub enum Sickness {
     SlowProcessor,
     /// Likewise, but only while it leads a group.
     SlowWhenBusy,
+    /// While it leads a group, the rest of its load takes half of its processor, as it would any leader's.
+    Contended,
+    /// A virtual machine whose host takes 40 ms of each 250.
+    NoisyHost,
     /// It stands still for longer than an election timeout between any two rounds.
     Starved,
     SlowDisk,
@@ -64,6 +71,8 @@ pub(super) struct Sick {
     nodes: Vec<(NodeId, Sickness)>,
     /// Those that are slow when busy, and lead.
     busy: FxHashSet<NodeId>,
+    /// The period in which each node on a noisy host last ran.
+    ran_in: FxHashMap<NodeId, u64>,
     queues: FxHashMap<NodeId, Queue>,
     jammed_until: FxHashMap<(Host, Host, Lane), Micros>,
     /// By sender, receiver and reactor.
@@ -84,11 +93,23 @@ impl Sick {
         match host {
             Host::Node(node) if self.is_starved(node) => at.next_multiple_of(starvation(node)),
             Host::Node(node) if self.is_slow(node) && at / SLICE % 2 == 1 => (at / SLICE + 1) * SLICE,
+            Host::Node(node) if self.nodes.contains(&(node, Sickness::NoisyHost)) => {
+                at.max(at - at % STOLEN.1 + STOLEN.0)
+            }
             _ => at,
         }
     }
 
-    /// What the node's driver measures.
+    /// What the node's driver measures before a round: a hold-up, and its work meanwhile.
+    pub fn measure(&mut self, node: NodeId, now: Micros) -> (Micros, Micros) {
+        let period = now / STOLEN.1;
+        if self.nodes.contains(&(node, Sickness::NoisyHost)) && self.ran_in.insert(node, period) != Some(period) {
+            return (STOLEN.0, 0);
+        }
+        (self.hold_up(node), if self.nodes.contains(&(node, Sickness::Contended)) { SLICE } else { 0 })
+    }
+
+    /// How long its input waits.
     pub fn hold_up(&self, node: NodeId) -> Micros {
         match node {
             _ if self.is_starved(node) => starvation(node),
@@ -125,8 +146,8 @@ impl World {
                 let since = &mut self.server(node).mending_since;
                 *since = drained.min(until).max(*since);
             }
-            Sickness::SlowWhenBusy => _ = self.sick.busy.remove(&node),
-            Sickness::SlowProcessor | Sickness::Starved | Sickness::SlowDisk => {}
+            Sickness::SlowWhenBusy | Sickness::Contended => _ = self.sick.busy.remove(&node),
+            Sickness::SlowProcessor | Sickness::Starved | Sickness::SlowDisk | Sickness::NoisyHost => {}
         }
     }
 
@@ -152,7 +173,7 @@ impl World {
 
     /// After each of a node's rounds.
     pub(super) fn note_load(&mut self, node: NodeId) {
-        if self.sick.nodes.contains(&(node, Sickness::SlowWhenBusy)) {
+        if [Sickness::SlowWhenBusy, Sickness::Contended].iter().any(|&it| self.sick.nodes.contains(&(node, it))) {
             let leads = self.status(node).is_some_and(|it| it.replicas.iter().any(|it| it.role == Role::Leader));
             _ = if leads { self.sick.busy.insert(node) } else { self.sick.busy.remove(&node) };
         }

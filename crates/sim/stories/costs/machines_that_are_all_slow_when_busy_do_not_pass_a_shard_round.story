@@ -2,4 +2,4 @@ slow leaders of seat
 advance 60s
 leaders seat
 ---
-seat: led by seat1, then seat2, then seat3, then seat1
+seat: led by seat1, then seat2, then seat3

@@ -22,5 +22,10 @@ advance 20s
 leaders seat
 ---
 ann: committed
-seat: led by seat1, then seat2
+seat: led by seat1, then seat2 [2 times]
+
+heal seat3
+advance 5s
+leaders seat
+---
 seat: led by seat1, then seat2, then seat3

@@ -239,9 +239,7 @@ fn a_congested_leader_is_replaced_although_a_followers_disk_has_just_stalled() {
     }
 }
 
-/// An open bug: journal/congested-failovers.md.
 #[test]
-#[should_panic(expected = "the congested leader stays")]
 fn a_congested_leader_is_replaced_although_both_followers_disks_have_just_stalled() {
     let took = congested_failover_ms(&[2, 3]);
     assert!(took <= 1_000, "the congested leader stays for {took} ms");
@@ -264,9 +262,7 @@ fn gap_of_a_handover_ms(is_congested: bool) -> u64 {
     longest
 }
 
-/// An open bug: journal/congested-failovers.md.
 #[test]
-#[should_panic(expected = "had a majority but no leader")]
 fn a_congested_node_that_is_handed_a_shard_is_replaced_on_time() {
     assert!((1..=300).contains(&gap_of_a_handover_ms(false)));
     let gap = gap_of_a_handover_ms(true);

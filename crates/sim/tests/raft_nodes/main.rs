@@ -94,7 +94,7 @@ fn a_leader_that_fails_after_short_pauses_is_replaced_in_time() {
     let failover_ms = |hold_up| {
         let mut cluster = Cluster::new(0);
         for _ in 0..10_000 {
-            (1..=3).for_each(|id| cluster.node(id).held_up(hold_up));
+            (1..=3).for_each(|id| cluster.node(id).held_up(hold_up, 0));
             cluster.step();
         }
         let old = cluster.leader(SHARD).unwrap();
@@ -162,7 +162,7 @@ fn starved_nodes_give_an_election_the_time_that_it_takes_them() {
         let mut cluster = Cluster::new(seed);
         let slow_round = |cluster: &mut Cluster, nodes: &[NodeId]| {
             cluster.now_ms += 110;
-            nodes.iter().for_each(|&id| cluster.node(id).held_up(100_000));
+            nodes.iter().for_each(|&id| cluster.node(id).held_up(100_000, 0));
             cluster.step();
         };
         (0..20).for_each(|_| slow_round(&mut cluster, &[1, 2, 3]));

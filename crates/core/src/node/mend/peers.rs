@@ -105,7 +105,7 @@ impl Peers {
         self.peers.retain(|id, _| others.contains(id));
         for id in others {
             let peer = self.peers.entry(id).or_insert_with(|| Peer { heard_at: io.now, ..Peer::default() });
-            if io.now < io.waking_until {
+            if io.health.vitals.is_waking(io.now) {
                 peer.heard_at = io.now;
             }
             let goal = (has_holes && needs_snapshot(raft, id)).then(|| raft.log().base());

@@ -5,9 +5,8 @@
 //! Followers wait an [`ELECTION_TIMEOUT`], and then stand in turn. A candidate first asks for pre-votes, which change no
 //! term. Whoever has just heard a leader ignores those, so a replica that is cut off deposes nobody.
 
-use crate::node::io::Io;
 use crate::node::record::LogEnd;
-use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, MS, STAGGER};
+use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, STAGGER};
 use leasehold_proto::NodeId;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -29,27 +28,6 @@ const MAX_LATE_DOUBLINGS: u32 = 4;
 
 /// A transferee begins with this many. It has no rival, and asking again would throw away the votes that are being synced.
 const INVITED_DOUBLINGS: u32 = 2;
-
-/// A replica is unfit to lead for this long after a stall.
-const CONVALESCENCE: u64 = 2_000 * MS;
-
-const MAX_LOST: u64 = 5_000 * MS;
-
-/// What an election takes longer among nodes that are usually held up for so long. It has several rounds on each, and one
-/// that is given up too soon must begin again.
-pub(super) fn lost_to(hold_up: u64) -> u64 {
-    (6 * hold_up).min(MAX_LOST)
-}
-
-/// How much longer than usual such a node lets a peer be silent. Its own stalls look like silence, and where all have them, an
-/// election timeout would depose each leader before it had done anything. None for hold-ups that fit into that timeout.
-///
-/// While no stall lasts that long, a silence needs room only for the peer's, its own and one to spare.
-pub(super) fn slack(io: &Io) -> u64 {
-    let health = &io.transport.health;
-    let timeout = if health.has_stalled() { lost_to(health.hold_up()) } else { 3 * health.hold_up() };
-    timeout.saturating_sub(ELECTION_TIMEOUT)
-}
 
 /// A request for a vote.
 #[derive(Clone, Copy)]
@@ -109,7 +87,6 @@ pub(super) struct Election {
     attempts: u32,
     /// Votes that it has got for those terms when it no longer stood in them.
     late_votes: u32,
-    convalescent_until: u64,
 }
 
 impl Election {
@@ -199,14 +176,6 @@ impl Election {
         self.late_votes = (self.late_votes + 1).min(MAX_LATE_DOUBLINGS);
     }
 
-    pub fn stalled(&mut self, now: u64) {
-        self.convalescent_until = now + CONVALESCENCE;
-    }
-
-    pub fn is_convalescent(&self, now: u64) -> bool {
-        now < self.convalescent_until
-    }
-
     pub fn is_due(&self, now: u64) -> bool {
         now >= self.campaign_at
     }
@@ -220,11 +189,11 @@ impl Election {
         !std::mem::take(&mut self.invited)
     }
 
-    /// `hold_up` is its node's usual one.
-    pub fn became_candidate(&mut self, now: u64, log: LogEnd, hold_up: u64, rng: &mut SmallRng) {
+    /// `lost`: what its node's hold-ups add to an election.
+    pub fn became_candidate(&mut self, now: u64, log: LogEnd, lost: u64, rng: &mut SmallRng) {
         self.voted_for_founder = log == LogEnd::FOUNDING;
         (self.attempts, self.voted_at) = (self.attempts + 1, now);
-        self.stand_after(now, self.patience() + lost_to(hold_up) + rng.random_range(0..2 * RETRY));
+        self.stand_after(now, self.patience() + lost + rng.random_range(0..2 * RETRY));
     }
 
     /// Returns the old term and leader, if either has changed. No leader is zero.

@@ -2,8 +2,6 @@
 
 use super::Consensus;
 use super::catch_up::CatchUp;
-use super::congestion::suspect_link;
-use super::election::slack;
 use super::transfer::Probation;
 use crate::node::io::Io;
 use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
@@ -71,13 +69,15 @@ impl Consensus {
     /// Whether it leads, and may soon have to resign.
     pub fn is_in_doubt(&self, io: &Io) -> bool {
         self.is_leader()
-            && io.now >= io.waking_until
-            && !self.has_majority(|follower| io.now < follower.heard_at + DOUBT + slack(io))
+            && !io.health.vitals.is_waking(io.now)
+            && !self.has_majority(|follower| io.now < follower.heard_at + DOUBT + io.health.vitals.slack())
     }
 
     /// Whether it leads and hears a majority, or has just heard a leader.
     pub fn is_led(&self, io: &Io) -> bool {
-        self.leader().is_some() && self.election.silence(io.now) < DOUBT + slack(io) && !self.is_in_doubt(io)
+        self.leader().is_some()
+            && self.election.silence(io.now) < DOUBT + io.health.vitals.slack()
+            && !self.is_in_doubt(io)
     }
 
     /// When it last voted or stood in an election. Zero if it has not since it started, or if that was the group's first.
@@ -131,7 +131,7 @@ impl Consensus {
             Body::HeartbeatAck(ack) => {
                 self.read_index.confirm(from, ack.round);
                 follower.last_ack = ack;
-                let prompt = !io.transport.delay_of(io.now, from).is_far_above(io.transport.health.delay());
+                let prompt = !io.transport.delay_of(io.now, from).is_far_above(io.health.vitals.delay());
                 follower.probation.observe(io.now, ack, prompt, committed, self.transfer.usual_lag());
                 let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
                 follower.catch_up.is_stuck = stuck;
@@ -160,14 +160,12 @@ impl Consensus {
     }
 
     pub(super) fn tick_leader(&mut self, io: &mut Io, heartbeat: bool) {
-        if io.now >= io.waking_until
-            && !self.has_majority(|follower| follower.is_live(io.now.saturating_sub(slack(io))))
+        if !io.health.vitals.is_waking(io.now)
+            && !self.has_majority(|follower| follower.is_live(io.now.saturating_sub(io.health.vitals.slack())))
         {
-            suspect_link(io);
             return self.resign(io, "it hears no majority");
         }
-        self.tick_congestion(io);
-        self.tick_transfer(io);
+        self.tick_succession(io);
         if heartbeat && self.is_leader() {
             self.send_heartbeats();
         }

@@ -26,6 +26,7 @@ mod recovery;
 mod refound;
 mod roles;
 mod stable;
+mod succession;
 mod transfer;
 
 pub(super) use birth::Founders;
@@ -113,6 +114,7 @@ pub(super) struct Consensus {
     incarnations: Incarnations,
     /// The other members, while it leads.
     followers: Vec<Follower>,
+    took_office_at: u64,
     /// How much log every member is known to have.
     everyone: u64,
     /// Its leader's log begins after this entry.
@@ -145,6 +147,7 @@ impl Consensus {
             receipts: Receipts::default(),
             incarnations: Incarnations::new(io.id, incarnations),
             followers: Vec::new(),
+            took_office_at: 0,
             everyone: 0,
             leaders_base: 0,
             lag: Lag::default(),

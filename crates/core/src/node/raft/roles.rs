@@ -1,17 +1,14 @@
 //! Changes of role. [`Election`](super::Election) and [`Transfer`](super::Transfer) say when, and this carries them out.
 
-use super::congestion::suspect_link;
-use super::election::{Ballot, Turn, Voter, lost_to, slack};
-use super::followers::Follower;
+use super::election::{Ballot, Turn, Voter};
 use super::read_index::ReadIndex;
-use super::transfer::Reason;
 use super::{Action, Consensus, Outgoing};
 use crate::node::Event;
+use crate::node::health::{Failure, Reason};
 use crate::node::io::Io;
 use crate::node::record::{LogEnd, Members};
 use crate::node::transport::message::Body;
-use crate::timing::{ELECTION_TIMEOUT, MS, STALL};
-use leasehold_proto::shed::Shed;
+use crate::timing::{ELECTION_TIMEOUT, STALL};
 use leasehold_proto::{NodeId, Notice};
 use raft::eraftpb::{Message, MessageType};
 use raft::{CAMPAIGN_ELECTION, CAMPAIGN_PRE_ELECTION, StateRole};
@@ -23,12 +20,6 @@ const LAST_RESORT: u64 = 2 * ELECTION_TIMEOUT;
 /// A replica that has more entries than this to apply is unfit to lead.
 const MAX_APPLY_LAG: u64 = 2_000;
 
-/// A follower that has not answered for this long is no transferee.
-const RECENT: u64 = ELECTION_TIMEOUT / 2;
-
-/// The least time between two of a node's transfers that can wait.
-const TRANSFER_GAP: u64 = 100 * MS;
-
 impl Consensus {
     pub fn start_election_timer(&mut self, io: &Io) {
         let founder = self.log_end() == LogEnd::FOUNDING && io.map.replicas(self.group).first() == Some(&io.id);
@@ -37,19 +28,17 @@ impl Consensus {
     }
 
     pub(super) fn tick_election(&mut self, io: &Io) {
-        if self.is_stalled(io) {
-            self.election.stalled(io.now);
-        }
         if self.is_leader() {
             self.election.reset(io.now, ELECTION_TIMEOUT);
         } else if self.leader().is_none() && self.raft.vote != 0 && !io.wal.is_synced(self.stable.vote_write()) {
-            self.election.await_vote(io.now, io.transport.health.sync());
+            self.election.await_vote(io.now, io.health.vitals.sync());
         }
     }
 
     pub fn campaign_if_due(&mut self, io: &mut Io) {
         let is_following = self.leader().is_some() && !self.election.is_invited();
-        let may_have_missed_it = io.now < io.waking_until || !self.election.is_due(io.now.saturating_sub(slack(io)));
+        let may_have_missed_it = io.health.vitals.is_waking(io.now)
+            || !self.election.is_due(io.now.saturating_sub(io.health.vitals.slack()));
         if !self.election.is_due(io.now) || is_following && may_have_missed_it || self.is_leader() {
             return;
         }
@@ -124,64 +113,6 @@ impl Consensus {
         }
     }
 
-    /// Whether its node or zone leads more than its share.
-    pub fn set_crowded(&mut self, crowded: bool) {
-        self.transfer.crowded = crowded;
-    }
-
-    pub(super) fn tick_transfer(&mut self, io: &mut Io) {
-        if self.transfer.tick(io.now, self.log_end().index, self.committed(), slack(io)) {
-            self.resign(io, "its transferee did not take over");
-        } else if let Some((to, why)) = self.wanted_transfer(io) {
-            io.next_transfer_at = io.now + TRANSFER_GAP;
-            self.transfer.begin(io.now, to, why);
-            // A follower's disk has a leader's work, so only that shows whether it has got better.
-            if why == Reason::Slow
-                && io.transport.health.delay_without_disk().is_far_above(io.transport.delay_of(io.now, to))
-            {
-                self.transfer.rest(io.now);
-            }
-            self.actions.push_back(Action::BeganTransfer);
-        }
-    }
-
-    fn wanted_transfer(&self, io: &Io) -> Option<(NodeId, Reason)> {
-        let delay = |follower: &Follower| io.transport.delay_of(io.now, follower.id);
-        let least = self.transferees(io).map(delay).min()?;
-        let prompt = || self.transferees(io).filter(move |follower| !delay(follower).is_far_above(least));
-        let best = prompt().min_by_key(|follower| (follower.last_ack.congested, follower.last_ack.resting))?;
-        let tried = |follower: &&Follower| io.now >= io.next_transfer_at && follower.probation.is_over(io.now);
-        // Large calls and answers keep a short queue on its link, which would follow the group.
-        let health = &io.transport.health;
-        let own = if io.reservations.is_in_use(io.now) { health.delay_without_network() } else { health.delay() };
-        let slow = own.is_far_above(delay(best));
-        // Otherwise machines that are all slow under its load would pass it round for ever.
-        let all_have_failed = best.last_ack.resting && self.transfer.is_resting(io.now);
-        // A doubtful machine is better than refusing work.
-        let welcome = |follower: &Follower| !follower.last_ack.resting || io.admission.shed([]) > Shed::NONE;
-        let preferred = prompt().find(|it| io.map.replicas(self.group).first() == Some(&it.id) && welcome(it));
-        let reasons = [
-            (Reason::Shutdown, io.leaving.then_some(best)),
-            (Reason::Damaged, self.execution.applied.is_none().then_some(best)),
-            (Reason::Stalled, self.is_stalled(io).then_some(best)),
-            (Reason::Slow, (tried(&best) && slow && !all_have_failed && !best.last_ack.congested).then_some(best)),
-            (Reason::Uneven, preferred.filter(tried).filter(|_| self.transfer.crowded)),
-            (Reason::Moving, self.is_due_to_change(io).then_some(best)),
-        ];
-        // A new leader would have to send a snapshot from its beginning.
-        let allowed =
-            |why: Reason| self.transfer.allows(io.now, why) && (why.is_urgent() || !self.execution.sending_snapshot);
-        reasons.into_iter().filter(|&(why, _)| allowed(why)).find_map(|(why, to)| Some((to?.id, why)))
-    }
-
-    /// The voters that could take over, the map's favourite first.
-    fn transferees<'a>(&'a self, io: &'a Io) -> impl Iterator<Item = &'a Follower> {
-        let listed = io.map.replicas(self.group).iter().filter(|&&id| !self.members.is_being_removed(id));
-        listed.filter_map(|&id| self.voting_followers().find(|follower| follower.id == id)).filter(|follower| {
-            follower.last_ack.fit && io.now < follower.heard_at + RECENT && self.is_close_behind(follower.id)
-        })
-    }
-
     /// Asks the transferee to stand once it has the whole log. `drained`: no answer waits for a majority.
     pub fn continue_transfer(&mut self, io: &Io, drained: bool) {
         let (last, progress) = (self.log_end().index, self.raft.prs());
@@ -207,11 +138,10 @@ impl Consensus {
         let seen = self.election.seen();
         let Some((old_term, old_leader)) = self.election.observe(term, leader) else { return };
         if old_leader == io.id {
-            let why = why.or(self.transfer.end(io.now));
+            let why = why.or(self.end_transfer(io));
             let congested = self.complaints.withdraw(io.now, why.is_none()).then(|| {
-                self.transfer.yield_to_congestion(io.now);
-                suspect_link(io);
-                "its link is congested"
+                io.health.penalize(io.now, Failure::Congested);
+                Reason::Congested.in_words()
             });
             // Whoever has deposed it may be unable to stand, and the others still wait for its heartbeats.
             if why.is_none() && leader == 0 && !self.may_lead(io) {
@@ -225,18 +155,19 @@ impl Consensus {
             self.actions.push_back(Action::LeftOffice);
         }
         if leader != 0 && self.election.seen() != seen {
-            self.complaints.new_leader(io.now);
+            self.complaints.new_leader();
         }
         if self.is_leader() {
             // Raft would otherwise send every commit index in a message of its own.
             self.raft.pending_conf_index = 0;
             // After a repair, its log may never reach an earlier leader's.
             self.leaders_base = 0;
+            self.took_office_at = io.now;
             self.track_members(io);
             self.send_heartbeats();
             self.actions.push_back(Action::TookOffice(self.log_end().index));
         } else if self.raft.state == StateRole::Candidate {
-            self.election.became_candidate(io.now, self.log_end(), io.transport.health.hold_up(), &mut io.rng);
+            self.election.became_candidate(io.now, self.log_end(), io.health.vitals.lost_in_election(), &mut io.rng);
         }
         if leader != 0 {
             self.actions.push_back(Action::NewLeader);
@@ -258,7 +189,7 @@ impl Consensus {
     /// How long it gives somebody else to win this term.
     fn forbearance(&self, io: &Io) -> u64 {
         let usual = self.transfer.recall_after(self.term()).unwrap_or_else(|| self.turn(io).timeout());
-        usual + lost_to(io.transport.health.hold_up())
+        usual + io.health.vitals.lost_in_election()
     }
 
     fn store_delay(&self, io: &Io) -> u64 {
@@ -268,20 +199,21 @@ impl Consensus {
     pub(super) fn is_stalled(&self, io: &Io) -> bool {
         // A leader that has yet to serve has nothing to lose, so it gets no more patience than a candidate.
         let store_limit = if self.execution.starting { STALL / 2 } else { STALL };
-        self.store_delay(io) > store_limit + slack(io) || io.wal.delay(io.now) > STALL + slack(io)
+        // A write waits for the sync that is under way, and then for its own.
+        let (log_limit, slack) = ((3 * io.health.vitals.sync()).clamp(STALL, 2 * STALL), io.health.vitals.slack());
+        self.store_delay(io) > store_limit + slack || io.wal.delay(io.now) > log_limit + slack
     }
 
     /// Whether it could serve at once, and well.
     pub(super) fn is_fit(&self, io: &Io) -> bool {
         self.may_lead(io)
             && !self.is_behind()
-            && !self.election.is_convalescent(io.now)
             && io.wal.delay(io.now).max(self.store_delay(io)) < STALL / 2
             && self.execution.applied.is_some_and(|applied| self.committed() <= applied + MAX_APPLY_LAG)
     }
 
     pub(super) fn may_lead(&self, io: &Io) -> bool {
-        let is_able = self.execution.applied.is_some() && !self.transfer.has_just_yielded(io.now);
+        let is_able = self.execution.applied.is_some() && !self.complaints.has_just_yielded(io.now);
         let needed = is_able || self.election.silence(io.now) >= LAST_RESORT && io.now >= self.aside_until;
         // In a repair a learner's log may be the best. It wins by the voters' votes alone, and then transfers the group.
         let Members { voters, learners, .. } = self.members();

@@ -6,11 +6,11 @@
 //! have stalled unnoticed or be unable to win, and nobody serves meanwhile. So it gets little time.
 //!
 //! A leader that works stays, unless its node leads more than its share. A transfer for that can wait. It goes only to a
-//! replica that has kept up for a while, measured in time, since a few entries can hold seconds of work. A sick machine
-//! looks well once it is idle, so a replica that could not keep the group *rests*, and does not get it back.
+//! replica that has kept up for a while, measured in time, since a few entries can hold seconds of work.
 
+use crate::node::health::{Readiness, Reason};
 use crate::node::transport::message::HeartbeatAck;
-use crate::timing::{ELECTION_TIMEOUT, MS};
+use crate::timing::{ELECTION_TIMEOUT, MS, STALL};
 use leasehold_proto::NodeId;
 
 /// A replica that is preferred, or quicker, gets the lead once it has been fit, and kept up, for this long.
@@ -22,8 +22,8 @@ const KEEPING_UP: u64 = 100 * MS;
 /// The least time between two of a group's transfers that can wait.
 const INTERVAL: u64 = 5_000 * MS;
 
-/// How long a replica that could not keep its group goes without it.
-const REST: u64 = 300_000 * MS;
+/// The same after one that was only to even the load has failed.
+const LONG_INTERVAL: u64 = 300_000 * MS;
 
 /// How long the leader waits for answers that are on their way.
 const DRAIN: u64 = ELECTION_TIMEOUT / 3;
@@ -37,37 +37,11 @@ const RECALL: u64 = ELECTION_TIMEOUT / 3;
 /// Those two hold only where commits take no longer than this. A slower transferee would lose the lead again.
 const QUICK_COMMIT: u64 = 25 * MS;
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Reason {
-    Shutdown,
-    Damaged,
-    Stalled,
-    Slow,
-    Uneven,
-    Moving,
-}
-
-impl Reason {
-    pub fn is_urgent(self) -> bool {
-        matches!(self, Reason::Shutdown | Reason::Damaged | Reason::Stalled)
-    }
-
-    fn in_words(self) -> &'static str {
-        match self {
-            Reason::Shutdown => "the node is shutting down",
-            Reason::Damaged => "its store is damaged",
-            Reason::Stalled => "its disk has stalled",
-            Reason::Slow => "its node is slow",
-            Reason::Uneven => "its node or zone leads more than its share",
-            Reason::Moving => "the replica is moving",
-        }
-    }
-}
-
 /// Since when a follower has been fit, and has kept up.
 #[derive(Default)]
 pub(super) struct Probation {
     since: Option<u64>,
+    unfit_at: Option<u64>,
     /// An entry that it has yet to apply, and when that was seen committed.
     awaited: (u64, u64),
 }
@@ -77,13 +51,19 @@ impl Probation {
     pub fn observe(&mut self, now: u64, ack: HeartbeatAck, prompt: bool, committed: u64, usual_lag: u64) {
         let keeps_up = ack.applied >= self.awaited.0 || now <= self.awaited.1 + usual_lag;
         self.since = (ack.fit && prompt && keeps_up).then(|| self.since.unwrap_or(now));
+        self.unfit_at = if ack.fit { self.unfit_at } else { Some(now) };
         if ack.applied >= self.awaited.0 {
             self.awaited = (committed, now);
         }
     }
 
-    pub fn is_over(&self, now: u64) -> bool {
-        self.since.is_some_and(|since| now >= since + PROBATION)
+    /// For a follower that is fit.
+    pub fn readiness(&self, now: u64) -> Readiness {
+        match (self.since, self.unfit_at) {
+            (Some(since), _) if now >= since + PROBATION => Readiness::Proven,
+            (_, Some(at)) if now < at + STALL => Readiness::Fit,
+            _ => Readiness::Steady,
+        }
     }
 }
 
@@ -97,14 +77,10 @@ struct UnderWay {
 #[derive(Default)]
 pub(super) struct Transfer {
     under_way: Option<UnderWay>,
-    /// Only an urgent transfer begins before this.
+    /// No transfer that can wait begins before this.
     settled_until: u64,
-    /// Nor one for balance before this.
+    /// Nor one to even the load before this.
     wary_until: u64,
-    /// When it last lost the group against its will.
-    lost_at: Option<u64>,
-    resting_until: u64,
-    yielded_until: u64,
     /// Its node or zone leads more than its share.
     pub crowded: bool,
     /// The term that the last transferee stood in.
@@ -124,41 +100,30 @@ impl Transfer {
             return false;
         };
         if under_way.why == Reason::Uneven {
-            self.wary_until = now + REST;
+            self.wary_until = now + LONG_INTERVAL;
         }
         true
     }
 
-    pub fn allows(&self, now: u64, why: Reason) -> bool {
-        let not_before =
-            if why == Reason::Uneven { self.wary_until.max(self.settled_until) } else { self.settled_until };
-        // Where commits take that long, the transferee's answers would come too late, and nobody would lead.
-        let hopeless = why == Reason::Slow && self.commits.into_iter().flatten().any(|took| took > TIMEOUT);
-        self.under_way.is_none() && (why.is_urgent() || now >= not_before && !hopeless)
+    pub fn is_under_way(&self) -> bool {
+        self.under_way.is_some()
+    }
+
+    pub fn is_settled(&self, now: u64) -> bool {
+        now >= self.settled_until
+    }
+
+    pub fn should_even_load(&self, now: u64) -> bool {
+        self.crowded && now >= self.wary_until
+    }
+
+    /// Where commits take this long, the transferee's answers would come too late, and nobody would lead.
+    pub fn is_hopeless(&self) -> bool {
+        self.commits.into_iter().flatten().any(|took| took > TIMEOUT)
     }
 
     pub fn begin(&mut self, now: u64, to: NodeId, why: Reason) {
         (self.under_way, self.settled_until) = (Some(UnderWay { to, why, since: now, invited: false }), now + INTERVAL);
-    }
-
-    /// Its node may be slow only while it is busy, so that nothing it shows as a follower counts.
-    pub fn rest(&mut self, now: u64) {
-        self.resting_until = now + REST;
-    }
-
-    /// Its log is the longest, so it would win again if it stood before the others have chosen.
-    pub fn yield_to_congestion(&mut self, now: u64) {
-        self.rest(now);
-        self.yielded_until = now + 2 * ELECTION_TIMEOUT;
-    }
-
-    pub fn has_just_yielded(&self, now: u64) -> bool {
-        now < self.yielded_until
-    }
-
-    /// Whether it should get the group only if its leader is in trouble too.
-    pub fn is_resting(&self, now: u64) -> bool {
-        now < self.resting_until
     }
 
     /// The transferee, once, when it is time to ask it to stand in `term`.
@@ -180,15 +145,9 @@ impl Transfer {
         invited
     }
 
-    /// The leader has left office. Returns why, if that was a transfer. One that loses its group a second time rests.
-    pub fn end(&mut self, now: u64) -> Option<&'static str> {
-        let why = self.under_way.take().map(|under_way| under_way.why);
-        if !matches!(why, Some(Reason::Uneven | Reason::Moving))
-            && self.lost_at.replace(now).is_some_and(|at| now < at + REST)
-        {
-            self.rest(now);
-        }
-        why.map(Reason::in_words)
+    /// The leader has left office. Returns for whom and why, if that was a transfer.
+    pub fn end(&mut self) -> Option<(NodeId, Reason)> {
+        self.under_way.take().map(|under_way| (under_way.to, under_way.why))
     }
 
     /// How long the transferee gets to win, if `term` is its.

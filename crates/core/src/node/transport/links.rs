@@ -12,7 +12,7 @@
 //! Padding and relaying both add traffic, which a congested link cannot take. Its round trips grow before it loses
 //! anything, so it is given that much longer.
 
-use super::health::Delay;
+use crate::node::health::Delay;
 use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, LINK_TIMEOUT, MS, TICK};
 use leasehold_proto::NodeId;
 use leasehold_proto::wire::Lane;

@@ -4,6 +4,7 @@ use super::links::Stamps;
 use crate::machine::{GroupMessage, ReplyTo};
 use crate::node::disk::Entry;
 use crate::node::exec::Reading;
+use crate::node::health::Penalty;
 use crate::node::holes::Batch;
 use crate::node::map_history::MapDelta;
 use crate::node::mend;
@@ -297,10 +298,8 @@ pub(in crate::node) struct HeartbeatAck {
     pub fit: bool,
     /// Fit or not, it would vote at once for a log as long as its own, and could stand against a shorter one.
     pub votes: bool,
-    /// It could not keep the group lately.
-    pub resting: bool,
-    /// Its node has lately lost some group through its links.
-    pub congested: bool,
+    /// Of its node.
+    pub penalty: Penalty,
     /// The last entry that it has applied.
     pub applied: u64,
     /// It has no usable store.

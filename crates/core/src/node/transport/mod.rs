@@ -10,7 +10,6 @@
 //! Each reactor has a table of its own, and talks to the peer's reactor of the same number. Where a peer has more reactors,
 //! one of this node's also returns the echoes that another number is owed.
 
-mod health;
 mod leaders;
 mod links;
 pub mod message;
@@ -22,8 +21,8 @@ mod trials;
 pub(super) use leaders::Leaders;
 pub(super) use trials::{Demand, PROMPT};
 
+use super::health::{Delay, Vitals};
 use crate::timing::LINK_TIMEOUT;
-use health::{Delay, Health};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Bytes, ClusterMap, Issued, NodeId};
 use links::{Links, Stamps};
@@ -60,7 +59,6 @@ impl Delivery {
 }
 
 pub(super) struct Transport {
-    pub health: Health,
     pub meter: Meter,
     trials: Trials,
     start: u64,
@@ -72,8 +70,8 @@ pub(super) struct Transport {
 impl Transport {
     /// `start` is drawn anew at each start of the node.
     pub fn new(start: u64, reactor: usize) -> Transport {
-        let (health, meter, trials) = Default::default();
-        Transport { health, meter, trials, start, own: reactor as u8, channels: BTreeMap::new() }
+        let (meter, trials) = Default::default();
+        Transport { meter, trials, start, own: reactor as u8, channels: BTreeMap::new() }
     }
 
     /// Also through `helpers` if the link is down. An `urgent` part cannot wait to find that out, and goes through them
@@ -88,9 +86,15 @@ impl Transport {
     }
 
     /// For a message from a node that `map` has. `None` if it is only passing through.
-    pub fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage) -> Option<Delivery> {
+    pub fn receive(
+        &mut self,
+        now: u64,
+        vitals: &mut Vitals,
+        map: &ClusterMap,
+        message: PeerMessage,
+    ) -> Option<Delivery> {
         let round_trip = self.channel(message.reactor).links.round_trip(now, message.from, message.stamps);
-        round_trip.into_iter().for_each(|took| self.health.round_trip(took));
+        round_trip.into_iter().for_each(|took| vitals.round_trip(took));
         self.channel(message.reactor).receive(now, map, message)
     }
 
@@ -131,14 +135,12 @@ impl Transport {
         step.into_iter().for_each(|step| self.send(now, peer, step, false, std::iter::empty()));
     }
 
-    /// Sends the echoes that have found no message to ride on. Returns whether to ping the other replicas of its groups.
-    pub fn tick(&mut self, now: u64) -> bool {
-        let ping = self.health.tick(now);
+    /// Sends the echoes that have found no message to ride on. Messages advertise this `delay` from now on.
+    pub fn tick(&mut self, now: u64, delay: Delay) {
         for Channel { links, outbox, .. } in self.channels.values_mut() {
-            links.delay = self.health.advertised();
+            links.delay = delay;
             links.owed(now).for_each(|to| _ = outbox.entry((to, Lane::Pulse, None)).or_default());
         }
-        ping
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {

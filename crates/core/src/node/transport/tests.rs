@@ -27,14 +27,14 @@ impl Talk {
                     continue;
                 }
                 let node = &mut self.nodes[message.to as usize - 1];
-                if let Some(delivery) = node.receive(self.now, &self.map, message) {
+                if let Some(delivery) = node.receive(self.now, &mut Default::default(), &self.map, message) {
                     node.accept(self.now, &delivery);
                 }
             }
             self.nodes[0].send(self.now, 2, Part::AskTerm { id: 0 }, false, [3].into_iter());
             self.nodes[1].send(self.now, 1, Part::AskTerm { id: 0 }, false, [].into_iter());
             for (id, node) in (1..).zip(&mut self.nodes) {
-                node.tick(self.now);
+                node.tick(self.now, Default::default());
                 node.flush(self.now, id, &self.map, Issued::default(), &mut self.on_the_way);
             }
         }

@@ -111,7 +111,7 @@ impl Front {
 
     /// A leader's part of a round.
     pub fn serve(&mut self, io: &mut Io, raft: &mut Consensus) {
-        if io.now >= self.next_period.max(io.waking_until) {
+        if io.now >= self.next_period && !io.health.vitals.is_waking(io.now) {
             self.next_period = io.now + PERIOD;
             self.open.tick(io.now);
             self.end_period(io, raft);
@@ -147,7 +147,7 @@ impl Front {
             match raft.voting_followers().find(|follower| follower.id == node && follower.is_live(io.now)) {
                 Some(_) if !delay.is_finite() => Condition::Away,
                 Some(_) if !may_gain(node) => Condition::Away,
-                Some(_) if delay.is_far_above(io.transport.health.delay()) => Condition::Sick,
+                Some(_) if delay.is_far_above(io.health.vitals.delay()) => Condition::Sick,
                 Some(_) => Condition::Well,
                 None => Condition::Away,
             }

@@ -1,0 +1,96 @@
+//! Shows [`successor`] what a leader knows, acts on its choice, and tells the node's health when a group was lost.
+
+use super::Action;
+use super::Consensus;
+use super::followers::Follower;
+use crate::node::health::{Candidate, Failure, Readiness, Reason, Sickness, View, successor};
+use crate::node::io::Io;
+use crate::timing::{DOUBT, ELECTION_TIMEOUT, MS};
+use leasehold_proto::shed::Shed;
+
+/// A follower that has not answered for this long is no transferee.
+const RECENT: u64 = ELECTION_TIMEOUT / 2;
+
+/// The least time between two of a node's transfers that can wait.
+const TRANSFER_GAP: u64 = 100 * MS;
+
+impl Consensus {
+    /// Whether its node or zone leads more than its share.
+    pub fn set_crowded(&mut self, crowded: bool) {
+        self.transfer.crowded = crowded;
+    }
+
+    pub(super) fn tick_succession(&mut self, io: &mut Io) {
+        self.note_unfit_voters();
+        let choice = successor(&self.view(io), self.candidates(io));
+        self.complain(io, choice.filter(|&(_, why)| why == Reason::Congested).map(|(to, _)| to));
+        if self.transfer.tick(io.now, self.log_end().index, self.committed(), io.health.vitals.slack()) {
+            self.resign(io, "its transferee did not take over");
+        } else if let Some((to, why)) =
+            choice.filter(|&(_, why)| why != Reason::Congested && !self.transfer.is_under_way())
+        {
+            io.next_transfer_at = io.now + TRANSFER_GAP;
+            self.transfer.begin(io.now, to, why);
+            self.actions.push_back(Action::BeganTransfer);
+        }
+    }
+
+    /// For a leader that leaves office. Returns why, if that was a transfer.
+    pub(super) fn end_transfer(&mut self, io: &Io) -> Option<&'static str> {
+        let transfer = self.transfer.end();
+        let stood_still = self.election.silence(io.now) >= DOUBT || io.health.vitals.is_waking(io.now);
+        let was_away = stood_still || !self.has_majority(|it| io.now < it.heard_at + DOUBT);
+        // A follower's disk has a leader's work, so only that shows whether it has got better.
+        let hidden = Sickness { disk: 0, ..io.health.vitals.sickness() }.total();
+        match transfer {
+            Some((to, Reason::Slow)) if hidden.is_far_above(io.transport.delay_of(io.now, to)) => {
+                io.health.penalize(io.now, Failure::Slow)
+            }
+            Some((_, Reason::Slow | Reason::Stalled)) => io.health.penalize(io.now, Failure::Outage),
+            None if was_away => io.health.penalize(io.now, Failure::Outage),
+            _ => {}
+        }
+        transfer.map(|(_, why)| why.in_words())
+    }
+
+    fn view(&self, io: &Io) -> View {
+        let mut sickness = io.health.vitals.sickness();
+        // Large calls and answers keep a short queue on its link, which would follow the group.
+        if io.reservations.is_in_use(io.now) {
+            sickness.network = 0;
+        }
+        View {
+            is_leaving: io.leaving,
+            is_damaged: self.execution.applied.is_none(),
+            is_stalled: self.is_stalled(io),
+            is_congested: self.is_congested(io),
+            is_moving: self.is_due_to_change(io),
+            is_crowded: self.transfer.should_even_load(io.now),
+            is_refusing_work: io.admission.shed([]) > Shed::NONE,
+            // A new leader would have to send a snapshot from its beginning.
+            is_at_leisure: io.now >= io.next_transfer_at
+                && self.transfer.is_settled(io.now)
+                && !self.execution.sending_snapshot,
+            in_office: io.now - self.took_office_at,
+            sickness: if self.transfer.is_hopeless() { Default::default() } else { sickness.total() },
+        }
+    }
+
+    /// The voters that could stand, the map's favourite first.
+    fn candidates<'a>(&'a self, io: &'a Io) -> impl Iterator<Item = Candidate> + Clone {
+        let listed = io.map.replicas(self.group);
+        let staying = listed.iter().filter(|&&id| !self.members.is_being_removed(id));
+        let followers = staying.filter_map(|&id| self.voting_followers().find(|it| it.id == id && it.last_ack.fit));
+        followers.map(move |follower @ &Follower { id, heard_at, .. }| {
+            let is_in_step = io.now < heard_at + RECENT && self.is_close_behind(id);
+            Candidate {
+                id,
+                is_preferred: id == listed[0],
+                readiness: if is_in_step { follower.probation.readiness(io.now) } else { Readiness::Able },
+                could_win: self.could_win(follower),
+                delay: io.transport.delay_of(io.now, id),
+                penalty: follower.last_ack.penalty,
+            }
+        })
+    }
+}
