@@ -16,6 +16,19 @@ pub fn lower_thread_priority() {
     };
 }
 
+/// Asks for short turns on a core. Since Linux 6.12 such a thread runs sooner when it wakes, and its share stays the same.
+pub fn prefer_short_turns() {
+    // SAFETY: the structure is all integers, says its own size, and outlives both calls. Failure is harmless.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        let mut settings: libc::sched_attr = std::mem::zeroed();
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut settings, size_of_val(&settings), 0) == 0 {
+            settings.sched_runtime = 200_000;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const settings, 0);
+        }
+    }
+}
+
 /// Starts a thread of low priority.
 pub fn spawn_in_background<T: Send + 'static>(
     name: &str,
@@ -59,7 +72,7 @@ pub fn user() -> u32 {
     unsafe { libc::geteuid() }
 }
 
-/// Drops the file's cached pages. They may be large ones, which are slow to write a block of.
+/// Drops the file's cached pages. A write past the cache would have to drop them one at a time.
 #[cfg(target_os = "linux")]
 pub fn uncache(file: &File) {
     use std::os::fd::AsRawFd;
@@ -70,14 +83,14 @@ pub fn uncache(file: &File) {
 #[cfg(not(target_os = "linux"))]
 pub fn uncache(_: &File) {}
 
-/// For reads past the page cache. A file system without those, which keeps its files in memory, gives ordinary ones.
-pub fn open_direct(path: &std::path::Path) -> io::Result<File> {
+/// For reads or writes past the page cache. A file system without those, which keeps its files in memory, gives ordinary ones.
+pub fn open_direct(path: &std::path::Path, options: &std::fs::OpenOptions) -> io::Result<File> {
     #[cfg(target_os = "linux")]
-    match std::os::unix::fs::OpenOptionsExt::custom_flags(File::options().read(true), libc::O_DIRECT).open(path) {
+    match std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options.clone(), libc::O_DIRECT).open(path) {
         Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {}
         opened => return opened,
     }
-    File::open(path)
+    options.open(path)
 }
 
 /// How much this thread has read from a disk, as opposed to the page cache.

@@ -4,7 +4,8 @@
 //! [`Item`]s. The salt is drawn anew each time a file is reused, so neither an earlier life's
 //! records nor a user's bytes can pass for one.
 
-use leasehold_core::node::disk::Position;
+use crate::direct::Aligned;
+use leasehold_core::node::disk::{Entry, Position};
 use leasehold_proto::GroupId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,20 +47,30 @@ pub struct Entries<'a> {
 
 /// Builds a record on the end of a buffer.
 pub struct Builder<'a> {
-    buffer: &'a mut Vec<u8>,
+    buffer: &'a mut Aligned,
     start: usize,
 }
 
 impl<'a> Builder<'a> {
-    pub fn new(buffer: &'a mut Vec<u8>, head: Head) -> Builder<'a> {
+    pub fn new(buffer: &'a mut Aligned, head: Head) -> Builder<'a> {
         let start = buffer.len();
-        buffer.resize(start + FRAME_BYTES, 0);
+        buffer.resize(start + FRAME_BYTES);
         encode(&head, buffer);
         Builder { buffer, start }
     }
 
     pub fn add(&mut self, item: Item) {
         encode(&item, self.buffer);
+    }
+
+    /// Adds an [`Item::Append`], whose entries it encodes in place.
+    pub fn append(&mut self, group: GroupId, entries: &[Entry]) {
+        let (first, last) = (entries[0].index, entries[entries.len() - 1].index);
+        self.add(Item::Append(Entries { group, first, last, encoded: &[] }));
+        // The item ends with a length of zero, in one byte.
+        self.buffer.resize(self.buffer.len() - 1);
+        encode(&postcard::experimental::serialized_size(entries).expect("counting cannot fail"), self.buffer);
+        encode(entries, self.buffer);
     }
 
     pub fn finish(self, salt: Salt) {
@@ -72,7 +83,7 @@ impl<'a> Builder<'a> {
     }
 }
 
-pub fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
+fn encode(value: &(impl Serialize + ?Sized), buffer: &mut Aligned) {
     postcard::to_io(value, buffer).expect("writing to memory cannot fail");
 }
 
@@ -85,7 +96,15 @@ pub struct Record<'a> {
 
 /// The record at `offset`, if a whole one is there. An error if it is whole and cannot be decoded.
 pub fn parse(bytes: &[u8], offset: usize, salt: Salt) -> postcard::Result<Option<Record<'_>>> {
-    let Some(body) = checked_body(bytes, offset, salt) else { return Ok(None) };
+    checked_body(bytes, offset, salt).map(|body| parse_body(body, offset)).transpose()
+}
+
+/// The record that has just been built on the end of `bytes`, from `offset` on.
+pub fn parse_built(bytes: &[u8], offset: usize) -> Record<'_> {
+    parse_body(&bytes[offset + FRAME_BYTES..], offset).expect("the record was just built")
+}
+
+fn parse_body(body: &[u8], offset: usize) -> postcard::Result<Record<'_>> {
     let (head, mut rest) = postcard::take_from_bytes(body)?;
     let mut record = Record { head, items: Vec::new(), end: offset + FRAME_BYTES + body.len() };
     while !rest.is_empty() {
@@ -93,7 +112,7 @@ pub fn parse(bytes: &[u8], offset: usize, salt: Salt) -> postcard::Result<Option
         (item, rest) = postcard::take_from_bytes(rest)?;
         record.items.push((item, record.end - rest.len()));
     }
-    Ok(Some(record))
+    Ok(record)
 }
 
 fn checked_body(bytes: &[u8], offset: usize, salt: Salt) -> Option<&[u8]> {

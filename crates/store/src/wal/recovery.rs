@@ -49,8 +49,8 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
         Some((contents, record)) => {
             // The last record may have been read from memory, its sync having failed or not ended.
             let block = record.start - record.start % BLOCK_BYTES;
-            let buffer = contents.data[block..record.end].to_vec();
-            let mut tail = Tail { segment: contents.open_for_writing()?, block, buffer, last: newest };
+            let mut tail = Tail { block, last: newest, ..Tail::empty(contents.open_for_writing()?) };
+            tail.buffer.push(&contents.data[block..record.end]);
             tail.sync(|_| ())?;
             tail
         }

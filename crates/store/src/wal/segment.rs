@@ -4,7 +4,7 @@
 //! salt. So appending a record changes no metadata, and its sync is one write and one flush.
 
 use super::record::{self, Record, Salt};
-use crate::direct::{DirectFile, PIECE_BYTES};
+use crate::direct::{Aligned, DirectFile, PIECE_BYTES};
 use crate::error::{At, Result, damaged, unknown};
 use crate::{file, os};
 use std::fs::{self, File};
@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Writes cover whole blocks, so the system never has to read one first.
+/// Writes cover whole blocks, and go past the page cache.
 pub const BLOCK_BYTES: usize = 4096;
 
 /// The salt, the length that the file was given, and a checksum of those and the segment's number.
@@ -76,10 +76,6 @@ impl Segment {
         let salt = rand::random();
         file.write_all_at(&header(number, salt, bytes as u64), 0).writing(&draft)?;
         file.set_len(bytes as u64).and_then(|()| file.sync_all()).writing(&draft)?;
-        // A recycled file keeps its pages, which a write would otherwise have to allocate again.
-        if reuse.is_none() {
-            os::uncache(&file);
-        }
         let path = path(folder, number);
         fs::rename(&draft, &path).writing(&path)?;
         file::sync_parent(&path)?;
@@ -87,7 +83,8 @@ impl Segment {
     }
 
     fn open(path: PathBuf, number: u64, salt: Salt, bytes: usize) -> Result<Segment> {
-        let file = File::options().write(true).open(&path).writing(&path)?;
+        let file = os::open_direct(&path, File::options().write(true)).writing(&path)?;
+        os::uncache(&file);
         Ok(Segment { number, salt, bytes, path, file })
     }
 
@@ -97,7 +94,7 @@ impl Segment {
         offset >= bytes - bytes / 64
     }
 
-    pub fn write_durably(&self, blocks: &[u8], offset: usize) -> Result<()> {
+    pub fn write_durably(&self, blocks: &Aligned, offset: usize) -> Result<()> {
         self.file.write_all_at(blocks, offset as u64).and_then(|()| self.file.sync_data()).writing(&self.path)
     }
 }
@@ -179,6 +176,5 @@ impl Contents {
 
     pub fn open_for_writing(&self) -> Result<Segment> {
         Segment::open(self.path.clone(), self.number, self.salt, self.bytes)
-            .inspect(|segment| os::uncache(&segment.file))
     }
 }

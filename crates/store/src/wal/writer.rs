@@ -1,6 +1,6 @@
 //! The one thread that appends to the WAL.
 //!
-//! Invariant: a write is reported only after the sync that covers it, and after the index shows it.
+//! Invariant: a write is reported only after the sync that covers it, and whoever then looks in the index finds it.
 //!
 //! Whatever has queued up during one sync becomes a single record for the next.
 
@@ -8,6 +8,7 @@ use super::Shared;
 use super::record::{self, Builder, Entries, Head, Item};
 use super::segment::{BLOCK_BYTES, FIRST_RECORD, Segment};
 use super::spacing::Spacing;
+use crate::direct::Aligned;
 use crate::error::Result;
 use crate::lsm::Pacer;
 use leasehold_core::node::disk::{Change, LogWrite};
@@ -43,23 +44,25 @@ pub struct Tail {
     /// The offset of the block in which the last record ends, and its bytes up to there. The next
     /// write repeats them, so even if it is torn they stay as they are.
     pub block: usize,
-    pub buffer: Vec<u8>,
+    pub buffer: Aligned,
     pub last: Option<Head>,
 }
 
 impl Tail {
     pub fn empty(segment: Segment) -> Tail {
-        Tail { segment, block: FIRST_RECORD, buffer: Vec::new(), last: None }
+        Tail { segment, block: FIRST_RECORD, buffer: Aligned::default(), last: None }
     }
 
     /// Makes the buffer durable, shows it to `written`, and keeps its last partial block.
     pub fn sync(&mut self, written: impl FnOnce(&[u8])) -> Result<()> {
         let length = self.buffer.len();
-        self.buffer.resize(length.next_multiple_of(BLOCK_BYTES), 0);
+        self.buffer.resize(length.next_multiple_of(BLOCK_BYTES));
         self.segment.write_durably(&self.buffer, self.block)?;
-        self.buffer.truncate(length);
+        self.buffer.resize(length);
         written(&self.buffer);
-        self.block += self.buffer.drain(..length - length % BLOCK_BYTES).len();
+        let whole = length - length % BLOCK_BYTES;
+        self.block += whole;
+        self.buffer.remove_first(whole);
         self.buffer.shrink_to(2 * BATCH_BYTES);
         Ok(())
     }
@@ -78,6 +81,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn run(mut self) -> Result<()> {
+        crate::os::prefer_short_turns();
         let mut stop = false;
         while !stop {
             let (mut writes, mut moves, mut bytes) = (Vec::new(), Vec::new(), 0);
@@ -120,19 +124,17 @@ impl Writer {
             self.shared.newest.store(self.tail.segment.number, SeqCst);
             let _ = self.nudge.try_send(());
         }
-        let (start, block, number, salt) =
-            (self.tail.buffer.len(), self.tail.block, self.tail.segment.number, self.tail.segment.salt);
+        let (start, block, number) = (self.tail.buffer.len(), self.tail.block, self.tail.segment.number);
         let head = self.encode(writes, moves);
         self.tail.sync(|buffer| {
-            let record = record::parse(buffer, start, salt).ok().flatten().expect("the record was just built");
             let mut index = self.shared.index.lock().unwrap();
-            record.items.iter().for_each(|(item, end)| index.apply(item, number, block + end));
+            self.shared.records.store(head.serial + 1, SeqCst);
+            if !writes.is_empty() {
+                self.shared.reporter.synced(head.position.sequence);
+            }
+            record::parse_built(buffer, start).items.iter().for_each(|(item, end)| index.apply(item, number, block + end));
         })?;
         self.tail.last = Some(head);
-        self.shared.records.store(head.serial + 1, SeqCst);
-        if !writes.is_empty() {
-            self.shared.reporter.synced(head.position.sequence);
-        }
         if self.shared.oldest.swap(head.oldest, SeqCst) != head.oldest {
             let _ = self.nudge.try_send(());
         }
@@ -160,20 +162,14 @@ impl Writer {
             index.live_part(entries, *segment, *end).into_iter().for_each(|live| record.add(Item::Moved(live)));
         }
         drop(index);
-        let mut encoded = Vec::new();
         for change in writes.iter().flat_map(|write| &write.changes) {
-            record.add(match change {
-                Change::Node(node) => Item::Node(node),
-                Change::Replica(group, replica) => Item::Replica(*group, replica),
-                Change::Append(group, entries) => {
-                    encoded.clear();
-                    record::encode(entries, &mut encoded);
-                    let (first, last) = (entries[0].index, entries[entries.len() - 1].index);
-                    Item::Append(Entries { group: *group, first, last, encoded: &encoded })
-                }
-                Change::Trim(group, below) => Item::Trim(*group, *below),
-                Change::Remove(group) => Item::Remove(*group),
-            });
+            match change {
+                Change::Node(node) => record.add(Item::Node(node)),
+                Change::Replica(group, replica) => record.add(Item::Replica(*group, replica)),
+                Change::Append(group, entries) => record.append(*group, entries),
+                Change::Trim(group, below) => record.add(Item::Trim(*group, *below)),
+                Change::Remove(group) => record.add(Item::Remove(*group)),
+            }
         }
         record.finish(segment.salt);
         head
