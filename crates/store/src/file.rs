@@ -4,12 +4,18 @@
 //! then its contents, and is renamed into place only once it is durable.
 
 use crate::direct::DirectFile;
-use crate::error::{At, Result, damaged, unknown, unless_damaged};
+use crate::error::{At, Result, damaged, unknown, unless_damaged, unless_missing};
 use serde::{Serialize, de::DeserializeOwned};
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// A file system may discard blocks as it frees them, and the WAL's syncs then wait. So it gets this many at a time.
+const FREED_BYTES: usize = 1 << 20;
+const FREEING_PAUSE: Duration = Duration::from_millis(1);
 
 pub fn write<T: Serialize + ?Sized>(path: &Path, value: &T) -> Result<()> {
     let contents = postcard::to_stdvec(value).expect("serialising into memory cannot fail");
@@ -44,6 +50,18 @@ pub fn replace(path: &Path, parts: &[&[u8]]) -> Result<()> {
 pub fn sync_parent(path: &Path) -> Result<()> {
     let folder = path.parent().expect("paths in a data folder are absolute");
     File::open(folder).and_then(|folder| folder.sync_all()).writing(folder)
+}
+
+/// Removes a file that nobody reads any more, if it is there.
+pub fn remove(path: &Path) -> Result<()> {
+    let file = File::options().write(true).open(path);
+    unless_missing(fs::remove_file(path)).writing(path)?;
+    // Closing it frees whatever is left. One with another link is a fork's too.
+    let Ok(file) = file else { return Ok(()) };
+    let bytes = file.metadata().ok().filter(|about| about.nlink() == 0).map_or(0, |about| about.len() as usize);
+    let lengths = (FREED_BYTES..bytes).step_by(FREED_BYTES).rev();
+    lengths.take_while(|&length| file.set_len(length as u64).is_ok()).for_each(|_| std::thread::sleep(FREEING_PAUSE));
+    Ok(())
 }
 
 pub fn create_folder(path: &Path) -> Result<()> {

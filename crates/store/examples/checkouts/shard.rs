@@ -36,11 +36,11 @@ fn row(key: Bytes, at: u64, bytes: usize) -> Put {
 }
 
 fn account_key(account: usize) -> Bytes {
-    format!("account/{account:010}").into()
+    format!("bench/account/{account:08x}").into()
 }
 
 fn seat_key(seat: usize) -> Bytes {
-    format!("seat/{{show{:05}}}/{:06}", seat / SEATS, seat % SEATS).into()
+    format!("bench/seat/5ca1ab1e/{{{:08x}}}/{:05x}", seat / SEATS, seat % SEATS).into()
 }
 
 /// Adjacent seats of a show. The shows' popularity is close to Zipf 0.7.

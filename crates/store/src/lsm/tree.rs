@@ -191,8 +191,8 @@ impl Tree {
         let listed = BTreeSet::from_iter(version.tables().map(|table| table.summary.number));
         let in_use = files.tables.len() > listed.len() || files.values.len() > version.values.len();
         drop(files);
-        tables.into_iter().try_for_each(|(_, table)| remove(table.path().into()))?;
-        unfit.into_iter().try_for_each(remove)?;
+        tables.into_iter().try_for_each(|(_, table)| file::remove(table.path()))?;
+        unfit.iter().try_for_each(|path| file::remove(path))?;
         self.site.spares.keep(emptied, &version.values)?;
         Ok(in_use)
     }

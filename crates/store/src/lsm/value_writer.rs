@@ -45,7 +45,7 @@ impl Spares {
             .extract_if(.., |(_, bytes)| room.checked_sub(*bytes).inspect(|left| room = *left).is_none())
             .collect();
         drop(spares);
-        surplus.iter().try_for_each(|(path, _)| unless_missing(fs::remove_file(path)).writing(path).map(drop))
+        surplus.iter().try_for_each(|(path, _)| file::remove(path))
     }
 }
 

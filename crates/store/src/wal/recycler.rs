@@ -8,7 +8,7 @@
 use super::segment::{self, Segment};
 use super::writer::{Message, Move};
 use super::{Shared, index, read_chunk};
-use crate::error::{At, Result, unless_missing};
+use crate::error::{At, Result};
 use crate::file;
 use leasehold_core::rows::StoreError;
 use std::fs::File;
@@ -54,7 +54,7 @@ impl Recycler {
                 let _ = self.spares.send(spare);
             } else if let Some(number) = self.take_unneeded(KEPT) {
                 let path = segment::path(&self.shared.folder, number);
-                unless_missing(std::fs::remove_file(&path)).writing(&path)?;
+                file::remove(&path)?;
                 file::sync_parent(&path)?;
             } else if let Some(number) = movable {
                 moved = movable;

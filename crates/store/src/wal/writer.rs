@@ -132,7 +132,10 @@ impl Writer {
             if !writes.is_empty() {
                 self.shared.reporter.synced(head.position.sequence);
             }
-            record::parse_built(buffer, start).items.iter().for_each(|(item, end)| index.apply(item, number, block + end));
+            record::parse_built(buffer, start)
+                .items
+                .iter()
+                .for_each(|(item, end)| index.apply(item, number, block + end));
         })?;
         self.tail.last = Some(head);
         if self.shared.oldest.swap(head.oldest, SeqCst) != head.oldest {
