@@ -46,7 +46,7 @@ has been passed over at that key a given number of times. Any finite number rule
 
 | The key is kept | Hot seats a second | Release to grant: p50, ms | p90, ms | p99, ms |
 |---|---|---|---|---|
-| Always (chosen) | 74, 72, 69 | 31, 20, 28 | 1,558, 1,532, 1,666 | 2,548, 2,482, 2,570 |
+| Always (chosen at first) | 74, 72, 69 | 31, 20, 28 | 1,558, 1,532, 1,666 | 2,548, 2,482, 2,570 |
 | After one pass | 77, 77, 79 | 5, 7, 8 | 510, 308, 248 | 1,839, 1,671, 1,858 |
 | After three | 81, 79, 79 | 5, 5, 6 | 16, 19, 22 | 42, 45, 76 |
 | Never | 79, 77, 77 | 4, 6, 7 | 19, 30, 30 | 62, 89, 196 |
@@ -58,6 +58,32 @@ The faster rules were removed all the same (8d84b2a). Each lets a later buyer bu
 waiting for, and that is what first come, first served forbids. No rule can do without: while her neighbour's holder may yet
 decline, the head may yet succeed, and a lock cannot be lent to somebody else and taken back. They also search the line at
 each release, where the chosen rule looks at one waiter. The price of the order is about a tenth of the hot seats a second, and this tail.
+
+## Bounded passing, after all
+
+The customer asked for the faster rule to be judged by seats sold, the time to sell out, and how parties of four fare. Strict order was our
+own rule: the brief does not promise it, and a free seat could already go to a newcomer.
+
+This build is smaller than a2a46b0. A head that is tried and still blocked stops keeping its rows, which puts them in the state that a row
+that was free all along is in anyway. Those in their lines who are no longer blocked are tried in order. So the deadlock detector needs no new
+case. A first sketch searched only the front of each line. That strands a waiter further back, whom the detector then sees as unblocked, so
+a head with more than 4,096 behind it keeps its rows instead. Counters are not passed, since new shares could then starve a lock.
+
+`bench sale-night --rate 0 --secs 120 --no-cuts --coordinators 4`, three seeds, the rules side by side with the data in memory. The machine's
+load average was about 200 during the first two seeds, which shows in their times.
+
+| A waiter gives way | Seats a second | Blocks sold out in 120 s | Orders of four for each 100 single ones | Release to grant: p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| Never | 64, 59, 73 | 26, 24, 30 | 15.3, 15.8, 14.2 | 241, 357, 73 | 2,431, 2,390, 2,669 |
+| Once | 67, 59, 76 | 27, 24, 31 | 15.1, 14.6, 14.7 | 85, 124, 14 | 1,210, 1,400, 827 |
+| **Three times (chosen)** | 64, 64, 74 | 26, 26, 30 | 14.6, 14.9, 14.2 | 76, 121, 11 | 467, 764, 247 |
+| 250 times | 66, 64, 79 | 27, 26, 32 | 14.8, 15.5, 14.6 | 90, 123, 12 | 754, 964, 280 |
+
+`bench on-sale` had its last answer after 158, 167, 189, 197 and 222 ms without passing, and 161, 166, 182, 185 and 162 with three.
+
+Three passes remove the idle seat. They sell 3% more, and a block sells out in 4.4 s against 4.5, both within the spread of the seeds. That is less
+than the tenth of the earlier runs. I feared that parties of four would lose much. They placed 1,237 orders against 1,230, while single buyers
+placed 8,497 against 8,172: a party whose neighbour is held is turned away nine times in ten anyway.
 
 ## A burst that never drained
 

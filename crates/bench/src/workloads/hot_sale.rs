@@ -36,6 +36,12 @@ pub fn handoffs(attempts: &[HotAttempt], window: Window) -> Handoffs {
     handoffs
 }
 
+/// How many parties of one, two, three and four got their seats. Each size asks equally often.
+pub fn orders_by_party(attempts: &[HotAttempt], window: Window) -> [usize; 4] {
+    let sold = || attempts.iter().filter(|attempt| attempt.end == End::Committed && window.contains(attempt.asked));
+    [1, 2, 3, 4].map(|party| sold().filter(|attempt| attempt.seats.count == party).count())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -59,5 +65,6 @@ mod tests {
         let handoffs = handoffs(&attempts, Window { opens: 0, from: 0, to: 10_000 });
         assert_eq!((handoffs.release_to_grant.count(), handoffs.release_to_grant.ms(1.0)), (1, Some(0.3)));
         assert_eq!((handoffs.sale_to_refusal.count(), handoffs.sale_to_refusal.ms(1.0)), (1, Some(0.7)));
+        assert_eq!(orders_by_party(&attempts, Window { opens: 0, from: 0, to: 10_000 }), [0, 1, 0, 0]);
     }
 }

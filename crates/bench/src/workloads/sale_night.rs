@@ -189,6 +189,7 @@ fn report(leader: &Leader, window: Window) -> u64 {
     let handoffs = hot_sale::handoffs(&tally.hot, window);
     report.set("hot_seats_per_sec", hot.seats_sold as f64 / secs);
     report.set("hot_attempts_per_sec", hot.ended as f64 / secs);
+    report.set("hot_orders_by_party", hot_sale::orders_by_party(&tally.hot, window));
     report.set("hot_refused", hot.refused);
     report.set("hot_release_to_grant_p50_ms", handoffs.release_to_grant.ms(0.5));
     report.set("hot_release_to_grant_p99_ms", handoffs.release_to_grant.ms(0.99));

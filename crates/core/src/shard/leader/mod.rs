@@ -344,7 +344,7 @@ impl Leader {
         self.queues.join(lock, from, cx.now);
         counters.iter().for_each(|key| self.queues.keep(key));
         if behind.is_none() {
-            self.queues.try_once_formed(txn);
+            self.queues.try_in_turn(txn);
         }
     }
 
@@ -387,7 +387,8 @@ impl Leader {
     /// Offers each row that has come free to the head of its queue.
     fn hand_off(&mut self, cx: &Context) -> Result {
         while let Some(txn) = self.queues.next_candidate(cx.now) {
-            if self.queues.waiter(txn).is_some_and(|it| self.graph().obstacles(&it.request).next().is_some()) {
+            if self.graph().is_blocked(txn) {
+                self.give_way(txn);
                 continue;
             }
             // A dead waiter is skipped. One that a noted heartbeat may yet save keeps its turn.
@@ -404,6 +405,15 @@ impl Leader {
             self.answer(cx, waiter.reply, outcome, 0)?;
         }
         Ok(())
+    }
+
+    /// Lets those who can have all their rows pass a waiter who cannot.
+    fn give_way(&mut self, txn: TxnId) {
+        for other in self.queues.give_way(txn, |key| self.state.counters.get(key).is_none()) {
+            if !self.graph().is_blocked(other) {
+                self.queues.try_in_turn(other);
+            }
+        }
     }
 
     fn break_cycle(&mut self, remedy: Option<Remedy>) {

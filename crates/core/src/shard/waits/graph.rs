@@ -44,6 +44,10 @@ impl<'a> Graph<'a> {
         lock.keys.iter().filter_map(move |wanted| Some((&wanted.0, self.blockers_at(lock.txn.id, wanted).next()?)))
     }
 
+    pub fn is_blocked(self, waiter: TxnId) -> bool {
+        self.queues.waiter(waiter).is_some_and(|it| self.obstacles(&it.request).next().is_some())
+    }
+
     /// Whether it may wait, and is the first to want a held row of this shard.
     pub fn would_be_next(self, shard: GroupId, lock: &Lock) -> bool {
         let may_wait = lock.txn.primary != shard || matches!(lock.wait, Wait::InLine { .. });

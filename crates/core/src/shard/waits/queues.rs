@@ -3,7 +3,8 @@
 //! Invariant: a waiter is blocked only by a holder or by an earlier waiter.
 //!
 //! A request stands in the queue of each of its keys, and all queues are in order of arrival. A released
-//! key is *kept* for the head of its queue until that one can take all its keys. A key that has been
+//! key is *kept* for the head of its queue. A head that cannot take all its keys yet *gives way* a few times, so that
+//! a later request can use them. After that they stay kept, so it cannot starve. A key that has been
 //! free since the queue formed is not kept: otherwise buyers of overlapping seats would form one long
 //! chain, each waiting for a neighbour who holds nothing.
 //!
@@ -30,6 +31,11 @@ const REPEATS: usize = 256;
 const YOUNG_MS: u64 = 100;
 /// It looks this far along a line for a waiter that holds something.
 const LOOK_ALONG: usize = 1_024;
+
+/// How often a waiter gives way. journal/waiting-lines.md compares other numbers.
+const MOST_PASSES: u8 = 3;
+/// It does not if its lines are longer than this together, since everybody in them has to be tried.
+const MOST_PASSERS: usize = 4_096;
 
 /// How long a new leader lets lines form again.
 const FORMING_MS: u64 = 50;
@@ -66,6 +72,8 @@ pub struct Waiter {
     is_search_due: bool,
     /// How many offers had been made when it was last tried. A try looks at all its keys, so it answers them all.
     tried_after: u64,
+    /// How often it has given way.
+    passes: u8,
     place: Turn,
 }
 
@@ -106,7 +114,7 @@ pub struct WaitQueues {
     /// Nothing is handed on before this, once an earlier leader's waiter has come back.
     formed_at: LeaseTime,
     is_forming: bool,
-    /// Those that joined meanwhile with nobody in their way, or were deferred. No release will bring their turn.
+    /// Those that joined meanwhile with nobody in their way, were deferred or may pass. No release will bring their turn.
     unblocked: BTreeMap<Turn, TxnId>,
     /// Those whose turn has come, and who keep it until a large commit has been cleared.
     deferred: BTreeMap<Turn, TxnId>,
@@ -135,7 +143,8 @@ impl WaitQueues {
         self.is_early_back(request, now) || (self.is_forming && now < self.formed_at && has_line())
     }
 
-    pub fn try_once_formed(&mut self, txn: TxnId) {
+    /// Nobody is in its way, so no release will bring its turn.
+    pub fn try_in_turn(&mut self, txn: TxnId) {
         self.unblocked.insert(self.waiters[&txn].place, txn);
     }
 
@@ -209,8 +218,9 @@ impl WaitQueues {
             }
         }
         self.memory.change(txn, 0, memory(&request));
-        let (changed, is_search_due, tried_after) = (since, false, 0);
-        self.waiters.insert(txn, Waiter { request, reply, since, ahead, changed, is_search_due, tried_after, place });
+        let (changed, is_search_due, tried_after, passes) = (since, false, 0, 0);
+        let waiter = Waiter { request, reply, since, ahead, changed, is_search_due, tried_after, passes, place };
+        self.waiters.insert(txn, waiter);
         self.note_change(txn);
     }
 
@@ -293,6 +303,26 @@ impl WaitQueues {
         if self.kept_for(key).is_none() {
             self.released(key);
         }
+    }
+
+    /// Stops keeping its rows for a waiter that cannot use them yet. Returns everybody in their lines.
+    pub fn give_way(&mut self, txn: TxnId, is_row: impl Fn(&Key) -> bool) -> Vec<TxnId> {
+        let Some(waiter) = self.waiter(txn).filter(|it| it.passes < MOST_PASSES) else { return Vec::new() };
+        let keys = waiter.request.keys.iter().map(|(key, _)| key);
+        let kept = Vec::from_iter(keys.filter(|key| self.kept_for(key) == Some(txn) && is_row(key)).cloned());
+        if !(1..=MOST_PASSERS).contains(&kept.iter().map(|key| self.queues[key].places.len()).sum()) {
+            return Vec::new();
+        }
+        self.waiters.entry(txn).and_modify(|waiter| waiter.passes += 1);
+        let mut in_line = Vec::new();
+        for key in &kept {
+            let queue = self.queues.get_mut(key).expect("it is kept");
+            queue.kept = false;
+            in_line.extend(queue.waiters());
+        }
+        in_line.sort_unstable();
+        in_line.dedup();
+        in_line
     }
 
     pub fn taken(&mut self, key: &[u8]) {
