@@ -65,8 +65,6 @@ enum Command {
     #[command(flatten)]
     Admin(admin::Admin),
     /// Split shards while the cluster serves
-    // Only the nodes of a test build take it yet.
-    #[command(hide = true)]
     Split(split::Args),
     AbandonShard(abandon_shard::Args),
 }

@@ -34,6 +34,25 @@ fn the_command_does_only_what_is_missing_and_gives_its_reason_for_refusing() {
 }
 
 #[test]
+fn status_shows_the_hot_tag_before_and_after_its_split_and_when_that_ended() {
+    let site = Site::start(1, 1);
+    let mut buyer = site.shell(&[]);
+    let mut await_hot_tag = |shard: usize| {
+        let status = || {
+            buyer.ok(&["get seat/{show42}/A1", "get seat/{show42}/A2", "get account/ann"]);
+            site.report(&["status"])
+        };
+        eventually(status, |status| status["shards"][shard]["hot_tags"][0]["tag"] == "show42")
+    };
+    let before = await_hot_tag(0);
+    assert!(before["shards"][0]["calls_per_sec"].as_u64() > Some(0) && before["last_split"].is_null(), "{before}");
+    assert!(before["nodes"][0]["free_bytes"].as_u64() > Some(0), "{before}");
+    site.ok(&["split", "--tag", "show42"]);
+    assert_eq!(await_hot_tag(1)["last_split"]["shard"], 1);
+    assert!(site.ok(&["status"]).contains("The last split, which made shard 1, ended "));
+}
+
+#[test]
 fn no_transfer_fails_or_is_lost_while_shards_split() {
     const ACCOUNTS: usize = 24;
     let (site, runtime, stop) = (Site::start(3, 1), Runtime::new().unwrap(), Arc::new(AtomicBool::new(false)));

@@ -179,3 +179,21 @@ fn the_first_up_leaves_a_usable_folder_when_it_is_interrupted() {
     let (_second, nodes) = up(dir.path());
     assert!(run(&["put", "seat", "ann", "--endpoints", &nodes[0].address]).status.success());
 }
+
+#[test]
+fn up_knows_that_its_shards_have_split() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut first, nodes) = up(dir.path());
+    assert!(run(&["split", "--to", "3", "--endpoints", &nodes[0].address]).status.success());
+    first.terminate();
+    assert!(first.wait(PATIENCE).unwrap().success());
+    assert!(
+        refusal(&["up", "--port", "0", "--shards", "4", "--dir", dir.path().to_str().unwrap()]).contains("of 3 shards")
+    );
+
+    let mut command = Command::new(BINARY);
+    command.args(["up", "--port", "0", "--shards", "3", "--dir"]).arg(dir.path()).stdout(Stdio::piped());
+    let mut second = Process::spawn(command).unwrap();
+    let mut said = std::io::BufRead::lines(std::io::BufReader::new(second.child.stdout.take().unwrap()));
+    assert!(said.next().unwrap().unwrap().starts_with("Serving 3 shards"));
+}

@@ -422,6 +422,29 @@ fn an_ending_certificate_is_reported_and_renewed_without_a_restart() {
     }
 }
 
+#[test]
+fn a_certificate_for_some_keys_is_shown_no_tags_and_splits_nothing() {
+    let (dir, metrics) = (tempfile::tempdir().unwrap(), free_address());
+    let certs = issue(dir.path().join("certs"));
+    server_support::issue(&certs, &["--role", "client", "--name", "shop", "--prefix", "shop/"]);
+    let (node_args, data) = (vec!["--metrics".into(), metrics.clone()], dir.path().join("data"));
+    let cluster = Cluster::start(Options { certs: Some(certs.clone()), node_args, ..options(&data, 1) }).unwrap();
+    let say = |name, words: &[&str]| {
+        let folder = certs.join(name);
+        let said =
+            run(&[words, &["--endpoints", &cluster.node(0).address, "--tls", folder.to_str().unwrap()]].concat());
+        String::from_utf8([said.stdout, said.stderr].concat()).unwrap()
+    };
+    let pages = |name| [say(name, &["status"]), https_get(&metrics, load(&certs, name).client_config(), "/metrics")];
+    eventually("an operator sees the tag", || {
+        say("operator", &["get", "seat/{gala}/A1"]);
+        let before = pages("operator");
+        assert!(pages("shop").iter().all(|page| page.contains("shard") && !page.contains("gala")));
+        before.iter().chain(&pages("operator")).all(|page| page.contains("gala"))
+    });
+    assert!(say("shop", &["split", "--to", "20"]).contains("operator's certificate"));
+}
+
 #[derive(Debug)]
 struct NoCertificate;
 

@@ -328,6 +328,7 @@ impl Coordinator {
             Notice::Leader { group, term, leader } if world.router.has_group(group) => {
                 world.router.hint(from, group, term, leader);
             }
+            Notice::SplitPlanned { epoch } => world.router.hear_epoch(from, epoch),
             Notice::Committed => world.router.outputs.push_back(Output::FeedNews),
             Notice::Wanted { group, txn } | Notice::Written { group, txn } => {
                 let Some(handle) = world.heartbeats.find(txn) else { return };

@@ -76,3 +76,14 @@ fn a_token_is_foreign_only_under_a_map_as_new_as_the_meta_leaders() {
         }
     }
 }
+
+#[test]
+fn a_plan_is_fetched_once_and_before_the_birth() {
+    let (mut coordinator, planned) = before_the_plan();
+    (0..2).for_each(|_| coordinator.receive(0, 1, Notice::SplitPlanned { epoch: planned.epoch }));
+    let fetch = only_call(&mut coordinator);
+    answer(&mut coordinator, &fetch, Response::Map(Some(planned)));
+    assert_eq!(coordinator.map().planned(), Some(CHILD));
+    coordinator.receive(0, 1, Notice::Leader { group: CHILD, term: 2, leader: Some(1) });
+    assert_eq!(coordinator.map().layout, 2);
+}

@@ -90,7 +90,7 @@ async fn serve(args: Args) -> Result<()> {
         let (metrics, methods) = (metrics.clone(), Vec::from_iter(workers.iter().map(|worker| worker.methods.clone())));
         // It builds a runtime, which may not be dropped inside this one.
         let serve = move || {
-            http::serve(address, tls, move |path| {
+            http::serve(address, tls, move |path, _| {
                 std::future::ready(metrics.page(&path, methods.iter().filter_map(Methods::db)))
             })
         };

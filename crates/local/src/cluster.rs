@@ -64,7 +64,6 @@ pub struct Cluster {
     binary: PathBuf,
     nodes: Vec<Service>,
     gateway: Option<Service>,
-    shards: u32,
     /// The operator's certificate.
     tls: Option<Tls>,
     /// Locked while the cluster runs.
@@ -88,7 +87,7 @@ impl Cluster {
         let node_args =
             [vec![format!("--cores={cores}")], options.node_args.clone(), tls_args(options.certs.as_deref(), "node")?]
                 .concat();
-        let mut cluster = Cluster { dir, binary, nodes: Vec::new(), gateway: None, shards: layout.shards, tls, lock };
+        let mut cluster = Cluster { dir, binary, nodes: Vec::new(), gateway: None, tls, lock };
         for address in &layout.addresses {
             let links = options.proxied.then(|| Links::new(&layout.addresses)).transpose()?;
             cluster.spawn_new(address, &node_args, links)?;
@@ -116,8 +115,11 @@ impl Cluster {
         self.nodes.len()
     }
 
-    pub fn shards(&self) -> u32 {
-        self.shards
+    /// As its nodes say now, since shards split.
+    pub fn shards(&self) -> Result<u32> {
+        let layout =
+            |address: &String| Some(Session::open(address, self.tls.as_ref(), PATIENCE).ok()?.map().ok()??.layout);
+        self.endpoints().iter().filter_map(layout).max().context("no node answers")
     }
 
     /// A node's address, process id, folder and log.
@@ -278,7 +280,7 @@ impl Cluster {
 
     fn init(&self, options: &Options) -> Result<()> {
         let mut command = Command::new(&self.binary);
-        command.args(["init", "--nodes", &self.endpoints().join(","), "--shards", &self.shards.to_string()]);
+        command.args(["init", "--nodes", &self.endpoints().join(","), "--shards", &options.shards.to_string()]);
         command.args(["--replicas", &options.replicas.min(self.nodes.len()).to_string()]);
         if let Some(history) = options.history {
             command.args(["--history", &humantime::format_duration(history).to_string()]);

@@ -2,7 +2,7 @@
 
 use crate::layout::Layout;
 use crate::{Cluster, Interrupts, Options, free_ports};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use leasehold_flags as flags;
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -58,7 +58,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         node_args: args.node_args,
         ..defaults
     })?;
-    println!("Serving {} shards on {} nodes. Press Ctrl-C to stop.", cluster.shards(), cluster.node_count());
+    let shards = cluster.shards()?;
+    if let Some(wanted) = args.shards.filter(|&wanted| wanted > shards) {
+        cluster.stop();
+        bail!(
+            "{} holds a cluster of {shards} shards; leave out --shards and then run `leasehold split --to {wanted}`, or use another folder",
+            args.dir.display()
+        );
+    }
+    println!("Serving {shards} shards on {} nodes. Press Ctrl-C to stop.", cluster.node_count());
     println!("export LEASEHOLD_ENDPOINTS={}", cluster.endpoints().join(","));
     cluster.gateway().iter().for_each(|gateway| println!("export LEASEHOLD_GATEWAY={}", gateway.address));
 
@@ -83,14 +91,14 @@ fn gateway_port(args: &Args) -> Result<u16> {
     args.gateway_port.or(usual).filter(|&port| port != 0).map_or_else(|| Ok(free_ports(1)?[0]), Ok)
 }
 
-/// A cluster keeps the shape and the addresses that it was created with.
+/// A cluster keeps the nodes and the addresses that it was created with. Only its nodes know how far its shards have split.
 fn check_reopening(args: &Args, layout: &Layout) -> Result<()> {
     let (nodes, shards, first) = (layout.addresses.len(), layout.shards, layout.addresses.first());
     ensure!(
         args.nodes.is_none_or(|wanted| wanted == nodes)
-            && args.shards.is_none_or(|wanted| wanted == shards)
+            && args.shards.is_none_or(|wanted| wanted >= shards)
             && args.port.is_none_or(|port| port == 0 || first == Some(&format!("127.0.0.1:{port}"))),
-        "{} holds a cluster of {shards} shards on {}; leave out --nodes, --shards and --port, or use another folder",
+        "{} holds a cluster that was created with {shards} shards on {}; leave out --nodes, --shards and --port, or use another folder",
         args.dir.display(),
         layout.addresses.join(","),
     );

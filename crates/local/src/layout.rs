@@ -18,6 +18,7 @@ const PORTS: Range<u16> = 10_000..30_000;
 pub struct Layout {
     format: u32,
     pub addresses: Vec<String>,
+    /// At its creation.
     pub shards: u32,
     /// `init` has succeeded, and must never run again: a second one could turn emptied disks into a new cluster.
     pub created: bool,

@@ -81,11 +81,23 @@ pub struct NodeStatus {
     pub start: u64,
     pub uptime_ms: u64,
     pub overloaded: bool,
+    /// On the disk of its folder.
+    pub free_bytes: u64,
+    /// The last that it has seen end since it started.
+    pub last_split: Option<Ended>,
+    pub last_move: Option<Ended>,
     pub traffic: Traffic,
     /// Each bucket's upper bound in microseconds, and the commits answered within it since the node
     /// started. The server fills it in.
     pub commit_latency: Vec<(u64, u64)>,
     pub replicas: Vec<ReplicaStatus>,
+}
+
+/// The split that made this group, or a move of one of its replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ended {
+    pub group: GroupId,
+    pub ago_ms: u64,
 }
 
 impl NodeStatus {
@@ -107,11 +119,12 @@ impl NodeStatus {
     /// Keeps one hot row and one handoff of each replica, if all of them would be too much for a reply.
     pub fn fit_in_reply(&mut self) {
         if Size::of(self).bytes > MAX_FRAME_BYTES - CHUNK_BYTES {
-            for Activity { hottest, oldest, handoffs, .. } in
+            for Activity { hottest, oldest, handoffs, load, .. } in
                 self.replicas.iter_mut().map(|replica| &mut replica.activity)
             {
                 hottest.truncate(1);
                 oldest.clear();
+                load.tags.clear();
                 handoffs.drain(..handoffs.len().saturating_sub(1));
             }
             let listed = self.replicas.iter_mut().map(|replica| &mut replica.integrity.lost_ranges);

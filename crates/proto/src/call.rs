@@ -233,6 +233,10 @@ pub enum Notice {
     Unstamped(Ticket),
     /// A call waits for an earlier attempt of its own run to end. Advice to send that one's primary a [`Request::Rollback`].
     Superseded(Txn),
+    /// Sent to a shard's clients when the map of this epoch plans to split it. Advice to fetch that before it is needed.
+    SplitPlanned {
+        epoch: u64,
+    },
 }
 
 /// One of a shard's questions to the oracle.

@@ -49,6 +49,7 @@ pub struct LeaseInfo {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
     pub counters: Counters,
+    pub load: Load,
     /// Transactions whose primary this shard is.
     pub open: u64,
     pub locks: u64,
@@ -64,6 +65,14 @@ pub struct Activity {
     /// From the meta group.
     pub oldest_snapshot: Option<OldestSnapshot>,
     pub consumers: Vec<ConsumerInfo>,
+}
+
+/// The calls that have read, locked or written a shard's rows, over a few seconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub calls_per_sec: u64,
+    /// The hottest first, each with its part of those calls.
+    pub tags: Vec<(Key, u64)>,
 }
 
 /// Totals of one replica since its node started, counted while it leads.

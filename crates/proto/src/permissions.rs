@@ -290,6 +290,7 @@ impl Permissions {
             oldest_snapshot,
             consumers,
             counters: _,
+            load,
             open: _,
             locks: _,
             waiters: _,
@@ -297,6 +298,7 @@ impl Permissions {
     ) {
         oldest_snapshot.take_if(|_| self.scope != 0);
         consumers.retain(|_| self.scope == 0);
+        load.tags.retain(|_| self.prefixes.is_empty());
         hottest.retain(|lock| self.permits(&lock.key));
         oldest.retain(|lock| self.permits(&lock.key));
         handoffs.retain(|handoff| self.permits(&handoff.key));

@@ -41,7 +41,7 @@ impl Page {
 pub fn serve<F>(
     address: SocketAddr,
     tls: Option<Tls>,
-    page: impl Fn(String) -> F + Send + Sync + 'static,
+    page: impl Fn(String, Visitor) -> F + Send + Sync + 'static,
 ) -> Result<SocketAddr>
 where
     F: Future<Output = Page> + Send + 'static,
@@ -71,8 +71,10 @@ where
 
 /// What a caller may see.
 #[derive(Clone, Copy, PartialEq)]
-enum Visitor {
+pub enum Visitor {
     Trusted,
+    /// Its certificate covers only some keys.
+    Limited,
     /// On a loopback port without TLS, where it may be a browser.
     Local,
     /// Has no certificate, as is usual for an orchestrator's probes.
@@ -82,7 +84,7 @@ enum Visitor {
 impl Visitor {
     fn refusal(self, request: &Request<Incoming>) -> Option<&'static str> {
         match self {
-            Visitor::Trusted => None,
+            Visitor::Trusted | Visitor::Limited => None,
             Visitor::Local => (request.headers().get(HOST))
                 .is_some_and(|host| !is_local(host.as_bytes()))
                 .then_some("ask for localhost or an IP address"),
@@ -95,7 +97,7 @@ impl Visitor {
 async fn secure<F: Future<Output = Page>>(
     socket: TcpStream,
     tls: Option<Tls>,
-    page: Arc<impl Fn(String) -> F>,
+    page: Arc<impl Fn(String, Visitor) -> F>,
 ) -> Result<()> {
     const TLS_HANDSHAKE: u8 = 22;
     let mut first = [0];
@@ -103,7 +105,9 @@ async fn secure<F: Future<Output = Page>>(
     let visitor = match tls {
         Some(tls) if first == [TLS_HANDSHAKE] => {
             let stream = tokio_rustls::TlsAcceptor::from(tls.open_server_config()).accept(socket).await?;
-            let visitor = tls.credential(stream.get_ref().1).map_or(Visitor::Anonymous, |_| Visitor::Trusted);
+            let visitor = tls.credential(stream.get_ref().1).map_or(Visitor::Anonymous, |it| {
+                if it.access.permissions.prefixes().is_empty() { Visitor::Trusted } else { Visitor::Limited }
+            });
             return answer(stream, visitor, page).await;
         }
         Some(_) => Visitor::Anonymous,
@@ -116,10 +120,10 @@ async fn secure<F: Future<Output = Page>>(
 async fn answer<F: Future<Output = Page>>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     visitor: Visitor,
-    page: Arc<impl Fn(String) -> F>,
+    page: Arc<impl Fn(String, Visitor) -> F>,
 ) -> Result<()> {
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
-        let page = visitor.refusal(&request).map_or_else(|| Ok(page(request.uri().path().to_owned())), Err);
+        let page = visitor.refusal(&request).map_or_else(|| Ok(page(request.uri().path().to_owned(), visitor)), Err);
         async move {
             let Page { status, content_type, body } = match page {
                 Ok(page) => page.await,

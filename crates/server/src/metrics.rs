@@ -1,9 +1,10 @@
 //! A node's `/metrics`, `/health` and `/ready`. Each asks every reactor, so a stuck one shows.
 
 use crate::callers::Callers;
-use crate::http::{Page, StatusCode};
+use crate::http::{Page, StatusCode, Visitor};
 use crate::mailbox::Letter;
 use crate::shared::Shared;
+use leasehold_flags::spelling::spell;
 use leasehold_net::Tls;
 use leasehold_proto::{ClusterMap, ConsumerInfo, META, NodeId, NodeStatus, ReplicaStatus, Role};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
@@ -22,7 +23,8 @@ pub struct Report {
     connections: usize,
     buffered: usize,
     busy_micros: u64,
-    crowded_groups: usize,
+    /// Each with its name and its help.
+    of_map: Vec<(&'static str, &'static str, u64)>,
 }
 
 impl Report {
@@ -35,15 +37,9 @@ impl Report {
         busy_micros: u64,
     ) -> Report {
         let waiting = not_ready(&status, reached);
-        let crowded_groups = map.map_or(0, |map| map.crowded_groups().len());
-        Report {
-            status,
-            waiting,
-            connections: callers.count(),
-            buffered: callers.buffered(),
-            busy_micros,
-            crowded_groups,
-        }
+        let of_map =
+            map.iter().flat_map(|map| OF_MAP.iter().map(|&(name, help, read)| (name, help, read(map)))).collect();
+        Report { status, waiting, connections: callers.count(), buffered: callers.buffered(), busy_micros, of_map }
     }
 
     fn merge(mut self, other: Report) -> Report {
@@ -54,7 +50,7 @@ impl Report {
             connections: self.connections + other.connections,
             buffered: self.buffered + other.buffered,
             busy_micros: self.busy_micros.max(other.busy_micros),
-            crowded_groups: self.crowded_groups.max(other.crowded_groups),
+            of_map: self.of_map.max(other.of_map),
         }
     }
 }
@@ -66,7 +62,7 @@ pub struct Endpoints {
 }
 
 impl Endpoints {
-    pub async fn get(&self, path: &str) -> Page {
+    pub async fn get(&self, path: &str, visitor: Visitor) -> Page {
         if !["/metrics", "/health", "/ready"].contains(&path) {
             return Page::text(StatusCode::NOT_FOUND, "try /metrics, /health or /ready");
         }
@@ -75,7 +71,7 @@ impl Endpoints {
         };
         let stopping = self.shared.stop.load(SeqCst).then_some("the node is stopping");
         match (path, stopping.or(report.waiting.as_deref())) {
-            ("/metrics", _) => Page::metrics(&self.registry(&report).expect("the metrics are well named")),
+            ("/metrics", _) => Page::metrics(&self.registry(&report, visitor).expect("the metrics are well named")),
             ("/ready", Some(why)) => Page::text(StatusCode::SERVICE_UNAVAILABLE, why),
             _ => Page::text(StatusCode::OK, "ok"),
         }
@@ -91,7 +87,7 @@ impl Endpoints {
         reports.into_iter().reduce(Report::merge)
     }
 
-    fn registry(&self, report: &Report) -> prometheus::Result<Registry> {
+    fn registry(&self, report: &Report, visitor: Visitor) -> prometheus::Result<Registry> {
         let registry = Registry::new_custom(Some("leasehold".to_owned()), None)?;
         registry.register(Box::new(self.shared.histograms.commits.clone()))?;
         registry.register(Box::new(self.shared.histograms.lock_waits.clone()))?;
@@ -101,11 +97,6 @@ impl Endpoints {
         let mut whole = vec![
             ("uptime_seconds", "Time since the node started", status.uptime_ms / 1000),
             ("overloaded", "1 while new transactions are refused", status.overloaded.into()),
-            (
-                "crowded_groups",
-                "Groups that would stop with one zone, and could be spread",
-                report.crowded_groups as u64,
-            ),
             ("connections", "Accepted connections", report.connections as u64),
             ("buffered_bytes", "Requests and replies in connections' buffers", report.buffered as u64),
             (
@@ -120,6 +111,11 @@ impl Endpoints {
             ("snapshots_sent_total", "Replicas copied to other nodes", traffic.snapshots_sent),
             ("snapshots_installed_total", "Replicas copied from other nodes", traffic.snapshots_installed),
         ];
+        whole.extend(&report.of_map);
+        whole.extend(
+            status.last_split.map(|it| ("last_split_age_seconds", "Time since a split ended", it.ago_ms / 1000)),
+        );
+        whole.extend(status.last_move.map(|it| ("last_move_age_seconds", "Time since a move ended", it.ago_ms / 1000)));
         if let Ok(disk) = rustix::fs::statvfs(&self.dir) {
             whole.push(("disk_free_bytes", "Room on the data folder's disk", disk.f_bavail * disk.f_frsize));
             whole.push(("disk_size_bytes", "Size of the data folder's disk", disk.f_blocks * disk.f_frsize));
@@ -142,6 +138,14 @@ impl Endpoints {
                 .set(oldest.age_ms as i64 / 1000);
         }
         registry.register(Box::new(ages))?;
+        let help = "On a shard's leader: the calls that name each of its hottest tags";
+        let tags = IntGaugeVec::new(Opts::new("tag_calls_per_second", help), &["group", "tag"])?;
+        for replica in status.replicas.iter().filter(|_| visitor != Visitor::Limited) {
+            for (tag, calls) in &replica.activity.load.tags {
+                tags.with_label_values(&[label(replica), spell(tag)]).set(*calls as i64);
+            }
+        }
+        registry.register(Box::new(tags))?;
         for &(name, help, read) in BY_CONSUMER {
             let gauges = IntGaugeVec::new(Opts::new(name, help), &["name", "part"])?;
             for consumer in status.replicas.iter().flat_map(|replica| &replica.activity.consumers) {
@@ -168,6 +172,15 @@ impl Endpoints {
 
 type Reading<T> = fn(&T) -> u64;
 
+const OF_MAP: &[(&str, &str, Reading<ClusterMap>)] = &[
+    ("crowded_groups", "Groups that would stop with one zone, and could be spread", |map| {
+        map.crowded_groups().len() as u64
+    }),
+    ("shards", "The cluster's shards", |map| map.layout.into()),
+    ("splitting", "1 while a shard is being split", |map| map.planned().is_some().into()),
+    ("moves", "Replicas on their way to another node", |map| map.moves.len() as u64),
+];
+
 /// Only on the meta group's leader.
 const BY_CONSUMER: &[(&str, &str, Reading<ConsumerInfo>)] = &[
     ("consumer_lag_seconds", "How far a consumer of the change feed is behind", |consumer| consumer.lag_ms / 1000),
@@ -186,6 +199,8 @@ const BY_GROUP: &[(&str, &str, Reading<ReplicaStatus>)] = &[
     ("scrub_timestamp_seconds", "When the last pass over its files ended, in Unix time, or 0", |replica| {
         replica.integrity.scrubbed_at
     }),
+    ("store_bytes", "The size of this replica's files", |replica| replica.integrity.total_bytes),
+    ("row_calls_per_second", "Calls that read, lock or write rows", |replica| replica.activity.load.calls_per_sec),
     ("applied_index", "The last log entry applied", |replica| replica.applied),
     ("log_entries", "Entries kept in the log", |replica| (replica.last_index + 1).saturating_sub(replica.first_index)),
     ("open_transactions", "Open transactions whose primary this is", |replica| replica.activity.open),

@@ -41,8 +41,7 @@ pub struct Crowd {
 
 impl Crowd {
     pub fn new(seed: u64, coordinators: usize, capacity: Capacity) -> Crowd {
-        let mut setup = Setup { nodes: 6, shards: 1, round: 100, ..Setup::default() };
-        setup.tuning.allows_splits = true;
+        let setup = Setup { nodes: 6, shards: 1, round: 100, ..Setup::default() };
         let mut world = World::new(seed, setup.clone(), setup.map(), false);
         while world.next(2 * SECOND).is_some() {}
         // Queues make the network untimely.

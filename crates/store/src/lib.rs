@@ -174,10 +174,11 @@ impl Disk for DataFolder {
         rustix::fs::statvfs(&self.folder.path).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
     }
 
-    fn is_nearly_full(&self) -> bool {
+    fn spare_bytes(&self) -> u64 {
         // A tenth of a small disk. On a large one, what a busy node writes while compactions make room.
-        rustix::fs::statvfs(&self.folder.path)
-            .is_ok_and(|disk| disk.f_bavail < disk.f_blocks / 10 && disk.f_bavail * disk.f_frsize < 10 << 30)
+        rustix::fs::statvfs(&self.folder.path).map_or(u64::MAX, |disk| {
+            (disk.f_bavail * disk.f_frsize).saturating_sub((disk.f_blocks / 10 * disk.f_frsize).min(10 << 30))
+        })
     }
 
     fn stop(&mut self, why: &str) {

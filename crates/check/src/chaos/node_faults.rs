@@ -63,8 +63,7 @@ pub enum NodeFault {
     Replace,
     /// A node stays dead until its replicas are rebuilt elsewhere. Needs 4 nodes
     StayDead,
-    /// A shard is split, and a node may be killed meanwhile. Only with a build for tests
-    #[value(hide = true)]
+    /// A shard is split, and a node may be killed meanwhile
     Split,
 }
 
@@ -76,11 +75,11 @@ impl NodeFault {
     /// A gentle choice leaves every shard a majority, which P4 and P5 need in order to be judged.
     fn weight(&self, nodes: usize, gentle: bool) -> u32 {
         match self {
-            Self::None | Self::Split => 0,
+            Self::None => 0,
             _ if self.needs_a_spare_node() && nodes == 3 => 0,
             Self::TwoBadDisks if nodes > 3 => 0,
             Self::Kill | Self::Pause | Self::Isolate | Self::CutLink | Self::Replace if gentle => 3,
-            Self::Rolling | Self::StayDead => 1,
+            Self::Rolling | Self::StayDead | Self::Split => 1,
             _ => u32::from(!gentle),
         }
     }

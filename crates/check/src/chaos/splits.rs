@@ -1,4 +1,4 @@
-//! Splits shards under the load. Only nodes that were built for tests accept the command.
+//! Splits shards under the load.
 
 use std::process::Stdio;
 use std::time::{Duration, Instant};

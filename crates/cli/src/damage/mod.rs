@@ -70,6 +70,6 @@ fn check_request(survey: &Survey, shard: Option<GroupId>) -> Result<()> {
 }
 
 /// "shard 3", "the meta group".
-fn group_name(shard: Option<GroupId>) -> String {
+pub fn group_name(shard: Option<GroupId>) -> String {
     shard.map_or("the meta group".into(), |shard| format!("shard {shard}"))
 }

@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 pub fn serve(dialler: Dialler, listen: SocketAddr) -> Result<SocketAddr> {
     let (publish, latest) = tokio::sync::watch::channel((Instant::now(), "null".to_owned()));
     let searcher = Arc::new(Mutex::new(dialler.clone()));
-    let bound = http::serve(listen, None, move |path| {
+    let bound = http::serve(listen, None, move |path, _| {
         let (latest, searcher) = (latest.clone(), searcher.clone());
         let page = |content_type, body: &str| Page { status: StatusCode::OK, content_type, body: body.into() };
         async move {

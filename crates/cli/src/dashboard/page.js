@@ -4,10 +4,12 @@
 const POLL_MS = 500;
 const SEARCH_MS = 3000;
 const STALE_MS = 10000;
+const BUSIEST = 8;
 const $ = (id) => document.getElementById(id);
 const number = (value) => Math.round(value).toLocaleString("en");
 // One coordinator's ids differ only at their end.
 const who = (name, id) => name || `${id.slice(0, 3)}…${id.slice(16).slice(-8)}`;
+const size = (bytes) => (bytes < 1e9 ? `${(bytes / 1e6).toFixed(1)} MB` : `${(bytes / 1e9).toFixed(1)} GB`);
 const party = (name, id) => element("span", { title: name ? `${name} (${id})` : id }, who(name, id));
 
 let countdowns = [];
@@ -39,7 +41,8 @@ function shard(group) {
   const ready = group.replicas.filter(({ state }) => ["leader", "follower", "candidate"].includes(state)).length;
   const [damaged, lost] = ["damaged_ranges", "lost_ranges"].map((field) => group.replicas.some((replica) => replica[field]));
   const className = !group.leader || lost ? "bad" : damaged || ready < group.replicas.length ? "warn" : "good";
-  const title = group.replicas.map(({ address, state, damaged_ranges }) => `${address}: ${state}${damaged_ranges ? ", damaged" : ""}`).join("\n");
+  const replicas = group.replicas.map(({ address, state, damaged_ranges }) => `${address}: ${state}${damaged_ranges ? ", damaged" : ""}`);
+  const title = [`${size(group.bytes)}, ${number(group.calls_per_sec)} calls a second`, ...replicas].join("\n");
   const text = `: ${ready}/${group.replicas.length}${group.leader ? "" : ", no leader"}${lost ? ", unreadable rows" : damaged ? ", mending" : ""}`;
   return element("li", { className, title }, element("b", {}, String(group.id ?? "meta")), text);
 }
@@ -60,6 +63,17 @@ function countdown(lock, sampledAt) {
 function age(ms) {
   const seconds = Math.floor(ms / 1000);
   return seconds < 60 ? `${seconds} s` : `${number(Math.floor(seconds / 60))} min ${seconds % 60} s`;
+}
+
+function showGrowth({ shards, split, moves, last_split, last_move }) {
+  const changes = [
+    split ? `Shard ${split.child} is being split off shard ${split.shard}.` : last_split && `The last split ended ${age(last_split.ago_ms)} ago.`,
+    moves.length ? `Replicas on the move: ${moves.length}.` : last_move && `The last move ended ${age(last_move.ago_ms)} ago.`,
+  ];
+  $("changes").textContent = changes.filter(Boolean).join(" ");
+  const tags = (group) => group.hot_tags.map(({ tag, calls_per_sec }) => `{${tag}} ${number((100 * calls_per_sec) / group.calls_per_sec)}%`).join(", ");
+  const busiest = [...shards].sort((a, b) => b.calls_per_sec - a.calls_per_sec || b.bytes - a.bytes).slice(0, BUSIEST);
+  fill("busiest", busiest.map((group) => [String(group.id), number(group.calls_per_sec), size(group.bytes), tags(group)]), "");
 }
 
 function showHolds(title, locks, whenEmpty) {
@@ -90,10 +104,10 @@ function searchAfter(ms) {
 
 function show({ health, history, hottest, oldest, leases, handoffs }, sampledAt) {
   const up = health.nodes.filter((node) => node.up).length;
-  const size = `${health.shards.length} shards, ${up} of ${health.nodes.length} nodes up`;
-  if (health.healthy) verdict("good", `Healthy: ${size}`);
-  else if (health.serving) verdict("warn", `Serving, but needs attention: ${size}`);
-  else verdict("bad", `Not fully serving: ${size}`);
+  const extent = `${health.shards.length} shards, ${up} of ${health.nodes.length} nodes up`;
+  if (health.healthy) verdict("good", `Healthy: ${extent}`);
+  else if (health.serving) verdict("warn", `Serving, but needs attention: ${extent}`);
+  else verdict("bad", `Not fully serving: ${extent}`);
   $("problems").replaceChildren(...health.problems.map(({ what, advice }) => element("li", {}, element("b", {}, what), " ", advice)));
 
   const now = history.at(-1);
@@ -105,6 +119,7 @@ function show({ health, history, hottest, oldest, leases, handoffs }, sampledAt)
   plot("rate-plot", history.map((point) => point.commits_per_sec));
   plot("p99-plot", history.map((point) => point.p99_ms ?? 0));
   $("shards").replaceChildren(...[...health.shards, health.meta].map(shard));
+  showGrowth(health);
 
   const line = (lock) => `${lock.waiting}: ${lock.waiters.map(({ name, id }) => who(name, id)).join(", ")}`;
   fill("hottest", hottest.map((lock) => [lock.key, party(lock.name, lock.holder), line(lock)]), "Nobody is waiting.");

@@ -26,6 +26,22 @@ pub struct Health {
     pub moves: Vec<Moving>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub split: Option<Split>,
+    /// The last that have ended, as far as a running node remembers.
+    pub last_split: Option<Ended>,
+    pub last_move: Option<Ended>,
+}
+
+#[derive(Serialize)]
+pub struct Ended {
+    /// The child of a split, or what has moved. `None` for the meta group.
+    pub shard: Option<GroupId>,
+    pub ago_ms: u64,
+}
+
+#[derive(Serialize)]
+pub struct HotTag {
+    pub tag: String,
+    pub calls_per_sec: u64,
 }
 
 /// A replica on its way between two nodes, which are named by their addresses.
@@ -70,9 +86,12 @@ pub struct Node {
     pub uptime_ms: Option<u64>,
     pub replicas: usize,
     pub leads: usize,
+    /// Of the shards that it leads.
+    pub calls_per_sec: u64,
+    pub free_bytes: Option<u64>,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Group {
     /// `None` for the meta group.
     pub id: Option<GroupId>,
@@ -83,6 +102,10 @@ pub struct Group {
     pub open: u64,
     pub locks: u64,
     pub waiters: u64,
+    /// Of its largest replica's files.
+    pub bytes: u64,
+    pub calls_per_sec: u64,
+    pub hot_tags: Vec<HotTag>,
     /// The first of the ranges that no replica which answers can read.
     pub lost: Vec<Lost>,
 }
@@ -180,7 +203,17 @@ impl Health {
             from: spell(survey.address(from)),
             to: spell(survey.address(to)),
         };
+        let statuses = || survey.nodes.values().flatten();
+        let ended =
+            |it: leasehold_proto::Ended| Ended { shard: (it.group != META).then_some(it.group), ago_ms: it.ago_ms };
+        // A node that was away has heard of it late.
+        let last_split = statuses().filter_map(|it| it.last_split).max_by_key(|it| (it.group, it.ago_ms));
+        let moved = statuses().filter_map(|it| it.last_move).min_by_key(|it| it.ago_ms).map(|it| it.group);
+        let last_move =
+            statuses().filter_map(|it| it.last_move).filter(|it| Some(it.group) == moved).max_by_key(|it| it.ago_ms);
         Health {
+            last_split: last_split.map(ended),
+            last_move: last_move.map(ended),
             cluster,
             serving,
             healthy: problems.is_empty(),
@@ -203,6 +236,7 @@ fn node(survey: &Survey, info: &NodeInfo) -> Node {
         Err(Absence::Refused(refusal)) => Some(refusal.to_string()),
         _ => None,
     };
+    let led = || groups().filter_map(|group| survey.leader(group)).filter(|&(leader, _)| leader == info.id);
     Node {
         id: info.id,
         address: spell(&info.address),
@@ -212,7 +246,9 @@ fn node(survey: &Survey, info: &NodeInfo) -> Node {
         draining: info.draining,
         uptime_ms: status.map(|status| status.uptime_ms),
         replicas: groups().filter(|&group| survey.map.replicas(group).contains(&info.id)).count(),
-        leads: groups().filter(|&group| survey.leader(group).is_some_and(|(leader, _)| leader == info.id)).count(),
+        leads: led().count(),
+        calls_per_sec: status.iter().flat_map(|it| &it.replicas).map(|it| it.activity.load.calls_per_sec).sum(),
+        free_bytes: status.map(|status| status.free_bytes),
     }
 }
 
@@ -239,6 +275,9 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         Replica { address, state, waiting, damage, damaged_ranges, lost_ranges, has_older_copy, has_store }
     };
     let activity = leader.map(|(_, status)| &status.activity);
+    let sizes =
+        survey.map.replicas(id).iter().filter_map(|&node| Some(survey.replica(node, id)?.integrity.total_bytes));
+    let tags = activity.iter().flat_map(|activity| &activity.load.tags);
     Group {
         id: (id != META).then_some(id),
         leader: leader.map(|(node, _)| spell(survey.address(node))),
@@ -247,6 +286,9 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         open: activity.map_or(0, |activity| activity.open),
         locks: activity.map_or(0, |activity| activity.locks),
         waiters: activity.map_or(0, |activity| activity.waiters),
+        bytes: sizes.max().unwrap_or(0),
+        calls_per_sec: activity.map_or(0, |activity| activity.load.calls_per_sec),
+        hot_tags: tags.map(|&(ref tag, calls_per_sec)| HotTag { tag: spell(tag), calls_per_sec }).collect(),
         lost: Lost::in_group(survey, id),
     }
 }
@@ -409,18 +451,7 @@ mod tests {
         let other =
             |address| Replica { has_store: others_have_stores, ..recovering(address, "it waits for a snapshot") };
         let replicas = vec![first, other("b"), other("c")];
-        group_problem(&Group {
-            id: Some(0),
-            leader: None,
-            term: 0,
-            replicas,
-            open: 0,
-            locks: 0,
-            waiters: 0,
-            lost: Vec::new(),
-        })
-        .unwrap()
-        .1
+        group_problem(&Group { id: Some(0), leader: None, term: 0, replicas, ..Group::default() }).unwrap().1
     }
 
     fn recovering(address: &str, why: &str) -> Replica {
@@ -443,7 +474,7 @@ mod tests {
         let old = recovering("c", "it is behind its leader's log; it waits for a snapshot");
         let old = Replica { has_store: true, has_older_copy: true, ..old };
         let (leader, replicas) = (Some("b".into()), vec![copy("a", State::Follower), copy("b", State::Leader), old]);
-        let group = Group { id: Some(0), leader, term: 0, replicas, open: 0, locks: 0, waiters: 0, lost: Vec::new() };
+        let group = Group { id: Some(0), leader, term: 0, replicas, ..Group::default() };
         assert_eq!(group_problem(&group), None, "it does not catch up by itself");
         let (what, advice) = crate::inspect::damage::problem(&group).unwrap();
         assert!(what.contains("c has older copies") && what.contains("too far behind"), "{what}");
@@ -460,16 +491,7 @@ mod tests {
             for second in ["so it waits for an operator", "it waits to hear from node 3"] {
                 let third = Replica { state: State::Candidate, waiting: None, ..recovering("c", "") };
                 let replicas = vec![recovering("a", first), recovering("b", second), third];
-                let group = Group {
-                    id: Some(0),
-                    leader: None,
-                    term: 0,
-                    replicas,
-                    open: 0,
-                    locks: 0,
-                    waiters: 0,
-                    lost: Vec::new(),
-                };
+                let group = Group { id: Some(0), leader: None, term: 0, replicas, ..Group::default() };
                 let (what, advice) = group_problem(&group).unwrap();
                 assert!(what.contains(second) && advice.contains("accept-risk b"), "{what} {advice}");
             }
@@ -484,10 +506,7 @@ mod tests {
                 ..recovering(address, &format!("{disk}; so it waits for an operator"))
             };
             let replicas = ["a", "b", "c"].into_iter().zip(disks).map(waiting).collect();
-            let lost = Vec::new();
-            group_problem(&Group { id: Some(0), leader: None, term: 1, replicas, open: 0, locks: 0, waiters: 0, lost })
-                .unwrap()
-                .1
+            group_problem(&Group { id: Some(0), leader: None, term: 1, replicas, ..Group::default() }).unwrap().1
         };
         let (old, booted) = ("its disk is empty or old", "it cannot prove that its disk is current");
         assert!(advice([old, booted, booted]).contains("`leasehold accept-risk b --intact --yes`"));

@@ -1,14 +1,15 @@
 //! `leasehold status`.
 
-use super::health::{Health, Moving, Snapshot};
+use super::health::{Ended, Health, HotTag, Moving, Snapshot};
 use super::survey::Survey;
-use crate::output::{self, count};
+use crate::damage::group_name;
+use crate::output::{self, count, size};
 use crate::target::Target;
 use anyhow::Result;
 use std::process::ExitCode;
 use std::time::Duration;
 
-/// Show the cluster's health and leaders. Exits with 1 if a shard does not serve
+/// Show the cluster's health, leaders and load. Exits with 1 if a shard does not serve
 #[derive(clap::Args)]
 pub struct Args {
     /// Print one line of JSON
@@ -28,6 +29,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(if health.serving { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+fn seconds(ms: u64) -> String {
+    humantime::format_duration(Duration::from_secs(ms / 1000)).to_string()
+}
+
 fn print(health: &Health) -> Result<()> {
     let nodes = health.nodes.iter().map(|node| {
         let state = match (node.up, node.draining) {
@@ -36,14 +41,16 @@ fn print(health: &Health) -> Result<()> {
             (true, true) => "draining",
             (true, false) => "up",
         };
-        let uptime = node.uptime_ms.map(|ms| humantime::format_duration(Duration::from_secs(ms / 1000)).to_string());
+        let uptime = node.uptime_ms.map(seconds).unwrap_or_default();
+        let (calls, free) = (node.calls_per_sec.to_string(), node.free_bytes.map(size).unwrap_or_default());
         let (replicas, leads) = (node.replicas.to_string(), node.leads.to_string());
-        [node.address.clone(), state.into(), replicas, leads, uptime.unwrap_or_default(), node.zone.clone()]
+        [node.address.clone(), state.into(), replicas, leads, calls, free, uptime, node.zone.clone()]
     });
-    output::table(["NODE", "STATE", "REPLICAS", "LEADS", "UPTIME", "ZONE"], nodes)?;
+    output::table(["NODE", "STATE", "REPLICAS", "LEADS", "CALLS/S", "FREE", "UPTIME", "ZONE"], nodes)?;
     output::line("")?;
 
     let groups = health.shards.iter().chain([&health.meta]).map(|group| {
+        let share = |it: &HotTag| format!("{{{}}} {}%", it.tag, 100 * it.calls_per_sec / group.calls_per_sec.max(1));
         [
             group.id.map_or("meta".into(), |id| id.to_string()),
             group.leader.clone().unwrap_or("none".into()),
@@ -51,14 +58,17 @@ fn print(health: &Health) -> Result<()> {
             group.open.to_string(),
             group.locks.to_string(),
             group.waiters.to_string(),
+            size(group.bytes),
+            group.calls_per_sec.to_string(),
+            Vec::from_iter(group.hot_tags.iter().map(share)).join(", "),
         ]
     });
-    output::table(["SHARD", "LEADER", "READY", "OPEN", "LOCKS", "WAITERS"], groups)?;
+    output::table(["SHARD", "LEADER", "READY", "OPEN", "LOCKS", "WAITERS", "SIZE", "CALLS/S", "HOTTEST TAGS"], groups)?;
 
     super::consumers::print(&health.consumers)?;
 
     if let Some(Snapshot { age_ms, name, coordinator }) = &health.oldest_snapshot {
-        let age = humantime::format_duration(Duration::from_secs(age_ms / 1000));
+        let age = seconds(*age_ms);
         output::line(format!(
             "\nThe oldest snapshot has been open for {age}: \"{name}\", of coordinator {coordinator}."
         ))?;
@@ -66,10 +76,14 @@ fn print(health: &Health) -> Result<()> {
 
     let split = health.split.iter().map(|it| format!("Shard {} is being split off shard {}.", it.child, it.shard));
     let moves = health.moves.iter().map(|Moving { shard, from, to }| {
-        let group = shard.map_or("the meta group".into(), |shard| format!("shard {shard}"));
-        format!("A replica of {group} is moving from {from} to {to}.")
+        format!("A replica of {} is moving from {from} to {to}.", group_name(*shard))
     });
-    let changes = Vec::from_iter(split.chain(moves));
+    let last = [("split, which made", &health.last_split), ("move, of a replica of", &health.last_move)];
+    let ended = last.into_iter().filter_map(|(what, ended)| {
+        let &Ended { shard, ago_ms } = ended.as_ref()?;
+        Some(format!("The last {what} {}, ended {} ago.", group_name(shard), seconds(ago_ms)))
+    });
+    let changes = Vec::from_iter(split.chain(moves).chain(ended));
     if !changes.is_empty() {
         output::line(format!("\n{}", changes.join("\n")))?;
     }

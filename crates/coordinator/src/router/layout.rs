@@ -25,7 +25,7 @@ fn proven_layout(notice: &Notice) -> Layout {
         | Notice::Unanswered { group, .. }
         | Notice::Unstamped(Ticket { shard: group, .. }) => group,
         // Another client has chosen the primary that these name, and may have chosen a child that is only planned.
-        Notice::Sealed(_) | Notice::Superseded(_) | Notice::Committed => META,
+        Notice::Sealed(_) | Notice::Superseded(_) | Notice::Committed | Notice::SplitPlanned { .. } => META,
     };
     layout_with(group)
 }

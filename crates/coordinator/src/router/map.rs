@@ -52,7 +52,7 @@ impl Router {
         }
     }
 
-    pub(super) fn hear_epoch(&mut self, from: NodeId, epoch: u64) {
+    pub fn hear_epoch(&mut self, from: NodeId, epoch: u64) {
         if epoch > self.map.epoch && self.now - self.map_asked_at >= MAP_PACE {
             self.map_asked_at = self.now;
             self.send(from, Lane::Work, Call::new(OWN_ID, META, Request::Map));

@@ -4,6 +4,7 @@
 //! The rest is rebuilt by each leader from what the shards keep telling it.
 
 mod consumers;
+mod leaders;
 mod oracle;
 mod pins;
 pub(crate) mod placement;
@@ -12,6 +13,7 @@ mod repair;
 mod safe_point;
 pub(crate) mod split;
 mod timeline;
+pub(crate) mod usage;
 
 pub(crate) use planner::Health;
 
@@ -32,6 +34,9 @@ use timeline::{Mark, Marks, Timeline};
 
 /// Half of all ticks, which leaves 71 years.
 const FURTHEST_SKIP: Timestamp = Timestamp(u64::MAX / 2);
+
+/// Sizes and loads change all the time, so they are looked at only this often.
+const REPLAN_MICROS: u64 = 10_000_000;
 
 type Result<T = ()> = std::result::Result<T, StoreError>;
 
@@ -85,6 +90,9 @@ struct Leader {
     map: ClusterMap,
     /// The epoch and health that moves were last planned for.
     planned: (u64, Health),
+    /// How many disks it knew of then, and which period of [`REPLAN_MICROS`] that was.
+    planned_with: (usize, u64),
+    balancer: leaders::Balancer,
     oracle: Oracle,
     /// While there is one, the oracle is silent and the map stands still.
     repair: Option<Repair>,
@@ -146,14 +154,18 @@ impl Meta {
         self.leader.as_mut()?.splits.next_step(&self.applied.map, is_known, micros)
     }
 
-    /// For the leader: starts the moves that are due.
-    pub(crate) fn plan(&mut self, health: &Health) {
-        let Some(leader) = self.leader.as_mut().filter(|leader| leader.repair.is_none()) else { return };
-        let inputs = (leader.map.epoch, health.clone());
-        if leader.planned != inputs {
-            leader.change_map(|map| planner::plan(map, &inputs.1));
-            leader.planned = inputs;
+    /// For the leader: starts the moves that are due. Returns the leaders that should give way.
+    pub(crate) fn plan(&mut self, micros: u64, health: &Health, usage: &usage::Usage) -> Vec<(GroupId, NodeId)> {
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.repair.is_none()) else { return Vec::new() };
+        let (inputs, with) = ((leader.map.epoch, health.clone()), (usage.disks_known(), micros / REPLAN_MICROS));
+        if leader.planned != inputs || leader.planned_with != with {
+            leader.change_map(|map| planner::plan(map, health, usage));
+            (leader.planned, leader.planned_with) = (inputs, with);
         }
+        for (shard, first) in leader.balancer.even_out_load(&leader.map, &health.silent, usage, micros) {
+            leader.change_map(|map| map.shards[shard as usize].swap(0, first));
+        }
+        leader.balancer.asked()
     }
 }
 
@@ -253,6 +265,8 @@ impl Machine for Meta {
             map: self.applied.map.clone(),
             oracle: Oracle::new(self.applied.bound, cx.micros),
             planned: Default::default(),
+            planned_with: Default::default(),
+            balancer: Default::default(),
             repair: None,
             repaired: self.applied.repaired,
             safe_point: SafePoint::new(self.applied.pinned.clone(), self.applied.absences.clone(), timeline.now_ms()),

@@ -1,10 +1,11 @@
-//! Decides where replicas should move, and which of them should lead.
+//! Decides where replicas should move: apart by zone, off disks that are nearly full, and then evenly by number.
 //!
 //! It runs on the meta leader's loop, so a pass compares each group with a short list of nodes and not with all,
 //! and starts a bounded number of moves.
 
 use super::placement::{replicas_mut, staying_replicas};
 use super::split::pinned_groups;
+use super::usage::{Space, Usage};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -36,67 +37,96 @@ struct Host {
     load: usize,
     arriving: usize,
     draining: bool,
+    /// What is left once the replicas on their way have arrived.
+    space: Space,
+    /// Its disk is nearly full, and no replica is leaving it yet.
+    needs_relief: bool,
+}
+
+/// Whether it is short of space, its load, its number and its zone.
+type Order = (bool, usize, NodeId, usize);
+
+/// A replica needs its size, and as much again for compaction.
+fn room_for(usage: &Usage, group: GroupId) -> u64 {
+    usage.weight(group).bytes.saturating_mul(2)
 }
 
 /// The nodes, as one pass has left them so far.
 struct Hosts {
     by_id: FxHashMap<NodeId, Host>,
-    /// The load, number and zone of those that may get a replica.
-    open: BTreeSet<(usize, NodeId, usize)>,
+    /// Those that may get a replica.
+    open: BTreeSet<Order>,
+    /// What the mean shard needs.
+    usual_room: u64,
     shortlist: Vec<Host>,
 }
 
 impl Hosts {
-    fn new(map: &ClusterMap, health: &Health) -> Hosts {
+    fn new(map: &ClusterMap, health: &Health, usage: &Usage) -> Hosts {
         let (mut zones, mut by_id) = (FxHashMap::from_iter([("", 0)]), FxHashMap::default());
         for &NodeInfo { id, ref zone, draining, .. } in &map.nodes {
             let next = zones.len();
-            by_id.insert(id, Host { id, zone: *zones.entry(zone).or_insert(next), load: 0, arriving: 0, draining });
+            let zone = *zones.entry(zone).or_insert(next);
+            // Until it has reported, it gets only the replicas that cannot wait.
+            let space = usage.space(id).unwrap_or(Space { free: u64::MAX, spare: 0 });
+            let needs_relief = usage.space(id).is_some_and(|space| space.spare == 0);
+            by_id.insert(id, Host { id, zone, load: 0, arriving: 0, draining, space, needs_relief });
         }
         for id in map.groups().flat_map(|group| staying_replicas(map, group)) {
             by_id.entry(id).and_modify(|host| host.load += 1);
         }
-        map.moves.iter().for_each(|under_way| _ = by_id.entry(under_way.to).and_modify(|host| host.arriving += 1));
+        for under_way in &map.moves {
+            by_id.entry(under_way.to).and_modify(|host| host.expect(room_for(usage, under_way.group)));
+            by_id.entry(under_way.from).and_modify(|host| host.needs_relief = false);
+        }
+        let usual_room = map.born().map(|shard| room_for(usage, shard) / u64::from(map.layout)).sum();
         let open = by_id.values().filter(|host| !host.draining && !health.silent.contains(&host.id));
-        let mut hosts = Hosts { open: open.map(Host::order).collect(), by_id, shortlist: Vec::new() };
+        let mut hosts =
+            Hosts { open: open.map(|host| host.order(usual_room)).collect(), usual_room, by_id, shortlist: Vec::new() };
         hosts.draw_up_shortlist();
         hosts
     }
 
     fn draw_up_shortlist(&mut self) {
         let mut zones: Vec<(usize, usize)> = Vec::new();
-        let listed = self.open.iter().filter(|&&(_, _, zone)| {
+        let listed = self.open.iter().filter(|&&(.., zone)| {
             if zones.len() < SHORTLIST && zones.iter().all(|&(listed, _)| listed != zone) {
                 zones.push((zone, 0));
             }
             let room = zones.iter_mut().find(|(listed, count)| *listed == zone && *count < SHORTLIST);
             room.map(|(_, count)| *count += 1).is_some()
         });
-        self.shortlist = listed.map(|(_, id, _)| self.by_id[id]).collect();
+        self.shortlist = listed.map(|(_, _, id, _)| self.by_id[id]).collect();
     }
 
-    fn begin(&mut self, from: NodeId, to: NodeId) {
+    fn begin(&mut self, from: NodeId, to: NodeId, room: u64) {
         for id in [from, to] {
             let host = self.by_id.get_mut(&id).expect("replicas are on known nodes");
-            let was_open = self.open.remove(&host.order());
-            host.load = if id == to { host.load + 1 } else { host.load - 1 };
-            host.arriving += usize::from(id == to);
-            self.open.extend(was_open.then(|| host.order()));
+            let was_open = self.open.remove(&host.order(self.usual_room));
+            if id == to {
+                host.load += 1;
+                host.expect(room);
+            } else {
+                (host.load, host.needs_relief) = (host.load - 1, false);
+            }
+            self.open.extend(was_open.then(|| host.order(self.usual_room)));
         }
         self.draw_up_shortlist();
     }
 
-    fn next_move(&self, replicas: &[NodeId], health: &Health, repairing: bool) -> Option<(NodeId, NodeId)> {
+    fn next_move(&self, replicas: &[NodeId], room: u64, health: &Health, repairing: bool) -> Option<(NodeId, NodeId)> {
         if 2 * replicas.iter().filter(|id| !health.silent.contains(id)).count() <= replicas.len() {
             return None;
         }
         let hosts: Vec<&Host> = replicas.iter().map(|id| &self.by_id[id]).collect();
-        // Lower is better: first for the zones, then for the load.
+        // Lower is better: first for the zones, then for the disk, then for the load.
         let rank = |from: &Host, host: &Host| {
             let clashes = hosts.iter().filter(|other| other.id != from.id && other.zone == host.zone && host.zone != 0);
-            (clashes.count(), host.load + usize::from(host.id != from.id))
+            (clashes.count(), host.needs_relief && room > 0, host.load + usize::from(host.id != from.id))
         };
-        let best = |from| self.shortlist.iter().filter(|to| !replicas.contains(&to.id)).min_by_key(|to| rank(from, to));
+        let fits =
+            |to: &&Host| !replicas.contains(&to.id) && room < if repairing { to.space.free } else { to.space.spare };
+        let best = |from| self.shortlist.iter().filter(fits).min_by_key(|to| (room >= to.space.spare, rank(from, to)));
         let (from, to) = if repairing {
             let dead = hosts.iter().find(|host| health.dead.contains(&host.id));
             let from = *dead.or(hosts.iter().find(|host| host.draining))?;
@@ -110,13 +140,19 @@ impl Hosts {
 }
 
 impl Host {
-    fn order(&self) -> (usize, NodeId, usize) {
-        (self.load, self.id, self.zone)
+    fn order(&self, usual_room: u64) -> Order {
+        (self.space.spare <= usual_room, self.load, self.id, self.zone)
+    }
+
+    fn expect(&mut self, room: u64) {
+        let Space { free, spare } = self.space;
+        self.space = Space { free: free.saturating_sub(room), spare: spare.saturating_sub(room) };
+        self.arriving += 1;
     }
 }
 
 /// Starts the moves that are due. Repairs come first, and balance waits until all nodes are well or given up.
-pub fn plan(map: &mut ClusterMap, health: &Health) {
+pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage) {
     let epoch = map.epoch + 1;
     // A node that is drained may answer and yet take no copy, as when its disk hangs.
     let is_drained = |id| map.nodes.iter().any(|node| node.id == id && node.draining);
@@ -125,47 +161,25 @@ pub fn plan(map: &mut ClusterMap, health: &Health) {
             (doomed.from, doomed.epoch) = (doomed.to, epoch);
         }
     }
-    let (mut hosts, most) = (Hosts::new(map, health), map.moves.len() + MOVES_IN_PASS);
+    let (mut hosts, most) = (Hosts::new(map, health, usage), map.moves.len() + MOVES_IN_PASS);
     let mut moving: BTreeSet<GroupId> = map.moves.iter().map(|under_way| under_way.group).collect();
     moving.extend(pinned_groups(map));
     for repairing in [true].into_iter().chain((health.silent == health.dead).then_some(false)) {
         for group in map.groups() {
             if map.moves.len() < most
                 && !moving.contains(&group)
-                && let Some((from, to)) = hosts.next_move(map.replicas(group), health, repairing)
+                && let Some((from, to)) =
+                    hosts.next_move(map.replicas(group), room_for(usage, group), health, repairing)
             {
                 replicas_mut(map, group).push(to);
                 map.moves.push(Move { group, from, to, epoch });
                 moving.insert(group);
-                hosts.begin(from, to);
+                hosts.begin(from, to, room_for(usage, group));
             }
         }
     }
     if map.moves.is_empty() {
-        spread_leaders(map, health, &hosts);
-    }
-}
-
-/// Each change lowers the sum of the nodes' squared counts, or keeps it and lowers the zones'. So this ends.
-fn spread_leaders(map: &mut ClusterMap, health: &Health, hosts: &Hosts) {
-    let handicaps = map.meta.iter().map(|&id| (id, map.handicap(id, map.shards.len()) as i64));
-    let (mut by_node, mut by_zone) = (FxHashMap::from_iter(handicaps), vec![0; map.nodes.len() + 1]);
-    // Adds to the shards that a node should lead. Returns them, and those that its zone should.
-    let mut lead = |id: NodeId, more: i64| {
-        let (node, zone) = (by_node.entry(id).or_default(), &mut by_zone[hosts.by_id[&id].zone]);
-        (*node, *zone) = (*node + more, *zone + more);
-        (*node, *zone)
-    };
-    map.shards.iter().for_each(|replicas| _ = lead(replicas[0], 1));
-    for replicas in &mut map.shards {
-        let candidates = (1..replicas.len()).filter(|&at| !health.silent.contains(&replicas[at]));
-        if let Some((at, (node, zone))) = candidates.map(|at| (at, lead(replicas[at], 0))).min_by_key(|(_, load)| *load)
-            && (node + 1, zone + 1) < lead(replicas[0], 0)
-        {
-            lead(replicas[0], -1);
-            lead(replicas[at], 1);
-            replicas.swap(0, at);
-        }
+        super::leaders::even_out_counts(map, &health.silent, usage, |id| hosts.by_id[&id].zone);
     }
 }
 
@@ -173,6 +187,30 @@ fn spread_leaders(map: &mut ClusterMap, health: &Health, hosts: &Hosts) {
 mod tests {
     use super::*;
     use crate::meta::placement::{command, moved};
+    use crate::meta::usage::{Report, Weight};
+
+    const GB: u64 = 1 << 30;
+
+    /// Each shard takes 10 GB of a disk of `size` GB, which is nearly full with 10 GB left.
+    fn usage(map: &ClusterMap, size: impl Fn(NodeId) -> u64) -> Usage {
+        let (mut usage, mut held) = (Usage::default(), FxHashMap::<NodeId, u64>::default());
+        map.shards.iter().flatten().for_each(|&id| *held.entry(id).or_default() += 10);
+        for &NodeInfo { id, .. } in &map.nodes {
+            let free = (size(id) - held.get(&id).unwrap_or(&0)) * GB;
+            usage.hear(
+                0,
+                id,
+                Report { space: Some(Space { free, spare: free.saturating_sub(10 * GB) }), shards: vec![] },
+            );
+        }
+        let shards = map.born().map(|shard| (shard, Weight { bytes: 10 * GB, calls_per_sec: 0 })).collect();
+        usage.hear(0, 1, Report { space: None, shards });
+        usage
+    }
+
+    fn plan(map: &mut ClusterMap, health: &Health) {
+        super::plan(map, health, &usage(map, |_| 100_000));
+    }
 
     fn cluster(zones: &[&str], shards: u32) -> ClusterMap {
         let nodes = zones.iter().enumerate().map(|(at, zone)| (format!("n{at}:1"), zone.to_string())).collect();
@@ -186,9 +224,13 @@ mod tests {
 
     /// Completes every move until there are no more.
     fn settle(map: &mut ClusterMap, health: &Health) {
+        settle_on_disks(map, health, |_| 100_000);
+    }
+
+    fn settle_on_disks(map: &mut ClusterMap, health: &Health, size: fn(NodeId) -> u64) {
         for _ in 0..200 {
             let before = map.clone();
-            plan(map, health);
+            super::plan(map, health, &usage(map, size));
             assert!(map.is_valid());
             if *map == before && map.moves.is_empty() {
                 return;
@@ -212,6 +254,33 @@ mod tests {
             assert!((9..=11).contains(&map.shards.iter().filter(|replicas| replicas[0] == node).count()));
         }
         assert!(map.shards.iter().all(|replicas| replicas.iter().all(|&node| map.zone_clashes(node, replicas) == 0)));
+    }
+
+    #[test]
+    fn a_small_disk_gets_only_what_it_has_room_for() {
+        let mut map = cluster(&[""; 3], 12);
+        (0..2).for_each(|_| add(&mut map, ""));
+        settle_on_disks(&mut map, &Health::default(), |id| if id == 4 { 55 } else { 500 });
+        assert_eq!(map.shards.iter().filter(|replicas| replicas.contains(&4)).count(), 3);
+    }
+
+    #[test]
+    fn a_nearly_full_disk_is_relieved_within_its_zone() {
+        let mut map = cluster(&["a", "b", "c", "a", "b", "c"], 12);
+        let shards_on = |map: &ClusterMap, id| map.shards.iter().filter(|replicas| replicas.contains(&id)).count();
+        settle_on_disks(&mut map, &Health::default(), |id| if id == 1 { 65 } else { 500 });
+        assert_eq!([1, 4].map(|id| shards_on(&map, id)), [5, 7]);
+
+        let before = map.clone();
+        settle_on_disks(&mut map, &Health::default(), |id| [0, 55, 500, 500, 75, 500, 500][id as usize]);
+        assert!(map == before, "two replicas would share a zone");
+    }
+
+    #[test]
+    fn a_lost_zone_is_rebuilt_only_as_far_as_the_other_disks_allow() {
+        let mut map = cluster(&["a", "b", "c", "a", "b", "c"], 12);
+        settle_on_disks(&mut map, &Health { silent: vec![3, 6], dead: vec![3, 6] }, |_| 95);
+        assert_eq!(held(&map, 3) + held(&map, 6), 4);
     }
 
     #[test]

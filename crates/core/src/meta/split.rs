@@ -145,8 +145,7 @@ fn is_moving(map: &ClusterMap, shard: GroupId) -> bool {
 }
 
 fn divide(map: &ClusterMap, cut: Cut) -> Result<Option<Plan>, String> {
-    let mut widths = vec![0; map.shards.len()];
-    map.slots.iter().for_each(|&shard| widths[shard as usize] += 1);
+    let widths = map.widths();
     let (wanted, plan) = match cut {
         Cut::To(shards) if shards as usize <= map.shards.len() => return Ok(None),
         Cut::To(shards) => {

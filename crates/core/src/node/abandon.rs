@@ -75,7 +75,7 @@ fn remains(io: &mut Io, raft: &mut Consensus) -> Remains {
 impl Node {
     /// Unless it is refused at once, the operator is answered when the empty shard has a leader.
     pub(super) fn abandon_shard(&mut self, shard: GroupId, operator: ReplyTo, unix_micros: u64) -> Result<(), String> {
-        if !self.io.map.born().contains(&shard) {
+        if shard as usize >= self.io.map.shards.len() {
             return Err("only a shard can be abandoned".into());
         }
         // Two that went ahead at once would give up each other's commits.

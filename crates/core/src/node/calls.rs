@@ -58,11 +58,6 @@ impl Node {
             _ if self.io.map.replicas(group).is_empty() && group < layout => {
                 Response::NotLeader { leader: None, epoch: self.io.map.epoch }
             }
-            Request::Command(ref command)
-                if matches!(**command, Command::Split(_)) && !self.io.tuning.allows_splits =>
-            {
-                Response::Invalid("this release cannot split shards".into())
-            }
             _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
             Request::Command(ref command) if let Command::AbandonShard { unix_micros } = **command => {
                 let Err(why) = self.abandon_shard(group, from, unix_micros) else { return };

@@ -37,9 +37,6 @@ pub struct Tuning {
     pub oracle_askers: usize,
     /// Leaders send coordinators to followers at random, as well as when they are busy. It costs time, and is for tests.
     pub shuffles_coordinators: bool,
-    /// It takes [`leasehold_proto::Command::Split`]. Only tests turn this on, until splits have been tried under `chaos`, at
-    /// full size and by somebody who did not build them. See journal/splits.md.
-    pub allows_splits: bool,
 }
 
 impl Default for Tuning {
@@ -56,7 +53,6 @@ impl Default for Tuning {
             dead_after_ms: 300_000,
             oracle_askers: 64,
             shuffles_coordinators: false,
-            allows_splits: false,
         }
     }
 }

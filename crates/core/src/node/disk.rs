@@ -145,8 +145,8 @@ pub trait Disk: Send {
 
     fn free_bytes(&self) -> u64;
 
-    /// Whether history must be given up to keep the node running.
-    fn is_nearly_full(&self) -> bool;
+    /// What can be written before the disk is nearly full, and history must be given up to keep the node running.
+    fn spare_bytes(&self) -> u64;
 
     /// For a [`StoreError::Fatal`]: no file changes any more, no sync is reported, and the driver stops the node before it
     /// sends the outputs of this round.

@@ -10,6 +10,7 @@
 use super::Node;
 use super::transport::message::{Leadership, Part};
 use crate::meta::Health;
+use crate::meta::usage::Usage;
 use crate::timing::MS;
 use leasehold_proto::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +40,8 @@ pub(super) struct Greetings {
     contacts: BTreeMap<NodeId, u64>,
     /// On the meta leader: as of this second.
     exceptions: Vec<Leadership>,
+    /// Its own, and on a node with a meta replica everybody's.
+    pub usage: Usage,
 }
 
 #[derive(Default)]
@@ -113,14 +116,13 @@ impl Node {
             let crowded = self.io.map.is_crowded(own, |group| self.leader_of(group));
             self.replicas.values_mut().for_each(|replica| replica.raft.set_crowded(crowded));
         }
+        self.measure_usage();
         if !self.io.place.is_first() {
             return;
         }
         let health = self.greetings.survey(self.io.tuning.dead_after_ms);
         self.io.dead.lock().unwrap().clone_from(&health.dead);
-        if let Some(meta) = self.wake(META).and_then(|(replica, _)| replica.exec.serving_meta()) {
-            meta.plan(&health);
-        }
+        self.run_planner(&health);
         self.greet_everybody();
     }
 
@@ -157,6 +159,9 @@ impl Node {
                 self.offer_map(to);
             }
             self.io.send(to, Part::Leaders(led.clone()));
+            if self.io.map.meta.contains(&to) {
+                self.io.send(to, Part::Usage(self.greetings.usage.report_of(self.io.now, own).into()));
+            }
             // Meta replicas hear everything first-hand.
             if leads_meta && !self.io.map.meta.contains(&to) {
                 self.io.send(to, Part::LeaderExceptions(self.greetings.exceptions.clone()));

@@ -219,13 +219,16 @@ impl Node {
     pub(super) fn follow(&mut self, Share { id, map, replicas, orphans }: Share) {
         let unborn =
             std::mem::replace(&mut self.followed, (id != 0).then_some(map.layout)).unwrap_or(map.layout)..map.layout;
+        self.announce_plan(&map);
         (self.io.id, self.io.map) = (id, map);
         self.orphans.extend(orphans.into_iter().map(|store| (0, store)));
         replicas.into_iter().for_each(|(group, record, last_index)| self.add_replica(group, record, last_index));
         self.io.transport.follow_map(&self.io.map);
         self.io.oracle.follow_map(id, self.io.place, &self.io.map, self.io.tuning.oracle_askers);
         let place = self.io.place;
-        for group in self.io.map.groups().filter(|&group| id != 0 && place.owns(group)) {
+        // A repair of the meta group may have forgotten a split.
+        let forgotten = Vec::from_iter(self.replicas.keys().copied().filter(|&it| self.io.map.replicas(it).is_empty()));
+        for group in self.io.map.groups().chain(forgotten).filter(|&group| id != 0 && place.owns(group)) {
             let listed = self.io.map.replicas(group).contains(&self.io.id);
             // A planned child comes from its parent.
             if listed && !self.replicas.contains_key(&group) && self.io.map.planned() != Some(group) {

@@ -77,6 +77,9 @@ impl MapDelta {
 pub(super) struct MapHistory {
     deltas: VecDeque<MapDelta>,
     pub changed_at: u64,
+    /// The group of the last that has ended, and when.
+    split: Option<(GroupId, u64)>,
+    moved: Option<(GroupId, u64)>,
 }
 
 impl MapHistory {
@@ -86,6 +89,17 @@ impl MapHistory {
         }
         self.deltas.push_back(MapDelta::between(old, new));
         self.changed_at = now;
+        self.split = (new.layout > old.layout).then(|| (new.layout - 1, now)).or(self.split);
+        let arrived = old.moves.iter().find(|it| it.from != it.to && !new.replicas(it.group).contains(&it.from));
+        self.moved = arrived.map(|it| (it.group, now)).or(self.moved);
+    }
+
+    pub fn last_split(&self, now: u64) -> Option<Ended> {
+        ended(self.split, now)
+    }
+
+    pub fn last_move(&self, now: u64) -> Option<Ended> {
+        ended(self.moved, now)
     }
 
     /// What leads from the map of that epoch to the last one recorded.
@@ -93,6 +107,10 @@ impl MapHistory {
         let first = self.deltas.iter().position(|delta| delta.from_epoch == epoch)?;
         Some(self.deltas.range(first..).cloned().collect())
     }
+}
+
+fn ended(change: Option<(GroupId, u64)>, now: u64) -> Option<Ended> {
+    change.map(|(group, at)| Ended { group, ago_ms: (now - at) / crate::timing::MS })
 }
 
 #[cfg(test)]

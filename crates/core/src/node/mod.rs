@@ -48,6 +48,7 @@ mod split;
 mod suitors;
 mod transport;
 mod upgrade;
+mod usage;
 mod wal;
 
 pub use config::{Config, Tuning};
@@ -171,6 +172,9 @@ impl Node {
             uptime_ms: (self.io.now - self.started_at) / MS,
             commit_latency: Vec::new(),
             overloaded: self.replicas.values().any(|replica| replica.exec.shed(&self.io, &replica.raft) > Shed::NONE),
+            free_bytes: self.io.disk.free_bytes(),
+            last_split: self.maps.last_split(self.io.now),
+            last_move: self.maps.last_move(self.io.now),
             traffic: self.io.traffic,
             replicas: self.replicas.values().map(|replica| replica.status(&self.io)).collect(),
         }

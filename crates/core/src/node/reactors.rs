@@ -100,7 +100,8 @@ impl Place {
             Part::Replica { group, .. } | Part::ForLeader { group, .. } => Some(reactor_of(*group, self.reactors)),
             Part::Notice { connection, .. } if Asker::of(*connection).is_some() => Some(0),
             Part::Map { .. } | Part::MapDeltas(_) | Part::AskTerm { .. } | Part::Term { .. } => Some(0),
-            Part::AskTimestamp { .. } => Some(0),
+            Part::AskTimestamp { .. } | Part::Usage(_) => Some(0),
+            Part::GiveWay { group } => Some(reactor_of(*group, self.reactors)),
             Part::Timestamp { reactor, .. } | Part::Tried { reactor, .. } => {
                 Some(usize::from(*reactor) % self.reactors)
             }

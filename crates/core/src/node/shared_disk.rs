@@ -87,8 +87,12 @@ impl SharedDisk {
         self.lock().disk.free_bytes()
     }
 
+    pub fn spare_bytes(&self) -> u64 {
+        self.lock().disk.spare_bytes()
+    }
+
     pub fn is_nearly_full(&self) -> bool {
-        self.lock().disk.is_nearly_full()
+        self.spare_bytes() == 0
     }
 
     pub fn stop(&self, why: &str) {

@@ -12,9 +12,8 @@
 use super::disk::ClockSetting;
 use super::exec::Fork;
 use super::io::Helpers;
-use super::raft::Founders;
 use super::reactors::Order;
-use super::record::{LogEnd, RecoveryState};
+use super::record::{LogEnd, RecoveryState, ReplicaRecord};
 use super::replica::Replica;
 use super::transport::message::{Part, Work};
 use super::{Event, Node};
@@ -35,9 +34,8 @@ const EARLY: usize = 64;
 pub(super) struct Newborn {
     pub child: GroupId,
     pub at: LogEnd,
-    pub founders: Founders,
-    /// What the parent's replica knows of the disk, since the entry was written.
-    pub disk: RecoveryState,
+    /// Its recovery is what the parent's replica knows of the disk, since the entry was written.
+    pub record: ReplicaRecord,
     /// It has led the parent ever since it logged the entry.
     pub leads: bool,
     /// The parent's replica has since lost the leader that logged the entry, so the child does not wait for that one.
@@ -45,6 +43,14 @@ pub(super) struct Newborn {
     pub clock: Option<ClockSetting>,
     /// `None` if the parent's replica got a snapshot in place of the entry.
     pub fork: Option<Fork>,
+}
+
+impl Newborn {
+    /// Of a parent that was abandoned. It is rebuilt if the child had been born elsewhere, and must otherwise be abandoned too.
+    pub fn empty(child: GroupId) -> Newborn {
+        let record = ReplicaRecord { recovery: RecoveryState::Unproven, ..ReplicaRecord::empty() };
+        Newborn { child, at: LogEnd::FOUNDING, record, leads: false, is_orphan: false, clock: None, fork: None }
+    }
 }
 
 /// Each with its sender.
@@ -72,6 +78,14 @@ impl Node {
         }
     }
 
+    /// Before the reactor follows `map`. Whoever calls the parent here will soon need that.
+    pub(super) fn announce_plan(&mut self, map: &ClusterMap) {
+        let parent = map.planned().filter(|&child| self.io.map.planned() != Some(child)).and_then(|it| map.parent(it));
+        if parent.is_some_and(|parent| self.replicas.contains_key(&parent)) {
+            self.io.outputs.broadcasts.push(Notice::SplitPlanned { epoch: map.epoch });
+        }
+    }
+
     /// Each replica speaks for itself.
     pub(super) fn say_whether_fit(&mut self, shard: GroupId) {
         let Some(Replica { raft, exec, .. }) = self.replicas.get(&shard).map(|replica| &**replica) else { return };
@@ -89,15 +103,16 @@ impl Node {
         }
     }
 
-    pub(super) fn bear(&mut self, Newborn { child, at, founders, disk, leads, is_orphan, clock, fork }: Newborn) {
-        let io = &mut self.io;
+    pub(super) fn bear(&mut self, Newborn { child, at, record, leads, is_orphan, clock, fork }: Newborn) {
+        let (io, disk) = (&mut self.io, record.recovery);
         // An older map than the plan lists nobody.
         let is_omitted = !io.map.replicas(child).is_empty() && !io.map.replicas(child).contains(&io.id);
         // No replica of the child moves until the split has ended, and from then on the map makes one wherever it lists any.
         let is_new = !is_omitted && !self.replicas.contains_key(&child);
         if is_new {
             clock.into_iter().for_each(|clock| io.disk.set_lease_clock((io.map.cluster, io.id), child, clock));
-            let replica = Replica::open(io, child, founders.record(at, disk), None);
+            let mut replica = Replica::open(io, child, record, None);
+            replica.raft.pass_earlier_births(io);
             self.replicas.insert(child, Box::new(replica));
             io.outputs.events.push(Event::Born { group: child });
         }

@@ -19,6 +19,7 @@ mod history;
 mod inquiries;
 mod leader;
 mod lease;
+mod load;
 pub(crate) mod mvcc;
 mod oldest;
 mod oracle;
@@ -74,6 +75,7 @@ pub struct Shard {
     applied: State,
     leader: Option<Box<Leader>>,
     legacy: Legacy,
+    meter: load::Meter,
     /// For the applied state.
     charge: Charge,
     puts: Puts,
@@ -90,6 +92,7 @@ impl Shard {
             applied: State::new(tuning.step_bytes),
             leader: None,
             legacy: Legacy::default(),
+            meter: Default::default(),
             charge: Charge::new(tuning.budget),
             puts: Puts::default(),
             has_just_split: false,
@@ -107,6 +110,16 @@ impl Shard {
     /// `None` if it has had no part in a split.
     pub fn slots(&self) -> Option<&Slots> {
         self.applied.lineage.slots.as_ref()
+    }
+
+    /// For the leader. `None` for its first seconds.
+    pub fn load(&self) -> Option<&Load> {
+        self.meter.load()
+    }
+
+    /// The layout that its last split, or its birth, led to.
+    pub fn layout(&self) -> Layout {
+        self.applied.lineage.layout
     }
 
     pub fn has_just_split(&self) -> bool {
@@ -195,7 +208,7 @@ impl Machine for Shard {
 
     fn activity(&self, now: LeaseTime) -> Activity {
         match &self.leader {
-            Some(leader) => leader.activity(now),
+            Some(leader) => Activity { load: self.load().cloned().unwrap_or_default(), ..leader.activity(now) },
             None => Activity { counters: self.legacy.counters, ..Activity::default() },
         }
     }
@@ -206,6 +219,7 @@ impl Machine for Shard {
 
     fn lead(&mut self, cx: &Context) {
         self.follow();
+        self.meter = load::Meter::new(cx.micros);
         let charge = self.charge.for_leader();
         self.leader =
             Some(Box::new(Leader::new(cx, self.id, self.applied.fork(), std::mem::take(&mut self.legacy), charge)));
@@ -221,6 +235,7 @@ impl Machine for Shard {
     }
 
     fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, layout: Layout) -> Result {
+        self.meter.count(&request);
         self.step(cx, |leader| leader.request(cx, from, request, layout))
     }
 
@@ -241,6 +256,7 @@ impl Machine for Shard {
     }
 
     fn tick(&mut self, cx: &Context) -> Result {
+        self.meter.tick(cx.micros);
         self.step_surely(cx, |leader| leader.tick(cx))
     }
 

@@ -98,6 +98,13 @@ impl ClusterMap {
         (0..SLOTS).filter(|&slot| self.ancestor(self.slots[slot], layout) == shard).collect()
     }
 
+    /// How many slots each shard has, once a planned split is done.
+    pub fn widths(&self) -> Vec<usize> {
+        let mut widths = vec![0; self.shards.len()];
+        self.slots.iter().for_each(|&shard| widths[shard as usize] += 1);
+        widths
+    }
+
     /// Lists a child that is to get these slots of `parent`, on the same nodes.
     pub fn plan_split(&mut self, parent: GroupId, slots: impl IntoIterator<Item = usize>) {
         let child = self.shards.len() as GroupId;

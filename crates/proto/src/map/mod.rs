@@ -180,7 +180,6 @@ impl ClusterMap {
     }
 }
 
-/// What stands between a key's first `{` and the next `}`, unless that is empty.
 pub fn slot(key: &[u8]) -> usize {
     (xxh3_64(tag(key).unwrap_or(key)) % SLOTS as u64) as usize
 }
@@ -189,7 +188,8 @@ pub fn has_tag(key: &[u8]) -> bool {
     tag_span(key).is_some()
 }
 
-fn tag(key: &[u8]) -> Option<&[u8]> {
+/// What stands between a key's first `{` and the next `}`, unless that is empty.
+pub fn tag(key: &[u8]) -> Option<&[u8]> {
     tag_span(key).map(|span| &key[span])
 }
 

@@ -22,7 +22,7 @@ pub struct Args {
     /// The nodes' addresses, separated by commas
     #[arg(long, required = true, value_parser = flags::list(flags::address), value_name = "ADDRESSES", alias = "endpoints")]
     pub nodes: Vec<List<String>>,
-    /// Number of shards. It cannot be changed later
+    /// Number of shards. `leasehold split` can raise it later
     #[arg(long, default_value_t = 12)]
     pub shards: u32,
     /// Copies of each shard: 3, or 1 for a cluster that survives no lost disk

@@ -157,7 +157,6 @@ fn config(args: &Args, address: &str, reactors: usize) -> Config {
         retained_bytes: args.checkpoint_kib << 11,
         lock_table: TableTuning { budget: LockBudget::of((args.memory_mib << 20) as usize), ..TableTuning::default() },
         shuffles_coordinators: args.shuffle_coordinators,
-        allows_splits: cfg!(feature = "testing"),
         ..Tuning::default()
     };
     Config {
@@ -201,9 +200,9 @@ fn check_address(node: &Node, address: &str, args: &Args) -> Result<()> {
 
 fn observe(shared: Arc<Shared>, address: SocketAddr, tls: Option<Tls>, dir: PathBuf) -> Result<()> {
     let endpoints = Arc::new(Endpoints { shared, dir, tls: tls.clone() });
-    let bound = http::serve(address, tls, move |path| {
+    let bound = http::serve(address, tls, move |path, visitor| {
         let endpoints = endpoints.clone();
-        async move { endpoints.get(&path).await }
+        async move { endpoints.get(&path, visitor).await }
     })?;
     tracing::info!(%bound, "serving metrics");
     Ok(())

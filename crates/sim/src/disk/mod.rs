@@ -299,8 +299,9 @@ impl Disk for MemoryDisk {
         self.medium().free_bytes
     }
 
-    fn is_nearly_full(&self) -> bool {
-        self.medium().is_nearly_full
+    fn spare_bytes(&self) -> u64 {
+        let medium = self.medium();
+        if medium.is_nearly_full { 0 } else { medium.free_bytes }
     }
 
     fn stop(&mut self, why: &str) {

@@ -53,7 +53,6 @@ pub fn tell(script: &str, trace: bool) -> Telling {
     if script.lines().any(|line| line == "small slices") {
         setup.tuning.lock_table.step_bytes = 256;
     }
-    setup.tuning.allows_splits = true;
     setup.tuning.shuffles_coordinators = script.lines().any(|line| line == "shuffled coordinators");
     if script.lines().any(|line| line == "instant disks") {
         setup.sync = (1, 1);

@@ -154,7 +154,6 @@ impl Mix {
         let mut tuning = Tuning {
             dead_after_ms: if operated && rng.random() { 2_000 } else { 300_000 },
             shuffles_coordinators: rng.random(),
-            allows_splits: true,
             oracle_askers: pick(rng, &[1, 2, 64]),
             checkpoint_bytes: pick(rng, &[200, 2_000, 20_000, 64 << 20]),
             checkpoint_ms: pick(rng, &[1_000, 300_000]),

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use leasehold_core::node::disk::Disk;
-use leasehold_proto::{Command, Response};
+use leasehold_proto::{Command, Get, Key, Request, Response, Timestamp};
 
 /// Node 1 has just come back, and the others lead.
 fn returned(mut cluster: Cluster) -> Cluster {
@@ -90,4 +90,36 @@ fn a_replica_that_moves_away_leaves_no_lease_clock() {
     cluster.wait_for(30_000, |cluster| cluster.replica(3, SHARD).is_none());
     cluster.pass(1_000);
     assert!(!has_clock(&mut cluster));
+}
+
+#[test]
+fn a_node_that_leads_both_busy_shards_trades_one_for_a_quiet_one() {
+    let mut cluster = Cluster::with_shards(24, 4);
+    cluster.pass(1_000);
+    let map = cluster.node(1).map().unwrap().clone();
+    let busy = Vec::from_iter(map.born().filter(|&shard| cluster.leader(shard) == Some(1)));
+    let key_of = |shard| (0..).map(|it| Key::from(format!("row{it}"))).find(|key| map.shard_of(key) == shard).unwrap();
+    let reads = Vec::from_iter(busy.iter().map(|&it| (it, Get { at: Timestamp::NONE, keys: vec![key_of(it)] })));
+    cluster.events.clear();
+    for _ in 0..70_000 {
+        for (shard, get) in reads.iter().chain(&reads) {
+            cluster.send(1, *shard, Request::Get(get.clone()));
+        }
+        cluster.step();
+        cluster.replies.clear();
+    }
+    assert_ne!(cluster.leader(busy[0]), cluster.leader(busy[1]));
+    assert_eq!(cluster.events.iter().filter(|(_, event)| event.to_string().contains(": leading in")).count(), 2);
+    assert_eq!(map.born().filter(|&shard| cluster.leader(shard) == Some(1)).count(), 2);
+}
+
+#[test]
+fn a_new_node_gets_replicas_only_once_its_disk_has_room() {
+    let mut cluster = Cluster::with_shards(25, 3);
+    cluster.add_node();
+    cluster.host(4).disk.medium().is_nearly_full = true;
+    cluster.pass(12_000);
+    assert_eq!(cluster.node(4).status().replicas, []);
+    cluster.host(4).disk.medium().is_nearly_full = false;
+    cluster.wait_for(15_000, |cluster| cluster.node(4).status().replicas.len() == 3);
 }

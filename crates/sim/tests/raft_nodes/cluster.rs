@@ -61,7 +61,6 @@ impl Cluster {
             cached_bytes: 1_000,
             snapshot_chunk_bytes: 300,
             dead_after_ms: 5_000,
-            allows_splits: true,
             ..Tuning::default()
         };
         let mut cluster = Cluster {

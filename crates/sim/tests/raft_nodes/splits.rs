@@ -1,5 +1,8 @@
 //! A shard splits in place, whatever happens to its nodes meanwhile.
 
+mod damage;
+mod repairs;
+
 use crate::cluster::{Cluster, SHARD};
 use leasehold_proto::*;
 
@@ -157,12 +160,6 @@ fn a_split_that_cannot_be_done_is_refused_with_its_reason() {
         cluster.wait_for(5_000, |cluster| map(cluster, 1).moves.iter().any(|it| it.group == SHARD));
     });
     assert_eq!(moving, "a replica of shard 0 is moving; try again when it has arrived");
-    let unfinished = refusal(Cut::To(2), |cluster| {
-        cluster.tuning.allows_splits = false;
-        cluster.kill(1);
-        cluster.start(1);
-    });
-    assert_eq!(unfinished, "this release cannot split shards");
 }
 
 #[test]
@@ -179,6 +176,10 @@ fn a_stall_that_is_over_is_no_reason_to_refuse() {
 
 /// Runs `fault` at each moment from a little before the birth until the parents have dropped the child's rows.
 fn at_every_step(fault: impl Fn(&mut Cluster)) {
+    at_every_step_until(fault, await_copies);
+}
+
+fn at_every_step_until(fault: impl Fn(&mut Cluster), await_recovery: fn(&mut Cluster)) {
     let mut rehearsal = loaded(4);
     plan(&mut rehearsal, 2);
     await_birth(&mut rehearsal);
@@ -189,7 +190,7 @@ fn at_every_step(fault: impl Fn(&mut Cluster)) {
         fault(&mut cluster);
         await_end(&mut cluster, 1, 2);
         assert_whole(&mut cluster, 1);
-        await_copies(&mut cluster);
+        await_recovery(&mut cluster);
     }
 }
 

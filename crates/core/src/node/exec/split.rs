@@ -106,18 +106,21 @@ impl Executor {
     /// Without a fork it does so only once, and only while the map makes no replica of the child by itself.
     pub(super) fn offer_child(&mut self, io: &mut Io, raft: &Consensus, fork: Option<Fork>) -> Result<(), StoreError> {
         let Ok(State { machine, ties, .. }) = &mut self.state else { return Ok(()) };
-        let Some(&Birth { child, ref founders, at }) = machine.shard().and_then(|shard| shard.last_birth()) else {
-            return Ok(());
-        };
+        let Some(shard) = machine.shard().filter(|shard| shard.layout() > raft.group + 1) else { return Ok(()) };
+        let child = shard.layout() - 1;
         if fork.is_some() || io.map.planned() == Some(child) && ties.offered != Some(child) {
             ties.offered = Some(child);
+            let Some(&Birth { ref founders, at, .. }) = shard.last_birth().filter(|birth| birth.child == child) else {
+                io.newborns.push(Newborn::empty(child));
+                return Ok(());
+            };
             let (founders, _): (Founders, _) = record::decode(founders)?;
             // A later term of the parent's would count for more than the child's own.
             let clock = self.clock.setting().filter(|_| raft.term() == at.term);
             let (disk, leads) =
                 (raft.disk_since(&founders), fork.is_some() && raft.is_leader() && raft.term() == at.term);
             let is_orphan = raft.term() != at.term || raft.leader().is_none();
-            io.newborns.push(Newborn { child, at, founders, disk, leads, is_orphan, clock, fork });
+            io.newborns.push(Newborn { child, at, record: founders.record(at, disk), leads, is_orphan, clock, fork });
         }
         Ok(())
     }
@@ -157,11 +160,11 @@ impl Executor {
             return Some(format!("its replica on node {node} is not current"));
         };
         // Each half is written anew before the files that they share can go.
-        let (needed, free) = (state.store.scrub().total_bytes, io.disk.free_bytes());
-        if free < needed {
-            Some(format!("node {node} has {} MiB of disk left, and needs {}", free >> 20, needed.div_ceil(1 << 20)))
-        } else if io.disk.is_nearly_full() {
+        let (needed, free) = (state.store.scrub().total_bytes, io.disk.spare_bytes());
+        if free == 0 {
             Some(format!("the disk of node {node} is nearly full"))
+        } else if free < needed {
+            Some(format!("node {node} has {} MiB of disk left, and needs {}", free >> 20, needed.div_ceil(1 << 20)))
         } else if !state.store.holes().is_empty() {
             Some(format!("its replica on node {node} is damaged"))
         } else if raft.is_leader() && raft.founders(io).is_none() {

@@ -15,13 +15,23 @@ pub(in crate::node) struct Founders {
     epoch: u64,
     /// Of their replicas of the parent.
     incarnations: Known,
+    /// The parent's. If that is under repair, so is the child.
+    risked: u64,
 }
 
 impl Founders {
     pub fn record(self, at: LogEnd, recovery: RecoveryState) -> ReplicaRecord {
-        let Founders { leader, voters, epoch, .. } = self;
+        let Founders { leader, voters, epoch, risked, .. } = self;
         let members = Members { index: at.index, term: at.term, epoch, voters, learners: Vec::new() };
-        ReplicaRecord { term: at.term + 1, vote: leader, recovery, terms: vec![at], members, ..ReplicaRecord::empty() }
+        ReplicaRecord {
+            term: at.term + 1,
+            vote: leader,
+            recovery,
+            risked,
+            terms: vec![at],
+            members,
+            ..ReplicaRecord::empty()
+        }
     }
 }
 
@@ -30,8 +40,14 @@ impl Consensus {
     pub fn founders(&self, io: &Io) -> Option<Founders> {
         let Members { voters, learners, .. } = self.members();
         let is_settled = self.members.proposed.is_empty() && learners.is_empty() && !self.differs_from_map(io);
-        let incarnations = self.incarnations.record();
-        is_settled.then(|| Founders { leader: io.id, voters: voters.clone(), epoch: io.map.epoch, incarnations })
+        let (incarnations, risked) = (self.incarnations.record(), self.risked());
+        is_settled.then(|| Founders {
+            leader: io.id,
+            voters: voters.clone(),
+            epoch: io.map.epoch,
+            incarnations,
+            risked,
+        })
     }
 
     /// Whether it would bear a child soon. That is less than being fit to lead, which a busy node often is not.
@@ -43,6 +59,13 @@ impl Consensus {
     /// Whether this disk is sure to have all that was written to it since the founders were chosen.
     pub fn disk_since(&self, founders: &Founders) -> RecoveryState {
         self.recovery.state().max(self.incarnations.disk_since(&founders.incarnations))
+    }
+
+    /// For a replica that has just been born. The disks that a repair gave up may remember an earlier child of this number.
+    pub fn pass_earlier_births(&mut self, io: &mut Io) {
+        self.incarnations.pass(self.risked(), &io.wal, &mut io.rng);
+        self.stable.changed = true;
+        self.persist(io);
     }
 
     /// For a replica that has just been born. All its voters have voted for it, or will be born so.

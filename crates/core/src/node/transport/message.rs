@@ -79,6 +79,12 @@ pub(in crate::node) enum Part {
     Leaders(Vec<Leadership>),
     /// From the meta leader: every other shard is led by its first replica.
     LeaderExceptions(Vec<Leadership>),
+    /// With a greeting, to a node of the meta group.
+    Usage(Box<crate::meta::usage::Report>),
+    /// From the meta leader: the receiver is too busy, and the group's first replica should lead.
+    GiveWay {
+        group: GroupId,
+    },
     MapDeltas(Vec<MapDelta>),
     /// `starts` are the founders', while the map is the first.
     Map {
@@ -361,7 +367,12 @@ impl Part {
     pub fn wants_echo(&self) -> bool {
         !matches!(
             self,
-            Part::Leaders(_) | Part::LeaderExceptions(_) | Part::MapDeltas(_) | Part::Map { .. } | Part::Padding(_)
+            Part::Leaders(_)
+                | Part::LeaderExceptions(_)
+                | Part::Usage(_)
+                | Part::MapDeltas(_)
+                | Part::Map { .. }
+                | Part::Padding(_)
         )
     }
 
@@ -375,6 +386,7 @@ impl Part {
                 _ => Lane::Pulse,
             },
             Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Padding(_) | Part::Ping => Lane::Pulse,
+            Part::Usage(_) | Part::GiveWay { .. } => Lane::Pulse,
             Part::Map { .. } | Part::MapDeltas(_) | Part::PieceAck { .. } => Lane::Pulse,
             Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
             Part::AskTerm { .. } | Part::Term { .. } | Part::AskTimestamp { .. } | Part::Timestamp { .. } => Lane::Work,

@@ -181,14 +181,13 @@ pub fn activity(
     Activity {
         oldest: oldest().filter_map(|holder| first_lock(graph, holder)).collect(),
         oldest_hold_ms: oldest().next().map_or(0, |holder| now.saturating_sub(holder.since)),
-        oldest_snapshot: None,
-        consumers: Vec::new(),
         counters,
         open: graph.state.table.totals().open as u64,
         locks: graph.state.table.totals().locks as u64,
         waiters: graph.queues.waiting() as u64,
         hottest: queues.into_iter().take(ROWS_SHOWN).filter_map(|(_, key)| lock_info(graph, key)).collect(),
         handoffs: handoffs.0.iter().map(aged).collect(),
+        ..Activity::default()
     }
 }
 

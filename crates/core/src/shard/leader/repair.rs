@@ -8,6 +8,9 @@
 //!
 //! If Ann committed meanwhile, her primary still has the value that she carried for the seat. It hands such values over
 //! before it answers. At last the shard gives up its history, and with it the snapshots that saw the lost entries.
+//!
+//! If a split is planned, it may have been among those entries, and all its child's log with it. So the shard splits before it
+//! asks anybody, and the child is born under the same repair.
 
 use super::Leader;
 use crate::machine::{Context, GroupMessage, Output, Route};
@@ -56,7 +59,10 @@ impl Leader {
             let primaries = RollCall::new(cx.risked, cx.map.layout);
             self.repair = Some(Repair { primaries, ticket: self.oracle.ask(), at: None });
         }
-        if let Some(Repair { primaries, at: Some(at), .. }) = &mut self.repair {
+        if self.repair.is_some()
+            && self.due_child(cx).is_none()
+            && let Some(Repair { primaries, at: Some(at), .. }) = &mut self.repair
+        {
             let fence = GroupMessage::Fence { from: self.id, repair: primaries.term, at: *at };
             self.out.send_now(primaries.ask(cx.micros, fence));
         }

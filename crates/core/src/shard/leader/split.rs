@@ -28,16 +28,20 @@ pub struct Splitting {
 impl Leader {
     /// Does nothing if the split is in the log, or had better wait.
     pub fn split(&mut self, cx: &Context, child: GroupId, founders: Bytes) {
-        let is_due = cx.map.planned() == Some(child) && self.next_child(cx, child + 1) == Some(child);
-        if !is_due || self.is_under_repair(cx) || self.state.table.decided().is_some() {
+        if self.due_child(cx) != Some(child) || self.state.table.decided().is_some() {
             return;
         }
         let is_small = self.state.table.totals().memory.total() < QUICK_BYTES;
         // The child commits nothing until the oracle has answered it.
-        let is_quick = is_small && self.oracle.is_prompt(cx.micros);
+        let is_quick = is_small && self.oracle.is_prompt(cx.micros) || self.is_under_repair(cx);
         if is_quick || cx.micros >= *self.splitting.told_at.get_or_insert(cx.micros) + PATIENCE {
             self.log_split(cx, child, Some(founders));
         }
+    }
+
+    /// The planned child, if that is this shard's and its log does not have the split.
+    pub(super) fn due_child(&self, cx: &Context) -> Option<GroupId> {
+        cx.map.planned().filter(|&child| self.next_child(cx, child + 1) == Some(child))
     }
 
     /// Its first child before `layout` that its log does not know of.
@@ -45,9 +49,12 @@ impl Leader {
         cx.map.children(self.id, self.state.lineage.layout..layout).next()
     }
 
-    /// A repair may have lost the entries of splits whose children live. They get no second birth.
+    /// A repair may have lost the entries of splits whose children live. They get no second birth. Nor does the planned child
+    /// of a shard that was abandoned, which would replace any rows that it has with none.
     pub(super) fn repeat_lost_splits(&mut self, cx: &Context) {
-        while let Some(child) = self.next_child(cx, cx.map.layout) {
+        let is_abandoned = self.state.verdicts_erased == Timestamp(u64::MAX);
+        let layout = if is_abandoned { cx.map.shards.len() as Layout } else { cx.map.layout };
+        while let Some(child) = self.next_child(cx, layout) {
             self.log_split(cx, child, None);
         }
     }

@@ -1,0 +1,51 @@
+//! Stores lose ranges while their shard splits.
+
+use super::*;
+use leasehold_core::rows::{Hole, Space};
+use leasehold_sim::disk::Rot;
+
+/// Each row stays on one node. Files are shared, so a child that exists has the same damage.
+fn damage_two_copies_of_each_row(cluster: &mut Cluster, unnoticed_ms: u64) {
+    let found_at = (cluster.now_ms + unnoticed_ms) * 1_000;
+    for (row, key) in (0..).zip(rows()) {
+        for (id, shard) in (1..=3).filter(|id| id % 3 != row % 3).flat_map(|id| [(id, SHARD), (id, CHILD)]) {
+            let rot = Rot { range: Hole::of_key(Space::Rows, &key), spared: 0, found_at };
+            cluster.host(id).disk.medium().damage_range(shard, rot);
+        }
+    }
+}
+
+/// A mend may bring rows of the other side too, which no call sees.
+fn await_mending(cluster: &mut Cluster) {
+    let map = map(cluster, 1);
+    cluster.wait_for(15_000, |cluster| {
+        (1..=3).all(|id| {
+            cluster.host(id).disk.medium().damaged_ranges().next().is_none()
+                && rows().all(|key| stored(cluster, id, map.shard_of(&key)).contains(&key))
+        })
+    });
+}
+
+#[test]
+fn holes_that_open_at_any_step_are_mended_on_both_sides() {
+    for unnoticed_ms in [0, 300] {
+        at_every_step_until(|cluster| damage_two_copies_of_each_row(cluster, unnoticed_ms), await_mending);
+    }
+}
+
+#[test]
+fn a_parent_that_forks_again_has_taken_no_mend_without_the_childs_rows() {
+    for slow in 1..=3 {
+        let mut cluster = loaded(slow);
+        plan(&mut cluster, 2);
+        cluster.host(slow).disk.medium().stalled_checkpoints = Some(CHILD);
+        damage_two_copies_of_each_row(&mut cluster, 1_000);
+        cluster.pass(3_000);
+        cluster.kill(slow);
+        cluster.host(slow).disk.medium().stalled_checkpoints = None;
+        cluster.start(slow);
+        await_end(&mut cluster, 1, 2);
+        assert_whole(&mut cluster, 1);
+        await_mending(&mut cluster);
+    }
+}

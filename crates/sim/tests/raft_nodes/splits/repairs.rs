@@ -1,0 +1,181 @@
+//! An operator repairs or abandons a shard while it splits.
+
+use super::*;
+
+/// A split waits for a node that is away for as long as these tests last.
+fn patient(seed: u64) -> Cluster {
+    let mut cluster = loaded(seed);
+    cluster.tuning.dead_after_ms = 300_000;
+    restart_all(&mut cluster);
+    cluster.pass(3_000);
+    cluster
+}
+
+/// Returns the new row.
+#[track_caller]
+fn sell(cluster: &mut Cluster, id: NodeId, shard: GroupId, name: &str) -> Key {
+    let map = map(cluster, id);
+    let key = (0..).map(|number| format!("{name}{number}")).find(|key| map.owner(key.as_bytes(), 2) == shard).unwrap();
+    cluster.layout = 2;
+    cluster.wait_for(10_000, |cluster| {
+        let Some(Response::Timestamp(start_ts)) = cluster.call(id, META, Request::Timestamp) else { return false };
+        let Request::Commit(mut commit) = cluster.writing(&key) else { unreachable!() };
+        (commit.txn.primary, commit.start_ts) = (shard, start_ts);
+        matches!(cluster.call(id, shard, Request::Commit(commit)), Some(Response::Decided(Verdict::Committed(_))))
+    });
+    key.into()
+}
+
+#[track_caller]
+fn keys(cluster: &mut Cluster, shard: GroupId) -> Vec<Key> {
+    let found = (0..2_000).find_map(|_| match cluster.call(1, shard, scan_all()) {
+        Some(Response::Rows { rows, .. }) => Some(rows.into_iter().map(|(key, _)| key).collect()),
+        _ => None,
+    });
+    found.unwrap_or_else(|| panic!("shard {shard} does not serve: {:#?}", cluster.events))
+}
+
+fn first_rows(cluster: &mut Cluster, shard: GroupId) -> Vec<Key> {
+    let map = map(cluster, 1);
+    rows().filter(|key| map.owner(key, 2) == shard).collect()
+}
+
+/// As often as a replica waits for it, until these groups serve.
+#[track_caller]
+fn accept_risk(cluster: &mut Cluster, nodes: &[NodeId], groups: &[GroupId]) {
+    cluster.wait_for(30_000, |cluster| {
+        cluster.pass(2_000);
+        let risk = Risk { unix_micros: 1_800_000_000_000_000 + cluster.now_ms * 1_000, ..Risk::default() };
+        nodes.iter().for_each(|&id| _ = cluster.command(id, Command::AcceptRisk(risk)));
+        groups.iter().all(|&group| cluster.leader(group).is_some())
+    });
+}
+
+#[track_caller]
+fn abandon(cluster: &mut Cluster, shard: GroupId) {
+    (1..=3).for_each(|id| _ = cluster.command(id, Command::AcceptRisk(Risk { group: Some(shard), ..Risk::default() })));
+    let first = map(cluster, 1).replicas(shard)[0];
+    let call = cluster.send(first, shard, Request::Command(Command::AbandonShard { unix_micros: 0 }.into()));
+    cluster.wait_for(7_000, |cluster| cluster.replies.contains_key(&call));
+    assert_eq!(cluster.replies[&call], Response::Done);
+}
+
+fn lose_stores(cluster: &mut Cluster, shard: GroupId) {
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=3).for_each(|id| cluster.host(id).disk.medium().damage_store(shard));
+    (1..=3).for_each(|id| cluster.start(id));
+}
+
+#[test]
+fn the_loss_of_two_disks_at_any_step_costs_no_row_of_the_third() {
+    for kept in 1..=2 {
+        at_every_step(|cluster| {
+            let lost = Vec::from_iter((1..=3).filter(|&id| id != kept));
+            lost.iter().for_each(|&id| cluster.wipe(id));
+            accept_risk(cluster, &lost, &[SHARD, CHILD, META]);
+        });
+    }
+}
+
+#[test]
+fn a_child_that_a_repair_gave_up_brings_nothing_back_and_stops_nobody() {
+    for seed in 0..4 {
+        let mut cluster = patient(seed);
+        plan(&mut cluster, 2);
+        cluster.pass(100);
+        cluster.kill(1);
+        (0..20).for_each(|row| _ = sell(&mut cluster, 2, CHILD, &format!("given up {row} ")));
+        cluster.kill(3);
+        cluster.wipe(2);
+        cluster.start(1);
+        accept_risk(&mut cluster, &[2], &[SHARD, CHILD, META]);
+        let sold = sell(&mut cluster, 1, CHILD, "sold");
+
+        cluster.start(3);
+        cluster.wait_for(15_000, |cluster| {
+            assert!([1, 2].into_iter().all(|id| cluster.replica(id, CHILD).unwrap().waiting.is_none()));
+            map(cluster, 1).layout == 2 && stored(cluster, 3, CHILD).contains(&sold)
+        });
+        let expected = [first_rows(&mut cluster, CHILD), vec![sold]].concat();
+        assert_eq!(keys(&mut cluster, CHILD), expected);
+        cluster.wait_for(5_000, |cluster| stored(cluster, 3, CHILD) == expected);
+    }
+}
+
+#[test]
+fn a_child_that_the_meta_group_has_forgotten_is_deleted() {
+    let mut cluster = patient(5);
+    cluster.send(2, META, Request::Command(Command::Split(Cut::To(2)).into()));
+    let kept = cluster.leader(META).unwrap() % 3 + 1;
+    let (wiped, away) = (kept % 3 + 1, (kept + 1) % 3 + 1);
+    let says_fit =
+        |message: &leasehold_core::node::PeerMessage| message.from == kept && format!("{message:?}").contains("Fit {");
+    cluster.wait_for(1_000, |cluster| cluster.in_flight.iter().any(says_fit));
+    cluster.kill(kept);
+    cluster.pass(500);
+    sell(&mut cluster, away, CHILD, "given up");
+    cluster.kill(away);
+    cluster.wipe(wiped);
+    cluster.in_flight.clear();
+    cluster.start(kept);
+    accept_risk(&mut cluster, &[wiped], &[SHARD, META]);
+    assert_eq!(map(&mut cluster, kept).shards.len(), 1);
+
+    cluster.start(away);
+    cluster.wait_for(5_000, |cluster| cluster.replica(away, CHILD).is_none());
+    cluster.pass(5_000);
+    plan(&mut cluster, 2);
+    await_end(&mut cluster, 1, 2);
+    assert_whole(&mut cluster, 1);
+}
+
+#[test]
+fn a_parent_that_is_abandoned_before_the_birth_leaves_a_child_to_abandon() {
+    let mut cluster = patient(6);
+    plan(&mut cluster, 2);
+    lose_stores(&mut cluster, SHARD);
+    cluster.pass(2_000);
+    abandon(&mut cluster, SHARD);
+    cluster.pass(2_000);
+    abandon(&mut cluster, CHILD);
+    await_end(&mut cluster, 1, 2);
+    for shard in [SHARD, CHILD] {
+        let sold = sell(&mut cluster, 1, shard, "sold");
+        assert_eq!(keys(&mut cluster, shard), [sold]);
+    }
+}
+
+#[test]
+fn a_parent_that_is_abandoned_after_the_birth_leaves_the_child_its_rows() {
+    let mut cluster = patient(7);
+    plan(&mut cluster, 2);
+    cluster.pass(100);
+    cluster.kill(1);
+    let sold = sell(&mut cluster, 2, CHILD, "sold");
+    cluster.pass(500);
+    lose_stores(&mut cluster, SHARD);
+    cluster.pass(2_000);
+    assert_eq!(map(&mut cluster, 1).planned(), Some(CHILD));
+    abandon(&mut cluster, SHARD);
+    await_end(&mut cluster, 1, 2);
+    assert_eq!(keys(&mut cluster, CHILD), [first_rows(&mut cluster, CHILD), vec![sold]].concat());
+    assert!(keys(&mut cluster, SHARD).is_empty());
+}
+
+#[test]
+fn a_child_that_loses_every_store_before_the_split_has_ended_can_be_abandoned() {
+    let mut cluster = patient(8);
+    plan(&mut cluster, 2);
+    cluster.wait_for(10_000, |cluster| {
+        cluster.in_flight.retain(|message| !format!("{message:?}").contains("Born {"));
+        (1..=3).all(|id| stored(cluster, id, SHARD).len() < ROWS)
+    });
+    lose_stores(&mut cluster, CHILD);
+    cluster.pass(2_000);
+    assert_eq!(map(&mut cluster, 1).planned(), Some(CHILD));
+    abandon(&mut cluster, CHILD);
+    await_end(&mut cluster, 1, 2);
+    assert_eq!(keys(&mut cluster, SHARD), first_rows(&mut cluster, SHARD));
+    let sold = sell(&mut cluster, 1, CHILD, "sold");
+    assert_eq!(keys(&mut cluster, CHILD), [sold]);
+}
