@@ -51,7 +51,13 @@ impl Rows for Accounts {
         Ok((key.starts_with(b"bench/a") || key.starts_with(b"bench/m")).then(|| Bytes::from_static(&ROW)))
     }
 
-    fn scan(&self, _: Space, _: &[u8], _: Option<&[u8]>, _: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), StoreError> {
+    fn scan(
+        &self,
+        _: Space,
+        _: &[u8],
+        _: Option<&[u8]>,
+        _: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError> {
         Ok(())
     }
 
@@ -123,7 +129,12 @@ fn main() -> Result<(), StoreError> {
                 ticket.take().map_or(Ok(()), |ticket| leader.oracle_answered(cx, ticket, timestamp(now)))?;
                 messages.drain(..).try_for_each(|message| leader.message(cx, message))?;
                 for (id, request) in calls.drain(..) {
-                    leader.request(cx, ReplyTo { caller: Caller { node: 1, connection: 1 }, id }, request, map.layout)?;
+                    leader.request(
+                        cx,
+                        ReplyTo { caller: Caller { node: 1, connection: 1 }, id },
+                        request,
+                        map.layout,
+                    )?;
                 }
                 if now % TICK_MS < ROUND_MS {
                     leader.tick(cx)?;

@@ -13,6 +13,7 @@
 //! takes out the [fixed](Lease::is_fixed) ends of the next seconds, and those need no sweep of their own.
 
 use super::outbox::Outbox;
+use super::prefetch::BATCH;
 use super::status::Questions;
 use super::table::effect::Effect;
 use super::table::state::State;
@@ -22,6 +23,7 @@ use crate::machine::{Context, ReplyTo};
 use crate::timing::{FAILOVER, FREED_WITHIN, GRACE, MS, OUTAGE, OUTAGE_GRACE};
 use leasehold_proto::limits::{heartbeat_interval_ms, longest_round_trip_ms};
 use leasehold_proto::*;
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use leasehold_proto::limits::counts_from;
@@ -97,12 +99,11 @@ impl Leases {
         self.next_sweep = self.next_sweep.min(deadline);
     }
 
-    /// A sweep would miss the cache for each transaction whose id it looked at.
-    pub fn expect_end(&mut self, now: LeaseTime, lease: Lease, txn: impl FnOnce() -> TxnId) {
+    pub fn expect_end(&mut self, now: LeaseTime, lease: Lease, txn: TxnId) {
         match lease.deadline {
             end if !lease.is_fixed() => self.expect(end),
             end if end > now + 2 * AHEAD_MS => self.expect(end - AHEAD_MS),
-            end => _ = self.fixed_ends.insert((end, txn())),
+            end => _ = self.fixed_ends.insert((end, txn)),
         }
     }
 
@@ -163,7 +164,11 @@ impl Leases {
                 renewed.entry((txn.coordinator, from)).or_default().push(txn.number);
             }
         }
-        for (cap, txn) in beat.listed() {
+        let mut ahead = beat.listed().map(|(_, txn)| txn);
+        for (index, (cap, txn)) in beat.listed().enumerate() {
+            if index % BATCH == 0 {
+                table.prefetch_slots(SmallVec::<[_; BATCH]>::from_iter(ahead.by_ref().take(BATCH)).iter().copied());
+            }
             let from = |lease_ms| counts_from(lease_ms, beat.reading, arrived).min(cap);
             if guests.named(txn, from) {
                 continue;
@@ -236,8 +241,8 @@ impl Leases {
         if self.overdue.is_empty() {
             let mut sweep = std::mem::take(&mut self.sweep);
             sweep.step(table.txns(), |slot| match slot.lease {
-                Some(lease) if horizon > lease.deadline => self.overdue.push(slot.state.txn.id),
-                Some(lease) => self.expect_end(now, lease, || slot.state.txn.id),
+                Some(lease) if horizon > lease.deadline => self.overdue.push(slot.id),
+                Some(lease) => self.expect_end(now, lease, slot.id),
                 None => {}
             });
             self.sweep = sweep;

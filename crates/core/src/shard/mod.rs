@@ -15,6 +15,7 @@
 mod actions;
 mod damage;
 mod errands;
+mod flat_table;
 mod history;
 mod inquiries;
 mod leader;
@@ -24,6 +25,7 @@ pub(crate) mod mvcc;
 mod oldest;
 mod oracle;
 mod outbox;
+mod prefetch;
 mod status;
 pub(crate) mod table;
 #[cfg(test)]
@@ -164,7 +166,8 @@ impl Machine for Shard {
         let layout = self.applied.lineage.layout;
         let clock = match format::stored(entry)? {
             Stored::V1(body) => migrate::shard_entry(&mut self.applied, body, &mut self.puts)?,
-            Stored::V2(body) | Stored::Current(body) => {
+            Stored::Current(body) => self.applied.apply_entry(body, &mut self.puts)?,
+            Stored::V2(body) => {
                 let (clock, mut effects) = effect::decode(body)?;
                 effects.try_for_each(|effect| effect.map(|effect| self.applied.apply(&effect, &mut self.puts)))?;
                 clock

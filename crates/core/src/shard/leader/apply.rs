@@ -113,7 +113,7 @@ impl Leader {
 
     fn expect_end(&mut self, cx: &Context, hold: TxnId) {
         if let Some(lease) = self.state.table.slot(hold).and_then(|slot| slot.lease) {
-            self.leases.expect_end(cx.now, lease, || hold);
+            self.leases.expect_end(cx.now, lease, hold);
         }
     }
 

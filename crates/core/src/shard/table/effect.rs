@@ -1,6 +1,9 @@
 //! What a shard's log says: changes that the leader has already decided on.
 //!
-//! An entry is the format version, the lease clock as a little-endian `u64`, and effects to its end.
+//! An entry is the format version, the lease clock as a `u64`, the effects, the transactions that those are to as two `u64`s
+//! each, and their count as a `u32`, all little-endian. So a replica can [prefetch](crate::shard::prefetch) the transactions.
+//! An entry of version 2 ends with its effects.
+//!
 //! The state after any prefix of the effects is a valid one. Effects borrow their keys and values from
 //! the request or the entry, so reading and writing them allocates nothing.
 
@@ -20,7 +23,7 @@ pub type List<T> = SmallVec<[T; 4]>;
 
 #[derive(Serialize, Deserialize)]
 pub enum Effect<'a> {
-    /// The changes that follow in this entry are to this transaction.
+    /// Only in version 2: the changes that follow in this entry are to this transaction.
     Txn(TxnId),
     Change(#[serde(borrow)] Change<'a>),
     /// Counts these leases from `from`.
@@ -62,6 +65,8 @@ pub enum Effect<'a> {
         txn: TxnId,
         values: Blob,
     },
+    /// The changes that follow are to the next of the entry's transactions.
+    NextTxn,
 }
 
 /// An effect on one transaction.
@@ -253,7 +258,14 @@ const CLOCK: std::ops::Range<usize> = 1..9;
 /// A log entry that is being written.
 pub struct Entry {
     bytes: Vec<u8>,
-    txn: Option<TxnId>,
+    txns: Vec<TxnBytes>,
+}
+
+pub type TxnBytes = [u8; 16];
+
+pub fn txn_id(bytes: &TxnBytes) -> TxnId {
+    let both = u128::from_le_bytes(*bytes);
+    TxnId { coordinator: both as u64, number: (both >> 64) as u64 }
 }
 
 impl Entry {
@@ -261,11 +273,11 @@ impl Entry {
         let mut bytes = Vec::with_capacity(capacity);
         bytes.push(format::VERSION);
         bytes.resize(CLOCK.end, 0);
-        Entry { bytes, txn: None }
+        Entry { bytes, txns: Vec::with_capacity(capacity / 128) }
     }
 
     pub fn size(&self) -> usize {
-        self.bytes.len()
+        self.bytes.len() + size_of_val(&self.txns[..])
     }
 
     pub fn add(&mut self, effect: &Effect) {
@@ -275,16 +287,28 @@ impl Entry {
     /// As [`Effect::Change`], which would take the change by value.
     pub fn add_change(&mut self, txn: TxnId, change: &Change) {
         const VARIANT: u8 = 1;
-        if self.txn.replace(txn) != Some(txn) {
-            self.add(&Effect::Txn(txn));
+        let txn = (u128::from(txn.number) << 64 | u128::from(txn.coordinator)).to_le_bytes();
+        if self.txns.last() != Some(&txn) {
+            self.txns.push(txn);
+            self.add(&Effect::NextTxn);
         }
         format::append(&(VARIANT, change), &mut self.bytes);
     }
 
     pub fn finish(mut self, clock: LeaseTime) -> Vec<u8> {
         self.bytes[CLOCK].copy_from_slice(&clock.to_le_bytes());
+        self.bytes.extend_from_slice(self.txns.as_flattened());
+        self.bytes.extend((self.txns.len() as u32).to_le_bytes());
         self.bytes
     }
+}
+
+/// All that comes before an entry's transactions, and those.
+pub fn split_txns(body: &[u8]) -> Result<(&[u8], &[TxnBytes])> {
+    let split = body.split_last_chunk().and_then(|(body, &count)| {
+        body.split_at_checked(body.len().checked_sub(u32::from_le_bytes(count) as usize * size_of::<TxnBytes>())?)
+    });
+    split.map(|(rest, txns)| (rest, txns.as_chunks().0)).ok_or_else(|| format::malformed("no transactions"))
 }
 
 /// The clock and the effects, of an entry without its version.

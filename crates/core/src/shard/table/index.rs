@@ -7,29 +7,13 @@
 use super::locks::RowLock;
 use super::ordered::{Keys, Ordered};
 use super::{Cursor, START, Slot, TxnState, Txns};
-use hashbrown::HashTable;
-use rustc_hash::FxBuildHasher;
-use std::hash::BuildHasher;
+use crate::shard::flat_table::{FlatTable, Hash};
 use std::ops::Bound;
 
-/// A hash table grows by moving all that it holds, so there are many, each with a small part.
-const TABLES: usize = 16;
-
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Place {
     slot: u32,
     number: u32,
-    hash: u32,
-}
-
-fn hash(key: &[u8]) -> (usize, u32) {
-    let hash = FxBuildHasher.hash_one(key);
-    ((hash >> 32) as usize % TABLES, hash as u32)
-}
-
-/// The table takes a hash's lowest bits and its highest.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 /// A lock that is held.
@@ -47,14 +31,14 @@ impl Held<'_> {
 }
 
 pub struct Index {
-    tables: Box<[HashTable<Place>; TABLES]>,
+    places: Box<FlatTable<Place>>,
     unbuilt: Option<Cursor>,
     ordered: Vec<Ordered>,
 }
 
 impl Default for Index {
     fn default() -> Index {
-        Index { tables: Box::new(std::array::from_fn(|_| HashTable::new())), unbuilt: Some(START), ordered: Vec::new() }
+        Index { places: Box::default(), unbuilt: Some(START), ordered: Vec::new() }
     }
 }
 
@@ -74,9 +58,7 @@ impl Index {
 
     pub fn insert(&mut self, slot: u32, number: usize, lock: &RowLock) {
         if self.unbuilt.is_none_or(|unbuilt| (slot, number) < unbuilt) {
-            let (table, hash) = hash(&lock.key);
-            let place = Place { slot, number: number as u32, hash };
-            self.tables[table].insert_unique(widen(hash), place, |place| widen(place.hash));
+            self.places.insert(Hash::of(&*lock.key), Place { slot, number: number as u32 });
         }
         self.update(slot, lock);
     }
@@ -87,18 +69,17 @@ impl Index {
     }
 
     pub fn remove(&mut self, slot: u32, number: usize, lock: &RowLock) {
-        let (table, hash) = hash(&lock.key);
-        let place = Place { slot, number: number as u32, hash };
-        if let Ok(entry) = self.tables[table].find_entry(widen(hash), |other| *other == place) {
-            entry.remove();
-        }
+        self.places.remove(Hash::of(&*lock.key), Place { slot, number: number as u32 });
         self.ordered.iter_mut().for_each(|ordered| ordered.remove(slot, lock));
+    }
+
+    pub fn prefetch(&self, key: &[u8]) {
+        self.places.prefetch(Hash::of(key));
     }
 
     /// A hold and its resumer may both have the key.
     pub fn find<'a>(&'a self, txns: &'a Txns, key: &[u8]) -> impl Iterator<Item = Held<'a>> {
-        let (table, hash) = hash(key);
-        self.tables[table].iter_hash(widen(hash)).filter(move |place| place.hash == hash).filter_map(move |place| {
+        self.places.get(Hash::of(key)).filter_map(move |place| {
             let holder = &*txns.get(place.slot)?.state;
             let lock = holder.locks.get(place.number as usize)?;
             (*lock.key == *key && holder.holds(lock)).then_some(Held { holder, number: place.number, lock })

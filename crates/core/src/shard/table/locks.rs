@@ -5,6 +5,7 @@
 //! They lie in pages that copies of the table share, so a change to a large transaction copies one page at most.
 
 use super::blob::Blob;
+use crate::shard::prefetch::prefetch;
 use leasehold_proto::Timestamp;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -117,6 +118,12 @@ pub struct Locks {
 impl Locks {
     pub fn size(&self) -> Size {
         self.size
+    }
+
+    pub fn prefetch(&self) {
+        if self.first_page.spilled() {
+            prefetch(&self.first_page[..]);
+        }
     }
 
     /// The number that the next lock gets.

@@ -30,9 +30,11 @@ pub use ordered::Keys;
 pub use txn::{Lease, Slot, TXN_BYTES, TxnState};
 pub use txns::{Cursor, START, Txns};
 
+use super::prefetch::{BATCH, prefetch};
 use budget::Shares;
 use index::Index;
 use leasehold_proto::*;
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -89,12 +91,30 @@ impl LockTable {
         &self.totals
     }
 
+    /// For a [batch](super::prefetch) whose leases are about to be looked at. Returns their slots.
+    pub fn prefetch_slots(&self, txns: impl Iterator<Item = TxnId> + Clone) -> SmallVec<[u32; BATCH]> {
+        txns.clone().for_each(|txn| self.directory.prefetch(txn));
+        txns.filter_map(|txn| self.directory.guess(txn)).inspect(|&at| self.txns.prefetch(at)).collect()
+    }
+
+    /// For a batch whose locks are.
+    pub fn prefetch(&self, txns: impl Iterator<Item = TxnId> + Clone) {
+        let slots = self.prefetch_slots(txns);
+        let holders = slots.iter().filter_map(|&at| Some(&*self.txns.get(at)?.state));
+        holders.clone().for_each(prefetch);
+        holders.for_each(|holder| holder.locks.prefetch());
+    }
+
+    pub fn prefetch_key(&self, key: &[u8]) {
+        self.index.iter().for_each(|index| index.prefetch(key));
+    }
+
     pub fn slot(&self, txn: TxnId) -> Option<&Slot> {
-        self.txns.get(self.directory.get(txn)?)
+        Some(self.directory.get(&self.txns, txn)?.1)
     }
 
     fn slot_mut(&mut self, txn: TxnId) -> Option<&mut Slot> {
-        self.txns.get_mut(self.directory.get(txn)?).as_mut()
+        self.txns.get_mut(self.directory.get(&self.txns, txn)?.0).as_mut()
     }
 
     pub fn get(&self, txn: TxnId) -> Option<&TxnState> {
@@ -134,9 +154,10 @@ impl LockTable {
     /// The transaction must be new here, and have no locks yet.
     pub fn insert(&mut self, state: TxnState, lease: Option<Lease>) {
         let (txn, verdict) = (state.txn.id, state.verdict);
-        let slot = Slot { lease, is_handed_on: state.is_handed_on(), state: Arc::new(state) };
+        let at = self.directory.get(&self.txns, txn).map(|(at, _)| at).unwrap_or_else(|| self.directory.add(txn));
+        let slot = Slot { id: txn, lease, is_handed_on: state.is_handed_on(), state: Arc::new(state) };
         self.totals.change(txn, [0; 3], Totals::of(&slot));
-        *self.txns.get_mut(self.directory.add(txn)) = Some(slot);
+        *self.txns.get_mut(at) = Some(slot);
         if let Some(verdict) = verdict {
             self.plan_clearing(txn, verdict);
         }
@@ -153,7 +174,7 @@ impl LockTable {
 
     /// Changes a transaction, if it is here.
     pub fn edit(&mut self, txn: TxnId, edit: impl FnOnce(&mut Edit)) {
-        let Some(at) = self.directory.get(txn) else { return };
+        let Some((at, _)) = self.directory.get(&self.txns, txn) else { return };
         let Some(slot) = self.txns.get_mut(at) else { return };
         let before = Totals::of(slot);
         edit(&mut Edit { at, txn: Arc::make_mut(&mut slot.state), index: self.index.as_mut() });
@@ -164,7 +185,7 @@ impl LockTable {
     /// Gives a transaction its verdict, and clears its locks from number `keep` on, once `last_look` has seen them.
     /// With the last of them it leaves the table.
     pub fn clear(&mut self, txn: TxnId, verdict: Verdict, keep: usize, last_look: impl FnOnce(Option<&TxnState>)) {
-        let Some(at) = self.directory.get(txn) else { return last_look(None) };
+        let Some((at, _)) = self.directory.get(&self.txns, txn) else { return last_look(None) };
         let mut slot = self.txns.get_mut(at).take().expect("the directory has it");
         let (before, was_decided) = (Totals::of(&slot), slot.state.verdict.is_some());
         last_look(Some(&slot.state));
@@ -172,7 +193,7 @@ impl LockTable {
             slot.state.locks.from(keep).for_each(|(number, lock)| index.remove(at, number, lock));
         }
         if keep == 0 {
-            self.directory.remove(txn);
+            self.directory.remove(txn, at);
             self.totals.change(txn, before, [0; 3]);
             return self.clearing.retain(|&other| other != txn);
         }

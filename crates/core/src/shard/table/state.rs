@@ -8,17 +8,19 @@
 use super::budget::Shares;
 use super::carried::Carried;
 use super::counters::{CounterTable, Share};
-use super::effect::{Change, Effect, Prepared, Record, Target, Values, Write};
+use super::effect::{self, Change, Effect, Prepared, Record, Target, Values, Write};
 use super::holds::Detached;
 use super::holds::Holds;
 use super::lineage::{Child, Lineage};
 use super::unwritten::Unwritten;
 use super::{Blob, Kind, LockTable, RowLock, TxnState};
-use crate::migrate;
 use crate::retention::Retention;
 use crate::rows::Part;
+use crate::shard::Result;
 use crate::shard::mvcc::change_log::ChangeLog;
 use crate::shard::mvcc::versions::Puts;
+use crate::shard::prefetch::BATCH;
+use crate::{format, migrate};
 use leasehold_proto::*;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -70,7 +72,7 @@ pub struct State {
     pub lineage: Lineage,
     /// From a split until the node takes it.
     pub child: Option<Box<Child>>,
-    /// Named by the last [`Effect::Txn`].
+    /// The one that changes are to.
     selected: Option<TxnId>,
     /// It adds commits to the change log. A speculative state does not.
     pub logs_changes: bool,
@@ -126,14 +128,36 @@ impl State {
         self.table.into_garbage().chain(self.carried.into_values().map(drop))
     }
 
+    /// Takes an entry without its version, and returns its lease clock.
+    pub fn apply_entry(&mut self, body: &[u8], puts: &mut Puts) -> Result<LeaseTime> {
+        let (body, txns) = effect::split_txns(body)?;
+        let ((clock, mut effects), mut next) = (effect::decode(body)?, 0);
+        while let Some(effect) = &effects.next() {
+            match effect.as_ref().map_err(Clone::clone)? {
+                Effect::NextTxn => {
+                    if next % BATCH == 0 {
+                        self.table.prefetch(txns[next..].iter().take(BATCH).map(effect::txn_id));
+                    }
+                    let txn = txns.get(next).ok_or_else(|| format::malformed("too few transactions"))?;
+                    (self.selected, next) = (Some(effect::txn_id(txn)), next + 1);
+                }
+                effect => self.apply(effect, puts),
+            }
+        }
+        Ok(clock)
+    }
+
     pub fn apply(&mut self, effect: &Effect, puts: &mut Puts) {
         let header = &mut self.header;
         match *effect {
             Effect::Txn(txn) => self.selected = Some(txn),
+            Effect::NextTxn => {}
             Effect::Change(ref change) => self.selected.into_iter().for_each(|txn| self.change(txn, change, puts)),
             Effect::Renew { coordinator, ref numbers, from } => {
-                for &number in numbers {
-                    self.table.lease_mut(TxnId { coordinator, number }).map(|lease| lease.renew(from));
+                for batch in numbers.chunks(BATCH) {
+                    let txns = batch.iter().map(|&number| TxnId { coordinator, number });
+                    self.table.prefetch_slots(txns.clone());
+                    txns.for_each(|txn| _ = self.table.lease_mut(txn).map(|lease| lease.renew(from)));
                 }
             }
             Effect::Retain { ref retention, max_read_ts } => {

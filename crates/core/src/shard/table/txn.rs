@@ -17,6 +17,7 @@ const DEMOTE_AFTER_MS: u64 = 100;
 /// A transaction's entry in the table. Heartbeats and sweeps go through many of these, and look no further.
 #[derive(Clone)]
 pub struct Slot {
+    pub id: TxnId,
     /// `Some` while the transaction is undecided, if this shard is its primary.
     pub lease: Option<Lease>,
     /// [`TxnState::is_handed_on`], where a sweep finds it without a cache miss.

@@ -6,16 +6,13 @@
 
 use super::locks::LOCK_BYTES;
 use super::txn::Slot;
+use crate::shard::flat_table::{FlatTable, Hash};
+use crate::shard::prefetch::prefetch;
 use leasehold_proto::TxnId;
-use rustc_hash::{FxBuildHasher, FxHashMap};
-use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
 const PAGE: usize = 32;
-
-/// A hash table grows by moving all that it holds, so there are several, each with a small part.
-const TABLES: usize = 16;
 
 /// A slot, and the number of one of its transaction's locks.
 pub type Cursor = (u32, usize);
@@ -41,6 +38,13 @@ impl Txns {
 
     pub fn get(&self, slot: u32) -> Option<&Slot> {
         self.pages.get(slot as usize / PAGE)?[slot as usize % PAGE].as_ref()
+    }
+
+    /// And the start of its page, which has the count of the page's copies.
+    pub(super) fn prefetch(&self, slot: u32) {
+        let page = &self.pages[slot as usize / PAGE];
+        prefetch(&page[0]);
+        prefetch(&page[slot as usize % PAGE]);
     }
 
     /// The slot is below [`Txns::end`], or the first after it.
@@ -82,32 +86,37 @@ impl Txns {
 /// Which transaction has which slot.
 #[derive(Clone, Default)]
 pub struct Directory {
-    tables: [Arc<FxHashMap<TxnId, u32>>; TABLES],
+    slots: FlatTable<u32>,
     /// The last to be freed is the first to be used again, while the processor still has it in its cache.
     free: Vec<u32>,
     used: u32,
 }
 
-fn table(txn: TxnId) -> usize {
-    (FxBuildHasher.hash_one(txn) >> 32) as usize % TABLES
-}
-
 impl Directory {
-    pub fn get(&self, txn: TxnId) -> Option<u32> {
-        self.tables[table(txn)].get(&txn).copied()
+    pub fn prefetch(&self, txn: TxnId) {
+        self.slots.prefetch(Hash::of(txn));
     }
 
-    /// The transaction's slot, which is a free one if it had none.
+    /// Its slot, or very rarely another's.
+    pub fn guess(&self, txn: TxnId) -> Option<u32> {
+        self.slots.get(Hash::of(txn)).next()
+    }
+
+    #[inline]
+    pub fn get<'a>(&self, txns: &'a Txns, txn: TxnId) -> Option<(u32, &'a Slot)> {
+        self.slots.get(Hash::of(txn)).find_map(|at| Some((at, txns.get(at).filter(|slot| slot.id == txn)?)))
+    }
+
+    /// A free slot, for a transaction that has none.
     pub fn add(&mut self, txn: TxnId) -> u32 {
-        *Arc::make_mut(&mut self.tables[table(txn)]).entry(txn).or_insert_with(|| {
-            self.free.pop().unwrap_or_else(|| {
-                self.used += 1;
-                self.used - 1
-            })
-        })
+        let at = self.free.pop().unwrap_or(self.used);
+        self.used = self.used.max(at + 1);
+        self.slots.insert(Hash::of(txn), at);
+        at
     }
 
-    pub fn remove(&mut self, txn: TxnId) {
-        self.free.extend(Arc::make_mut(&mut self.tables[table(txn)]).remove(&txn));
+    pub fn remove(&mut self, txn: TxnId, at: u32) {
+        self.slots.remove(Hash::of(txn), at);
+        self.free.push(at);
     }
 }
