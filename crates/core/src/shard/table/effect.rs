@@ -1,6 +1,6 @@
 //! What a shard's log says: changes that the leader has already decided on.
 //!
-//! An entry is the format version, the lease clock as a `u64`, the effects, the transactions that those are to as two `u64`s
+//! An entry is the format version, the lease clock as a `u64`, the [effects](codec), the transactions that those are to as two `u64`s
 //! each, and their count as a `u32`, all little-endian. So a replica can [prefetch](crate::shard::prefetch) the transactions.
 //! An entry of version 2 ends with its effects.
 //!
@@ -9,7 +9,7 @@
 
 use super::counters::Share;
 use super::holds::Detached;
-use super::{Blob, Lease};
+use super::{Blob, Lease, codec};
 use crate::format;
 use crate::retention::Retention;
 use crate::rows::Hole;
@@ -65,8 +65,6 @@ pub enum Effect<'a> {
         txn: TxnId,
         values: Blob,
     },
-    /// The changes that follow are to the next of the entry's transactions.
-    NextTxn,
 }
 
 /// An effect on one transaction.
@@ -290,9 +288,11 @@ impl Entry {
         let txn = (u128::from(txn.number) << 64 | u128::from(txn.coordinator)).to_le_bytes();
         if self.txns.last() != Some(&txn) {
             self.txns.push(txn);
-            self.add(&Effect::NextTxn);
+            self.bytes.push(codec::NEXT_TXN);
         }
-        format::append(&(VARIANT, change), &mut self.bytes);
+        if !codec::put(change, &mut self.bytes) {
+            format::append(&(VARIANT, change), &mut self.bytes);
+        }
     }
 
     pub fn finish(mut self, clock: LeaseTime) -> Vec<u8> {

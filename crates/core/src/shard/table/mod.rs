@@ -10,6 +10,7 @@ mod blob;
 pub mod budget;
 pub mod carried;
 pub mod checkpoint;
+mod codec;
 pub mod counters;
 pub mod effect;
 pub mod holds;
@@ -103,10 +104,6 @@ impl LockTable {
         let holders = slots.iter().filter_map(|&at| Some(&*self.txns.get(at)?.state));
         holders.clone().for_each(prefetch);
         holders.for_each(|holder| holder.locks.prefetch());
-    }
-
-    pub fn prefetch_key(&self, key: &[u8]) {
-        self.index.iter().for_each(|index| index.prefetch(key));
     }
 
     pub fn slot(&self, txn: TxnId) -> Option<&Slot> {

@@ -13,7 +13,7 @@ use super::holds::Detached;
 use super::holds::Holds;
 use super::lineage::{Child, Lineage};
 use super::unwritten::Unwritten;
-use super::{Blob, Kind, LockTable, RowLock, TxnState};
+use super::{Blob, Kind, LockTable, RowLock, TxnState, codec};
 use crate::retention::Retention;
 use crate::rows::Part;
 use crate::shard::Result;
@@ -131,17 +131,20 @@ impl State {
     /// Takes an entry without its version, and returns its lease clock.
     pub fn apply_entry(&mut self, body: &[u8], puts: &mut Puts) -> Result<LeaseTime> {
         let (body, txns) = effect::split_txns(body)?;
-        let ((clock, mut effects), mut next) = (effect::decode(body)?, 0);
-        while let Some(effect) = &effects.next() {
-            match effect.as_ref().map_err(Clone::clone)? {
-                Effect::NextTxn => {
-                    if next % BATCH == 0 {
-                        self.table.prefetch(txns[next..].iter().take(BATCH).map(effect::txn_id));
-                    }
-                    let txn = txns.get(next).ok_or_else(|| format::malformed("too few transactions"))?;
-                    (self.selected, next) = (Some(effect::txn_id(txn)), next + 1);
+        let (clock, effects) = body.split_first_chunk().ok_or_else(|| format::malformed("no clock"))?;
+        let (clock, mut reader, mut next) = (LeaseTime::from_le_bytes(*clock), codec::Reader::new(effects), 0);
+        while let [first, rest @ ..] = reader.rest {
+            if *first == codec::NEXT_TXN {
+                if next % BATCH == 0 {
+                    self.table.prefetch(txns[next..].iter().take(BATCH).map(effect::txn_id));
                 }
-                effect => self.apply(effect, puts),
+                let txn = txns.get(next).ok_or_else(|| format::malformed("too few transactions"))?;
+                (self.selected, next, reader.rest) = (Some(effect::txn_id(txn)), next + 1, rest);
+            } else if let Some(change) = &codec::take(&mut reader) {
+                reader.check()?;
+                self.selected.into_iter().for_each(|txn| self.change(txn, change, puts));
+            } else {
+                self.apply(&format::take(&mut reader.rest)?, puts);
             }
         }
         Ok(clock)
@@ -151,7 +154,6 @@ impl State {
         let header = &mut self.header;
         match *effect {
             Effect::Txn(txn) => self.selected = Some(txn),
-            Effect::NextTxn => {}
             Effect::Change(ref change) => self.selected.into_iter().for_each(|txn| self.change(txn, change, puts)),
             Effect::Renew { coordinator, ref numbers, from } => {
                 for batch in numbers.chunks(BATCH) {
