@@ -13,6 +13,8 @@ use crate::shard::table::{Slot, carried};
 use crate::shard::waits::{Call, Until};
 use crate::timing::MS;
 use leasehold_proto::*;
+use smallvec::SmallVec;
+use std::borrow::Cow;
 
 pub fn commit<'a>(
     s: &Snapshot,
@@ -48,8 +50,9 @@ pub fn commit<'a>(
     }
     let at = s.timestamps.lowest_commit(start_ts).map(|lowest| lowest.max(commit.min_commit));
     let encode = |writes| carried::encode(writes, at);
-    let carried: Vec<_> = commit.carried.iter().map(|(shard, writes)| (*shard, encode(writes))).collect();
-    let memory = carried.iter().map(|(_, writes)| carried::memory(writes)).sum();
+    let carried: SmallVec<[(_, Cow<[u8]>); 1]> =
+        commit.carried.iter().map(|(shard, writes)| (*shard, encode(writes).into())).collect();
+    let memory = carried.iter().map(|(_, writes)| carried::memory(writes.len())).sum();
     if memory > 0 && !s.has_room(txn, 0, memory, false) {
         fx.change(txn, Change::Demote);
         return Err(Response::Demoted.into());

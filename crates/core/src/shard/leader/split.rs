@@ -90,7 +90,7 @@ impl Leader {
         rest.sort_by_key(owner);
         for values in rest.chunk_by(|one, other| owner(one) == owner(other)) {
             let (heir, at) = (owner(&values[0]), self.state.carried.committed_at(shard, txn));
-            self.emit(Effect::Carry { shard: heir, txn, values: carried::encode(values, at) });
+            self.emit(Effect::Carry { shard: heir, txn, values: carried::encode(values, at)[..].into() });
             self.questions.carries(cx.now, heir, self.state.carried.memory().total());
         }
         Ok(())

@@ -5,29 +5,31 @@
 //! The coordinator usually delivers them itself, a moment after the commit. So they never reach the primary's state
 //! store, and nothing acknowledges a single delivery: a few seconds later the primary asks the shard about all of them.
 
+use super::LOCK_BYTES;
 use super::budget::Shares;
-use super::{Blob, LOCK_BYTES};
+use super::value_log::{Chunk, ValueLog};
 use crate::format;
 use crate::shard::Result;
 use leasehold_proto::*;
+use std::collections::BTreeMap;
 
 /// Encoded lists of [`Mutation`]s, by the shard that they are for. The commit's timestamp follows each, unless an earlier
 /// release wrote it.
 #[derive(Clone, Default)]
 pub struct Carried {
-    values: imbl::OrdMap<(GroupId, TxnId), Blob>,
+    values: BTreeMap<GroupId, ValueLog>,
     memory: Shares,
 }
 
-pub fn encode(writes: &[Mutation], at: Option<Timestamp>) -> Blob {
+pub fn encode(writes: &[Mutation], at: Option<Timestamp>) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(writes.iter().map(|write| write.bytes() + 8).sum::<usize>() + 10);
     format::append(&writes, &mut bytes);
     at.into_iter().for_each(|at| format::append(&at, &mut bytes));
-    bytes[..].into()
+    bytes
 }
 
-pub fn memory(writes: &[u8]) -> usize {
-    LOCK_BYTES + writes.len()
+pub fn memory(bytes: usize) -> usize {
+    LOCK_BYTES + bytes
 }
 
 impl Carried {
@@ -35,20 +37,24 @@ impl Carried {
         &self.memory
     }
 
-    pub fn insert(&mut self, shard: GroupId, txn: TxnId, writes: Blob) {
-        let added = memory(&writes);
-        let replaced = self.values.insert((shard, txn), writes);
-        self.memory.change(txn, replaced.as_deref().map_or(0, memory), added);
+    /// It has none for the shard yet.
+    pub fn insert(&mut self, shard: GroupId, txn: TxnId, writes: &[u8]) {
+        self.memory.change(txn, 0, memory(writes.len()));
+        self.values.entry(shard).or_default().push(txn, writes);
     }
 
-    pub fn remove(&mut self, shard: GroupId, txn: TxnId) {
-        if let Some(writes) = self.values.remove(&(shard, txn)) {
-            self.memory.change(txn, memory(&writes), 0);
+    pub fn remove(&mut self, shard: GroupId, txns: &[TxnId]) {
+        if let Some(values) = self.values.get_mut(&shard) {
+            values.remove(txns, |txn, bytes| self.memory.change(txn, memory(bytes), 0));
         }
     }
 
+    fn encoded(&self, shard: GroupId, txn: TxnId) -> Option<&[u8]> {
+        self.values.get(&shard)?.get(txn)
+    }
+
     pub fn get(&self, shard: GroupId, txn: TxnId) -> Result<Vec<Mutation>> {
-        self.values.get(&(shard, txn)).map_or(Ok(Vec::new()), |writes| format::take(&mut &**writes))
+        self.encoded(shard, txn).map_or(Ok(Vec::new()), |mut writes| format::take(&mut writes))
     }
 
     /// All that `shard` may need. They are kept for its ancestor, if the commit was planned before its birth.
@@ -65,21 +71,22 @@ impl Carried {
     }
 
     pub fn committed_at(&self, shard: GroupId, txn: TxnId) -> Option<Timestamp> {
-        let (_, at): (Vec<Mutation>, _) = format::take(&mut &**self.values.get(&(shard, txn))?).ok()?;
+        let (_, at): (Vec<Mutation>, _) = format::take(&mut self.encoded(shard, txn)?).ok()?;
         Some(at)
     }
 
-    pub fn into_values(self) -> impl Iterator<Item = ((GroupId, TxnId), Blob)> {
-        self.values.into_iter()
+    /// All the values as they are now, by shard.
+    pub fn chunks(&self) -> Vec<(GroupId, Chunk)> {
+        let logs = self.values.iter();
+        logs.flat_map(|(&shard, values)| values.chunks().iter().map(move |chunk| (shard, chunk.clone()))).collect()
     }
 
     pub fn has(&self, shard: GroupId, txn: TxnId) -> bool {
-        self.values.contains_key(&(shard, txn))
+        self.encoded(shard, txn).is_some()
     }
 
     /// Those that have values for the shard.
     pub fn txns(&self, shard: GroupId) -> impl Iterator<Item = TxnId> {
-        let all = self.values.range((shard, TxnId { coordinator: 0, number: 0 })..);
-        all.map_while(move |(&(to, txn), _)| (to == shard).then_some(txn))
+        self.values.get(&shard).into_iter().flat_map(ValueLog::chunks).flat_map(Chunk::values).map(|(txn, _)| txn)
     }
 }

@@ -8,17 +8,17 @@ use super::holds::Hold;
 use super::lineage::Lineage;
 use super::state::{Repairs, State};
 use super::unwritten::Unwritten;
-use super::{Blob, Lease, RowLock, START, TxnState};
+use super::{Lease, RowLock, START, TxnState};
 use crate::format;
 use crate::shard::Result;
 use leasehold_proto::{GroupId, LeaseTime, Nonce, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
-enum Item<T, L> {
+enum Item<'a, T, L> {
     Txn(T, Option<Lease>),
     Lock(L),
-    Carried(GroupId, TxnId, Blob),
+    Carried(GroupId, TxnId, #[serde(with = "serde_bytes")] &'a [u8]),
     Prepared(Prepared),
     Hold(TxnId, Hold),
     Repairs(Repairs),
@@ -49,7 +49,12 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         });
         Some(piece)
     });
-    let carried = state.carried.clone().into_values().map(|((shard, txn), writes)| Item::Carried(shard, txn, writes));
+    let carried = state.carried.chunks().into_iter().map(|(shard, chunk)| {
+        let mut piece = Vec::with_capacity(chunk.values().map(|(_, writes)| writes.len() + 32).sum());
+        let items = chunk.values().map(|(txn, writes)| Item::<(), ()>::Carried(shard, txn, writes));
+        items.for_each(|item| format::append(&item, &mut piece));
+        piece
+    });
     let holds = state.holds.clone().into_items().map(|(txn, hold)| Item::<(), ()>::Hold(txn, hold));
     let last = [
         Item::Repairs(state.repairs.clone()),
@@ -57,7 +62,7 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         Item::VerdictsErased(state.verdicts_erased),
         Item::Lineage(state.lineage.clone().into()),
     ];
-    let (mut items, step_bytes) = (carried.chain(holds).chain(last), state.table.txns().step_bytes);
+    let (mut items, step_bytes) = (holds.chain(last), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
         let mut piece = Vec::new();
         while piece.len() < step_bytes
@@ -73,7 +78,7 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         format::append(&counters, &mut piece);
         piece
     });
-    std::iter::once(format::encode(&state.header)).chain(counters).chain(pieces).chain(rest)
+    std::iter::once(format::encode(&state.header)).chain(counters).chain(pieces).chain(carried).chain(rest)
 }
 
 /// Reads a checkpoint, without its version, into an empty state.

@@ -19,6 +19,7 @@ use crate::shard::Result;
 use leasehold_proto::{Timestamp, Verdict};
 use serde::Deserialize;
 use smallvec::{Array, SmallVec};
+use std::borrow::Cow;
 use std::net::SocketAddr;
 
 /// After bad input it gives defaults, so that no field needs a `Result`.
@@ -96,6 +97,7 @@ field!(for &'a [u8]: |bytes, to| {
     let length = u32::take(from) as usize;
     from.rest.split_off(..length).unwrap_or_else(|| from.fail())
 });
+field!(for Cow<'a, [u8]>: |bytes, to| (&**bytes).put(to), |from| Cow::Borrowed(Field::take(from)));
 field!(for Blob: |bytes, to| (&**bytes).put(to), |from| <&[u8]>::take(from).into());
 field!(impl[A: Field<'a>, B: Field<'a>] for (A, B): |(first, second), to| {
     first.put(to);

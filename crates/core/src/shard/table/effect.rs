@@ -17,6 +17,7 @@ use crate::shard::Result;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::borrow::Cow;
 use std::net::SocketAddr;
 
 pub type List<T> = SmallVec<[T; 4]>;
@@ -230,7 +231,7 @@ pub struct Values<'a> {
     #[serde(borrow)]
     pub deltas: Vec<Delta<'a>>,
     /// At the primary: each other shard's [`Mutation`]s, encoded.
-    pub carried: Vec<(GroupId, Blob)>,
+    pub carried: SmallVec<[(GroupId, Cow<'a, [u8]>); 1]>,
     /// At the primary: all the other shards that it writes.
     pub others: List<GroupId>,
 }

@@ -23,6 +23,7 @@ pub mod sweep;
 mod txn;
 mod txns;
 pub mod unwritten;
+mod value_log;
 
 pub use blob::Blob;
 pub use index::Held;

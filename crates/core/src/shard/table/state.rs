@@ -125,7 +125,7 @@ impl State {
 
     /// Frees a small part for each item.
     pub fn into_garbage(self) -> impl Iterator<Item = ()> {
-        self.table.into_garbage().chain(self.carried.into_values().map(drop))
+        self.table.into_garbage().chain(self.carried.chunks().into_iter().map(drop))
     }
 
     /// Takes an entry without its version, and returns its lease clock.
@@ -167,7 +167,7 @@ impl State {
                 self.unwritten.drop_before(retention.oldest);
                 header.high = header.high.max(max_read_ts);
             }
-            Effect::Delivered { shard, ref txns } => txns.iter().for_each(|&txn| self.carried.remove(shard, txn)),
+            Effect::Delivered { shard, ref txns } => self.carried.remove(shard, txns),
             Effect::ReadCeiling(ceiling) => header.read_ceiling = header.read_ceiling.max(ceiling),
             Effect::Fence { shard, repair, clock, since } => {
                 header.change_log.since = header.change_log.since.max(since);
@@ -190,7 +190,12 @@ impl State {
             }
             Effect::Split(ref split) => self.split(split, puts),
             Effect::CommitLayout(layout) => self.lineage.commit_layout = layout,
-            Effect::Carry { shard, txn, ref values } => self.carried.insert(shard, txn, values.clone()),
+            Effect::Carry { shard, txn, ref values } => {
+                if self.carried.has(shard, txn) {
+                    self.carried.remove(shard, &[txn]);
+                }
+                self.carried.insert(shard, txn, values);
+            }
         }
     }
 
@@ -306,7 +311,7 @@ impl State {
                 values: Values { ref writes, ref deltas, ref carried, ref others },
                 keep,
             } => {
-                carried.iter().for_each(|(shard, writes)| self.carried.insert(*shard, id, writes.clone()));
+                carried.iter().for_each(|(shard, writes)| self.carried.insert(*shard, id, writes));
                 *high = verdict.timestamp().max(*high);
                 self.holds.remove(id);
                 if store_verdict {
