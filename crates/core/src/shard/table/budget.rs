@@ -163,17 +163,25 @@ impl Shares {
     pub fn change(&mut self, txn: TxnId, from: usize, to: usize) {
         if from != to {
             self.total = self.total + to - from;
-            let share = self.coordinators.entry(txn.coordinator).or_default();
+            let share = match self.coordinators.get_mut(&txn.coordinator) {
+                Some(share) => share,
+                None => self.coordinators.entry(txn.coordinator).or_default(),
+            };
             let (before, after) = (*share, *share + to - from);
             *share = after;
-            self.report(Sharer::Coordinator(txn.coordinator), before, after, UNIT);
-            self.report(Sharer::Txn(txn), from, to, LARGE_TXN_BYTES);
+            if before.div_ceil(UNIT) != after.div_ceil(UNIT) || (before < UNIT) != (after < UNIT) {
+                self.report(Sharer::Coordinator(txn.coordinator), before, after, UNIT);
+            }
+            if from.max(to) >= LARGE_TXN_BYTES {
+                self.report(Sharer::Txn(txn), from, to, LARGE_TXN_BYTES);
+            }
             if after == 0 {
                 self.coordinators.remove(&txn.coordinator);
             }
         }
     }
 
+    #[cold]
     fn report(&mut self, sharer: Sharer, from: usize, to: usize, least: usize) {
         if to >= least {
             self.reported.insert(sharer, to.next_multiple_of(UNIT));
