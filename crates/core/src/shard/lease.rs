@@ -170,8 +170,12 @@ impl Leases {
                 table.prefetch_slots(SmallVec::<[_; BATCH]>::from_iter(ahead.by_ref().take(BATCH)).iter().copied());
             }
             let from = |lease_ms| counts_from(lease_ms, beat.reading, arrived).min(cap);
-            if guests.named(txn, from) {
-                continue;
+            let slot = table.slot(txn);
+            if slot.is_none_or(|slot| slot.lease.is_none()) {
+                slot.into_iter().for_each(|slot| guests.watch(arrived, &slot.state));
+                if guests.named(txn, from) {
+                    continue;
+                }
             }
             let Some(lease) = table.lease_mut(txn).filter(|lease| arrived <= lease.deadline) else {
                 others.push(txn);

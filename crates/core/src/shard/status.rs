@@ -12,6 +12,9 @@
 //! repeated only if it was not answered, if that time is nearly up, or if the primary has a new leader. Neither a name nor
 //! an answer is believed for longer than [`Guest::trust_ms`].
 //!
+//! Nearly all guests leave before anything need be asked. So one that enters is only listed, and gets its [`Guest`] and its
+//! timer if it is still here when the first question may be due.
+//!
 //! A hold may be here for a day, among a million others. Its primary says when it ends, so any further question only makes up
 //! for a lost verdict, and whoever wants its rows has that asked at once. Those questions [share a budget](HOLD_MS).
 //!
@@ -23,11 +26,12 @@
 //! question then covers all such commits. That shard is asked again only while values are left.
 
 use super::errands::{ERRANDS_EACH, Errands};
+use super::prefetch::BATCH;
 use super::table::carried::Carried;
 use super::table::effect::Prepared;
 use super::table::state::State;
 use super::table::sweep::Sweep;
-use super::table::{LOCK_BYTES, TxnState};
+use super::table::{LOCK_BYTES, LockTable, TxnState};
 use super::waits::graph::Graph;
 use super::waits::parked::Parked;
 use crate::machine::{Caller, Context, GroupMessage, Output, Route};
@@ -103,6 +107,8 @@ pub enum Status {
 
 struct Guest {
     txn: Txn,
+    /// The end of its first lease has been taken into account.
+    is_watched: bool,
     /// Of its latest detach, if it is a hold.
     ttl_ms: Option<u32>,
     /// When this leader learnt of that.
@@ -145,6 +151,7 @@ impl Guest {
         let promise = Promise { ask_at: NEVER, above: Timestamp::NONE, overdue: NEVER };
         Guest {
             txn,
+            is_watched: false,
             ttl_ms: None,
             prepared_at: 0,
             is_wanted: false,
@@ -267,6 +274,8 @@ pub struct Questions {
     shard: GroupId,
     guests: FxHashMap<TxnId, Guest>,
     timers: BinaryHeap<Reverse<(LeaseTime, Timer)>>,
+    /// Those that have entered, by when to look whether they are still here.
+    entered: BTreeMap<LeaseTime, Vec<TxnId>>,
     /// Finds the guests of earlier terms.
     inherited: Sweep,
     /// Counters that have refused somebody since the last tick, and whom last.
@@ -304,6 +313,37 @@ impl Questions {
                 guest.timer = next;
                 self.timers.push(Reverse((next, Timer::Guest(txn.id))));
             }
+        }
+    }
+
+    /// The transaction is about to enter the table.
+    pub fn enters(&mut self, now: LeaseTime, txn: Txn) {
+        let end = now + u64::from(txn.lease_ms);
+        if let Some(waiter) = self.guests.get_mut(&txn.id) {
+            waiter.is_watched = true;
+            self.may_end(now, txn, Some(end));
+        } else {
+            self.entered.entry(ahead_of(end.min(now + SLOW_MS))).or_default().push(txn.id);
+        }
+    }
+
+    /// Sees to the first question about a guest that is in the table.
+    pub fn watch(&mut self, now: LeaseTime, holder: &TxnState) {
+        if holder.awaits_verdict() && self.guests.get(&holder.txn.id).is_none_or(|guest| !guest.is_watched) {
+            self.may_end(now, holder.txn, Some(holder.since + u64::from(holder.txn.lease_ms)));
+            self.edit(now, holder.txn, |guest| guest.is_watched = true);
+        }
+    }
+
+    fn watch_those_that_stay(&mut self, now: LeaseTime, table: &LockTable) {
+        let Some(mut due) = self.entered.first_entry().filter(|due| *due.key() <= now) else { return };
+        let txns = match due.get().len().saturating_sub(AT_ONCE) {
+            0 => due.remove(),
+            left => due.get_mut().split_off(left),
+        };
+        for batch in txns.chunks(BATCH) {
+            table.prefetch(batch.iter().copied());
+            batch.iter().filter_map(|&txn| table.get(txn)).for_each(|holder| self.watch(now, holder));
         }
     }
 
@@ -444,11 +484,14 @@ impl Questions {
     }
 
     pub fn has_work(&self, now: LeaseTime) -> bool {
-        self.inherited.is_running() || self.timers.peek().is_some_and(|&Reverse((at, _))| at <= now)
+        self.inherited.is_running()
+            || self.entered.first_key_value().is_some_and(|(&at, _)| at <= now)
+            || self.timers.peek().is_some_and(|&Reverse((at, _))| at <= now)
     }
 
     /// One step's worth of the questions that are due.
     pub fn ask(&mut self, now: LeaseTime, graph: Graph, parked: &Parked) -> impl Iterator<Item = Output> + use<> {
+        self.watch_those_that_stay(now, &graph.state.table);
         let mut inherited = Vec::new();
         self.inherited.step(graph.state.table.txns(), |it| {
             inherited.extend(it.state.awaits_verdict().then_some((it.state.txn, it.state.since, it.state.prepared)))
@@ -506,6 +549,7 @@ impl Questions {
             return self.forget(id);
         }
         if guest.ask_at <= now {
+            guest.is_watched = true;
             guest.forget_old_rivals(now, graph);
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, Need::Verdict));
             (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));

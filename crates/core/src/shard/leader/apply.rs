@@ -78,7 +78,7 @@ impl Leader {
                 self.oracle.expect_commits(cx.micros);
             }
             Change::Enter { primary, lease_ms, .. } => {
-                self.questions.may_end(cx.now, Txn { id: txn, primary, lease_ms }, Some(cx.now + u64::from(lease_ms)));
+                self.questions.enters(cx.now, Txn { id: txn, primary, lease_ms });
             }
             Change::Prepare(Prepared { ttl_ms, .. }) if let Some(holder) = self.state.table.get(txn) => {
                 self.questions.prepared(cx.now, holder.txn, ttl_ms);
