@@ -34,13 +34,24 @@ impl RangeSet {
         RangeSet::from_iter([range])
     }
 
+    /// From the first range to the last of its part.
+    pub fn span(&self) -> Option<Hole> {
+        let first = self.first()?;
+        let last = &self[self.partition_point(|range| range.part == first.part) - 1];
+        Some(Hole { end: last.end.clone(), ..first.clone() })
+    }
+
     /// The ranges that end after this key.
-    fn after(&self, part: Part, key: &[u8]) -> &[Hole] {
+    pub fn after(&self, part: Part, key: &[u8]) -> &[Hole] {
         &self[self.partition_point(|range| (range.part, &range.end[..]) <= (part, key))..]
     }
 
     pub fn find(&self, part: Part, key: &[u8]) -> Option<&Hole> {
         self.after(part, key).first().filter(|range| range.contains(part, key))
+    }
+
+    pub fn overlapping(&self, range: &Hole) -> impl Iterator<Item = &Hole> {
+        self.after(range.part, &range.start).iter().take_while(|other| other.overlaps(range))
     }
 
     pub fn add(&mut self, more: &RangeSet) {
@@ -51,7 +62,7 @@ impl RangeSet {
         let mut left = Vec::new();
         for range in self.iter() {
             let mut start = range.start.clone();
-            for cut in other.after(range.part, &range.start).iter().take_while(|cut| cut.overlaps(range)) {
+            for cut in other.overlapping(range) {
                 let start = std::mem::replace(&mut start, cut.end.clone());
                 left.push(Hole { part: range.part, start, end: cut.start.clone() });
             }

@@ -96,27 +96,6 @@ fn seeds_that_once_failed_pass() {
     run_all(Shape::Small, list.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
 }
 
-/// An open bug: journal/mending-ranges.md.
-#[test]
-#[should_panic(expected = "it waits for a snapshot")]
-fn a_damaged_replica_that_is_too_old_rejoins_beside_lost_verdicts() {
-    run_all(Shape::Small, [1304]);
-}
-
-/// An open bug: journal/mending-ranges.md.
-#[test]
-#[should_panic(expected = "or one asks for an operator")]
-fn a_shard_with_two_old_stores_gets_a_leader_or_asks_for_an_operator() {
-    run_all(Shape::Stormy, [1151]);
-}
-
-/// An open bug: journal/mending-ranges.md.
-#[test]
-#[should_panic(expected = "waited from")]
-fn a_read_of_a_range_that_is_being_mended_is_on_time() {
-    run_all(Shape::Small, [841]);
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {

@@ -63,7 +63,8 @@ fn scrub(store: &mut dyn Store) -> Duration {
 fn mend(store: &mut dyn Store, peer: &mut dyn Store) -> usize {
     let mut bytes = 0;
     for hole in store.holes() {
-        let (mut mend, mut batches) = (store.begin_mend(hole.clone()), peer.read_out(Some(hole), 256 << 10));
+        let (mut mend, mut batches) =
+            (store.begin_mend(hole.clone()), peer.read_out(Some([hole].into_iter().collect()), 256 << 10));
         time_until(|| {
             while let Poll::Ready(batch) = batches.next_batch() {
                 let Some(batch) = batch.unwrap() else { return true };

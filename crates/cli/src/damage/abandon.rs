@@ -1,6 +1,7 @@
 //! `leasehold abandon-range`.
 //!
-//! Invariant: nothing is given up without `--yes`, and nothing but ranges that the shard's leader listed when the command began.
+//! Invariant: nothing is given up without `--yes`, and nothing but ranges that the shard's leader listed when the command began,
+//! unless it had too many to list.
 
 use super::{Lost, SHOW_EVERY, check_request};
 use crate::inspect::damage::older_copy;
@@ -9,7 +10,7 @@ use crate::output::{self, count};
 use crate::spelling;
 use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
-use leasehold_proto::{Command, Contents, DamagedRange, GroupId, Key, Request, Response};
+use leasehold_proto::{Command, Contents, DamagedRange, GroupId, Key, NodeId, ReplicaStatus, Request, Response};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -22,7 +23,7 @@ pub struct Args {
     /// As `leasehold status` or `leasehold scrub` names it
     #[arg(long)]
     shard: GroupId,
-    /// Only the range that has this key [default: every range that is listed as lost]
+    /// Only the range that has this key [default: every range that is lost]
     #[arg(long, value_parser = spelling::parse, allow_hyphen_values = true)]
     key: Option<Key>,
     /// Go ahead. Without this it only says what would be lost
@@ -37,9 +38,9 @@ pub fn run(Args { shard, key, yes, target }: Args) -> Result<ExitCode> {
     let survey = Survey::take(&dialler)?;
     check_request(&survey, Some(shard))?;
     let (_, leader) =
-        survey.leader(shard).with_context(|| format!("shard {shard} has no leader: see `leasehold status`"))?;
+        elected(&survey, shard).with_context(|| format!("shard {shard} has no leader: see `leasehold status`"))?;
     let mut chosen = leader.integrity.lost_ranges.clone();
-    let unlisted = (leader.integrity.lost as usize).saturating_sub(chosen.len());
+    let unlisted = if key.is_some() { 0 } else { (leader.integrity.lost as usize).saturating_sub(chosen.len()) };
     ensure!(!chosen.is_empty(), "shard {shard} has no range that is known to be lost: run `leasehold scrub`");
     if let Some(key) = key {
         let row = DamagedRange { contents: Contents::Rows, end: Some([&key[..], &[0]].concat().into()), start: key };
@@ -49,6 +50,13 @@ pub fn run(Args { shard, key, yes, target }: Args) -> Result<ExitCode> {
 
     output::line(format!("In shard {shard}, no replica that answers can read:"))?;
     chosen.iter().try_for_each(|range| output::line(format!("- {}", Lost::new(shard, range))))?;
+    let ranges = count(chosen.len() + unlisted, "range");
+    if unlisted > 0 {
+        output::line(format!("- {}", count(unlisted, "more range")))?;
+        chosen = [Contents::Rows, Contents::Records]
+            .map(|contents| DamagedRange { contents, start: Key::new(), end: None })
+            .into();
+    }
     if let Some(node) = survey.older_copy(shard) {
         let (has, keep) = older_copy(&spelling::spell(survey.address(node)));
         output::line(format!("{has} {keep}"))?;
@@ -66,24 +74,27 @@ pub fn run(Args { shard, key, yes, target }: Args) -> Result<ExitCode> {
     );
     give_up(&dialler, shard, &chosen)?;
     output::line(format!(
-        "Gave up {}. `leasehold restore BACKUP --shard {shard}` writes the shard's missing rows again.",
-        count(chosen.len(), "range")
+        "Gave up {ranges}. `leasehold restore BACKUP --shard {shard}` writes the shard's missing rows again."
     ))?;
-    if unlisted > 0 {
-        output::line(format!("Another {unlisted} did not fit the list: repeat this for them."))?;
-    }
     Ok(ExitCode::SUCCESS)
+}
+
+/// It does not serve yet if its majority needs a replica that keeps older copies.
+fn elected(survey: &Survey, shard: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
+    let replicas = survey.map.replicas(shard).iter().filter_map(|&node| Some((node, survey.replica(node, shard)?)));
+    replicas.filter(|(node, replica)| replica.leader == Some(*node)).max_by_key(|(_, replica)| replica.term)
 }
 
 /// A large range goes in steps, and the leader may change between them.
 fn give_up(dialler: &Dialler, shard: GroupId, chosen: &[DamagedRange]) -> Result<()> {
-    let (mut deadline, mut refusal, mut last) = (Instant::now() + PATIENCE, None, None);
+    let (mut deadline, mut refusal, mut last) = (Instant::now() + PATIENCE, None, Vec::new());
     let mut shown_at = Instant::now();
     while Instant::now() < deadline {
         let mut survey = Survey::take(dialler)?;
-        if let Some(integrity) = survey.leader(shard).map(|(_, leader)| &leader.integrity) {
-            let next = integrity.lost_ranges.iter().find(|range| chosen.iter().any(|it| covers(it, range))).cloned();
-            let Some(range) = next else {
+        if let Some((node, ReplicaStatus { integrity, .. })) = elected(&survey, shard) {
+            let mut next = integrity.lost_ranges.clone();
+            next.retain(|range| chosen.iter().any(|it| covers(it, range)));
+            let Some(first) = next.first() else {
                 // Otherwise what is left of one may not have been judged yet.
                 if integrity.holes == integrity.lost {
                     return Ok(());
@@ -93,12 +104,12 @@ fn give_up(dialler: &Dialler, shard: GroupId, chosen: &[DamagedRange]) -> Result
             };
             if shown_at.elapsed() >= SHOW_EVERY {
                 shown_at = Instant::now();
-                output::note(format_args!("Now at {}", Lost::new(shard, &range)));
+                output::note(format_args!("Now at {}", Lost::new(shard, first)));
             }
-            let request = Request::Command(Command::GiveUp(range.clone()).into());
-            match survey.ask_leaders([(shard, request)]).remove(&shard) {
-                Some(Response::Done) if last.replace(range.clone()) != Some(range) => {
-                    (deadline, refusal) = (Instant::now() + PATIENCE, None);
+            let request = |range: &DamagedRange| (node, shard, Request::Command(Command::GiveUp(range.clone()).into()));
+            match survey.ask(next.iter().map(request).collect()).remove(&(node, shard)) {
+                Some(Response::Done) if last != next => {
+                    (deadline, refusal, last) = (Instant::now() + PATIENCE, None, next);
                     continue;
                 }
                 Some(Response::Invalid(reason)) => refusal = Some(reason),

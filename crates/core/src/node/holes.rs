@@ -5,6 +5,7 @@
 //! A hole is a range in which some versions may be lost. The store stays open, takes writes there too, and answers the
 //! reads that it can be sure of. It closes a hole by itself if the range reads again, or if what was lost is no longer needed.
 
+use crate::range_set::RangeSet;
 use crate::rows::{Hole, Put, StoreError};
 use serde::{Deserialize, Serialize};
 use std::task::Poll;
@@ -76,9 +77,9 @@ pub trait Holes {
     /// Shows `visit` the newest version of each key of `range` that still reads, until it returns `false`.
     fn scan_readable(&self, range: &Hole, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), StoreError>;
 
-    /// Begins to read out one range, or the whole store, in batches of about `batch_bytes`. They hold every write queued so
-    /// far, and no later one.
-    fn read_out(&mut self, range: Option<Hole>, batch_bytes: usize) -> Box<dyn Batches>;
+    /// Begins to read out some ranges of one part, or the whole store, in batches of about `batch_bytes`. They hold every write
+    /// queued so far, and no later one.
+    fn read_out(&mut self, ranges: Option<RangeSet>, batch_bytes: usize) -> Box<dyn Batches>;
 
     /// Queues a batch of a snapshot, for a new store, which takes on its holes. Reads may miss it until a checkpoint has
     /// followed, which must come before any write. Rows that are out of order make the store fail.

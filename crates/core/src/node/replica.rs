@@ -90,7 +90,7 @@ impl Replica {
         self.react(io);
         self.receiver.tick(io, &self.raft);
         self.exec.tick(io, &mut self.raft);
-        self.mender.tick();
+        self.mender.tick(io.now);
         let mut needs = self.sender.needs(io.now, &self.raft);
         if self.mender.keeps_log() {
             needs = snapshot::Needs { from: 0, bytes: needs.bytes.max(LOG_FOR_HOLES) };
@@ -218,7 +218,7 @@ impl Replica {
             is_current: raft.is_current(io.now),
             checkpointed,
             waiting,
-            damage: self.mender.in_words(io),
+            damage: self.mender.in_words(io, raft),
             integrity: self.mender.integrity(io.disk.log_scrub(raft.group), self.exec.opened()),
             elections: raft.elections(),
             activity,

@@ -188,23 +188,22 @@ impl Holes for MemoryStore {
         Ok(())
     }
 
-    fn read_out(&mut self, range: Option<Hole>, batch_bytes: usize) -> Box<dyn Batches> {
+    fn read_out(&mut self, ranges: Option<RangeSet>, batch_bytes: usize) -> Box<dyn Batches> {
         let mut copy = self.with(|files, _| {
-            files.touch(|rot| range.as_ref().is_none_or(|range| range.overlaps(&rot.range)));
+            files.touch(|rot| ranges.as_ref().is_none_or(|it| it.overlapping(&rot.range).next().is_some()));
             files.clone()
         });
         let written = copy.open.jobs.iter().filter_map(|(_, index, job)| job.is_write().then_some(*index)).max();
         copy.open.logged = None;
         copy.run_jobs(Micros::MAX);
-        let holes =
-            range.clone().map_or(copy.damage.holes.clone(), |range| copy.damage.holes.within(&RangeSet::of(range)));
+        let holes = ranges.as_ref().map_or(copy.damage.holes.clone(), |it| copy.damage.holes.within(it));
         let mut left = VecDeque::new();
         for (space, rows) in Space::ALL.into_iter().zip(copy.open.rows.0) {
             for (key, versions) in rows {
                 left.extend(versions.into_values().rev().map(|value| Put { space, key: key.clone(), value }));
             }
         }
-        left.retain(|put| range.as_ref().is_none_or(|range| range.contains(part_of(put), &put.key)));
+        left.retain(|put| ranges.as_ref().is_none_or(|it| it.find(part_of(put), &put.key).is_some()));
         let (store, written) = (self.clone(), written.unwrap_or(0));
         Box::new(MemoryBatches { store, written, batch_bytes, left, holes: holes.to_vec() })
     }

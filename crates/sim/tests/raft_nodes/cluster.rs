@@ -12,6 +12,8 @@ pub struct Host {
     pub node: Option<Node>,
     pub disk: MemoryDisk,
     pub log_stalled: bool,
+    /// When its monotonic clock was at zero, in microseconds.
+    pub booted_at: u64,
 }
 
 pub struct Cluster {
@@ -97,7 +99,12 @@ impl Cluster {
 
     /// Starts an empty node, and returns its address.
     fn add_host(&mut self) -> String {
-        self.hosts.push(Host { node: None, disk: MemoryDisk::new(self.rng.random(), 0), log_stalled: false });
+        self.hosts.push(Host {
+            node: None,
+            disk: MemoryDisk::new(self.rng.random(), 0),
+            log_stalled: false,
+            booted_at: 0,
+        });
         self.start(self.hosts.len() as NodeId);
         format!("n{}:1", self.hosts.len())
     }
@@ -107,7 +114,7 @@ impl Cluster {
         let config =
             Config { address: format!("n{id}:1"), zone: String::new(), seed: self.rng.random(), reactors: 1, tuning };
         let (micros, host) = (self.now_ms * 1_000, self.host(id));
-        host.node = Node::start(config, Box::new(host.disk.clone()), micros).unwrap().pop();
+        host.node = Node::start(config, Box::new(host.disk.clone()), micros - host.booted_at).unwrap().pop();
     }
 
     pub fn kill(&mut self, id: NodeId) {
@@ -144,16 +151,17 @@ impl Cluster {
         let micros = self.now_ms * 1_000;
         for message in std::mem::take(&mut self.in_flight) {
             let host = self.hosts.get_mut((message.to as usize).wrapping_sub(1));
-            if let Some(node) = host.and_then(|host| host.node.as_mut())
+            if let Some(Host { node: Some(node), booted_at, .. }) = host
                 && !self.cuts.contains(&(message.from, message.to))
             {
-                node.peer(micros, message);
+                node.peer(micros - *booted_at, message);
             }
         }
         let mut outputs = Outputs::default();
-        for (id, Host { node, disk, log_stalled }) in (1..).zip(&mut self.hosts) {
+        for (id, Host { node, disk, log_stalled, booted_at }) in (1..).zip(&mut self.hosts) {
             let Some(node) = node else { continue };
             disk.medium().advance(micros);
+            let micros = micros - *booted_at;
             let unsynced = disk.medium().unsynced().filter(|_| !*log_stalled);
             if let Some(sequence) = unsynced {
                 disk.medium().sync(sequence);
@@ -202,7 +210,7 @@ impl Cluster {
     pub fn send(&mut self, id: NodeId, group: GroupId, request: Request) -> u64 {
         self.calls += 1;
         let (micros, call) = (
-            self.now_ms * 1_000,
+            self.now_ms * 1_000 - self.host(id).booted_at,
             Call { relay: true, issued: self.issued, layout: self.layout, ..Call::new(self.calls, group, request) },
         );
         self.node(id).call(micros, 1, call);

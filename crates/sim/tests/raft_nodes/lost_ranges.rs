@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use crate::last_store::{ask, is_sound, key, reads};
-use crate::repairs::sell;
+use crate::repairs::{power_off, repaired, sell};
 use leasehold_core::rows::{Hole, Part, Space, verdict_key};
 use leasehold_proto::*;
 use leasehold_sim::disk::Rot;
@@ -315,9 +315,7 @@ fn a_new_transaction_commits_although_its_id_is_in_a_lost_range_of_verdicts() {
     assert_ne!(answer, Some(Response::Damaged { shard: SHARD, key: None }), "a new transaction is refused");
 }
 
-/// An open bug: journal/mending-ranges.md.
 #[test]
-#[should_panic(expected = "the mend is slow")]
 fn hundreds_of_holes_of_one_row_are_fetched_together() {
     let mut cluster = selling(15, 400);
     (0..400).step_by(2).for_each(|row| cluster.host(1).disk.medium().damage_row(SHARD, &key(row)));
@@ -325,4 +323,144 @@ fn hundreds_of_holes_of_one_row_are_fetched_together() {
     let took = cluster.wait_for(5_000, |cluster| integrity(cluster, 1).found > 0 && integrity(cluster, 1).holes == 0);
     assert!((0..400).all(|row| is_sound(&mut cluster, 1, &key(row))));
     assert!(took < 300, "the mend is slow: {took} ms");
+}
+
+/// How long a read of a row that the leader, node 1, has lost takes. `meanwhile` runs after each millisecond.
+fn read_ms(cluster: &mut Cluster, row: usize, mut meanwhile: impl FnMut(&mut Cluster)) -> u64 {
+    damage(cluster, 1, row..row + 1, 0);
+    let call = cluster.send(1, SHARD, Request::Get(Get { at: Timestamp::NONE, keys: vec![key(row).into()] }));
+    let took = cluster.wait_for(10_000, |cluster| {
+        meanwhile(cluster);
+        cluster.replies.contains_key(&call)
+    });
+    assert!(matches!(&cluster.replies[&call], Response::Values { values, .. } if values[0].is_some()));
+    took
+}
+
+#[test]
+fn a_read_of_a_range_that_is_being_mended_is_on_time_after_a_reboot() {
+    let mut cluster = selling(16, 10);
+    cluster.pass(20_000);
+    damage(&mut cluster, 3, 1..2, 0);
+    read_ms(&mut cluster, 1, |_| ());
+    power_off(&mut cluster, 1);
+    cluster.host(1).booted_at = cluster.now_ms * 1_000;
+    cluster.start(1);
+    cluster.pass(1_000);
+    [2, 3].into_iter().for_each(|id| cluster.node(id).transfer_leaders());
+    cluster.wait_for(2_000, |cluster| [SHARD, META].map(|group| cluster.leader(group)) == [Some(1); 2]);
+    cluster.kill(3);
+    let took = read_ms(&mut cluster, 2, |_| ());
+    assert!(took < 100, "it took {took} ms");
+}
+
+#[test]
+fn a_read_does_not_wait_long_for_a_peer_that_is_cut_off_once_it_has_been_chosen() {
+    let mut cluster = selling(17, 10);
+    let took = read_ms(&mut cluster, 1, |cluster| {
+        let fetch = cluster.in_flight.iter().find(|it| format!("{it:?}").contains("Fetch(")).map(|it| (it.to, 1));
+        cluster
+            .cuts
+            .extend(fetch.filter(|_| cluster.cuts.is_empty()).into_iter().flat_map(|it| [it, (it.0, 5 - it.0)]));
+    });
+    assert!(!cluster.cuts.is_empty() && took < 600, "it took {took} ms");
+}
+
+fn damage_verdicts(cluster: &mut Cluster, ids: &[NodeId], of: u64) {
+    let [start, end] = [of, of + 1].map(|coordinator| verdict_key(TxnId { coordinator, number: 0 }).to_vec().into());
+    let rot = Rot { range: Hole { part: Part::Verdicts, start, end }, spared: 0, found_at: 0 };
+    ids.iter().for_each(|&id| cluster.host(id).disk.medium().damage_range(SHARD, rot.clone()));
+    cluster.pass(100);
+}
+
+fn stores(cluster: &mut Cluster, id: NodeId, row: usize) -> bool {
+    cluster.host(id).disk.medium().rows(SHARD).iter().any(|(stored, _)| *stored == key(row))
+}
+
+fn has_rejoined(cluster: &mut Cluster, id: NodeId) -> bool {
+    let led = cluster.leader(SHARD).and_then(|leader| cluster.replica(leader, SHARD));
+    cluster.replica(id, SHARD).zip(led).is_some_and(|(own, led)| own.waiting.is_none() && own.applied == led.applied)
+}
+
+#[test]
+fn a_replica_that_is_too_old_does_not_wait_for_the_log_of_one_that_has_moved_away() {
+    let mut cluster = selling(18, 10);
+    cluster.add_node();
+    cluster.kill(3);
+    cluster.wait_for(2_000, |cluster| cluster.leader(META).is_some());
+    assert_eq!(cluster.command(1, Command::Drain { node: 2 }), Some(Response::Done));
+    cluster.wait_for(20_000, |cluster| cluster.replica(2, SHARD).is_none());
+    (10..300).for_each(|row| sell(&mut cluster, &key(row)));
+    damage_verdicts(&mut cluster, &[1, 4], 1);
+    cluster.start(3);
+    cluster.wait_for(3_000, |cluster| has_rejoined(cluster, 3));
+}
+
+#[test]
+fn a_replica_whose_commits_were_given_up_rejoins_beside_lost_verdicts() {
+    let mut cluster = repaired(19, 0, 500, None);
+    (0..200).for_each(|row| sell(&mut cluster, &key(row)));
+    damage_verdicts(&mut cluster, &[1, 2], 7);
+    (200..600).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.start(3);
+    cluster.wait_for(3_000, |cluster| has_rejoined(cluster, 3));
+    assert_eq!(scrub(&mut cluster, &[1, 2, 3]).len(), 1);
+    assert!(!cluster.has(3, "given up 0") && cluster.has(3, &key(0)));
+}
+
+/// Node 1 has lost rows 10 to 19. Node 3 is older than the change log, and node 2 is about to start from a still older copy.
+fn with_two_old_stores(seed: u64) -> Cluster {
+    let mut cluster = Cluster::with_history(seed, 3, 1, 3_000);
+    (0..50).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster.kill(2);
+    let copy = cluster.host(2).disk.medium().folder.clone();
+    cluster.start(2);
+    (50..100).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster.kill(3);
+    (100..300).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(30_000);
+    cluster.kill(2);
+    cluster.host(2).disk.medium().folder = copy;
+    damage(&mut cluster, 1, 10..20, 0);
+    cluster
+}
+
+#[test]
+fn a_shard_with_two_old_stores_keeps_the_newer_and_gets_a_leader() {
+    let mut cluster = with_two_old_stores(20);
+    for id in [2, 3] {
+        cluster.start(id);
+        damage(&mut cluster, id, 12..14, 0);
+    }
+    cluster.wait_for(3_000, |cluster| has_rejoined(cluster, 2));
+    cluster.pass(3_000);
+    assert!(matches!(get(&mut cluster, Timestamp::NONE, 10), Some(Response::Damaged { .. })));
+    assert!(cluster.has(1, &key(20)) && stores(&mut cluster, 3, 10));
+}
+
+#[test]
+fn a_shard_that_needs_both_of_two_old_stores_asks_for_an_operator() {
+    let mut cluster = with_two_old_stores(21);
+    [2, 3].into_iter().for_each(|id| cluster.start(id));
+    damage(&mut cluster, 3, 12..14, 0);
+    cluster.pass(15_000);
+    assert!(stores(&mut cluster, 2, 12) && stores(&mut cluster, 3, 10));
+    assert!(cluster.replica(1, SHARD).unwrap().damage.unwrap().contains("waits for an operator"));
+    cluster.wait_for(3_000, |cluster| command(cluster, 1, Command::GiveUp(rows(10..20))) == Some(Response::Done));
+    cluster.wait_for(3_000, agree);
+    assert!(!cluster.has(2, &key(12)) && cluster.has(2, &key(299)));
+}
+
+#[test]
+fn scattered_rows_that_no_replica_has_leave_a_bounded_number_of_holes_and_hide_no_other_row() {
+    let mut cluster = selling(22, 1_500);
+    damage(&mut cluster, 1, 0..1_500, 0);
+    cluster.kill(3);
+    (0..1_500).step_by(2).for_each(|row| cluster.host(2).disk.medium().damage_row(SHARD, &key(row)));
+    scrub(&mut cluster, &[1]);
+    let holes = integrity(&cluster, 1).holes;
+    assert!(holes < 500, "{holes} holes");
+    assert!((1..1_500).step_by(2).all(|row| cluster.has(1, &key(row))));
 }

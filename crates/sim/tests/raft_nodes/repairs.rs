@@ -67,7 +67,7 @@ fn await_agreement(cluster: &mut Cluster, nodes: &[NodeId]) {
     assert!(rows.iter().all(|it| *it == rows[0]), "the replicas' rows differ");
 }
 
-fn power_off(cluster: &mut Cluster, id: NodeId) {
+pub fn power_off(cluster: &mut Cluster, id: NodeId) {
     cluster.kill(id);
     cluster.host(id).disk.medium().tmpfs = Default::default();
 }
@@ -82,7 +82,7 @@ fn hold_elections(cluster: &mut Cluster, count: usize) {
 }
 
 /// Node 1 has missed some elections and rows. Node 2 is empty, and node 3 is down with all of them.
-fn repaired(seed: u64, elections: usize, given_up: usize, clock: Option<u64>) -> Cluster {
+pub fn repaired(seed: u64, elections: usize, given_up: usize, clock: Option<u64>) -> Cluster {
     let mut cluster = Cluster::new(seed);
     sell(&mut cluster, "first 0");
     cluster.pass(100);

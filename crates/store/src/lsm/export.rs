@@ -1,4 +1,4 @@
-//! Reads out a store's rows, or those of one range, for a snapshot or a mend.
+//! Reads out a store's rows, or those of some ranges, for a snapshot or a mend.
 //!
 //! Invariant: outside the holes that it names, the batches have every version that a read may need, and no later write. Inside
 //! one, a key has its newest versions with none left out between them, or it has none.
@@ -19,6 +19,7 @@ use crate::error::{Result, unless_damaged};
 use crate::os;
 use bytes::BytesMut;
 use leasehold_core::node::holes::{self, Batch};
+use leasehold_core::range_set::RangeSet;
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{Hole, NEWEST, Put, Space, StoreError};
 use leasehold_proto::Slots;
@@ -33,15 +34,15 @@ pub struct Reader {
     /// `None` follows the last.
     batches: SyncSender<Result<Option<Batch>>>,
     batch_bytes: usize,
-    range: Option<Hole>,
+    ranges: Option<RangeSet>,
 }
 
 /// Dropping it ends the thread.
 pub struct Batches(Receiver<Result<Option<Batch>>>);
 
-pub fn pair(range: Option<Hole>, batch_bytes: usize) -> (Reader, Batches) {
+pub fn pair(ranges: Option<RangeSet>, batch_bytes: usize) -> (Reader, Batches) {
     let (batches, receiver) = sync_channel(BATCHES_AHEAD);
-    (Reader { batches, batch_bytes, range }, Batches(receiver))
+    (Reader { batches, batch_bytes, ranges }, Batches(receiver))
 }
 
 impl Reader {
@@ -56,16 +57,32 @@ impl Reader {
     }
 
     fn read(&self, scheduler: &Arc<Scheduler>, version: Arc<Version>) -> Result<()> {
-        let mut rows = Rows::new(&version, self.range.as_ref(), scheduler.retention.lock().unwrap().clone())?;
-        drop(version);
-        while let Some(batch) = rows.batch(self.batch_bytes)? {
+        let retention = scheduler.retention.lock().unwrap().clone();
+        let ranges = self.ranges.as_ref().map_or(vec![None], |ranges| ranges.iter().map(Some).collect());
+        // The last range lets go of the version, so that a table can go once it has been passed.
+        let versions = std::iter::repeat_n(version, ranges.len());
+        let (mut batch, mut bytes) = (Batch::default(), 0);
+        let send = |batch: Batch| {
             if !batch.holes.is_empty() {
                 scheduler.examine();
             }
-            if self.batches.send(Ok(Some(batch))).is_err() {
-                break;
+            batch == Batch::default() || self.batches.send(Ok(Some(batch))).is_ok()
+        };
+        let mut buffer = BytesMut::new();
+        for (range, version) in ranges.into_iter().zip(versions) {
+            let mut rows = Rows::new(&version, range, retention.clone())?;
+            drop(version);
+            loop {
+                bytes += rows.add_to(&mut batch, &mut buffer, self.batch_bytes - bytes)?;
+                if bytes < self.batch_bytes {
+                    break;
+                } else if !send(std::mem::take(&mut batch)) {
+                    return Ok(());
+                }
+                bytes = 0;
             }
         }
+        send(batch);
         Ok(())
     }
 }
@@ -121,9 +138,22 @@ impl Rows {
         Ok(Rows { spaces, values, retention, owned, losses: Vec::new(), holes, is_key_cut_short: false })
     }
 
-    /// Its rows share one buffer, so the loop has little to free.
     pub fn batch(&mut self, batch_bytes: usize) -> Result<Option<Batch>> {
-        let (mut buffer, mut puts, mut bytes) = (BytesMut::with_capacity(batch_bytes), Vec::new(), 0);
+        let mut batch = Batch::default();
+        self.add_to(&mut batch, &mut BytesMut::new(), batch_bytes)?;
+        Ok(Some(batch).filter(|batch| *batch != Batch::default()))
+    }
+
+    /// Returns how many bytes it has added, which is less than `batch_bytes` only at the end. The rows share one buffer, so
+    /// the loop has little to free.
+    fn add_to(
+        &mut self,
+        Batch { puts, holes }: &mut Batch,
+        buffer: &mut BytesMut,
+        batch_bytes: usize,
+    ) -> Result<usize> {
+        let mut bytes = 0;
+        buffer.reserve(batch_bytes);
         let mut copy = |part: &[u8]| {
             buffer.extend_from_slice(part);
             buffer.split().freeze()
@@ -163,7 +193,8 @@ impl Rows {
             }
             bytes += entry.key().len() + puts.last().filter(|_| !self.is_key_cut_short).map_or(1, |it| it.value.len());
         }
-        Ok(Some(Batch { puts, holes: std::mem::take(&mut self.holes) }).filter(|batch| *batch != Batch::default()))
+        holes.append(&mut self.holes);
+        Ok(bytes)
     }
 }
 

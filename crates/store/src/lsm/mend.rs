@@ -23,9 +23,6 @@ use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
-/// Of a peer's holes, in one mend. More are taken as fewer and wider ones, which the next mends narrow.
-const MAX_HOLES: usize = 64;
-
 /// Rows on their way into one part.
 pub struct Fetched {
     part: Part,
@@ -61,7 +58,7 @@ impl Fetched {
                 place -= 1;
             }
             shape.runs.insert(place, run);
-            shape.holes.close(&mended.without(&filled.holes[part as usize].coarsened(MAX_HOLES)));
+            shape.holes.close(&mended.without(&filled.holes[part as usize]));
             Ok(())
         })
     }

@@ -23,6 +23,7 @@ use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
 use leasehold_core::node::disk::{LogEnd, Store, StoreId};
 use leasehold_core::node::holes::{self, Batch, Batches, Holes, Scrub};
+use leasehold_core::range_set::RangeSet;
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{EXPIRES, Hole, NEWEST, Put, REPLACES, Rows, Space, StoreError, header};
 use leasehold_proto::{Slots, Timestamp};
@@ -347,8 +348,8 @@ impl Holes for TableStore {
         self.scheduler.reporter.check(scan())
     }
 
-    fn read_out(&mut self, range: Option<Hole>, batch_bytes: usize) -> Box<dyn Batches> {
-        let (reader, batches) = export::pair(range, batch_bytes);
+    fn read_out(&mut self, ranges: Option<RangeSet>, batch_bytes: usize) -> Box<dyn Batches> {
+        let (reader, batches) = export::pair(ranges, batch_bytes);
         self.flush(None);
         self.submit(Task::Export(reader));
         Box::new(batches)

@@ -73,8 +73,9 @@ fn a_mend_that_stops_anywhere_leaves_the_hole_or_the_rows() {
             assert!(mend.is_some() || scrub.is_hurried, "there is no hole: {scrub:?}");
             return mend.is_some();
         };
-        let (mend, batches) =
-            mend.get_or_insert_with(|| (store.begin_mend(hole.clone()), Some(peer.read_out(Some(hole), 999))));
+        let (mend, batches) = mend.get_or_insert_with(|| {
+            (store.begin_mend(hole.clone()), Some(peer.read_out(Some([hole].into_iter().collect()), 999)))
+        });
         match batches.as_mut().map(|batches| batches.next_batch()) {
             Some(std::task::Poll::Ready(Ok(Some(batch)))) => mend.add(batch),
             Some(std::task::Poll::Ready(Ok(None))) => (mend.commit(), *batches = None).0,

@@ -104,7 +104,7 @@ pub fn next_batch(batches: &mut dyn Batches) -> Option<Batch> {
 }
 
 pub fn read_out(store: &mut dyn Store, range: Option<Hole>) -> Vec<Batch> {
-    let mut batches = store.read_out(range, 4 << 10);
+    let mut batches = store.read_out(range.map(|range| [range].into_iter().collect()), 4 << 10);
     std::iter::from_fn(|| next_batch(&mut *batches)).collect()
 }
 

@@ -1,4 +1,4 @@
-//! Fetches one range from one peer, and puts it into the store.
+//! Fetches some ranges from one peer, and puts them into the store.
 //!
 //! Invariant: the rows are of an entry that this replica's own log has, durable and applied, and they lack no write that its
 //! store had when the fetch began.
@@ -6,16 +6,17 @@
 //! So the store's later writes, which stay on top, complete them. Nothing here stops the replica from applying or serving.
 //!
 //! A store that is too old to catch up lacks some writes. Our change log names their keys, if it goes back far enough, and
-//! those stay holes.
+//! those stay holes. If it does not, the rows are only looked at, to learn what that store has.
 
 use super::message::{Ask, Message, Piece};
+use super::peers::Choice;
 use crate::node::exec::{OVERLOAD_BYTES, State};
 use crate::node::holes::{Batch, Mend};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
 use crate::node::record::LogEnd;
 use crate::range_set::RangeSet;
-use crate::rows::{Hole, Part, StoreError};
+use crate::rows::{Hole, Part, Put, StoreError};
 use crate::shard::WriteMark;
 use crate::timing::MS;
 use leasehold_proto::{Key, NodeId};
@@ -24,19 +25,26 @@ use std::task::{Poll, ready};
 /// A request is repeated after this long, and then after twice as long each time.
 const RESEND: u64 = 100 * MS;
 
-/// A fetch ends after about so many pieces, so that a hole which a call has met can go next.
+/// A fetch ends after about so many pieces, or after this long if a call waits for that.
 const MAX_PIECES: u64 = 64;
+const HURRIED: u64 = 200 * MS;
 
 pub enum End {
-    /// The store has all of `range` that the peer could give. `is_cut` if that is less than was asked for.
+    /// The store has all of `ranges` that the peer could give. `is_cut` if they are less than was asked for, and `is_coarse`
+    /// if the peer can read some of what it `lacks`.
     Mended {
-        range: Hole,
+        ranges: RangeSet,
         lacks: RangeSet,
         is_cut: bool,
+        is_coarse: bool,
     },
-    /// The peer's store is old, and nothing shows that its rows are still current.
+    /// The peer's store is of the old entry `at`, and nothing shows that its `rows` are still current. It has no hole in
+    /// `readable`.
     Unproven {
-        has_rows: bool,
+        ranges: RangeSet,
+        rows: RangeSet,
+        readable: RangeSet,
+        at: LogEnd,
     },
     Failed,
 }
@@ -52,7 +60,14 @@ enum Stage {
 
 pub struct Fetch {
     pub from: NodeId,
-    pub ask: Ask,
+    /// When it began.
+    pub id: u64,
+    since: Option<u64>,
+    pub ranges: RangeSet,
+    span: Hole,
+    /// Whether the peer's holes may divide one of ours.
+    may_split: bool,
+    is_coarse: bool,
     mend: Box<dyn Mend>,
     /// The last entry that had written to our store when it began, and where the change log ended.
     written: u64,
@@ -66,19 +81,36 @@ pub struct Fetch {
     /// The holes that the peer has named, and the rows that have changed since an old store's time.
     lacks: Vec<Hole>,
     changed: RangeSet,
+    survey: Option<Survey>,
     cut: Option<Key>,
     ask_at: u64,
     progress_at: u64,
     patience: u64,
 }
 
+/// What an old store has, if none of it can be used.
+#[derive(Default)]
+struct Survey {
+    has_rows: bool,
+    /// They cover every row that still reads inside one of its holes.
+    rows_in_holes: Vec<Hole>,
+}
+
 impl Fetch {
-    /// It fails if the peer sends nothing for `patience`.
-    pub fn begin(now: u64, state: &mut State, from: NodeId, range: Hole, is_old: bool, patience: u64) -> Fetch {
+    pub fn begin(now: u64, state: &mut State, choice: Choice, may_split: bool) -> Fetch {
+        let Choice { from, ranges, is_old, patience } = choice;
+        let span = ranges.span().expect("there is something to fetch");
+        let mut mend = state.store.begin_mend(span.clone());
+        mend.add(Batch { puts: Vec::new(), holes: RangeSet::of(span.clone()).without(&ranges).to_vec() });
         Fetch {
             from,
-            mend: state.store.begin_mend(range.clone()),
-            ask: Ask { id: now, range, since: (!is_old).then_some(state.applied()) },
+            id: now,
+            since: (!is_old).then_some(state.applied()),
+            ranges,
+            span,
+            may_split,
+            is_coarse: false,
+            mend,
             written: state.written(),
             records: state.machine.shard().map_or(0, |shard| shard.change_records()),
             stage: Stage::Waiting(0),
@@ -87,6 +119,7 @@ impl Fetch {
             is_verified: is_old,
             lacks: Vec::new(),
             changed: RangeSet::default(),
+            survey: None,
             cut: None,
             ask_at: now,
             progress_at: now,
@@ -94,45 +127,64 @@ impl Fetch {
         }
     }
 
+    pub fn is_from_old_store(&self) -> bool {
+        self.since.is_none()
+    }
+
+    /// For how long the peer has owed it a piece.
+    pub fn silence(&self, now: u64) -> u64 {
+        if matches!(self.stage, Stage::Waiting(_)) { now - self.progress_at } else { 0 }
+    }
+
     pub fn hear_piece(&mut self, piece: Piece) {
-        if matches!(self.stage, Stage::Waiting(number) if (self.ask.id, number) == (piece.id, piece.number)) {
+        if matches!(self.stage, Stage::Waiting(number) if (self.id, number) == (piece.id, piece.number)) {
             self.arrived = Some(piece);
         }
     }
 
     pub fn hear_refusal(&mut self, id: u64) {
-        if id == self.ask.id && matches!(self.stage, Stage::Waiting(_)) {
+        if id == self.id && matches!(self.stage, Stage::Waiting(_)) {
             self.patience = 0;
         }
     }
 
-    pub fn poll(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State) -> Poll<Result<End, StoreError>> {
+    /// A call waits for `wanted`.
+    pub fn poll(
+        &mut self,
+        io: &mut Io,
+        raft: &mut Consensus,
+        state: &mut State,
+        wanted: Option<&(Part, Key)>,
+    ) -> Poll<Result<End, StoreError>> {
         if let Some(mut piece) = self.arrived.take() {
             let origin = (piece.reading, piece.at);
-            if *self.origin.get_or_insert(origin) != origin || Some(piece.at.index) < self.ask.since {
+            if *self.origin.get_or_insert(origin) != origin || Some(piece.at.index) < self.since {
                 return Poll::Ready(Ok(End::Failed));
             }
             match piece.mark.take() {
-                _ if self.ask.since.is_some() || piece.number > 0 => self.take(io.now, piece),
+                _ if self.since.is_some() || piece.number > 0 => self.take(io.now, piece, wanted),
                 // After a repair the entries of an earlier term may have been given up.
                 Some(mark) if piece.at.term >= raft.risked() => self.stage = Stage::Proving(piece, mark),
-                _ => return Poll::Ready(Ok(End::Unproven { has_rows: piece.batch.is_some() })),
+                _ => {
+                    self.survey = Some(Survey::default());
+                    self.take(io.now, piece, wanted);
+                }
             }
         }
-        if let Stage::Proving(piece, mark) = &mut self.stage {
+        if let Stage::Proving(_, mark) = &mut self.stage {
             io.poll_soon(raft.group);
             let Some(shard) = state.machine.shard().filter(|_| state.store.visible() >= self.written) else {
                 return Poll::Pending;
             };
-            let Some(changed) = ready!(shard.written_since(&*state.store, mark, self.records, &self.ask.range)?) else {
-                return Poll::Ready(Ok(End::Unproven { has_rows: piece.batch.is_some() }));
-            };
-            self.changed = changed;
-            if !self.changed.is_empty() {
-                self.add(Batch { puts: Vec::new(), holes: self.changed.to_vec() });
+            match ready!(shard.written_since(&*state.store, mark, self.records, &self.span)?) {
+                Some(changed) => {
+                    self.add(Batch { puts: Vec::new(), holes: changed.to_vec() });
+                    self.changed = changed;
+                }
+                None => self.survey = Some(Survey::default()),
             }
             if let Stage::Proving(piece, _) = std::mem::replace(&mut self.stage, Stage::Fetched) {
-                self.take(io.now, piece);
+                self.take(io.now, piece, wanted);
             }
         }
         let at = self.origin.map_or(LogEnd::default(), |(_, at)| at);
@@ -143,39 +195,54 @@ impl Fetch {
             Stage::Waiting(_) if io.now >= self.progress_at + self.patience => return Poll::Ready(Ok(End::Failed)),
             Stage::Waiting(number) if io.now >= self.ask_at => {
                 self.ask_at = io.now + RESEND.max(io.now - self.progress_at);
-                Message::Fetch(self.ask.clone(), number).send(raft, self.from);
+                let ranges = if number == 0 { self.ranges.to_vec() } else { Vec::new() };
+                let ask = Ask { id: self.id, start: io.start, ranges, since: self.since };
+                Message::Fetch(ask, number).send(raft, self.from);
             }
+            Stage::Fetched if self.survey.is_some() => return Poll::Ready(Ok(self.end(at))),
             Stage::Fetched if state.applied() < at.index || state.logged() < at.index => {}
             Stage::Fetched if !self.is_verified => return Poll::Ready(Ok(End::Failed)),
             Stage::Fetched => {
+                if !self.may_split {
+                    self.keep_holes_whole();
+                }
                 self.mend.commit();
                 self.stage = Stage::Committing;
                 io.poll_soon(raft.group);
             }
             Stage::Committing => {
                 io.poll_soon(raft.group);
-                return self.mend.poll().map_ok(|()| self.mended());
+                return self.mend.poll().map_ok(|()| self.end(at));
             }
             Stage::Waiting(_) | Stage::Proving(..) => {}
         }
         Poll::Pending
     }
 
-    fn take(&mut self, now: u64, Piece { number, batch, .. }: Piece) {
+    fn take(&mut self, now: u64, Piece { number, batch, .. }: Piece, wanted: Option<&(Part, Key)>) {
         (self.stage, self.ask_at, self.progress_at) = (Stage::Fetched, now, now);
-        let Some(mut batch) = batch else { return };
-        let part = self.ask.range.part;
+        let part = self.span.part;
+        // No store is kept for its verdicts.
+        let Some(mut batch) = batch.filter(|_| self.survey.is_none() || part != Part::Verdicts) else { return };
         // A verdict or a change record is written once.
         batch.puts.retain(|put| part == Part::Verdicts || self.changed.find(part, &put.key).is_none());
+        let holds_up_a_call = |next: &Key| {
+            let is_ahead = |(part, key): &(Part, Key)| key >= next && self.ranges.find(*part, key).is_some();
+            now >= self.id + HURRIED && !wanted.is_none_or(is_ahead)
+        };
         // Only at a key that no earlier piece has had.
         self.cut = match &batch.puts[..] {
-            [first, .., last] if number >= MAX_PIECES && first.key != last.key => Some(last.key.clone()),
+            [first, .., last] if first.key != last.key && (number >= MAX_PIECES || holds_up_a_call(&last.key)) => {
+                Some(last.key.clone())
+            }
             _ => None,
         };
         match &self.cut {
             Some(cut) => {
                 batch.puts.retain(|put| put.key != cut);
-                batch.holes.push(Hole { start: cut.clone(), ..self.ask.range.clone() });
+                let rest = Hole { start: cut.clone(), ..self.span.clone() };
+                self.ranges = self.ranges.without(&RangeSet::of(rest.clone()));
+                batch.holes.push(rest);
             }
             None => self.stage = Stage::Waiting(number + 1),
         }
@@ -184,12 +251,35 @@ impl Fetch {
 
     fn add(&mut self, batch: Batch) {
         self.lacks.extend_from_slice(&batch.holes);
-        self.mend.add(batch);
+        let Some(survey) = &mut self.survey else { return self.mend.add(batch) };
+        survey.has_rows |= !batch.puts.is_empty();
+        let lacks = RangeSet::from_iter(self.lacks.iter().cloned());
+        let of_row = |put: &Put| Hole::of_key(put.space, &put.key);
+        let inside = batch.puts.iter().filter(|put| lacks.find(self.span.part, &put.key).is_some());
+        survey.rows_in_holes.extend(RangeSet::from_iter(inside.map(of_row)).span());
+        // A hole that begins at the last key may come with the next piece.
+        survey.rows_in_holes.extend(batch.puts.last().map(of_row));
     }
 
-    fn mended(&mut self) -> End {
-        let range = Hole { end: self.cut.clone().unwrap_or(self.ask.range.end.clone()), ..self.ask.range.clone() };
-        let lacks = RangeSet::from_iter(self.lacks.drain(..)).within(&RangeSet::of(range.clone()));
-        End::Mended { range, lacks, is_cut: self.cut.is_some() }
+    fn lacks(&self) -> RangeSet {
+        RangeSet::from_iter(self.lacks.iter().cloned()).within(&self.ranges)
+    }
+
+    /// The rows between the peer's holes are stored all the same.
+    fn keep_holes_whole(&mut self) {
+        let lacks = self.lacks();
+        let holes = Vec::from_iter(self.ranges.iter().filter(|range| lacks.overlapping(range).count() > 1).cloned());
+        self.is_coarse = !holes.is_empty();
+        self.add(Batch { puts: Vec::new(), holes });
+    }
+
+    fn end(&mut self, at: LogEnd) -> End {
+        let (lacks, ranges) = (self.lacks(), std::mem::take(&mut self.ranges));
+        let Some(Survey { has_rows, rows_in_holes }) = self.survey.take() else {
+            return End::Mended { ranges, lacks, is_cut: self.cut.is_some(), is_coarse: self.is_coarse };
+        };
+        let readable = ranges.without(&lacks);
+        let rows = readable.iter().filter(|_| has_rows).cloned().chain(rows_in_holes).collect();
+        End::Unproven { ranges, rows, readable, at }
     }
 }

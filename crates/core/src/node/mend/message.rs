@@ -15,8 +15,8 @@ pub enum Message {
     /// Asks for a report, and keeps the sender's fetch alive.
     Probe {
         fetching: Option<u64>,
-        /// From a leader with holes whose log is too short for this peer: the entry before its first.
-        goal: Option<LogEnd>,
+        /// From a leader with holes whose log is too short for this peer.
+        goal: Option<Goal>,
     },
     Report(Report),
     /// Asks for the piece of this number.
@@ -42,11 +42,19 @@ impl Message {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Goal {
+    /// The entry before the leader's first.
+    pub base: LogEnd,
+    /// The other replicas. One that is behind may not know who has left or joined.
+    pub lenders: Vec<NodeId>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// `None` without a usable store.
     pub applied: Option<u64>,
-    /// Its log ends before its leader's begins.
+    /// Its log does not lead to where its leader's begins.
     pub is_behind: bool,
     pub prospect: Prospect,
     /// Changes when its store can read more than before.
@@ -66,9 +74,11 @@ pub enum Prospect {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ask {
-    /// Higher than that of the sender's earlier fetches.
+    /// Higher than that of the sender's earlier fetches since its `start`. A reboot sets its clock back.
     pub id: u64,
-    pub range: Hole,
+    pub start: u64,
+    /// Of one part. Only the request for the first piece has them.
+    pub ranges: Vec<Hole>,
     /// The rows must be of this entry or a later one. `None` for a store that is too old to get there.
     pub since: Option<u64>,
 }

@@ -28,12 +28,18 @@ use fetch::{End, Fetch};
 use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId};
 use message::{Prospect, Report};
 use old_log::{Borrower, Lender};
-use peers::{Choice, PROBE, Peers};
+use peers::{PROBE, Peers, QUIET};
 use source::Source;
 use std::task::Poll;
 
 /// So many ranges get a line of the log each, when many change at once.
 const LOGGED_AT_ONCE: usize = 8;
+
+/// A store with this many holes lets no fetch divide one. Each costs a line of the manifest, and an entry to give it up.
+const MANY_HOLES: usize = 256;
+
+/// The time between two looks at the holes, for each of them, in microseconds.
+const REST_PER_HOLE: u64 = 20;
 
 #[derive(Default)]
 pub(super) struct Mender {
@@ -46,6 +52,8 @@ pub(super) struct Mender {
     /// For its reports.
     edition: u64,
     lost: RangeSet,
+    /// Where an operator has given up the older copies, so that the shard gets a majority.
+    forgone: RangeSet,
     /// Where a call has last met damage.
     wanted: Option<(Part, Key)>,
     peers: Peers,
@@ -62,6 +70,7 @@ pub(super) struct Mender {
     releases: Option<Move>,
     /// Something may have changed since it last looked.
     is_due: bool,
+    look_at: u64,
     mended: u64,
 }
 
@@ -71,8 +80,8 @@ fn move_of(io: &Io, raft: &Consensus) -> Option<Move> {
 }
 
 impl Mender {
-    pub fn tick(&mut self) {
-        self.is_due = true;
+    pub fn tick(&mut self, now: u64) {
+        self.is_due |= now >= self.look_at;
     }
 
     /// A call waits for this key.
@@ -103,8 +112,8 @@ impl Mender {
                 self.source.hear_probe(io.now, from, fetching);
                 let (applied, edition) = (exec.execution().applied, self.edition);
                 let cleared = exec.opened().and_then(|state| self.cleared(raft, state));
-                Message::Report(Report { applied, is_behind: raft.is_behind(), prospect, edition, cleared })
-                    .send(raft, from);
+                let is_behind = raft.is_behind() || self.borrower.as_ref().is_some_and(|it| it.is_behind(raft));
+                Message::Report(Report { applied, is_behind, prospect, edition, cleared }).send(raft, from);
             }
             Message::Report(report) => {
                 self.peers.hear(io.now, raft, from, report);
@@ -151,7 +160,7 @@ impl Mender {
     fn advance(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State) -> Result<bool, StoreError> {
         self.source.poll(io, raft, state)?;
         if let Some(fetch) = &mut self.fetch
-            && let Poll::Ready(end) = fetch.poll(io, raft, state)
+            && let Poll::Ready(end) = fetch.poll(io, raft, state, self.wanted.as_ref())
         {
             self.fetch_ended(io, raft, state, end)?;
         }
@@ -168,8 +177,16 @@ impl Mender {
             }
             log(io, raft, &holes.without(&self.holes), "cannot be read here, so the other replicas are asked");
             self.peers.keep_within(&holes);
-            self.holes = holes;
+            (self.forgone, self.holes) = (self.forgone.within(&holes), holes);
         }
+        self.look_at = io.now + PROBE.min(REST_PER_HOLE * self.holes.len() as u64);
+        if self.holes.len() < MANY_HOLES {
+            self.peers.refine();
+        }
+        self.fetch.take_if(|it| {
+            it.silence(io.now) >= QUIET
+                && !self.peers.is_worth_waiting_for(io.now, it.from, it.is_from_old_store(), &it.ranges)
+        });
         if has_erased {
             self.peers.keep_within(&self.holes.without(&std::mem::take(&mut self.erased)));
         }
@@ -178,7 +195,7 @@ impl Mender {
             self.peers = Peers::default();
             false
         } else {
-            self.peers.probe(io, raft, self.fetch.as_ref().map(|fetch| fetch.ask.id), !self.holes.is_empty())
+            self.peers.probe(io, raft, self.fetch.as_ref().map(|fetch| fetch.id), !self.holes.is_empty())
         };
         self.watch_move(io, raft, state, under_way);
         self.begin_fetch(io, raft, state);
@@ -203,13 +220,15 @@ impl Mender {
             return;
         }
         let wanted = self.wanted.as_ref().map(|(part, key)| (*part, &key[..]));
-        let Some(Choice { from, mut range, is_old, patience }) = self.peers.choose(io.now, &self.holes, wanted) else {
-            return;
-        };
-        if let Some((_, key)) = wanted.filter(|&(part, key)| self.has_large_hole && range.contains(part, key)) {
-            range.start = Key::copy_from_slice(key);
+        let Some(mut choice) = self.peers.choose(io.now, &self.holes, wanted) else { return };
+        if let Some((part, key)) =
+            wanted.filter(|&(part, key)| self.has_large_hole && choice.ranges.find(part, key).is_some())
+        {
+            let before = Hole { part, start: Key::new(), end: Key::copy_from_slice(key) };
+            choice.ranges = choice.ranges.without(&RangeSet::of(before));
         }
-        (self.fetch, self.fetch_at) = (Some(Fetch::begin(io.now, state, from, range, is_old, patience)), io.now + 1);
+        let may_split = self.holes.len() < MANY_HOLES;
+        (self.fetch, self.fetch_at) = (Some(Fetch::begin(io.now, state, choice, may_split)), io.now + 1);
         io.wake_at(io.now, raft.group);
     }
 
@@ -221,14 +240,14 @@ impl Mender {
         end: Result<End, StoreError>,
     ) -> Result<(), StoreError> {
         self.is_due = true;
-        let Some(Fetch { from, ask, .. }) = self.fetch.take() else { return Ok(()) };
+        let Some(Fetch { from, .. }) = self.fetch.take() else { return Ok(()) };
         let Some(peer) = self.peers.get_mut(from) else { return Ok(()) };
         let is_done = match end {
-            Ok(End::Mended { range, lacks, is_cut }) => {
+            Ok(End::Mended { ranges, lacks, is_cut, is_coarse }) => {
+                let given = ranges.within(&self.holes).without(&lacks);
                 peer.lacks.add(&lacks);
-                peer.last_given = Some(range.clone());
-                self.has_large_hole = is_cut;
-                let given = RangeSet::of(range).within(&self.holes).without(&lacks);
+                peer.is_coarse |= is_coarse;
+                (peer.last_given, self.has_large_hole) = (ranges, is_cut);
                 let mended = given.without(&RangeSet::from_iter(state.store.holes()));
                 self.mended += mended.len() as u64;
                 for range in mended.iter().take(LOGGED_AT_ONCE) {
@@ -236,12 +255,11 @@ impl Mender {
                 }
                 given.is_empty() || !mended.is_empty()
             }
-            Ok(End::Unproven { has_rows }) => {
-                let range = RangeSet::of(ask.range.clone());
-                peer.lacks.add(&range);
-                if has_rows && ask.range.part != Part::Verdicts {
-                    peer.unproven.add(&range);
-                }
+            Ok(End::Unproven { ranges, rows, readable, at }) => {
+                peer.lacks.add(&ranges);
+                peer.unproven.add(&rows);
+                peer.readable.add(&readable);
+                peer.at = at;
                 true
             }
             Ok(End::Failed) => false,
@@ -279,15 +297,19 @@ impl Mender {
 
     fn cleared(&self, raft: &Consensus, state: &State) -> Option<Move> {
         let is_scrubbed = |_: &Move| !state.store.scrub().is_hurried && !raft.is_behind();
-        let is_needed = |id| self.needs_store_of(id, state) || self.may_fill_later(id);
+        let is_needed = |id| self.needs_store_of(id, state, &self.forgone) || self.may_fill_later(id);
         self.scrubs_for.filter(is_scrubbed).filter(|under_way| !is_needed(under_way.from))
     }
 
     /// For a leader: whether no snapshot may replace that follower's store yet. A shard with no majority does not wait for a
-    /// log that is away, since it has taken all that the old store has.
+    /// log that is away, since it has taken all that the old store has. Of two old copies of a row it keeps only the newer.
     pub fn keeps_store_of(&self, io: &Io, raft: &Consensus, id: NodeId, state: &State) -> bool {
-        let can_wait = || raft.has_majority(|it| it.id != id && it.is_live(io.now) && !raft.needs_snapshot(it));
-        self.needs_store_of(id, state) || self.may_fill_later(id) && can_wait()
+        if raft.has_majority(|it| it.id != id && it.is_live(io.now) && !raft.needs_snapshot(it)) {
+            return self.needs_store_of(id, state, &self.forgone) || self.may_fill_later(id);
+        }
+        let mut spare = self.peers.superseded(io.now, id);
+        spare.add(&self.forgone);
+        self.needs_store_of(id, state, &spare)
     }
 
     fn may_fill_later(&self, id: NodeId) -> bool {
@@ -295,8 +317,8 @@ impl Mender {
     }
 
     /// Whether that replica may have something that this one cannot read.
-    fn needs_store_of(&self, id: NodeId, state: &State) -> bool {
-        state.store.is_examining() || self.peers.needs(id, &RangeSet::from_iter(state.store.holes()))
+    fn needs_store_of(&self, id: NodeId, state: &State, spare: &RangeSet) -> bool {
+        state.store.is_examining() || self.peers.needs(id, &RangeSet::from_iter(state.store.holes()), spare)
     }
 }
 

@@ -7,7 +7,7 @@
 //! store may be the only one that can fill its holes. So a leader with holes tells such a replica where its log begins. The
 //! replica asks the others for what lies between, and is *stranded* only once each has refused.
 
-use super::message::{Message, Prospect};
+use super::message::{Goal, Message, Prospect};
 use super::peers::{AWAY, is_given_up};
 use crate::node::disk::Entry;
 use crate::node::io::Io;
@@ -20,23 +20,24 @@ pub struct Borrower {
     /// The leader's term, and the entry before its first.
     term: u64,
     goal: LogEnd,
+    others: Vec<NodeId>,
     refused: Vec<NodeId>,
     progress_at: u64,
 }
 
 impl Borrower {
     /// At each probe of its leader, which names `goal` while its log is too short.
-    pub fn hear_leader(this: &mut Option<Borrower>, io: &Io, raft: &mut Consensus, goal: Option<LogEnd>) {
-        this.take_if(|it| (it.term, Some(it.goal)) != (raft.term(), goal));
-        let Some(goal) = goal else { return };
-        let it = this.get_or_insert(Borrower { term: raft.term(), goal, refused: Vec::new(), progress_at: io.now });
-        it.lenders(io, raft).into_iter().for_each(|id| it.ask(raft, id));
+    pub fn hear_leader(this: &mut Option<Borrower>, io: &Io, raft: &mut Consensus, goal: Option<Goal>) {
+        let Some(Goal { base: goal, lenders }) = goal else { return *this = None };
+        let (term, (others, refused)) = (raft.term(), Default::default());
+        this.take_if(|it| (it.term, it.goal) != (term, goal));
+        let it = this.get_or_insert(Borrower { term, goal, others, refused, progress_at: io.now });
+        it.others = lenders;
+        it.lenders(io).into_iter().for_each(|id| it.ask(raft, id));
     }
 
-    fn lenders(&self, io: &Io, raft: &Consensus) -> Vec<NodeId> {
-        let mut others = raft.others(io);
-        others.retain(|&id| Some(id) != raft.leader() && !self.refused.contains(&id) && !is_given_up(io, id));
-        others
+    fn lenders(&self, io: &Io) -> Vec<NodeId> {
+        self.others.iter().copied().filter(|id| !self.refused.contains(id) && !is_given_up(io, *id)).collect()
     }
 
     fn ask(&self, raft: &mut Consensus, id: NodeId) {
@@ -55,7 +56,7 @@ impl Borrower {
             return;
         }
         let Some((prev, entries)) = loan else {
-            if self.lenders(io, raft) == [from] {
+            if self.lenders(io) == [from] {
                 io.tell(raft.group, format!("no replica has the log that it lacks before entry {}", goal.index + 1));
             }
             return self.refused.push(from);
@@ -68,9 +69,13 @@ impl Borrower {
         }
     }
 
+    pub fn is_behind(&self, raft: &Consensus) -> bool {
+        self.term == raft.term() && !raft.reaches(self.goal)
+    }
+
     pub fn prospect(&self, io: &Io, raft: &Consensus) -> Prospect {
-        match self.lenders(io, raft).first() {
-            _ if self.term != raft.term() || raft.reaches(self.goal) => Prospect::Open,
+        match self.lenders(io).first() {
+            _ if !self.is_behind(raft) => Prospect::Open,
             None => Prospect::Stranded,
             Some(&id) if io.now >= self.progress_at + AWAY => Prospect::Awaits(id),
             Some(_) => Prospect::Open,

@@ -27,25 +27,49 @@ impl Node {
     pub(in crate::node) fn damage_command(&mut self, group: GroupId, from: ReplyTo, command: Command) {
         let not_leader = Response::NotLeader { leader: self.leader_of(group), epoch: self.io.map.epoch };
         let response = match (command, self.wake(group)) {
+            (Command::GiveUp(range), Some((Replica { mender, raft, .. }, io))) if lacks_majority(io, raft) => {
+                mender.forgo_older_copies(io, &range).map_or_else(Response::Invalid, |()| not_leader)
+            }
             (Command::GiveUp(range), Some((Replica { mender, raft, exec, .. }, io))) if exec.is_serving() => {
                 let Some(response) = mender.give_up(io, raft, exec, from, range) else { return };
                 response
             }
             (Command::GiveUp(_), _) => not_leader,
-            (_, replica) => match replica.and_then(|(replica, io)| Some((replica.exec.state()?, io))) {
-                Some((state, io)) => {
-                    io.disk.scrub_log();
-                    state.store.scrub_now();
-                    Response::Done
-                }
-                None => Response::Invalid("this node has no store of that shard".into()),
-            },
+            (_, Some((Replica { mender, exec, .. }, io))) if exec.opened().is_some() => {
+                io.disk.scrub_log();
+                exec.state().into_iter().for_each(|state| state.store.scrub_now());
+                mender.peers.ask_again();
+                Response::Done
+            }
+            _ => Response::Invalid("this node has no store of that shard".into()),
         };
         self.io.reply(from, group, (0, 0), response);
     }
 }
 
+/// Whether it leads, and can commit nothing until it has replaced some follower's store.
+fn lacks_majority(io: &Io, raft: &Consensus) -> bool {
+    raft.is_leader() && !raft.has_majority(|it| it.is_live(io.now) && !raft.needs_snapshot(it))
+}
+
+fn named(asked: &DamagedRange, holes: &RangeSet) -> RangeSet {
+    let clip = |hole: &Hole| Hole {
+        part: hole.part,
+        start: (&hole.start).max(&asked.start).clone(),
+        end: asked.end.as_ref().map_or(&hole.end, |end| end.min(&hole.end)).clone(),
+    };
+    holes.iter().filter(|hole| DamagedRange::from(*hole).contents == asked.contents).map(clip).collect()
+}
+
 impl Mender {
+    /// The first step for a shard that has no majority to log the erasure. The operator asks again once it serves.
+    fn forgo_older_copies(&mut self, io: &Io, asked: &DamagedRange) -> Result<(), String> {
+        let lost = named(asked, &self.lost);
+        self.wait_for_peer(io, &lost).map_or(Ok(()), Err)?;
+        self.forgone.add(&lost);
+        Ok(())
+    }
+
     /// Erases the first lost range in `asked`, or as much of it as one log entry can put back what still reads of. The shard
     /// answers once that has committed.
     fn give_up(
@@ -56,18 +80,10 @@ impl Mender {
         from: ReplyTo,
         asked: DamagedRange,
     ) -> Option<Response> {
-        let named = |holes: &RangeSet| -> RangeSet {
-            let clip = |hole: &Hole| Hole {
-                part: hole.part,
-                start: (&hole.start).max(&asked.start).clone(),
-                end: asked.end.as_ref().map_or(&hole.end, |end| end.min(&hole.end)).clone(),
-            };
-            holes.iter().filter(|hole| DamagedRange::from(*hole).contents == asked.contents).map(clip).collect()
-        };
         let Some(mut range) =
-            named(&self.lost.without(&self.erased)).first().filter(|_| !self.peers.have_gained()).cloned()
+            named(&asked, &self.lost.without(&self.erased)).first().filter(|_| !self.peers.have_gained()).cloned()
         else {
-            let is_whole = named(&self.holes.without(&self.erased)).is_empty();
+            let is_whole = named(&asked, &self.holes.without(&self.erased)).is_empty();
             return Some(if is_whole { Response::Done } else { Response::Invalid("it is being mended".into()) });
         };
         if let Some(why) = self.wait_for_peer(io, &RangeSet::of(range.clone())) {
@@ -113,15 +129,20 @@ impl Mender {
     }
 
     /// It names no key, since anybody may ask.
-    pub fn in_words(&self, io: &Io) -> Option<String> {
+    pub fn in_words(&self, io: &Io, raft: &Consensus) -> Option<String> {
         if self.lost.is_empty() {
             return (!self.holes.is_empty())
                 .then(|| "it is mending a part of its store from the other replicas".into());
         }
+        let meanwhile = if lacks_majority(io, raft) {
+            ". The shard has no majority meanwhile, so it waits for an operator"
+        } else {
+            ""
+        };
         let older = |id| {
             format!(
                 "node {id} has older copies of those rows, so it keeps its store and cannot catch up or leave until they \
-                 are given up"
+                 are given up{meanwhile}"
             )
         };
         let more = self.wait_for_peer(io, &self.lost).or(self.peers.with_older_rows(&self.lost).map(older));

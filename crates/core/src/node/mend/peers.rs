@@ -4,9 +4,10 @@
 //!
 //! It knows anything only while it probes them: while it has holes, or leads a move.
 
-use super::message::{Message, Prospect, Report};
+use super::message::{Goal, Message, Prospect, Report};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
+use crate::node::record::LogEnd;
 use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part};
 use crate::timing::MS;
@@ -17,6 +18,14 @@ pub const PROBE: u64 = 200 * MS;
 
 /// A peer that has not reported for this long is away, and no call waits for it.
 pub const AWAY: u64 = 3_000 * MS;
+
+/// One that has been silent for this long is asked only if no other can help.
+pub const QUIET: u64 = 2 * PROBE;
+
+/// Of the keys that one request names.
+const ASK_BYTES: usize = 32 << 10;
+
+const MANY_LEFTOVERS: usize = 16;
 
 /// How long a fetch waits for a piece. It doubles with each failure, so that a slow peer gets its chance.
 const PATIENCE: u64 = 1_000 * MS;
@@ -34,12 +43,17 @@ pub struct Peer {
     pub lacks: RangeSet,
     /// The part of that in which its old store has rows.
     pub unproven: RangeSet,
+    /// The part in which that store has no hole, and its last entry.
+    pub readable: RangeSet,
+    pub at: LogEnd,
+    /// It could narrow some of our holes, if we had fewer.
+    pub is_coarse: bool,
     /// It may have mended something since. It is asked again once nothing else is left to fetch.
     has_gained: bool,
     checked_at: u64,
     rechecks: u32,
-    /// The range of its last fetch.
-    pub last_given: Option<Hole>,
+    /// The ranges of its last fetch.
+    pub last_given: RangeSet,
     /// In a row.
     pub failures: u32,
 }
@@ -47,6 +61,11 @@ pub struct Peer {
 impl Peer {
     fn is_away(&self, now: u64) -> bool {
         now >= self.heard_at + AWAY
+    }
+
+    /// The lower, the sooner it should give what it has.
+    fn standing(&self, now: u64) -> (bool, bool, u32) {
+        (self.is_old, now >= self.heard_at + QUIET, self.failures)
     }
 
     /// `None` unless it has a store that its leader's log cannot bring up to date.
@@ -60,7 +79,7 @@ impl Peer {
     }
 
     fn forget(&mut self) {
-        (self.lacks, self.unproven, self.has_gained) = Default::default();
+        (self.lacks, self.unproven, self.readable, self.is_coarse, self.has_gained) = Default::default();
     }
 
     /// Those of `holes` in which it may have more than we do.
@@ -74,8 +93,10 @@ impl Peer {
 
 pub struct Choice {
     pub from: NodeId,
-    pub range: Hole,
+    /// Of one part.
+    pub ranges: RangeSet,
     pub is_old: bool,
+    /// The fetch fails if the peer sends nothing for this long.
     pub patience: u64,
 }
 
@@ -103,12 +124,14 @@ impl Peers {
         self.probe_at = io.now + PROBE;
         let others = raft.others(io);
         self.peers.retain(|id, _| others.contains(id));
-        for id in others {
+        for &id in &others {
             let peer = self.peers.entry(id).or_insert_with(|| Peer { heard_at: io.now, ..Peer::default() });
             if io.health.vitals.is_waking(io.now) {
                 peer.heard_at = io.now;
             }
-            let goal = (has_holes && needs_snapshot(raft, id)).then(|| raft.log().base());
+            let lenders = others.iter().copied().filter(|&other| other != id);
+            let goal = (has_holes && needs_snapshot(raft, id))
+                .then(|| Goal { base: raft.log().base(), lenders: lenders.collect() });
             Message::Probe { fetching, goal }.send(raft, id);
         }
         true
@@ -135,9 +158,27 @@ impl Peers {
 
     /// What they lack elsewhere may have changed by the time that it matters again.
     pub fn keep_within(&mut self, holes: &RangeSet) {
-        for Peer { lacks, unproven, .. } in self.peers.values_mut() {
-            (*lacks, *unproven) = (lacks.within(holes), unproven.within(holes));
+        for Peer { lacks, unproven, readable, .. } in self.peers.values_mut() {
+            [lacks, unproven, readable].into_iter().for_each(|ranges| *ranges = ranges.within(holes));
         }
+    }
+
+    /// Any of them may read now what it could not.
+    pub fn ask_again(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.has_gained |= !peer.lacks.is_empty());
+    }
+
+    /// There is room for more holes again.
+    pub fn refine(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.has_gained |= peer.is_coarse);
+    }
+
+    /// Whether a fetch that this peer has not answered for a while should go on waiting for it.
+    pub fn is_worth_waiting_for(&self, now: u64, id: NodeId, was_old: bool, ranges: &RangeSet) -> bool {
+        let Some(peer) = self.peers.get(&id) else { return false };
+        let can_help = |it: &Peer| !it.is_away(now) && it.report.is_some() && it.may_cover(ranges) == *ranges;
+        let is_better = |other: &Peer| other.standing(now) < peer.standing(now) && can_help(other);
+        peer.is_old == was_old && !peer.is_away(now) && !self.peers.values().any(is_better)
     }
 
     /// What to fetch next. The hole of `wanted` goes first, and an old store last.
@@ -151,23 +192,33 @@ impl Peers {
     fn best(&self, now: u64, holes: &RangeSet, wanted: Option<(Part, &[u8])>) -> Option<Choice> {
         let ranked = self.peers.iter().filter(|(_, peer)| !peer.is_away(now)).filter_map(|(&from, peer)| {
             let (applied, useful) = (peer.report?.applied?, peer.may_cover(holes));
-            let urgent = wanted.and_then(|(part, key)| useful.find(part, key));
+            let urgent = wanted.filter(|&(part, key)| useful.find(part, key).is_some());
             let leftovers = self.leftovers(from, &useful).filter(|_| !peer.is_old && peer.failures == 0);
-            let rank = (peer.is_old, urgent.is_none(), peer.failures, leftovers.is_none(), u64::MAX - applied);
-            let (range, patience) =
-                (urgent.or(leftovers.as_ref()).or(useful.first())?.clone(), PATIENCE << peer.failures.min(6));
-            Some((rank, Choice { from, range, is_old: peer.is_old, patience }))
+            let (is_old, is_quiet, failures) = peer.standing(now);
+            let rank = (is_old, is_quiet, urgent.is_none(), failures, leftovers.is_none(), u64::MAX - applied);
+            let next = urgent.map_or(&useful[..], |(part, key)| useful.after(part, key));
+            let (first, mut bytes) = (next.first()?, 0);
+            let fits = |range: &&Hole| {
+                bytes += range.start.len() + range.end.len();
+                range.part == first.part && bytes <= ASK_BYTES
+            };
+            let ranges = match leftovers.filter(|span| urgent.is_none_or(|(part, key)| span.contains(part, key))) {
+                Some(span) => RangeSet::of(span),
+                // The change log vouches for an old store hole by hole.
+                None if is_old => RangeSet::of(first.clone()),
+                None => next.iter().take_while(fits).chain([first]).cloned().collect(),
+            };
+            Some((rank, Choice { from, ranges, is_old, patience: PATIENCE << failures.min(6) }))
         });
         ranked.min_by_key(|(rank, _)| *rank).map(|(_, choice)| choice)
     }
 
-    /// One range for all the `useful` holes that another peer's last fetch has left, since each mend costs a flush at the peer.
+    /// One range for all the `useful` holes into which another peer's last fetch has divided one, however many they are.
     fn leftovers(&self, id: NodeId, useful: &RangeSet) -> Option<Hole> {
         let others = self.peers.iter().filter(|&(&other, _)| other != id);
-        others.filter_map(|(_, peer)| peer.last_given.clone()).find_map(|given| {
-            let left = RangeSet::of(given).within(useful);
-            Some(Hole { end: left.last()?.end.clone(), ..left.first()?.clone() })
-        })
+        let given = others.flat_map(|(_, peer)| peer.last_given.iter());
+        let (count, given) = given.map(|given| (useful.overlapping(given).count(), given)).max()?;
+        RangeSet::of(given.clone()).within(useful).span().filter(|_| count >= MANY_LEFTOVERS)
     }
 
     /// Those of `holes` that no peer which answers can mend.
@@ -208,12 +259,19 @@ impl Peers {
         self.peers.iter().find(|(_, peer)| !holes.within(&peer.unproven).is_empty()).map(|(&id, _)| id)
     }
 
-    /// Whether that peer's store may have something in `holes` that ours has not.
-    pub fn needs(&self, id: NodeId, holes: &RangeSet) -> bool {
-        let has_more = |peer: &Peer| {
-            peer.has_gained || !peer.may_cover(holes).is_empty() || !holes.within(&peer.unproven).is_empty()
-        };
+    /// Whether that peer's store may have something in `holes` that ours has not. Its older rows in `spare` do not count.
+    pub fn needs(&self, id: NodeId, holes: &RangeSet, spare: &RangeSet) -> bool {
+        let has_older_rows = |peer: &Peer| !holes.within(&peer.unproven).without(spare).is_empty();
+        let has_more = |peer: &Peer| peer.has_gained || !peer.may_cover(holes).is_empty() || has_older_rows(peer);
         !holes.is_empty() && self.peers.get(&id).is_none_or(has_more)
+    }
+
+    /// Where an old store that is newer than that peer's reads whole.
+    pub fn superseded(&self, now: u64, id: NodeId) -> RangeSet {
+        let own = (self.peers.get(&id).map(|peer| peer.at), id);
+        let stores = self.peers.iter().filter(|(_, peer)| peer.prospect().is_some() && !peer.is_away(now));
+        let newer = stores.filter(|&(&other, peer)| (Some(peer.at), other) > own);
+        newer.flat_map(|(_, peer)| peer.readable.iter().cloned()).collect()
     }
 
     pub fn may_return(&self, id: NodeId) -> bool {

@@ -1,4 +1,4 @@
-//! Gives a range of this replica's rows to a peer that has a hole there.
+//! Gives ranges of this replica's rows to a peer that has holes there.
 //!
 //! Invariant: the pieces hold every write up to one applied entry, and no later one.
 //!
@@ -11,6 +11,7 @@ use crate::node::holes::Batches;
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
 use crate::node::transport::encoded_size;
+use crate::range_set::RangeSet;
 use crate::rows::StoreError;
 use crate::timing::MS;
 use leasehold_proto::NodeId;
@@ -52,12 +53,13 @@ impl Source {
     }
 
     pub fn hear_fetch(&mut self, now: u64, raft: &mut Consensus, from: NodeId, ask: Ask, number: u64) {
-        match self.0.get_mut(&from) {
+        let is_valid = ask.ranges.iter().all(|range| range.start < range.end && range.part == ask.ranges[0].part);
+        match self.0.get_mut(&from).filter(|giving| giving.ask.start == ask.start) {
             Some(giving) if giving.ask.id == ask.id => {
                 (giving.heard_at, giving.asked) = (now, giving.asked.max(Some(number)));
             }
             Some(giving) if giving.ask.id > ask.id => {}
-            _ if number == 0 && ask.range.start < ask.range.end => {
+            _ if number == 0 && is_valid && !ask.ranges.is_empty() => {
                 self.0.insert(from, Giving { ask, heard_at: now, asked: Some(0), reading: None, send_at: now });
             }
             _ => Message::Refused(ask.id).send(raft, from),
@@ -72,15 +74,17 @@ impl Source {
 
 impl Giving {
     fn poll(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State, to: NodeId) -> Result<(), StoreError> {
-        let (Ask { id, range, since }, Some(number)) = (&self.ask, self.asked) else { return Ok(()) };
+        let (Ask { id, ranges, since, .. }, Some(number)) = (&self.ask, self.asked) else { return Ok(()) };
         let reading = match &mut self.reading {
             Some(reading) => reading,
             None if !state.has_replayed() || Some(state.applied()) < *since => return Ok(()),
             None => {
-                let mark = state.machine.shard().filter(|_| since.is_none()).and_then(|shard| shard.write_mark(range));
+                let ranges = RangeSet::from_iter(ranges.iter().cloned());
+                let shard = state.machine.shard().filter(|_| since.is_none());
+                let mark = shard.and_then(|shard| shard.write_mark(&ranges.span()?));
                 let (at, reading) = (state.applied_entry(raft), io.rng.random());
                 let piece = Piece { id: *id, reading, number: 0, at, mark, batch: None };
-                let batches = state.store.read_out(Some(range.clone()), io.tuning.snapshot_chunk_bytes);
+                let batches = state.store.read_out(Some(ranges), io.tuning.snapshot_chunk_bytes);
                 self.reading.insert(Reading { batches, count: 0, piece })
             }
         };

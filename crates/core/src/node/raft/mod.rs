@@ -359,9 +359,12 @@ impl Consensus {
         self.stable.changed = true;
     }
 
-    /// Whether its own store and log already take it to `at`.
+    /// Whether its own store and log already take it to `at`. A commit of that index may be one that a repair has given up.
     pub fn reaches(&self, at: LogEnd) -> bool {
-        self.execution.applied.is_some() && (at.index <= self.committed() || self.log().at(at.index) == Some(at))
+        let base = self.log().base();
+        let has_trimmed = at.index < base.index && at.term <= base.term;
+        self.execution.applied.is_some()
+            && (has_trimmed || self.raft.raft_log.match_term(at.index, at.term) && at.term != 0)
     }
 
     /// Whether its leader can have committed `at`, with these members.
