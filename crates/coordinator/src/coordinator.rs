@@ -493,6 +493,9 @@ impl Coordinator {
         self.renew(now);
         let now = self.world.now();
         self.world.router.tick();
+        while let Some((node, refusal)) = self.world.router.next_refusal() {
+            self.reply(node, refusal);
+        }
         let due = Vec::from_iter(self.timers.range(..=(now, Handle(u64::MAX))).copied());
         for (at, handle) in due {
             match self.entries.get_mut(&handle).filter(|entry| now - at > STALL && entry.put_off_to != at) {

@@ -100,7 +100,7 @@ impl Rig {
             };
             tally.refused_by_shard += u32::from(response == Response::Overloaded);
             let is_local = matches!(response, Response::Leader { .. } | Response::Noted);
-            let ways = (!is_local).then(|| Ways::straight_to(leader));
+            let ways = (!is_local).then(|| Ways { shed: self.shed, ..Ways::straight_to(leader) });
             let reply =
                 Reply { id, group, term: 1, clock: 1 + self.now / MS, issued: Issued::default(), ways, response };
             self.coordinator.receive(self.now, node, Notice::Reply(reply));

@@ -20,6 +20,7 @@ mod pins;
 mod route;
 mod saved;
 pub mod shed;
+pub mod tolerance;
 mod txn;
 pub mod wire;
 

@@ -21,6 +21,8 @@ pub struct Ways {
     pub followers: [(NodeId, u8); 2],
     /// While the leader's link is full: the bytes of unanswered calls that each may have. One call always fits.
     pub window: Option<u32>,
+    /// What the leader would refuse, and need not be sent.
+    pub shed: crate::shed::Shed,
 }
 
 impl Ways {

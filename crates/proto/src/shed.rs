@@ -4,22 +4,26 @@
 //!
 //! A first lock asks several nodes at once. If each chose for itself, most transactions would be granted by one and
 //! refused by another, and the nodes would spend their time on locks that are rolled back. A coordinator draws the same
-//! priorities, so each refusal tells it which others it need not send.
+//! priorities, so a leader's share tells it which it need not send.
 
 use crate::{Get, Lock, Request, Scan, Timestamp, TxnId};
+use serde::{Deserialize, Serialize};
 
 /// A transaction's place among all others. The lowest are refused first.
 #[derive(Clone, Copy, Debug)]
-pub struct Priority(u16);
+pub struct Priority {
+    place: u16,
+    is_read: bool,
+}
 
 impl Priority {
     pub fn of(txn: TxnId) -> Priority {
-        Priority::draw(txn.coordinator.wrapping_add(txn.number))
+        Priority { place: draw(txn.coordinator.wrapping_add(txn.number)), is_read: false }
     }
 
     /// For a read that belongs to no transaction yet.
     pub fn of_read(call: u64) -> Priority {
-        Priority::draw(call)
+        Priority { place: draw(call), is_read: true }
     }
 
     /// Only a first lock and a first read have one. Not a commit: that may be a repeat of one that has landed.
@@ -33,37 +37,64 @@ impl Priority {
         }
     }
 
-    /// Multiples of the golden ratio spread consecutive numbers evenly.
-    fn draw(number: u64) -> Priority {
-        let place = number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        Priority(((place * u64::from(Shed::ALL.0)) >> 32) as u16)
-    }
-
-    /// The smallest share that includes it.
-    pub fn refused_at(self) -> Shed {
-        Shed(self.0 + 1)
+    pub fn is_read(self) -> bool {
+        self.is_read
     }
 }
 
-/// The share that is refused.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Shed(u16);
+/// Multiples of the golden ratio spread consecutive numbers evenly.
+fn draw(number: u64) -> u16 {
+    let place = number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    ((place * u64::from(u16::MAX)) >> 32) as u16
+}
+
+/// Saturates outside 0 to 1.
+fn places(share: f64) -> u16 {
+    (share * f64::from(u16::MAX) + 0.5) as u16
+}
+
+/// The shares that are refused. That of reads is never the smaller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Serialize, Deserialize)]
+pub struct Shed {
+    reads: u16,
+    transactions: u16,
+}
 
 impl Shed {
-    pub const NONE: Shed = Shed(0);
-    pub const ALL: Shed = Shed(u16::MAX);
+    pub const NONE: Shed = Shed { reads: 0, transactions: 0 };
+    pub const ALL: Shed = Shed { reads: u16::MAX, transactions: u16::MAX };
 
-    /// Saturates outside 0 to 1.
+    /// Of both kinds.
     pub fn of(share: f64) -> Shed {
-        Shed((share * f64::from(Shed::ALL.0)).round() as u16)
+        Shed { reads: places(share), transactions: places(share) }
     }
 
-    pub fn share(self) -> f64 {
-        f64::from(self.0) / f64::from(Shed::ALL.0)
+    pub fn of_reads(share: f64) -> Shed {
+        Shed { reads: places(share), transactions: 0 }
+    }
+
+    fn each(self, other: Shed, combine: fn(u16, u16) -> u16) -> Shed {
+        Shed { reads: combine(self.reads, other.reads), transactions: combine(self.transactions, other.transactions) }
+    }
+
+    pub fn max(self, other: Shed) -> Shed {
+        self.each(other, u16::max)
+    }
+
+    pub fn min(self, other: Shed) -> Shed {
+        self.each(other, u16::min)
+    }
+
+    pub fn plus(self, share: f64) -> Shed {
+        self.each(Shed::of(share), u16::saturating_add)
+    }
+
+    pub fn minus(self, share: f64) -> Shed {
+        self.each(Shed::of(share), u16::saturating_sub)
     }
 
     pub fn refuses(self, priority: Priority) -> bool {
-        priority.0 < self.0
+        priority.place < if priority.is_read { self.reads } else { self.transactions }
     }
 }
 

@@ -5,7 +5,7 @@
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
-use leasehold_proto::shed::Priority;
+use leasehold_proto::shed::{Priority, Shed};
 use leasehold_proto::*;
 
 pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
@@ -19,16 +19,16 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
     }
     let at = |key: &Key| router.shed(map.shard_of(key));
     let shed = match op {
-        Op::Get(keys) => keys.iter().filter(|key| txn.known(key).is_none()).map(at).max(),
+        Op::Get(keys) => keys.iter().filter(|key| txn.known(key).is_none()).map(at).reduce(Shed::max),
         Op::Scan { start, end, .. } | Op::Page { start, end, .. } => match map.shard_of_range(start, end.as_deref()) {
             Some(shard) => Some(router.shed(shard)),
-            None => map.born().map(|shard| router.shed(shard)).max(),
+            None => map.born().map(|shard| router.shed(shard)).reduce(Shed::max),
         },
-        Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).max(),
-        Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).max(),
-        Op::LockFirst(offers) => offers.group(0).map(|(key, _)| at(key)).max(),
+        Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).reduce(Shed::max),
+        Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).reduce(Shed::max),
+        Op::LockFirst(offers) => offers.group(0).map(|(key, _)| at(key)).reduce(Shed::max),
         Op::Take { key, .. } => Some(at(key)),
-        Op::Token | Op::Commit { .. } => txn.written().map(at).max(),
+        Op::Token | Op::Commit { .. } => txn.written().map(at).reduce(Shed::max),
         Op::StartTs
         | Op::Unlock(_)
         | Op::Rollback

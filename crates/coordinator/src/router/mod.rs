@@ -102,8 +102,6 @@ pub(crate) struct Router {
     timestamp_checks: VecDeque<u64>,
     /// Which node is next, of those that are asked in turn.
     turn: usize,
-    /// Calls have lately waited long for some leader's window.
-    backed_up_until: Micros,
     /// It is above the map's only while that lacks a shard.
     heard_layout: Layout,
     /// What is to be carried to shards that the next map may list, with the node that asked.
@@ -138,7 +136,6 @@ impl Router {
             bystander: None,
             piggyback: Piggyback::default(),
             timestamp_checks: VecDeque::new(),
-            backed_up_until: 0,
             unrouted: Vec::new(),
             map_asked_at: 0,
             looked_at: 0,
@@ -349,6 +346,7 @@ impl Router {
         if now - due <= TICK || !std::mem::replace(&mut self.was_on_time, false) {
             self.was_on_time = now - due <= TICK;
             self.watch_backlogs();
+            self.watch_windows();
             self.watch_routes();
         }
         let is_moving = || self.routes.iter().any(|route| matches!(route.state, State::Moving { .. }));

@@ -40,7 +40,7 @@ impl Router {
             return None;
         }
         let (owner, target, repeated) = (call.owner, call.target, call.tries > 1);
-        let is_first = !std::mem::replace(&mut call.answered, true) && !repeated && call.room.is_none();
+        let is_first = !std::mem::replace(&mut call.answered, true) && call.tries == 1 && call.room.is_none();
         let (now, route) = (self.now, self.route_to(target));
         route.window.leave(reply.id);
         if is_first {

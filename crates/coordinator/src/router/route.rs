@@ -12,7 +12,7 @@
 use super::budget::Budget;
 use super::map::AT_A_TIME;
 use super::window::Window;
-use super::{OWN_ID, OpenCall, Router, TICK, Target};
+use super::{OWN_ID, OpenCall, Router, Target};
 use crate::{MS, Micros};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -235,12 +235,7 @@ impl Router {
     pub(super) fn watch(&mut self, target: Target, owed: Owed) {
         let now = self.now;
         let route = self.route_to(target);
-        let is_backed_up = route.window.tick(now);
         let (patience, waited) = (route.patience(), now - route.asked_at);
-        if is_backed_up {
-            self.backed_up_until = now + 2 * TICK;
-        }
-        let route = self.route_to(target);
         match (route.state, route.rival) {
             (State::Moving { to, .. }, _) if waited >= patience => self.take(target, to),
             (State::Moving { .. }, _) => {}

@@ -102,7 +102,12 @@ impl Rig {
             _ if node != self.leader && !relay => Some(Response::NotLeader { leader, epoch }),
             _ if !reaches => None,
             (_, request) => {
-                ways = Some(Ways { leader: self.leader, followers: self.followers, window: self.window });
+                ways = Some(Ways {
+                    leader: self.leader,
+                    followers: self.followers,
+                    window: self.window,
+                    ..Ways::default()
+                });
                 match (request, &mut self.parked) {
                     (Request::Check { mut calls }, parked) => {
                         calls.retain(|id| !parked.iter().flatten().any(|other| other == id));
@@ -280,10 +285,10 @@ fn calls_past_the_window_wait_here_in_order_and_new_transactions_are_refused_whi
     let mut rig = Rig::with_calls(1);
     rig.window = Some(2 * CALL_BYTES + 100);
     rig.run(1);
-    (1..=1_000).for_each(|bytes| _ = rig.open(get(bytes % 40)));
-    rig.run(100);
-    assert!(rig.sent.len() == 201 && rig.router.shed(SHARD) == shed::Shed::NONE);
-    rig.run(250);
+    (1..=5_100).for_each(|bytes| _ = rig.open(get(bytes % 40)));
+    rig.run(2_000);
+    assert!(rig.sent.len() == 4_001 && rig.router.shed(SHARD) == shed::Shed::NONE);
+    rig.run(400);
     assert_eq!(rig.router.shed(SHARD), shed::Shed::ALL);
     rig.window = None;
     let Some(Output::Send { node, call, .. }) = rig.router.outputs.pop_front() else { unreachable!() };

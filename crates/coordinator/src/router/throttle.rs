@@ -1,22 +1,23 @@
-//! The client throttle: learns what share of new transactions each shard has no room for.
+//! Refuses new work before it is sent.
 //!
-//! Invariant: nothing is refused here unless the shard has just refused a transaction with a higher priority, or its calls
-//! stand in a queue that has kept growing.
+//! Invariant: nothing is refused here unless the shard has just said that it would refuse it, or its calls stand in a queue
+//! that the shard cannot see: for its window, or in the network.
 //!
-//! A refusal costs a node a good part of what a grant does, so an overloaded one would spend itself on them. Each
-//! refusal shows that all lower priorities would be refused too. That knowledge fades, so a few are always sent to find out.
+//! A refusal costs a node a good part of what a grant does, so an overloaded one would spend itself on them. Each of its
+//! replies therefore says what it refuses. That word fades, and a few transactions are always sent to fetch the next.
 
 use super::backlog::{Backlog, SLOW, Unanswered};
 use super::{OpenCall, Router, Target};
 use crate::{MS, Micros};
 use leasehold_proto::shed::{Priority, Shed};
+use leasehold_proto::tolerance::Tolerance;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 
 /// How long a share of all takes to fade to none. Refusals must end within a second even if this clock is slow.
 const FADE: Micros = 600 * MS;
-/// One refusal adds no more than this to the share, so that a stray one costs little.
-const STEP: f64 = 0.125;
+/// The rest is left to the shard, which spares the first to wait for a held row.
+const MOST_OBEYED: f64 = 0.95;
 /// A coordinator in which fewer transactions than this wait for an answer is not what makes them slow.
 const CROWD: usize = 8;
 /// Answers are counted in periods of this length.
@@ -24,10 +25,19 @@ const PERIOD: Micros = 250 * MS;
 /// A backlog of this many periods' answers is worth throttling at once: if it grew for longer, calls would time out.
 const SWAMPED_PERIODS: usize = 12;
 
+#[derive(Default)]
+struct Gate {
+    /// What the shard's leader last said, and when.
+    told: (Shed, Micros),
+    /// For the calls that wait for its window.
+    window: Tolerance,
+}
+
 pub(super) struct Throttle {
-    /// For each shard, when the share learnt from its refusals will have faded to nothing.
-    clear_at: Vec<Micros>,
+    shards: Vec<Gate>,
     all_clear_at: Micros,
+    /// Calls that were refused while they waited for a window.
+    refused: Vec<u64>,
     /// Only of the nodes whose calls are slow, or have lately been.
     backlogs: FxHashMap<NodeId, Backlog>,
     /// The current period, and its answers so far.
@@ -48,7 +58,8 @@ pub(super) fn is_timed(target: Target, request: &Request) -> bool {
 impl Throttle {
     pub fn new(shards: usize) -> Throttle {
         Throttle {
-            clear_at: vec![0; shards],
+            shards: (0..shards).map(|_| Gate::default()).collect(),
+            refused: Vec::new(),
             all_clear_at: 0,
             backlogs: FxHashMap::default(),
             period: (0, 0),
@@ -57,15 +68,19 @@ impl Throttle {
     }
 
     pub fn grow(&mut self, shards: usize) {
-        self.clear_at.resize(shards, 0);
+        self.shards.resize_with(shards, Gate::default);
     }
 
     pub fn is_throttling(&self) -> bool {
-        self.backlogs.values().any(Backlog::is_throttling)
+        self.backlogs.values().any(Backlog::is_throttling) || self.shards.iter().any(|gate| gate.window.wait() > 0)
     }
 
-    fn learnt(&self, now: Micros, shard: GroupId) -> f64 {
-        self.clear_at[shard as usize].saturating_sub(now) as f64 / FADE as f64
+    pub fn hear(&mut self, now: Micros, shard: GroupId, shed: Shed) {
+        let Some(gate) = self.shards.get_mut(shard as usize) else { return };
+        gate.told = (shed, now);
+        if shed != Shed::NONE {
+            self.all_clear_at = now + FADE;
+        }
     }
 
     pub fn answered(&mut self, now: Micros, call: &mut OpenCall, reply: &Reply, leader: NodeId) {
@@ -76,42 +91,55 @@ impl Throttle {
         self.period.1 += 1;
         self.best_pace = self.best_pace.max(self.period.1);
         match reply.response {
-            Response::Overloaded => self.refused(now, reply, &call.request),
+            Response::Overloaded => {}
             // Its word that it stood in line was lost.
             Response::Granted(Granted { waited: true, .. }) => {}
             _ if now - since < SLOW && !self.backlogs.contains_key(&leader) => {}
             _ => self.backlogs.entry(leader).or_default().answered.add(now - since),
         }
     }
-
-    fn refused(&mut self, now: Micros, reply: &Reply, request: &Request) {
-        let priority = match request {
-            _ if reply.group == META => return,
-            Request::Lock(Lock { txn, .. }) | Request::Commit(Commit { txn, .. }) => Priority::of(txn.id),
-            Request::Get(Get { at: Timestamp::NONE, .. }) | Request::Scan(Scan { at: Timestamp::NONE, .. }) => {
-                Priority::of_read(reply.id)
-            }
-            _ => return,
-        };
-        let share = priority.refused_at().share().min(self.learnt(now, reply.group) + STEP);
-        let clear_at = &mut self.clear_at[reply.group as usize];
-        *clear_at = (*clear_at).max(now + (share * FADE as f64) as Micros);
-        self.all_clear_at = self.all_clear_at.max(*clear_at);
-    }
 }
 
 impl Router {
     pub fn admits_all(&self) -> bool {
-        self.now >= self.throttle.all_clear_at.max(self.backed_up_until) && self.throttle.backlogs.is_empty()
+        self.now >= self.throttle.all_clear_at && self.throttle.backlogs.is_empty()
     }
 
     /// The share of the new transactions for this shard that should not be sent.
     pub fn shed(&self, shard: GroupId) -> Shed {
-        if self.routes[shard as usize].window.is_backed_up(self.now) {
-            return Shed::ALL;
+        let Gate { told: (told, at), window } = &self.throttle.shards[shard as usize];
+        let told = told.min(Shed::of(MOST_OBEYED)).minus((self.now - at) as f64 / FADE as f64);
+        let route = &self.routes[shard as usize];
+        let window = if route.window.applies() { Shed::of(window.share()) } else { Shed::NONE };
+        let backlog = self.throttle.backlogs.get(&route.leader);
+        told.max(window).max(backlog.map_or(Shed::NONE, Backlog::shed))
+    }
+
+    /// New work is refused at the head of the queue too, as at a node, so that none waits much longer than is tolerated.
+    pub(super) fn watch_windows(&mut self) {
+        let (now, Throttle { shards, refused, all_clear_at, .. }) = (self.now, &mut self.throttle);
+        for (gate, route) in shards.iter_mut().zip(&self.routes) {
+            // While the leader is silent, calls wait for an election, and not for room.
+            let wait = route.window.waiting().next().map_or(0, |(_, since)| route.heard_at.saturating_sub(since));
+            gate.window.observe(now, wait);
+            let shed = Shed::of(gate.window.share());
+            if shed != Shed::NONE {
+                let priority = |id| Priority::of_call(id, &self.calls.get(&id).filter(|call| call.tries == 0)?.request);
+                let waiting = route.window.waiting().map(|(id, since)| (id, route.heard_at.saturating_sub(since)));
+                let overdue = waiting.take_while(|&(_, wait)| gate.window.is_exceeded_by(wait)).map(|(id, _)| id);
+                refused.extend(overdue.filter(|&id| priority(id).is_some_and(|priority| shed.refuses(priority))));
+                *all_clear_at = now + FADE;
+            }
         }
-        let backlog = self.throttle.backlogs.get(&self.routes[shard as usize].leader);
-        Shed::of(self.throttle.learnt(self.now, shard)).max(backlog.map_or(Shed::NONE, Backlog::shed))
+    }
+
+    /// The answer to a call that was refused here, and the node in whose name it is given.
+    pub fn next_refusal(&mut self) -> Option<(NodeId, Reply)> {
+        let calls = &self.calls;
+        let open = |id| Some((id, calls.get(&id).filter(|call| call.tries == 0)?.target.group()));
+        let (id, group) = std::iter::from_fn(|| self.throttle.refused.pop()).find_map(open)?;
+        let (issued, response, route) = (self.issued, Response::Overloaded, self.route(group));
+        Some((route.via, Reply { id, group, term: route.term, clock: 0, issued, ways: None, response }))
     }
 
     pub(super) fn watch_backlogs(&mut self) {

@@ -2,14 +2,9 @@
 //!
 //! Invariant: calls that wait for the window leave in the order they were made, and one call always fits.
 
-use crate::{MS, Micros};
+use crate::Micros;
 use leasehold_proto::CALL_BYTES;
 use std::collections::BTreeMap;
-
-/// New transactions are refused once a call has waited this long.
-const LONGEST_WAIT: Micros = 200 * MS;
-/// For this long after that, they are refused while any call waits: the commits of those admitted come a payment later.
-const WARY: Micros = 1_500 * MS;
 
 #[derive(Default)]
 pub(super) struct Window {
@@ -19,7 +14,6 @@ pub(super) struct Window {
     sent_bytes: u32,
     /// Each with its weight, and since when it waits.
     waiting: BTreeMap<u64, (u32, Micros)>,
-    wary_until: Micros,
 }
 
 impl Window {
@@ -59,15 +53,8 @@ impl Window {
         self.sent_bytes = self.sent.values().sum();
     }
 
-    /// Returns whether it may be backed up until the next tick.
-    pub fn tick(&mut self, now: Micros) -> bool {
-        if self.waiting.first_key_value().is_some_and(|(_, &(_, since))| now - since > LONGEST_WAIT) {
-            self.wary_until = now + WARY;
-        }
-        self.granted.is_some() && now < self.wary_until
-    }
-
-    pub fn is_backed_up(&self, now: Micros) -> bool {
-        self.granted.is_some() && now < self.wary_until && !self.waiting.is_empty()
+    /// The calls that wait, in order, each with since when.
+    pub fn waiting(&self) -> impl Iterator<Item = (u64, Micros)> {
+        self.waiting.iter().map(|(&call, &(_, since))| (call, since))
     }
 }

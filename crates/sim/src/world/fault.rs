@@ -131,7 +131,7 @@ impl World {
             Fault::StallLog(node) => self.server(node).stalls += 1,
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = true,
             Fault::Sick(node, sickness) => self.sicken(node, sickness),
-            Fault::Overload(node) => self.server(node).call_wait = crate::time::SECOND,
+            Fault::Overload(node) => self.server(node).call_wait = 2 * leasehold_proto::tolerance::BURST,
             Fault::Noise(noise) => self.net.noise = noise,
         }
     }

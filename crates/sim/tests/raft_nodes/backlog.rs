@@ -68,6 +68,6 @@ fn newcomers_that_are_to_be_refused_leave_their_line_quickly() {
     let mut cluster = with_held_seat();
     lag(&mut cluster, 100, 80);
     let (last, _) = rush(&mut cluster, 1);
-    lag(&mut cluster, 80, 1_000);
+    lag(&mut cluster, 80, 2 * tolerance::BURST / 1_000);
     assert_eq!(cluster.replies.get(&last), Some(&Response::Overloaded));
 }

@@ -1,6 +1,7 @@
 //! Work that stands in line for a leader's machine.
 
 use crate::machine::Caller;
+use crate::node::admission::excess;
 use crate::node::transport::encoded_size;
 use crate::node::transport::message::Work;
 use std::collections::VecDeque;
@@ -25,6 +26,11 @@ impl Queue {
 
     pub fn is_full(&self) -> bool {
         self.bytes >= MAX_BYTES
+    }
+
+    /// The share of new work that is refused so that it does not fill.
+    pub fn excess(&self) -> Option<f64> {
+        (self.bytes > MAX_BYTES / 2).then(|| excess(self.bytes, MAX_BYTES / 2))
     }
 
     /// For how long the first has waited.

@@ -6,6 +6,9 @@
 //!
 //! Once its reactor falls behind, new transactions and reads wait too, and all else passes them. So the queue of an
 //! overload delays no commit, no renewal and no handoff. A new leader's backlog is put in the same order.
+//!
+//! New reads have a line of their own. While the reactor is pressed, a round takes only a few of them for each transaction
+//! that begins. So a flood of reads fills its own line and is refused, while rounds stay short.
 
 use super::answers::Answers;
 use super::queue::Queue;
@@ -36,6 +39,12 @@ const QUEUED_IN_ROUND: usize = 32;
 /// So many refusals cost as much as a call that is served.
 const REFUSALS_FOR_ONE: usize = 16;
 
+/// While reads are rationed, a round takes one, and another for every so many transactions that have begun.
+const TRANSACTIONS_FOR_A_READ: usize = 3;
+
+/// Reads are rationed for no longer than this after a transaction has begun.
+const RATIONED_FOR: u64 = 100 * MS;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     /// Until the term's first entry, at this index, has been applied.
@@ -52,11 +61,33 @@ pub(super) struct Leader {
     /// What came while it was not serving.
     queued: Queue,
     newcomers: Queue,
+    readers: Queue,
+    /// The transactions that have begun and have yet to let a read in, and until when the last of them rations reads.
+    begun: usize,
+    rations_until: u64,
 }
 
 impl Leader {
     pub fn tick(&mut self) {
         self.tick_due = true;
+    }
+
+    fn lines(&mut self) -> [&mut Queue; 3] {
+        [&mut self.queued, &mut self.newcomers, &mut self.readers]
+    }
+
+    fn is_behind(&self, io: &Io) -> bool {
+        io.admission.is_behind() || !self.queued.is_empty() || !self.newcomers.is_empty()
+    }
+
+    fn rations_reads(&self, io: &Io) -> bool {
+        io.admission.is_pressed() && io.now < self.rations_until
+    }
+
+    fn reads_in_round(&mut self, io: &Io) -> usize {
+        let earned = (self.begun / TRANSACTIONS_FOR_A_READ).min(self.readers.len());
+        self.begun = (self.begun - earned * TRANSACTIONS_FOR_A_READ).min(QUEUED_IN_ROUND);
+        if self.rations_reads(io) { 1 + earned } else { QUEUED_IN_ROUND.max(earned) }
     }
 }
 
@@ -85,13 +116,17 @@ enum Rank {
     Urgent,
     Ordinary,
     Newcomer,
+    Reader,
 }
 
 fn rank(machine: &dyn Machine, work: &Work) -> Rank {
     match work {
         Work::Call(_, request, _) if is_heartbeat(work) || machine.is_part_of_handoff(request) => Rank::Urgent,
-        Work::Call(..) if newcomers_priority(work).is_some() => Rank::Newcomer,
-        Work::Call(..) => Rank::Ordinary,
+        Work::Call(..) => match newcomers_priority(work) {
+            Some(priority) if priority.is_read() => Rank::Reader,
+            Some(_) => Rank::Newcomer,
+            None => Rank::Ordinary,
+        },
         _ => Rank::Urgent,
     }
 }
@@ -136,7 +171,12 @@ impl Executor {
             (self.state.as_ref().map_or(0, State::backlog), OVERLOAD_BYTES),
             (self.leader.as_ref().map_or(0, |leader| leader.answers.count()), OVERLOAD_ANSWERS),
         ];
-        if io.refusing { Shed::ALL } else { io.admission.shed(backlogs) }
+        let shed = if io.refusing { Shed::ALL } else { io.admission.shed(backlogs) };
+        let Some(Leader { newcomers, readers, .. }) = &self.leader else { return shed };
+        [newcomers.excess().map(Shed::of), readers.excess().map(Shed::of_reads)]
+            .into_iter()
+            .flatten()
+            .fold(shed, Shed::max)
     }
 
     /// Runs `act` if the replica is serving. After an error it gives up its store.
@@ -182,9 +222,9 @@ impl Executor {
 
     pub fn take_office(&mut self, now: u64, first_entry: u64) {
         self.front.take_office(now);
-        let (phase, answers) = (Phase::Starting(first_entry), Answers::default());
-        self.leader =
-            Some(Leader { phase, tick_due: false, answers, queued: Queue::default(), newcomers: Queue::default() });
+        let (tick_due, answers, queued, newcomers, readers, begun, rations_until) = Default::default();
+        let phase = Phase::Starting(first_entry);
+        self.leader = Some(Leader { phase, tick_due, answers, queued, newcomers, readers, begun, rations_until });
     }
 
     /// Proposes what the machine has concluded, and keeps further work for the next leader.
@@ -199,7 +239,7 @@ impl Executor {
     pub fn leave_office(&mut self, io: &mut Io, raft: &Consensus) {
         self.serving().into_iter().for_each(|state| state.machine.follow());
         let Some(mut leader) = self.leader.take() else { return };
-        while let Some(work) = leader.queued.pop().or_else(|| leader.newcomers.pop()) {
+        while let Some(work) = leader.lines().into_iter().find_map(Queue::pop) {
             self.turn_away(io, raft, work);
         }
     }
@@ -218,12 +258,9 @@ impl Executor {
         match rank {
             Some(Rank::Urgent) => self.take_up(io, raft, work),
             Some(Rank::Ordinary) if leader.queued.is_empty() => self.take_up(io, raft, work),
-            Some(Rank::Newcomer) => {
-                leader.newcomers.push(io.now, work);
-                if leader.newcomers.is_full() {
-                    self.take_up_queued(io, raft, |leader| &mut leader.newcomers, 1);
-                }
-            }
+            // Neither overflows, since a full one has all of its kind refused.
+            Some(Rank::Newcomer) => leader.newcomers.push(io.now, work),
+            Some(Rank::Reader) => leader.readers.push(io.now, work),
             _ if leader.queued.is_full() => self.turn_away(io, raft, work),
             _ => {
                 leader.queued.push(io.now, work);
@@ -235,10 +272,17 @@ impl Executor {
 
     /// For a leader that serves. What is to be refused hears so at once.
     fn rank_now(&self, io: &Io, raft: &Consensus, work: &Work) -> Rank {
-        let has_line = |leader: &Leader| !leader.queued.is_empty() || !leader.newcomers.is_empty();
+        let is_reader = || newcomers_priority(work).is_some_and(Priority::is_read);
+        let may_wait = |leader: &Leader| {
+            leader.is_behind(io) || (leader.rations_reads(io) || !leader.readers.is_empty()) && is_reader()
+        };
         match &self.state {
-            Ok(state) if io.admission.is_behind() || self.leader.as_ref().is_some_and(has_line) => {
-                if is_refused(self.shed(io, raft), work) { Rank::Urgent } else { rank(&*state.machine, work) }
+            Ok(state) if self.leader.as_ref().is_some_and(may_wait) => {
+                if is_refused(self.shed(io, raft), work) {
+                    Rank::Urgent
+                } else {
+                    rank(&*state.machine, work)
+                }
             }
             _ => Rank::Urgent,
         }
@@ -257,6 +301,10 @@ impl Executor {
     }
 
     fn take_up(&mut self, io: &mut Io, raft: &mut Consensus, work: Work) {
+        if let Some(leader) = self.leader.as_mut().filter(|_| newcomers_priority(&work).is_some_and(|it| !it.is_read()))
+        {
+            (leader.begun, leader.rations_until) = (leader.begun + 1, io.now + RATIONED_FOR);
+        }
         match work {
             Work::Call(from, Request::Heartbeat(beat), _) => self.heartbeat(io, raft, from, beat),
             Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp, _) => {}
@@ -287,10 +335,7 @@ impl Executor {
 
     pub fn disconnected(&mut self, io: &mut Io, raft: &mut Consensus, caller: Caller) {
         self.front.disconnected(caller);
-        if let Some(leader) = &mut self.leader {
-            leader.queued.forget(caller);
-            leader.newcomers.forget(caller);
-        }
+        self.leader.iter_mut().flat_map(Leader::lines).for_each(|line| line.forget(caller));
         self.with_machine(io, raft, |machine, cx| machine.disconnected(cx, caller));
     }
 
@@ -303,10 +348,13 @@ impl Executor {
         self.start_serving(io, raft);
         self.front.serve(io, raft);
         self.take_up_queued(io, raft, |leader| &mut leader.queued, QUEUED_IN_ROUND);
-        if let Some(leader) = self.leader.as_ref().filter(|leader| leader.phase == Phase::Serving) {
-            io.admission.newcomers_waited(leader.newcomers.wait(io.now));
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.phase == Phase::Serving) {
+            io.admission.lines_waited(leader.newcomers.wait(io.now), leader.readers.wait(io.now));
+            let reads = leader.reads_in_round(io);
+            self.take_up_queued(io, raft, |leader| &mut leader.newcomers, QUEUED_IN_ROUND);
+            self.take_up_queued(io, raft, |leader| &mut leader.readers, reads);
+            self.front.refuses(io.now, self.shed(io, raft));
         }
-        self.take_up_queued(io, raft, |leader| &mut leader.newcomers, QUEUED_IN_ROUND);
         if self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.tick_due)) {
             self.with_machine(io, raft, |machine, cx| machine.tick(cx));
         }
@@ -340,9 +388,10 @@ impl Executor {
         raft.send_heartbeats();
         self.forward_heartbeats(io, raft);
         heartbeats.into_iter().for_each(|work| self.take_up(io, raft, work));
-        if let (Some(Leader { queued, newcomers, .. }), Ok(state)) = (&mut self.leader, &self.state)
+        if let (Some(Leader { queued, newcomers, readers, .. }), Ok(state)) = (&mut self.leader, &self.state)
             && queued.len() > QUEUED_IN_ROUND
         {
+            *readers = queued.sort_and_split(|work| rank(&*state.machine, work), Rank::Reader);
             *newcomers = queued.sort_and_split(|work| rank(&*state.machine, work), Rank::Newcomer);
         }
     }

@@ -16,6 +16,7 @@ use crate::node::raft::Consensus;
 use crate::node::reservations::Link;
 use crate::node::transport::message::Body;
 use crate::timing::{HEARTBEAT, MS};
+use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use open_calls::OpenCalls;
 use rand::Rng;
@@ -29,11 +30,17 @@ const PERIOD: u64 = 100 * MS;
 /// Coordinators are counted over this long.
 const CENSUS: u64 = 1_000 * MS;
 
+/// The share that coordinators are told rises by this much in a millisecond, and falls twice as fast. They hear of it late,
+/// so a share that followed each swing would leave the leader idle now and then.
+const SLEW: f64 = 0.002;
+
 #[derive(Default)]
 pub struct Front {
     spread: Spread,
     window: Window,
     open: OpenCalls,
+    /// What coordinators are told to refuse, and the millisecond in which that was set.
+    shed: (Shed, u64),
     next_period: u64,
     /// Those that have called since the last census, and how many that found.
     callers: FxHashSet<Caller>,
@@ -94,7 +101,13 @@ impl Front {
         }
         let ways = if self.spread.ways.leader == io.id { self.spread.ways } else { Ways::straight_to(io.id) };
         let window = self.window.of_each(self.coordinators());
-        io.reply_with(to, group, term_and_clock, Some(Ways { window, ..ways }), response);
+        io.reply_with(to, group, term_and_clock, Some(Ways { window, shed: self.shed.0, ..ways }), response);
+    }
+
+    /// The leader now refuses this much.
+    pub fn refuses(&mut self, now: u64, shed: Shed) {
+        let (told, step) = (self.shed.0, (now / MS - self.shed.1) as f64 * SLEW);
+        self.shed = (shed.min(told.plus(step)).max(told.minus(2.0 * step)), now / MS);
     }
 
     pub fn expect(&mut self, call: ReplyTo) {

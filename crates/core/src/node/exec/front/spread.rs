@@ -45,6 +45,8 @@ pub struct Spread {
     pub ways: Ways,
     followers: [Follower; 2],
     calm_periods: u32,
+    /// Lots that have fallen to the leader since it last had room.
+    orphaned: u8,
 }
 
 /// Whether the node's machine is meant to lead another shard. It then has a leader's packets already, however idle this
@@ -74,12 +76,14 @@ impl Spread {
         place.into_iter().for_each(|place| self.followers[place].report = Some((delay, round_trip, now)));
     }
 
-    /// Gives each of these followers a place. One that had a place keeps it, with its lots.
+    /// Gives each of these followers a place. One that had a place keeps it, with its lots. Those of one that has gone, as
+    /// a new leader's own, are the first follower's that is fit to gain any.
     pub fn seat(&mut self, leader: NodeId, followers: &[NodeId]) {
         self.ways.leader = leader;
         for place in 0..self.followers.len() {
             if !followers.contains(&self.ways.followers[place].0) {
                 let is_new = |node: &&NodeId| self.ways.followers.iter().all(|(other, _)| other != *node);
+                self.orphaned = self.orphaned.saturating_add(self.ways.followers[place].1);
                 self.ways.followers[place] = (followers.iter().find(is_new).copied().unwrap_or(0), 0);
                 self.followers[place] = Follower::default();
             }
@@ -92,6 +96,7 @@ impl Spread {
         let reports = self.followers.map(|follower| follower.report.filter(|&(.., at)| now < at + 3 * PERIOD));
         let quickest = reports.iter().flatten().map(|&(_, round_trip, _)| round_trip).min().unwrap_or(0);
         self.calm_periods = if delay < BUSY / 2 || !is_crowded { self.calm_periods + 1 } else { 0 };
+        self.orphaned = if self.calm_periods < CALM_PERIODS { self.orphaned } else { 0 };
         for (place, follower) in self.followers.iter_mut().enumerate() {
             let ((node, lots), (_, others)) = (self.ways.followers[place], self.ways.followers[1 - place]);
             let condition = condition(node);
@@ -103,9 +108,9 @@ impl Spread {
             self.ways.followers[place].1 = match theirs {
                 _ if condition == Condition::Away || now < follower.rests_until => 0,
                 Some(theirs) if theirs > BUSY.max(2 * delay) => lots.saturating_sub(step(theirs - delay)),
-                Some(theirs) if is_crowded && delay > BUSY.max(2 * theirs) => {
-                    lots.saturating_add(step(delay)).min(LOTS.saturating_sub(others))
-                }
+                Some(theirs) if is_crowded && delay > BUSY.max(2 * theirs) => lots
+                    .saturating_add(step(delay).max(std::mem::take(&mut self.orphaned)))
+                    .min(LOTS.saturating_sub(others)),
                 _ if self.calm_periods > 0 && self.calm_periods.is_multiple_of(CALM_PERIODS) => lots.saturating_sub(1),
                 _ => lots,
             };
@@ -173,8 +178,11 @@ mod tests {
     #[test]
     fn a_new_leader_leaves_the_other_followers_coordinators_where_they_are() {
         let mut spread =
-            Spread { ways: Ways { leader: 1, followers: [(2, 40), (3, 50)], window: None }, ..Spread::default() };
+            Spread { ways: Ways { leader: 1, followers: [(2, 40), (3, 50)], ..Ways::default() }, ..Spread::default() };
         spread.seat(2, &[1, 3]);
-        assert_eq!(spread.ways, Ways { leader: 2, followers: [(1, 0), (3, 50)], window: None });
+        assert_eq!(spread.ways, Ways { leader: 2, followers: [(1, 0), (3, 50)], ..Ways::default() });
+        spread.hear(0, 3, 0, MS);
+        spread.adjust(0, 9 * BUSY, 400, |node| if node == 1 { Condition::Away } else { Condition::Well });
+        assert_eq!(spread.ways.followers, [(1, 0), (3, 90)], "and adds its own at once, if it is busy");
     }
 }
