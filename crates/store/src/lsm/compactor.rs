@@ -154,7 +154,7 @@ impl Compactor {
             if !kept.is_empty() {
                 break;
             }
-            let Some(mut entry) = merge.advance()? else { break };
+            let Some(entry) = merge.advance()? else { break };
             read += entry.bytes();
             if is_foreign(&version.owned, self.part.space(), entry.key()) {
                 continue;
@@ -168,9 +168,10 @@ impl Compactor {
                     && Pointer::of(&entry)?.is_some_and(|pointer| victims.contains(&pointer.file))
                     && let Some(value) = unless_damaged(values.value(&entry))?
                 {
-                    entry = entry.clone().holding(value, false);
+                    writer.add_with(entry.clone(), value)?;
+                } else {
+                    writer.add(entry)?;
                 }
-                writer.add(entry)?;
             }
         }
         let mut written = Run::default();

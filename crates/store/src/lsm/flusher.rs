@@ -7,11 +7,12 @@ use super::memtable::Writes;
 use super::part::Part;
 use super::quarantine::Holes;
 use super::run::Run;
-use super::table::{Entry, Lineage, Residence};
+use super::table::{Entry, Residence};
 use super::tree::Tree;
 use super::value_writer::Tail;
 use super::writer::RunWriter;
 use crate::error::Result;
+use crate::os;
 use bytes::Bytes;
 use leasehold_core::node::disk::LogEnd;
 use leasehold_core::rows::{NEWEST, Space, expired};
@@ -20,6 +21,10 @@ use std::sync::Arc;
 
 /// Of a snapshot, in each part. More are taken as fewer and wider ones.
 const MAX_HOLES: usize = 1_024;
+
+/// Values lie in the order of their writes, so a flush asks memory for the start of each well ahead.
+const PREFETCHED_VALUES: usize = 6;
+const PREFETCHED_BYTES: usize = 1 << 10;
 
 /// The memtables of one flush.
 pub struct Sealed {
@@ -63,12 +68,17 @@ impl Flusher {
             }
             let mut writer = RunWriter::new(&tree.site, part, Residence::Pinned, std::mem::take(tail))
                 .above(&version.runs[part as usize], &version.values);
-            let (mut run, mut lineage) = (Run { stamp, ..Run::default() }, Lineage::default());
-            for &(key, value) in &sorted {
-                writer.add(lineage.follow(Entry::new(key, part.space().version(value), value)))?;
+            let (mut run, mut last) = (Run { stamp, ..Run::default() }, None);
+            for (place, &(key, value)) in sorted.iter().enumerate() {
+                if let Some((_, later)) = sorted.get(place + PREFETCHED_VALUES) {
+                    os::prefetch(&later[..later.len().min(PREFETCHED_BYTES)]);
+                }
+                let mut entry = Entry::new(key, part.space().version(value));
+                entry.replaced = last.replace((key, entry.version)).filter(|&(last, _)| last == key).map(|(_, at)| at);
+                writer.add_with(entry, value)?;
             }
             if stamp != UNINDEXED {
-                sorted.iter().for_each(|(key, _)| index.note(version.seed(part), key, stamp));
+                index.note(version.seed(part), sorted.iter().map(|&(key, _)| key), stamp);
             }
             extents.extend(writer.end_tables(&mut run)?);
             *tail = writer.into_tail();

@@ -19,6 +19,9 @@ pub const UNINDEXED: Stamp = 0;
 /// A slot is a stamp above 32 bits of a key's hash. It only ever rises.
 type Bucket = [AtomicU64; 8];
 
+/// Their buckets come from memory together.
+const NOTED_AT_ONCE: usize = 32;
+
 pub struct HashIndex {
     buckets: Box<[Bucket]>,
     last_stamp: AtomicU32,
@@ -40,14 +43,29 @@ impl HashIndex {
         self.last_stamp.fetch_update(SeqCst, SeqCst, |last| last.checked_add(1)).map_or(UNINDEXED, |last| last + 1)
     }
 
-    /// `seed` tells the stores and their parts apart.
-    fn find(&self, seed: u64, key: &[u8]) -> (&Bucket, u32) {
+    /// `seed` tells the stores and their parts apart. The bucket is on its way from memory when this returns.
+    pub fn find(&self, seed: u64, key: &[u8]) -> Place<'_> {
         let hash = xxh3_64_with_seed(key, seed);
-        (&self.buckets[((u128::from(hash) * self.buckets.len() as u128) >> 64) as usize], hash as u32)
+        let bucket = &self.buckets[((u128::from(hash) * self.buckets.len() as u128) >> 64) as usize];
+        crate::os::prefetch(bucket);
+        Place(bucket, hash as u32)
     }
 
-    pub fn note(&self, seed: u64, key: &[u8], stamp: Stamp) {
-        let (bucket, print) = self.find(seed, key);
+    pub fn note<'a>(&self, seed: u64, keys: impl Iterator<Item = &'a [u8]>, stamp: Stamp) {
+        let mut places = keys.map(|key| self.find(seed, key)).fuse();
+        while let batch @ [Some(_), ..] = [(); NOTED_AT_ONCE].map(|()| places.next()) {
+            batch.into_iter().flatten().for_each(|place| place.note(stamp));
+        }
+    }
+}
+
+/// A key's bucket, and what tells it from the others there.
+#[derive(Clone, Copy)]
+pub struct Place<'a>(&'a Bucket, u32);
+
+impl Place<'_> {
+    fn note(self, stamp: Stamp) {
+        let Place(bucket, print) = self;
         loop {
             let slots = bucket.iter().map(|slot| (slot, slot.load(SeqCst)));
             let (slot, old) = slots.min_by_key(|&(_, old)| (old as u32 != print, old)).expect("a bucket has slots");
@@ -58,8 +76,8 @@ impl HashIndex {
         }
     }
 
-    pub fn bound(&self, seed: u64, key: &[u8]) -> Stamp {
-        let (bucket, print) = self.find(seed, key);
+    pub fn bound(self) -> Stamp {
+        let Place(bucket, print) = self;
         let load = || bucket.each_ref().map(|slot| slot.load(SeqCst));
         // Two equal readings show what the bucket held at one moment.
         let slots = std::iter::repeat_with(load).find(|&slots| slots == load()).expect("it repeats for ever");
@@ -78,14 +96,14 @@ mod tests {
         let keys = |stamp: Stamp| (0..100).map(move |n| (stamp * 100 + n).to_le_bytes());
         for _ in 0..1_000 {
             let stamp = index.new_stamp();
-            keys(stamp).for_each(|key| index.note(1, &key, stamp));
+            keys(stamp).for_each(|key| index.find(1, &key).note(stamp));
             if stamp == 5 {
-                assert!(keys(9).all(|key| index.bound(1, &key) == UNINDEXED));
+                assert!(keys(9).all(|key| index.find(1, &key).bound() == UNINDEXED));
             }
         }
-        assert!((1..=1_000).all(|stamp| keys(stamp).all(|key| index.bound(1, &key) >= stamp)));
-        assert!((995..=1_000).all(|stamp| keys(stamp).all(|key| index.bound(1, &key) == stamp)));
-        assert!(keys(1_000).all(|key| index.bound(2, &key) < 990));
+        assert!((1..=1_000).all(|stamp| keys(stamp).all(|key| index.find(1, &key).bound() >= stamp)));
+        assert!((995..=1_000).all(|stamp| keys(stamp).all(|key| index.find(1, &key).bound() == stamp)));
+        assert!(keys(1_000).all(|key| index.find(2, &key).bound() < 990));
     }
 
     #[test]
@@ -96,8 +114,8 @@ mod tests {
                 scope.spawn(move || {
                     for n in 0..50_000u32 {
                         let (key, stamp) = (n.to_le_bytes(), index.new_stamp());
-                        index.note(seed, &key, stamp);
-                        assert!((0..4).all(|_| index.bound(seed, &key) >= stamp));
+                        index.find(seed, &key).note(stamp);
+                        assert!((0..4).all(|_| index.find(seed, &key).bound() >= stamp));
                     }
                 });
             }

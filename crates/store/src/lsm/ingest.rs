@@ -91,7 +91,7 @@ impl Filling {
         self.has_slot[slot(key)] |= space == Space::Rows;
         let part = Part::of(space, key);
         let (writer, _) = &mut self.parts[part as usize];
-        writer.add(self.lineage.follow(Entry::new(key, version, value)))?;
+        writer.add_with(self.lineage.follow(Entry::new(key, version)), value)?;
         if writer.is_full() { self.end_tables(part) } else { Ok(()) }
     }
 

@@ -5,6 +5,7 @@
 //! all its keys in order only if a scan crosses tags.
 
 use super::part::{shared_prefix, tagged_prefix};
+use super::sort;
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 use leasehold_core::rows::Space;
 use leasehold_proto::Timestamp;
@@ -71,8 +72,8 @@ impl Writes {
 
     /// In key order, and then newest first. Of two writes of one version it has the later.
     pub fn sorted(&self, space: Space) -> Vec<(&[u8], &[u8])> {
-        let mut entries: Vec<_> = self.slots.iter().rev().map(|&slot| self.entry(slot)).collect();
-        entries.sort_by_key(|&(key, _)| key);
+        let order = sort::by_key(self.slots.len(), |place| self.keys.get(self.slots[place as usize].key));
+        let mut entries = Vec::from_iter(order.map(|place| self.entry(self.slots[place as usize])));
         entries.dedup_by(|one, other| one.0 == other.0 && space.version(one.1) == space.version(other.1));
         entries
     }

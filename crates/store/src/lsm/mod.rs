@@ -31,6 +31,7 @@ mod salvage;
 mod scheduler;
 mod scrubber;
 mod shared;
+mod sort;
 mod store;
 mod table;
 mod tree;

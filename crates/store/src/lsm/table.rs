@@ -100,8 +100,9 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn new(key: &[u8], version: Timestamp, value: &[u8]) -> Entry {
-        Entry { stored_key: stored_key(key), version, value: Slice::new(value), is_pointer: false, replaced: None }
+    /// Without a value yet.
+    pub fn new(key: &[u8], version: Timestamp) -> Entry {
+        Entry { stored_key: stored_key(key), version, value: Slice::empty(), is_pointer: false, replaced: None }
     }
 
     pub fn holding(self, value: &[u8], is_pointer: bool) -> Entry {

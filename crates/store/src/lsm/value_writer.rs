@@ -104,8 +104,7 @@ impl ValueWriter {
     }
 
     /// Returns the entry for the table.
-    pub fn add(&mut self, entry: Entry) -> Result<Entry> {
-        let value = entry.value.clone();
+    pub fn add(&mut self, entry: Entry, value: &[u8]) -> Result<Entry> {
         let (header, body) = value.split_at(HEADER_BYTES);
         let (file, offset) = (self.file.number, self.start + self.bytes());
         let mut stored = [0; HEADER_BYTES + 30];

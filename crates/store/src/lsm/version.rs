@@ -117,7 +117,7 @@ impl Version {
     }
 
     pub fn get(&self, part: Part, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
-        let bound = self.caches.index.bound(self.seed(part), key);
+        let bound = self.caches.index.find(self.seed(part), key).bound();
         let runs = self.runs[part as usize].iter().filter(|run| run.stamp <= bound);
         let mut entry = run::get(runs, key, at)?;
         if entry.is_none()

@@ -75,14 +75,27 @@ impl RunWriter {
     }
 
     /// Entries must come in key order and then newest first, once each.
-    pub fn add(&mut self, mut entry: Entry) -> Result<()> {
+    pub fn add(&mut self, entry: Entry) -> Result<()> {
         if !entry.is_pointer && part::keeps_apart(self.part, entry.value.len()) {
-            let values = match &mut self.values {
-                Some(values) => values,
-                none => none.insert(ValueWriter::open(&self.site, &self.tail, &self.files)?),
-            };
-            entry = values.add(entry)?;
+            return self.add_with(entry.clone(), &entry.value);
         }
+        self.add_to_table(entry)
+    }
+
+    /// The same, with this value in place of the entry's own. It is copied once.
+    pub fn add_with(&mut self, entry: Entry, value: &[u8]) -> Result<()> {
+        if !part::keeps_apart(self.part, value.len()) {
+            return self.add_to_table(entry.holding(value, false));
+        }
+        let values = match &mut self.values {
+            Some(values) => values,
+            none => none.insert(ValueWriter::open(&self.site, &self.tail, &self.files)?),
+        };
+        let entry = values.add(entry, value)?;
+        self.add_to_table(entry)
+    }
+
+    fn add_to_table(&mut self, entry: Entry) -> Result<()> {
         let (flags, at) = header(&entry.value).unwrap_or_default();
         let (writer, residence, expires, replaces) = match entry.replaced {
             Some(at) => (&mut self.older, Residence::Cached, Some(at), None),
