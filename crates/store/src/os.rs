@@ -61,12 +61,11 @@ pub fn write_back(_: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// Begins to bring `value`, or the start of a large one, into the processor's cache, so that those waits overlap.
+/// Begins to bring all of `value` into the processor's cache, so that those waits overlap.
 pub fn prefetch<T: ?Sized>(value: &T) {
     const LINE_BYTES: usize = 64;
-    const MOST_BYTES: usize = 5 << 10;
     let start = std::ptr::from_ref(value).cast::<i8>();
-    for _offset in (0..start.addr() % LINE_BYTES + size_of_val(value).min(MOST_BYTES)).step_by(LINE_BYTES) {
+    for _offset in (0..start.addr() % LINE_BYTES + size_of_val(value)).step_by(LINE_BYTES) {
         // SAFETY: it is only a hint, which any address may be given.
         #[cfg(target_arch = "x86_64")]
         unsafe {

@@ -22,8 +22,9 @@ use std::sync::Arc;
 /// Of a snapshot, in each part. More are taken as fewer and wider ones.
 const MAX_HOLES: usize = 1_024;
 
-/// Values lie in the order of their writes, so a flush asks memory for each well ahead.
+/// Values lie in the order of their writes, so a flush asks memory for the start of each well ahead.
 const PREFETCHED_VALUES: usize = 6;
+const PREFETCHED_BYTES: usize = 1 << 10;
 
 /// The memtables of one flush.
 pub struct Sealed {
@@ -70,7 +71,7 @@ impl Flusher {
             let (mut run, mut last) = (Run { stamp, ..Run::default() }, None);
             for (place, &(key, value)) in sorted.iter().enumerate() {
                 if let Some((_, later)) = sorted.get(place + PREFETCHED_VALUES) {
-                    os::prefetch(*later);
+                    os::prefetch(&later[..later.len().min(PREFETCHED_BYTES)]);
                 }
                 let mut entry = Entry::new(key, part.space().version(value));
                 entry.replaced = last.replace((key, entry.version)).filter(|&(last, _)| last == key).map(|(_, at)| at);

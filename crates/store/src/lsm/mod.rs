@@ -1,13 +1,11 @@
 //! The replicas' state stores: log-structured merge trees with no WAL of their own.
 
-mod blocks;
 mod compactor;
 mod cursor;
 mod deletions;
 mod disk_waits;
 mod examiner;
 mod export;
-mod fences;
 mod flush_plan;
 mod flusher;
 mod fork;

@@ -110,11 +110,10 @@ impl Run {
     fn get(&self, key: &[u8], probe: &Probe) -> Result<Option<Entry>> {
         let older = if probe.wants_newest() { &[][..] } else { &self.older };
         let holding = |tables| tables_from(tables, key).iter().take_while(|table| table.first_key() <= key);
-        if *key < *self.from || self.cuts.holding(key).is_some() {
-            return Ok(None);
-        }
-        let newest = holding(&self.newest).map(|table| table.get(probe));
-        newest.chain(holding(older).map(|table| table.get_version(probe))).find_map(Result::transpose).transpose()
+        let mut tables = holding(&self.newest)
+            .chain(holding(older))
+            .filter(|_| *self.from <= *key && self.cuts.holding(key).is_none());
+        tables.find_map(|table| table.get(probe).transpose()).transpose()
     }
 
     /// For reading all of it once.

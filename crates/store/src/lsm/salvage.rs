@@ -85,7 +85,7 @@ impl Salvage {
     }
 
     fn turn_to_index(&mut self) -> Result<()> {
-        self.entries = unless_damaged(self.table.seek_past_damage(self.last.as_ref().map_or(&self.start, Entry::key)))?;
+        self.entries = unless_damaged(self.table.seek(self.last.as_ref().map_or(&self.start, Entry::key)))?;
         (self.uses_index, self.is_losing) = (true, self.entries.is_none());
         Ok(())
     }

@@ -3,7 +3,6 @@
 //! Invariant: no byte of a table is used unchecked. Every block has a checksum. The footer, which
 //! the library parses before it checks, is first checked against the manifest.
 
-use super::blocks::{self, Blocks};
 use super::hash_index::HashIndex;
 use super::part::Part;
 use super::values::Pointer;
@@ -131,11 +130,16 @@ impl From<InternalValue> for Entry {
     }
 }
 
-/// The entries of a data block that point to values.
+/// The entries of a data block that point to values. The library keeps its own way of doing this private.
 pub fn pointers_in(block: Block) -> Vec<Entry> {
-    let block = DataBlock::new(block);
-    let pointers = block.iter().filter(|item| item.value_type == ValueType::Indirection);
-    pointers.map(|item| blocks::entry(&block, item).into()).collect()
+    let (bytes, block) = (block.data.clone(), DataBlock::new(block));
+    let pointers = block.iter().filter(|item| item.value_type == ValueType::Indirection).map(|item| {
+        let prefix = item.prefix.map_or(&[][..], |at| &bytes[at.0..at.1]);
+        let stored_key = Slice::from([prefix, &bytes[item.key.0..item.key.1]].concat());
+        let value = Slice::new(item.value.map_or(&[][..], |at| &bytes[at.0..at.1]));
+        Entry { stored_key, version: Timestamp(item.seqno), value, is_pointer: true, replaced: None }
+    });
+    pointers.collect()
 }
 
 /// Follows entries that come in key order, and then newest first.
@@ -159,7 +163,7 @@ pub struct Table {
     path: PathBuf,
     caches: Arc<Caches>,
     id: u64,
-    opened: OnceLock<(lsm_tree::Table, Arc<Blocks>)>,
+    opened: OnceLock<lsm_tree::Table>,
     /// A read of it has failed.
     is_suspect: AtomicBool,
     /// The scrubber's pass has yet to check it.
@@ -177,7 +181,11 @@ impl Drop for Table {
 
 /// The library refuses an empty key, so every key is stored behind one byte.
 fn stored_key(key: &[u8]) -> Slice {
-    blocks::joined(&[0], key)
+    // Most keys fit, and then cost no allocation of ours.
+    let mut short = [0; 64];
+    let Some(room) = short.get_mut(1..=key.len()) else { return Slice::new(&[&[0], key].concat()) };
+    room.copy_from_slice(key);
+    Slice::new(&short[..=key.len()])
 }
 
 fn plain_key(stored: &[u8]) -> &[u8] {
@@ -268,10 +276,6 @@ impl Table {
 
     /// Reads its footer, index and filter, unless that has been done.
     pub fn open(&self) -> Result<&lsm_tree::Table> {
-        Ok(&self.readers()?.0)
-    }
-
-    fn readers(&self) -> Result<&(lsm_tree::Table, Arc<Blocks>)> {
         if let Some(opened) = self.opened.get() {
             return Ok(opened);
         }
@@ -279,9 +283,7 @@ impl Table {
         let (blocks, files, unused) =
             (self.caches.blocks.clone(), Some(self.caches.files.clone()), Checksum::from_raw(0));
         let opened = lsm_tree::Table::recover(self.path.clone(), unused, 0, self.id, blocks, files, true, true);
-        let (opened, id) = (self.check(opened)?, (self.id, self.summary.number).into());
-        let blocks = self.check(Blocks::read(self.path.clone(), id, self.caches.clone(), opened.regions.tli))?;
-        Ok(self.opened.get_or_init(|| (opened, Arc::new(blocks))))
+        self.check(opened.map(|opened| self.opened.get_or_init(|| opened)))
     }
 
     pub fn path(&self) -> &Path {
@@ -302,27 +304,12 @@ impl Table {
         Ok((Bytes::copy_from_slice(plain_key(range.min())), Bytes::copy_from_slice(plain_key(range.max()))))
     }
 
-    /// For a table that has each key once.
     pub fn get(&self, probe: &Probe) -> Result<Option<Entry>> {
-        let (table, blocks) = self.readers()?;
-        let Some(filter) = &table.pinned_filter_block else { return self.get_version(probe) };
-        if !self.check(filter.maybe_contains_hash(probe.hash))? {
-            return Ok(None);
-        }
-        Ok(self.check(blocks.get(&probe.stored, probe.below))?.map(Entry::from))
-    }
-
-    pub fn get_version(&self, probe: &Probe) -> Result<Option<Entry>> {
         Ok(self.check(self.open()?.get(&probe.stored, probe.below, probe.hash))?.map(Entry::from))
     }
 
     /// Reads through the block cache.
     pub fn seek(&self, start: &[u8]) -> Result<Entries> {
-        Ok(Box::new(self.readers()?.1.clone().seek(stored_key(start))))
-    }
-
-    /// The same, more slowly. After an error it goes on with the next block.
-    pub fn seek_past_damage(&self, start: &[u8]) -> Result<Entries> {
         Ok(Box::new(self.open()?.range(stored_key(start)..)))
     }
 
@@ -389,7 +376,6 @@ impl TableWriter {
         };
         let writer = Writer::new(path.clone(), number, 0).writing(&path)?;
         let writer = writer.use_bloom_policy(BloomConstructionPolicy::BitsPerKey(bits));
-        let writer = writer.use_data_block_restart_interval(8);
         let writer = match residence {
             Residence::Pinned => writer,
             Residence::Cached => writer.use_partitioned_filter().use_partitioned_index(),
