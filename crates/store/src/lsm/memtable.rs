@@ -168,32 +168,36 @@ impl Memtable {
     /// Something that has all the keys of `start..end` in order, unless there are none.
     pub fn ordered(&self, start: &[u8], end: Option<&[u8]>) -> Option<OrderedWrites<'_>> {
         let writes = &*self.writes;
-        let insert = |index: &mut Ordered, slot| {
-            index.insert(Slice::new(writes.entry(slot).0), slot);
+        let insert = |index: &mut Ordered, slot, skipped| {
+            index.insert(Slice::new(&writes.entry(slot).0[skipped..]), slot);
         };
-        let index = match shared_prefix(start, end) {
+        let shared = shared_prefix(start, end);
+        let index = match shared {
             Some(prefix) => {
                 let tags = self.by_tag.updated(&writes.slots, |tags, slot| {
                     if let Some(prefix) = tagged_prefix(writes.entry(slot).0) {
-                        insert(tags.entry_ref(prefix).or_default(), slot);
+                        insert(tags.entry_ref(prefix).or_default(), slot, prefix.len());
                     }
                 });
                 Ref::filter_map(tags, |tags| tags.get(prefix)).ok()?
             }
-            None => self.by_key.updated(&writes.slots, insert),
+            None => self.by_key.updated(&writes.slots, |index, slot| insert(index, slot, 0)),
         };
-        Some(OrderedWrites { writes, index })
+        Some(OrderedWrites { writes, index, skipped: shared.map_or(0, <[u8]>::len) })
     }
 }
 
 pub struct OrderedWrites<'a> {
     writes: &'a Writes,
     index: Ref<'a, Ordered>,
+    /// The index leaves out the prefix that its keys share. The rest is mostly short enough to need no allocation.
+    skipped: usize,
 }
 
 impl OrderedWrites<'_> {
+    /// `start` must lie in the range that was asked for.
     pub fn from(&self, start: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + use<'_> {
-        let slots = self.index.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
+        let slots = self.index.range::<[u8], _>((Bound::Included(&start[self.skipped..]), Bound::Unbounded));
         slots.map(|(_, &slot)| self.writes.entry(slot))
     }
 }

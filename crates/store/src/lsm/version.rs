@@ -2,6 +2,7 @@
 
 use super::cursor::Merge;
 use super::gaps::{Gap, Gaps};
+use super::hash_index::{Place, Stamp};
 use super::manifest::Runs;
 use super::part::{self, Part};
 use super::quarantine::{Holes, Quarantine};
@@ -117,7 +118,15 @@ impl Version {
     }
 
     pub fn get(&self, part: Part, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
-        let bound = self.caches.index.find(self.seed(part), key).bound();
+        self.get_below(self.place(part, key).bound(), part, key, at)
+    }
+
+    pub fn place(&self, part: Part, key: &[u8]) -> Place<'_> {
+        self.caches.index.find(self.seed(part), key)
+    }
+
+    /// With the bound of the key's [`Version::place`].
+    pub fn get_below(&self, bound: Stamp, part: Part, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
         let runs = self.runs[part as usize].iter().filter(|run| run.stamp <= bound);
         let mut entry = run::get(runs, key, at)?;
         if entry.is_none()
