@@ -160,10 +160,13 @@ impl TableStore {
     fn try_get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
         let part = Part::of(space, key);
         self.indexed_until.set(self.flushes + INDEXED_FLUSHES);
+        // The hash index's bucket comes from memory while the memtables are searched.
+        let version = self.scheduler.tree.version();
+        let place = version.place(part, key);
         if let Some(value) = self.memtables[part as usize].borrow().iter().find_map(|it| it.get(space, key, at)) {
             return Ok(Some(Bytes::copy_from_slice(value)));
         }
-        self.scheduler.tree.version().get(part, key, at)
+        version.get_below(place.bound(), part, key, at)
     }
 
     /// Names the place of a read that has met damage, and has that examined.
