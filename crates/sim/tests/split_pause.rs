@@ -7,12 +7,16 @@ const OPENING: &str = "bob: lock box/B2\nbob: put box/B2 bob\n---\n\n";
 
 /// The time from the plan to the first birth.
 fn birth_us() -> usize {
+    time_until("is born of a split")
+}
+
+fn time_until(text: &str) -> usize {
     let trace = tell(&format!("{OPENING}plan box &\nadvance 3s\n---\n"), true).trace;
     let at = |text: &str| {
         let line = trace.lines().find(|line| line.contains(text)).expect(text);
         line.split_whitespace().next().unwrap().replace('.', "").parse::<usize>().unwrap()
     };
-    at("is born of a split") - at("> advance 3s")
+    at(text) - at("> advance 3s")
 }
 
 /// How long `command` takes, in µs, if Bob sends it `after_us` after `event`.
@@ -24,6 +28,11 @@ fn latency_us(event: &str, after_us: usize, command: &str) -> usize {
     let (waiting, answer) = rest.split_once("bob: ").expect("an answer");
     assert!(answer.starts_with("holds") || answer.starts_with("committed"), "{answer}");
     waiting.matches("advance").count() * STEP_US
+}
+
+#[test]
+fn a_coordinator_has_the_plan_well_before_the_birth() {
+    assert!(time_until("response: Map(") + 100_000 < birth_us());
 }
 
 #[test]

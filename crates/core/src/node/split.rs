@@ -80,7 +80,7 @@ impl Node {
 
     /// Before the reactor follows `map`. Whoever calls the parent here will soon need that.
     pub(super) fn announce_plan(&mut self, map: &ClusterMap) {
-        let parent = map.planned().filter(|&child| self.io.map.planned() != Some(child)).and_then(|it| map.parent(it));
+        let parent = map.planned().and_then(|child| map.parent(child));
         if parent.is_some_and(|parent| self.replicas.contains_key(&parent)) {
             self.io.outputs.broadcasts.push(Notice::SplitPlanned { epoch: map.epoch });
         }

@@ -8,14 +8,14 @@
 //! | `take N of KEY..` | Skips locked rows |
 //! | `first of KEY.. or KEY..`, `unlock KEY..` | The first locks the first free group |
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
-//! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes |
+//! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes, and `N bytes` so many |
 //! | `commit`, `rollback`, `give back`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
 //! | `detach 30s`, `resume bob [attempt:2]`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret. Attempts share a nonce |
 //! | `extend bob 5m` | With his last handle |
 //! | `abort bob`, `announce bob to SHARD`, `held SHARD` | `announce` tells a shard of his verdict |
-//! | `follow [from bob] [as NAME]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
+//! | `follow [from bob] [part 2 of 4] [as NAME]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
 
 use super::Story;
@@ -93,6 +93,9 @@ impl Story {
             ["scan"] => Op::Scan { start: Key::new(), end: None, limit: 100 },
             ["scan", shard] => {
                 Op::Scan { start: key(&format!("{shard}/")), end: Some(key(&format!("{shard}/~"))), limit: 100 }
+            }
+            ["put", name, length, "bytes"] => {
+                return self.world.write(txn, key(name), Some(vec![b'.'; length.parse().expect("a number")].into()));
             }
             ["put", name, "a", "page"] => return self.world.write(txn, key(name), Some(vec![b'.'; 2_000].into())),
             ["put", name, value] => return self.world.write(txn, key(name), Some(Value::from(value.to_owned()))),
@@ -174,11 +177,11 @@ impl Story {
             _ => Timestamp::NONE,
         };
         let name = if let [.., "as", name] = *words { Some(name.to_owned()) } else { None };
+        let number = |word: &str| word.parse::<usize>().expect("a number");
+        let part = words.windows(4).find(|it| it[0] == "part").map_or((0, 1), |it| (number(it[1]) - 1, number(it[3])));
         let (range, page) = ((Key::new(), None), usize::MAX);
-        self.world.subscribe(
-            Habits { range, part: (0, 1), name, app: Some(app), pause: FEED_PAUSE, page, restless_until: 0 },
-            after,
-        );
+        self.world
+            .subscribe(Habits { range, part, name, app: Some(app), pause: FEED_PAUSE, page, restless_until: 0 }, after);
     }
 
     fn first_read_of(&mut self, who: &str) -> Timestamp {

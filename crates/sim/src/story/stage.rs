@@ -22,7 +22,7 @@
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
 //! | `hold snapshots to NODE`, `copy ..`, `hold entries to NODE` | |
-//! | `hold messages of SHARD` | Those to other groups |
+//! | `hold messages of SHARD`, `hold replication of SHARD` | Those to other groups, or those between its replicas |
 //! | `stall fork of SHARD`, `finish fork of SHARD` | A planned child's stores never become durable, unless they are forked after the second |
 //! | `let through`, `deliver [first]`, `lose` | Each stops holding. The last two dispose of what was kept |
 //! | `locks`, `rows SHARD`, `status GROUP` | |
@@ -157,8 +157,9 @@ impl Story {
                 self.world.catch(Filter { picks, copies: verb == "copy" });
             }
             [verb @ ("hold" | "copy"), whose, kind, "to", shard] => self.catch(verb == "copy", whose, kind, shard),
-            ["hold", "messages", "of", shard] => {
-                let sender = format!("Message(Leadership {{ group: {},", self.group(shard).expect("a shard"));
+            ["hold", what @ ("messages" | "replication"), "of", shard] => {
+                let part = if what == "messages" { "Message(Leadership" } else { "Replica" };
+                let sender = format!("{part} {{ group: {},", self.group(shard).expect("a shard"));
                 let picks = Box::new(move |packet: &Packet| format!("{:?}", packet.message).contains(&sender));
                 self.world.catch(Filter { picks, copies: false });
             }

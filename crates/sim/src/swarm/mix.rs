@@ -148,6 +148,11 @@ impl Mix {
         }
     }
 
+    /// To one run in four of any shape. This is drawn last, so that it changes nothing else about a seed.
+    pub fn add_splits(&mut self, rng: &mut SmallRng) {
+        self.split_gap = self.split_gap.or(rng.random_ratio(1, 4).then_some(self.length / 2));
+    }
+
     fn small(rng: &mut SmallRng) -> Mix {
         let operated = rng.random_ratio(1, 4);
         let large_value = if rng.random_ratio(1, 60) { pick(rng, &[0.1, 0.4]) } else { 0.0 };

@@ -87,9 +87,11 @@ struct Run {
 
 pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let mix = Mix::draw(&mut rng, shape);
+    let mut mix = Mix::draw(&mut rng, shape);
+    let world = World::new(rng.random(), mix.setup.clone(), mix.setup.map(), trace);
+    mix.add_splits(&mut rng);
     let mut run = Run {
-        world: World::new(rng.random(), mix.setup.clone(), mix.setup.map(), trace),
+        world,
         mix,
         cues: Queue::default(),
         parked: Vec::new(),

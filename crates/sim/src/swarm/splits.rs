@@ -17,7 +17,9 @@ impl Run {
         let (shards, rng) = (self.world.newest_map().shards.len(), &mut self.world.rng);
         let key = pick(rng, &self.mix.keys);
         let cut = if rng.random() { Cut::To(shards as u32 + 1) } else { Cut::Slot(slot(&key) as u16) };
-        if let Some(leader) = self.world.leader(META).filter(|_| shards < MOST_SHARDS) {
+        if let Some(leader) =
+            self.world.leader(META).filter(|_| shards < MOST_SHARDS.max(2 * self.mix.setup.shards as usize))
+        {
             self.world.ask(leader, 0, META, Request::Command(Command::Split(cut).into()));
         }
     }

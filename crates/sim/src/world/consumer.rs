@@ -9,7 +9,7 @@ use crate::history::FeedRecord;
 use crate::time::{MS, Micros, SECOND};
 use leasehold_coordinator::{Answer, Committed, Cursor, Error, FEED_IDLE, Feed, Handle, Op, Options, Subscription};
 use leasehold_proto::{
-    DEFAULT_KEEP_MS, GroupId, Key, META, NodeId, PIN_MS, Ranges, Request, Response, Subscriber, Timestamp,
+    ClusterMap, DEFAULT_KEEP_MS, GroupId, Key, META, NodeId, PIN_MS, Ranges, Request, Response, Subscriber, Timestamp,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -113,11 +113,18 @@ impl World {
         self.consumers.iter_mut().for_each(|consumer| consumer.kept_until = 0);
     }
 
+    /// The first, so that it has to learn of every split, unless that has too few shards for its parts.
+    fn map_of_consumer(&self, index: usize) -> ClusterMap {
+        let is_enough = self.consumers[index].who.part.1 <= self.map.layout;
+        if is_enough { ClusterMap::clone(&self.map) } else { self.newest_map().clone() }
+    }
+
     fn start_consumer(&mut self, index: usize, from: Option<Cursor>) {
+        let map = self.map_of_consumer(index);
         let Consumer { who, stage, .. } = &mut self.consumers[index];
         match from.filter(|_| !who.named) {
             Some(cursor) => {
-                let subscription = Subscription::new(&self.map, who.clone(), cursor, self.now);
+                let subscription = Subscription::new(&map, who.clone(), cursor, self.now);
                 self.follow(index, subscription.expect("a part that exists"));
             }
             None => *stage = Stage::Opening(from),
@@ -125,13 +132,14 @@ impl World {
     }
 
     fn follow(&mut self, index: usize, subscription: Subscription) {
+        let map = self.map_of_consumer(index);
         let Consumer { habits, who, stage, record, saved, .. } = &mut self.consumers[index];
         let (cursor, record) = (subscription.cursor(), &mut self.history.feeds[*record]);
         // What it had not acknowledged comes again.
         *saved = if let Stage::Opening(Some(from)) = *stage { from } else { cursor };
         record.commits.retain(|committed| committed.cursor.place() <= saved.place());
         record.through = cursor.complete_through();
-        let feed = Feed::new(&self.map, Ranges(vec![habits.range.clone()]), who.part, cursor);
+        let feed = Feed::new(&map, Ranges(vec![habits.range.clone()]), who.part, cursor);
         let feed = feed.expect("a part that exists").with_page(habits.page);
         *stage = Stage::Following(Box::new((feed, subscription)));
     }

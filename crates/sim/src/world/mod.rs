@@ -227,6 +227,8 @@ impl World {
 
     /// Ends the run, and checks its record.
     pub fn judge(&mut self) {
+        // Answers name them by their places, and the run may go on.
+        let inspections = self.history.inspections.clone();
         self.history.inspections.retain(|it| it.locks.is_some() || it.at + 500 * MS <= self.now);
         for txn in 0..self.sessions.len() {
             self.note_identity(txn);
@@ -234,6 +236,7 @@ impl World {
         }
         self.nodes().for_each(|node| self.tally_node(node));
         check::judge(&self.history, &self.timeline, &mut self.findings);
+        self.history.inspections = inspections;
     }
 
     pub fn note(&mut self, line: fmt::Arguments) {

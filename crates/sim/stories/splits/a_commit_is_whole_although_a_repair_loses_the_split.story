@@ -1,26 +1,26 @@
 # Ann's primary keeps her value for the child, whose only two disks are lost. The third has her vote, and no split.
-ann: lock order/7 seat/A1 box/B1
-ann: put seat/A1 ann
-ann: put box/B1 ann
+ann: lock order/7 account.ann wallet.ann
+ann: put order/7 paid
+ann: put wallet.ann empty
 ann: stop at BeforeResolve
 ann: commit
 kill ann
-plan box
-kill seat3
-hold messages of box
+plan wallet
+kill account3
+hold messages of wallet
 advance 12s
-wipe seat1
-wipe seat2
+wipe account1
+wipe account2
 lose
-restart seat1
-restart seat2
-restart seat3
+restart account1
+restart account2
+restart account3
 advance 3s
-accept risk at seat1
-accept risk at seat2
+accept risk at account1
+accept risk at account2
 advance 8s
-bob: get seat/A1 box/B1
+bob: get account.ann wallet.ann
 ---
-ann: holds order/7=free seat/A1=free box/B1=free
+ann: holds order/7=free account.ann=free wallet.ann=free
 ann: stops
-bob: reads seat/A1=ann box/B1=ann
+bob: reads account.ann=free wallet.ann=empty

@@ -92,8 +92,6 @@ impl Leader {
         let mut delivered = Vec::new();
         for (txn, status) in txns {
             match status {
-                // Its values may be kept for a child that was lost, and is to be born again with these votes.
-                Status::Decided(..) if self.is_under_repair(cx) && self.due_child(cx).is_some() => {}
                 Status::Decided(verdict, carried) => {
                     self.act(cx, |s, effects| resolve::from_primary(s, txn, verdict, &carried, effects));
                     if let Verdict::Committed(at) = verdict
