@@ -48,6 +48,8 @@ pub struct Context<'a> {
     pub collected: LeaseTime,
     /// The replica has seen an outage end since then.
     pub follows_outage: bool,
+    /// Some heartbeats that were noted around its election have yet to be given to the machine.
+    pub has_unread_notes: bool,
     /// The node's monotonic clock.
     pub micros: u64,
     /// The log index that the next batch's entry will have.

@@ -80,6 +80,7 @@ fn context<'a>(now: LeaseTime, rows: &'a Accounts, map: &'a ClusterMap) -> Conte
         now,
         collected: 0,
         follows_outage: false,
+        has_unread_notes: false,
         micros: now * 1_000,
         next_index: rows.applied + 1,
         rows,

@@ -449,6 +449,7 @@ mod tests {
             followers_free: 0,
             collected: 0,
             follows_outage: false,
+            has_unread_notes: false,
             issued: Timestamp::NONE,
             term: LEAP,
             risked: 0,

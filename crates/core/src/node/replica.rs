@@ -160,7 +160,7 @@ impl Replica {
                     self.sender = snapshot::Sender::default();
                     self.exec.leave_office(io, &self.raft);
                 }
-                Action::NewLeader => self.exec.forward_again(),
+                Action::NewLeader => self.exec.forward_again(io.now),
                 Action::DiscardStore(store) => {
                     let error = StoreError::Damaged("it may hold commits that the group has given up".into());
                     self.exec.fail(io, &mut self.raft, error);

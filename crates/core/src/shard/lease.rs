@@ -115,6 +115,10 @@ impl Leases {
         (self.sweep.is_running() || !self.overdue.is_empty()) && self.horizon(now) > 0
     }
 
+    pub fn renew_grace(&mut self, now: LeaseTime) {
+        self.grace_until = self.grace_until.max(now + GRACE_MS);
+    }
+
     pub fn in_grace(&self, now: LeaseTime) -> bool {
         self.horizon(now) < now
     }

@@ -124,6 +124,11 @@ impl Shard {
         self.applied.lineage.layout
     }
 
+    /// The most that it has had at once.
+    pub fn transactions(&self) -> usize {
+        self.applied.table.txns().end() as usize
+    }
+
     pub fn has_just_split(&self) -> bool {
         self.has_just_split
     }

@@ -69,6 +69,7 @@ struct Rig {
     /// In one entry.
     most_puts: usize,
     page_bytes: usize,
+    has_unread_notes: bool,
 }
 
 const SEAT: Key = Key::from_static(b"seat");
@@ -124,6 +125,7 @@ impl Rig {
             entries: 0,
             most_puts: 0,
             page_bytes: limits::CHUNK_BYTES,
+            has_unread_notes: false,
         };
         rig.with(|shard, cx| shard.lead(cx));
         rig.settle();
@@ -143,6 +145,7 @@ impl Rig {
             followers_free: usize::MAX,
             collected: 0,
             follows_outage: false,
+            has_unread_notes: self.has_unread_notes,
             issued: self.timestamp(),
             term: 1,
             risked: 0,

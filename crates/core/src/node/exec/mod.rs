@@ -10,6 +10,7 @@ mod answers;
 mod clock;
 mod forwarded;
 mod front;
+mod notes;
 mod queue;
 mod room;
 mod serve;

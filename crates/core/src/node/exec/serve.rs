@@ -189,13 +189,14 @@ impl Executor {
         let (now, shed, next_index) = (self.clock.now(io.now), self.shed(io, raft), raft.log_end().index + 1);
         let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
         let (followers_free, collected) = (self.room.least(io.now), self.forwarded.collected(io.now, now));
-        let follows_outage = self.forwarded.follows_outage();
+        let (follows_outage, has_unread_notes) = (self.forwarded.follows_outage(), self.forwarded.has_unread_notes());
         let State { machine, store, .. } = self.serving()?;
         let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
         let cx = Context {
             now,
             collected,
             follows_outage,
+            has_unread_notes,
             micros,
             next_index,
             rows: &**store,

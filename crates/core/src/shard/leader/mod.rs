@@ -580,6 +580,9 @@ impl Leader {
 
     pub fn tick(&mut self, cx: &Context) {
         self.leases.tick(cx.now, cx.collected);
+        if cx.has_unread_notes {
+            self.leases.renew_grace(cx.now);
+        }
         if !self.leases.in_grace(cx.now) {
             self.parked.wake(Event::GraceEnds);
         }

@@ -32,3 +32,15 @@ fn a_hold_that_is_long_past_its_time_is_no_sign_of_an_outage() {
     rig.advance(400);
     assert_eq!(open(&rig), [false; 3]);
 }
+
+#[test]
+fn no_lease_is_judged_while_noted_heartbeats_are_unread() {
+    let (mut rig, holder) = (Rig::new(), txn(1, 0));
+    rig.lock(holder, Expect::Any);
+    let is_open = [(true, 20_000), (false, 400)].map(|(has_unread_notes, ms)| {
+        rig.has_unread_notes = has_unread_notes;
+        rig.advance(ms);
+        rig.shard.applied.table.get(holder.id).is_some()
+    });
+    assert_eq!(is_open, [true, false]);
+}
