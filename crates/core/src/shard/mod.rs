@@ -155,7 +155,11 @@ impl Shard {
     }
 
     fn step(&mut self, cx: &Context, step: impl FnOnce(&mut Leader) -> Result) -> Result {
-        self.leader.as_mut().map_or(Ok(()), |leader| step(leader).and_then(|()| leader.settle(cx)))
+        self.leader.as_mut().map_or(Ok(()), |leader| {
+            leader.serve_intake(cx)?;
+            step(leader)?;
+            leader.settle(cx)
+        })
     }
 
     fn step_surely(&mut self, cx: &Context, step: impl FnOnce(&mut Leader)) -> Result {
@@ -244,7 +248,7 @@ impl Machine for Shard {
 
     fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, layout: Layout) -> Result {
         self.meter.count(&request);
-        self.step(cx, |leader| leader.request(cx, from, request, layout))
+        self.leader.as_mut().map_or(Ok(()), |leader| leader.request(cx, from, request, layout))
     }
 
     fn is_part_of_handoff(&self, request: &Request) -> bool {

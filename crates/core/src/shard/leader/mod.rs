@@ -5,6 +5,7 @@
 
 mod apply;
 mod damage;
+mod intake;
 mod repair;
 mod split;
 mod status;
@@ -55,6 +56,8 @@ pub struct Leader {
     timestamps: Timestamps,
     oracle: Oracle,
     queues: WaitQueues,
+    /// Each with what was to be refused when it arrived.
+    intake: Vec<(Box<Call>, shed::Shed)>,
     parked: Parked,
     withdrawn: Withdrawn,
     listeners: Listeners,
@@ -96,6 +99,7 @@ impl Leader {
             out: Outbox::default(),
             oracle: Oracle::new(cx),
             queues: WaitQueues::new(cx.term, cx.now),
+            intake: Vec::new(),
             parked: Parked::default(),
             withdrawn,
             listeners: Listeners::default(),
@@ -160,26 +164,27 @@ impl Leader {
             || table.is_indexed() && self.graph().would_be_next(self.id, lock)
     }
 
-    pub fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, layout: Layout) -> Result {
+    fn receive(&mut self, cx: &Context, call: Box<Call>) -> Result {
+        let Call { from, layout, .. } = *call;
         self.questions.errands.called(from.caller);
-        match request {
-            _ if let Err(problem) = validate::request(&request, self.id, cx.map, layout) => {
+        match call.request {
+            _ if let Err(problem) = validate::request(&call.request, self.id, cx.map, layout) => {
                 let behind = (layout as usize > cx.map.shards.len()).then(|| actions::layout::behind(cx));
                 self.out.reply_now(from, behind.unwrap_or(Response::Invalid(problem)));
             }
             Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now)?,
             Request::Activity => self.out.reply(from, Response::Activity(Box::new(self.activity(cx.now)))),
             // An operator may need to know whose locks it has.
-            _ if self.is_under_repair(cx) && !matches!(request, Request::Locks { .. }) => {
+            _ if self.is_under_repair(cx) && !matches!(call.request, Request::Locks { .. }) => {
                 self.out.send_now([Output::Dropped(from)])
             }
-            _ => _ = self.serve(cx, Call::new(from, request, layout, cx.micros))?,
+            _ => _ = self.serve(cx, call)?,
         }
         Ok(())
     }
 
     /// Returns how much it has read.
-    fn serve(&mut self, cx: &Context, mut call: Call) -> Result<usize> {
+    fn serve(&mut self, cx: &Context, mut call: Box<Call>) -> Result<usize> {
         match call.request {
             Request::Commit(_) => {
                 self.oracle.expect_commits(cx.micros);
@@ -192,7 +197,8 @@ impl Leader {
             _ => {}
         }
         validate::subject(&call.request).into_iter().for_each(|txn| self.expire(cx, txn));
-        let (waited, mut effects, snapshot) = (call.waited.take(), Effects::default(), self.snapshot(cx));
+        let (waited, snapshot) = (call.waited.take(), self.snapshot(cx));
+        let mut effects = Effects::default();
         let (Ok(outcome) | Err(outcome)) = actions::run(&snapshot, &call, waited, &mut effects);
         let (needs, work) = (snapshot.rows.needed_entry().max(call.needs), snapshot.rows.work());
         self.apply_unless_failed(cx, &outcome, &mut effects, call.from);
@@ -207,14 +213,14 @@ impl Leader {
         if let Outcome::Answer(response) | Outcome::Advice(response) = &outcome {
             self.withdrawn.note_answer(&call.request, response);
         }
+        let slices = std::mem::take(&mut call.slices);
         match outcome {
             Outcome::Wait(until @ Until::NextSlice(_)) => {
-                self.wait(cx, Call { slices: call.slices + 1, needs, ..call }, until)
+                (call.slices, call.needs) = (slices + 1, needs);
+                self.wait(cx, call, until)
             }
-            Outcome::Wait(until) => self.wait(cx, Call { slices: 0, ..call }, until),
-            Outcome::Failed(error) if self.damage.awaits(&error) => {
-                self.wait(cx, Call { slices: 0, ..call }, Until::Mended)
-            }
+            Outcome::Wait(until) => self.wait(cx, call, until),
+            Outcome::Failed(error) if self.damage.awaits(&error) => self.wait(cx, call, Until::Mended),
             Outcome::Again => {
                 self.hand_off(cx)?;
                 return self.serve(cx, call);
@@ -262,7 +268,7 @@ impl Leader {
     }
 
     /// Sets off whatever the request waits for, and parks it until that has happened.
-    fn wait(&mut self, cx: &Context, mut call: Call, mut until: Until) {
+    fn wait(&mut self, cx: &Context, mut call: Box<Call>, mut until: Until) {
         let event = match &mut until {
             &mut Until::FirstInLine { start_ts } => {
                 let Request::Lock(lock) = call.request else { unreachable!("only locks stand in line") };
@@ -372,7 +378,7 @@ impl Leader {
     }
 
     /// Rows are read again only once, when the last of their writers is out of the way.
-    fn serve_woken(&mut self, cx: &Context, mut call: Call) -> Result<usize> {
+    fn serve_woken(&mut self, cx: &Context, mut call: Box<Call>) -> Result<usize> {
         if let Some(Until::Resolved { at, writers }) = &mut call.waited {
             let in_the_way = |txn: &Txn| self.state.table.get(txn.id).is_some_and(|holder| holder.may_commit_by(*at));
             while writers.pop_if(|txn| !in_the_way(txn)).is_some() {}
@@ -660,6 +666,7 @@ impl Leader {
     }
 
     pub fn flush(&mut self, cx: &Context) -> Result<Batch> {
+        self.serve_intake(cx)?;
         self.background_step(cx)?;
         self.read_slice(cx)?;
         self.answers.take(self.id, cx.map, &self.state.carried, |answer| self.out.send(answer))?;
@@ -677,6 +684,7 @@ impl Leader {
     }
 
     pub fn flush_immediate(&mut self, cx: &Context) -> Result<Batch> {
+        self.serve_intake(cx)?;
         self.lease_step(cx)?;
         self.settle(cx)?;
         self.read_slice(cx)?;

@@ -73,6 +73,10 @@ impl Index {
         self.ordered.iter_mut().for_each(|ordered| ordered.remove(slot, lock));
     }
 
+    pub fn prefetch(&self, key: &[u8]) {
+        self.places.prefetch(Hash::of(key));
+    }
+
     /// A hold and its resumer may both have the key.
     pub fn find<'a>(&'a self, txns: &'a Txns, key: &[u8]) -> impl Iterator<Item = Held<'a>> {
         self.places.get(Hash::of(key)).filter_map(move |place| {

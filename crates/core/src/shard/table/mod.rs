@@ -107,6 +107,10 @@ impl LockTable {
         holders.for_each(|holder| holder.locks.prefetch());
     }
 
+    pub fn prefetch_key(&self, key: &[u8]) {
+        self.index.iter().for_each(|index| index.prefetch(key));
+    }
+
     pub fn slot(&self, txn: TxnId) -> Option<&Slot> {
         Some(self.directory.get(&self.txns, txn)?.1)
     }

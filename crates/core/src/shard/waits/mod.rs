@@ -30,7 +30,7 @@ use super::table::Keys;
 use crate::machine::ReplyTo;
 use crate::timing::MS;
 use leasehold_proto::frames::Size;
-use leasehold_proto::{Granted, Layout, Request, Timestamp, Txn, TxnId};
+use leasehold_proto::{Granted, Layout, Lock, Request, Timestamp, Txn, TxnId, Wait};
 
 /// What a key or a write takes in memory, beside its bytes.
 const ITEM_BYTES: usize = 128;
@@ -132,7 +132,15 @@ impl Call {
             Some(Until::Resolved { writers, .. } | Until::WordOf(writers)) => writers.capacity(),
             _ => 0,
         };
-        Size::of(&self.request).bytes + items * ITEM_BYTES + writers * size_of::<Txn>()
+        let bytes = match &self.request {
+            // Every first lock waits for its timestamp.
+            Request::Lock(Lock { keys, open, wait: Wait::No | Wait::InLine { .. }, .. }) => {
+                let name = open.as_ref().map_or(0, |open| open.name.len());
+                keys.iter().fold(name, |bytes, (key, expect)| bytes + key.len() + expect.bytes())
+            }
+            request => Size::of(request).bytes,
+        };
+        bytes + items * ITEM_BYTES + writers * size_of::<Txn>()
     }
 
     pub fn is_read(&self) -> bool {

@@ -40,7 +40,7 @@ pub enum Event {
 }
 
 /// A request, and its memory if it is large.
-type Item = (Call, usize);
+type Item = (Box<Call>, usize);
 
 /// What the requests of one kind take.
 #[derive(Default)]
@@ -53,7 +53,7 @@ struct Load {
 struct Loads([Load; 2]);
 
 impl Loads {
-    fn admit(&mut self, call: Call) -> Option<Item> {
+    fn admit(&mut self, call: Box<Call>) -> Option<Item> {
         let load = &mut self.0[usize::from(call.is_read())];
         let bytes = Some(call.memory()).filter(|&bytes| bytes > SMALL_BYTES).unwrap_or(0);
         (load.calls < 2 * MAX_PARKED && (bytes == 0 || load.bytes < MAX_BYTES)).then(|| {
@@ -88,7 +88,7 @@ impl Parked {
     }
 
     /// Without an event it only waits for its turn.
-    pub fn park(&mut self, event: Option<Event>, call: Call) {
+    pub fn park(&mut self, event: Option<Event>, call: Box<Call>) {
         let Some(item) = self.loads.admit(call) else { return };
         self.alarms.extend(alarm(&item.0).zip(event));
         match (event, item.0.slices) {
@@ -123,7 +123,7 @@ impl Parked {
     /// They are served afresh, whatever they were waiting for.
     pub fn wake_if(&mut self, chosen: impl Fn(&Call) -> bool) {
         for (call, bytes) in self.asleep.values_mut().flat_map(|calls| calls.extract_if(.., |(call, _)| chosen(call))) {
-            self.woken[usize::from(call.is_read())].push_back((Call { waited: None, ..call }, bytes));
+            self.woken[usize::from(call.is_read())].push_back((Box::new(Call { waited: None, ..*call }), bytes));
         }
         self.asleep.retain(|_, calls| !calls.is_empty());
     }
@@ -158,7 +158,7 @@ impl Parked {
         self.woken.iter().chain([&self.newcomers, &self.unfinished]).any(|calls| !calls.is_empty())
     }
 
-    pub fn next_woken(&mut self, reads: bool) -> Option<Call> {
+    pub fn next_woken(&mut self, reads: bool) -> Option<Box<Call>> {
         let item = self.woken[usize::from(reads)].pop_front().or_else(|| self.newcomers.pop_front_if(|_| !reads));
         item.inspect(|item| self.loads.remove(item)).map(|(call, _)| call)
     }
@@ -167,7 +167,7 @@ impl Parked {
         self.unfinished.len() < MAX_UNFINISHED
     }
 
-    pub fn next_unfinished(&mut self) -> Option<Call> {
+    pub fn next_unfinished(&mut self) -> Option<Box<Call>> {
         self.unfinished.pop_front().inspect(|item| self.loads.remove(item)).map(|(call, _)| call)
     }
 
