@@ -12,3 +12,4 @@ mod roll_call;
 pub mod rows;
 pub mod shard;
 mod timing;
+pub mod write_batch;

@@ -8,8 +8,9 @@
 //! leader's state, and callers ask again.
 
 use crate::retention::Retention;
-use crate::rows::{Put, Rows, StoreError};
+use crate::rows::{Rows, StoreError};
 use crate::timing::{MS, TICK};
+use crate::write_batch::WriteBatch;
 use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
@@ -192,7 +193,7 @@ impl<T: Into<Vec<u8>>> From<T> for Checkpoint {
 /// After a [`StoreError`] the machine is dropped.
 pub trait Machine: Send {
     /// Applies a committed, non-empty entry, and adds its writes to `puts`. Reads no clock and no store.
-    fn apply(&mut self, entry: &[u8], puts: &mut Vec<Put>) -> Result<(), StoreError>;
+    fn apply(&mut self, entry: &[u8], puts: &mut WriteBatch) -> Result<(), StoreError>;
 
     /// All applied state that is not in the store. Takes no longer for a larger state.
     fn checkpoint(&self) -> Checkpoint;

@@ -10,6 +10,7 @@ use clap::Parser;
 use leasehold_core::machine::*;
 use leasehold_core::rows::{HEADER_BYTES, Rows, Space, StoreError};
 use leasehold_core::shard::{LockBudget, Shard, TableTuning};
+use leasehold_core::write_batch::WriteBatch;
 use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use meter::Meter;
@@ -106,7 +107,7 @@ fn main() -> Result<(), StoreError> {
         replicas[0].lead(&context(start, &rows, &map));
         Group { replicas, rows, unapplied: None, ticket: None, messages: Vec::new() }
     }));
-    let (mut night, mut puts, mut logged) = (Night::new(map.clone()), Default::default(), 0);
+    let (mut night, mut puts, mut logged) = (Night::new(map.clone()), WriteBatch::default(), 0);
     let [mut leading, mut applying] = [Meter::default(); 2];
     for now in start..measured.end {
         [leading.is_on, applying.is_on] = [measured.contains(&now); 2];

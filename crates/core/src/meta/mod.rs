@@ -21,7 +21,8 @@ use crate::format::{self, Stored};
 use crate::machine::*;
 use crate::migrate::MapV2;
 use crate::retention::Retention;
-use crate::rows::{Put, StoreError};
+use crate::rows::StoreError;
+use crate::write_batch::WriteBatch;
 use consumers::{Bookmarks, Consumers};
 use leasehold_proto::*;
 use oracle::Oracle;
@@ -213,7 +214,7 @@ impl Leader {
 }
 
 impl Machine for Meta {
-    fn apply(&mut self, entry: &[u8], _: &mut Vec<Put>) -> Result {
+    fn apply(&mut self, entry: &[u8], _: &mut WriteBatch) -> Result {
         match format::stored(entry)? {
             Stored::V1(mut body) | Stored::V2(mut body) => self.applied.apply::<MapV2>(format::take(&mut body)?),
             Stored::Current(mut body) => self.applied.apply::<ClusterMap>(format::take(&mut body)?),

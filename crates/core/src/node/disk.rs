@@ -10,6 +10,7 @@ pub use super::record::LogEnd;
 use crate::machine::Checkpoint;
 use crate::retention::Retention;
 use crate::rows::{Put, Rows, StoreError};
+use crate::write_batch::WriteBatch;
 use leasehold_proto::{Bytes, GroupId, LeaseTime, NodeId};
 use serde::{Deserialize, Serialize};
 use std::sync::mpsc::Receiver;
@@ -157,7 +158,12 @@ pub trait Disk: Send {
 /// polls for their progress. Dropping it closes it, and may lose all since the last checkpoint.
 pub trait Store: Rows + Holes + Send {
     /// Queues the writes of the entries up to `index`. Of two puts of one version the later wins.
-    fn write(&mut self, index: u64, puts: Vec<Put>);
+    fn write_batch(&mut self, index: u64, batch: &WriteBatch);
+
+    /// The same, for writes that are in no batch yet.
+    fn write(&mut self, index: u64, puts: Vec<Put>) {
+        self.write_batch(index, &WriteBatch::from_iter(puts));
+    }
 
     /// The log is durable and committed up to this entry. No write of a later one survives a crash, so a checkpoint or a reading out may wait for
     /// the next call. Before the first, nothing waits.

@@ -39,7 +39,8 @@ use crate::machine::*;
 use crate::migrate;
 use crate::node::disk::LogEnd;
 use crate::retention::Retention;
-use crate::rows::{Put, StoreError};
+use crate::rows::StoreError;
+use crate::write_batch::WriteBatch;
 pub use damage::WriteMark;
 use leader::{Leader, Legacy};
 use leasehold_proto::*;
@@ -171,7 +172,8 @@ impl Shard {
 }
 
 impl Machine for Shard {
-    fn apply(&mut self, entry: &[u8], puts: &mut Vec<Put>) -> Result {
+    fn apply(&mut self, entry: &[u8], puts: &mut WriteBatch) -> Result {
+        std::mem::swap(puts, &mut self.puts.batch);
         let layout = self.applied.lineage.layout;
         let clock = match format::stored(entry)? {
             Stored::V1(body) => migrate::shard_entry(&mut self.applied, body, &mut self.puts)?,
@@ -189,7 +191,7 @@ impl Machine for Shard {
             Some(leader) => leader.entry_applied(self.applied.header.change_log),
             None => self.applied.table.index_if_large(),
         }
-        puts.extend(self.puts.drain());
+        std::mem::swap(puts, &mut self.puts.batch);
         self.charge.set(&self.applied.memory());
         self.free_some_garbage();
         Ok(())

@@ -16,7 +16,7 @@ mod votes;
 
 use super::status::Need;
 use super::*;
-use crate::rows::{Rows, Space};
+use crate::rows::{Put, Rows, Space};
 use leasehold_proto::shed::Shed;
 use std::collections::BTreeMap;
 
@@ -161,10 +161,12 @@ impl Rig {
     }
 
     fn apply(&mut self, entry: &[u8]) {
-        let mut puts = Vec::new();
+        let mut puts = WriteBatch::default();
         self.shard.apply(entry, &mut puts).unwrap();
         self.most_puts = self.most_puts.max(puts.len());
-        puts.into_iter().for_each(|put| self.rows.entries.entry((put.space, put.key)).or_default().push(put.value));
+        puts.iter()
+            .map(Put::from)
+            .for_each(|put| self.rows.entries.entry((put.space, put.key)).or_default().push(put.value));
         self.rows.index += 1;
         self.entries += 1;
     }

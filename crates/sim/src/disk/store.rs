@@ -8,6 +8,7 @@ use leasehold_core::machine::Checkpoint;
 use leasehold_core::node::disk::{LogEnd, Store, StoreId};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{Hole, NEWEST, Part, Put, Rows, Space, StoreError, expired};
+use leasehold_core::write_batch::WriteBatch;
 use leasehold_proto::{Bytes, Slots, Timestamp};
 use rand::{Rng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
@@ -212,7 +213,8 @@ impl Rows for MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn write(&mut self, index: u64, puts: Vec<Put>) {
+    fn write_batch(&mut self, index: u64, batch: &WriteBatch) {
+        let puts = Vec::from_iter(batch.iter().map(Put::from));
         self.disk.medium().applied.extend(puts.iter().filter(|put| put.space == Space::Verdicts).cloned());
         self.with(|files, _| files.note_written(&puts));
         self.queue(index, Job::Write(puts), 1);

@@ -6,6 +6,7 @@ use crate::history::Inspection;
 use crate::time::{MS, NEVER};
 use leasehold_core::machine::Machine;
 use leasehold_core::shard::{Shard, verdict_in};
+use leasehold_core::write_batch::WriteBatch;
 use leasehold_proto::*;
 use std::mem::take;
 
@@ -92,11 +93,11 @@ impl World {
         {
             self.entries.entry((*group, entry.term, entry.index)).or_insert_with(|| {
                 // A verdict is stored whatever state it is applied to.
-                let mut puts = Vec::new();
+                let mut puts = WriteBatch::default();
                 Shard::new(*group, Default::default())
                     .apply(&entry.data, &mut puts)
                     .expect("a leader logs sound entries");
-                Logged { decides: puts.iter().filter_map(verdict_in).collect(), first_disk: None }
+                Logged { decides: puts.iter().filter_map(|put| verdict_in(&put.into())).collect(), first_disk: None }
             });
         }
         for (group, entry) in synced {

@@ -26,6 +26,7 @@ use leasehold_core::node::holes::{self, Batch, Batches, Holes, Scrub};
 use leasehold_core::range_set::RangeSet;
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{EXPIRES, Hole, NEWEST, Put, REPLACES, Rows, Space, StoreError, header};
+use leasehold_core::write_batch::WriteBatch;
 use leasehold_proto::{Slots, Timestamp};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
@@ -392,18 +393,18 @@ impl Holes for TableStore {
 }
 
 impl Store for TableStore {
-    fn write(&mut self, index: u64, puts: Vec<Put>) {
+    fn write_batch(&mut self, index: u64, puts: &WriteBatch) {
         self.free_flushed();
         self.visible = self.visible.max(index);
-        for put in &puts {
-            let part = Part::of(put.space, &put.key);
-            if let Some((flags, at)) = header(&put.value).filter(|(flags, _)| flags & REPLACES != 0) {
+        for put in puts.iter() {
+            let part = Part::of(put.space, put.key);
+            if let Some((flags, at)) = header(put.value).filter(|(flags, _)| flags & REPLACES != 0) {
                 self.first_garbage = self.first_garbage.min(at);
                 if flags & EXPIRES != 0 {
-                    self.deletions.get_mut().written(&put.key);
+                    self.deletions.get_mut().written(put.key);
                 }
             }
-            if self.plan.written(self.memtables[part as usize].get_mut()[0].put(&put.key, &put.value)) {
+            if self.plan.written(self.memtables[part as usize].get_mut()[0].put(put.key, put.value)) {
                 self.flush(None);
             }
         }

@@ -10,6 +10,7 @@ use crate::node::record::{self, CheckpointHeader, LogEnd};
 use crate::rows::{Hole, Put, ROWS_PER_STEP, StoreError};
 use crate::shard::Shard;
 use crate::timing::MS;
+use crate::write_batch::WriteBatch;
 use leasehold_proto::*;
 use rand::Rng;
 use std::collections::VecDeque;
@@ -54,6 +55,8 @@ impl Replicated for Meta {
 pub struct State {
     pub machine: Box<dyn Replicated>,
     pub store: Box<dyn Store>,
+    /// Empty between calls.
+    puts: WriteBatch,
     applied: u64,
     /// The store was opened with rows of the entries up to this one.
     pub flushed: u64,
@@ -108,6 +111,7 @@ impl State {
         let mut state = State {
             machine,
             store,
+            puts: WriteBatch::default(),
             applied: at.index,
             flushed: at.index,
             may_be_ahead: false,
@@ -184,35 +188,29 @@ impl State {
     /// Applies the first of `entries`, up to about `limit` bytes. They follow what is applied, and are committed. Returns
     /// whether it has stopped at a split.
     pub fn apply<'a>(&mut self, entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Result<bool, StoreError> {
-        let (mut puts, before, mut has_split) = (Vec::new(), self.bytes, false);
+        let (mut rows, before, mut has_split) = (0, self.bytes, false);
         for entry in entries {
             if !entry.members && !entry.data.is_empty() {
-                let earlier = puts.len();
-                self.machine.apply(&entry.data, &mut puts)?;
+                self.machine.apply(&entry.data, &mut self.puts)?;
                 if let Some(range) = self.machine.shard().and_then(Shard::take_erased) {
-                    let kept = puts.split_off(earlier);
-                    self.write(std::mem::take(&mut puts));
-                    self.store.erase(entry.index, range.clone(), kept);
+                    self.store.erase(entry.index, range.clone(), self.puts.iter().map(Put::from).collect());
                     self.erased.push(range);
                     self.written = entry.index;
+                } else if !self.puts.is_empty() {
+                    self.store.write_batch(entry.index, &self.puts);
+                    self.written = entry.index;
                 }
+                rows += self.puts.len();
+                self.puts.clear();
                 has_split = self.machine.shard().is_some_and(|shard| shard.has_just_split());
             }
             (self.applied, self.bytes) = (entry.index, self.bytes + raft::size(entry) as u64);
             // A short entry can write many prewritten rows.
-            if self.bytes - before >= limit as u64 || puts.len() >= ROWS_PER_STEP || has_split {
+            if self.bytes - before >= limit as u64 || rows >= ROWS_PER_STEP || has_split {
                 break;
             }
         }
-        self.write(puts);
         Ok(has_split)
-    }
-
-    fn write(&mut self, puts: Vec<Put>) {
-        if !puts.is_empty() {
-            self.store.write(self.applied, puts);
-            self.written = self.applied;
-        }
     }
 
     /// Whether the store has no rows of entries that are yet to be applied.

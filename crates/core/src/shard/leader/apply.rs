@@ -120,12 +120,12 @@ impl Leader {
     fn log(&mut self, txn: TxnId, change: &Change) {
         self.state.change(txn, change, &mut self.puts);
         self.out.entry().add_change(txn, change);
-        for put in self.puts.drain() {
-            for (caller, txn) in self.expectations.written(&put.key) {
+        for put in self.puts.batch.iter() {
+            for (caller, txn) in self.expectations.written(put.key) {
                 self.out.send_now([Output::Notice(caller, Notice::Written { group: self.id, txn })]);
             }
-            self.overlay.put(put, self.out.entries());
         }
+        self.overlay.take(&mut self.puts.batch, self.out.entries());
     }
 
     fn taken(&mut self, row: &Target) {

@@ -70,7 +70,7 @@ impl Leader {
         if self.damage.erased_in > self.out.applied() {
             return self.out.reply_now(from, Response::Overloaded);
         }
-        let newest = kept.iter().chain(self.overlay.writes_in(&range)).map(|put| (put.key.clone(), put.value.clone()));
+        let newest = kept.into_iter().chain(self.overlay.writes_in(&range)).map(|put| (put.key, put.value));
         let (mut kept, mut bytes) = (Vec::from_iter(BTreeMap::from_iter(newest)), 0);
         // Its own writes may have made them too many for an entry.
         let is_over = |(key, value): &(Key, Bytes)| {
@@ -87,7 +87,7 @@ impl Leader {
         self.emit(Effect::Retain { retention, max_read_ts });
         self.emit(Effect::Erase { range, kept });
         self.damage.erased_in = self.out.entries();
-        self.puts.drain().for_each(|put| self.overlay.put(put, self.out.entries()));
+        self.overlay.take(&mut self.puts.batch, self.out.entries());
         self.out.reply(from, Response::Done);
     }
 }

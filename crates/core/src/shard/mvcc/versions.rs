@@ -12,7 +12,7 @@ use super::overlay::View;
 use crate::format;
 use crate::rows::{self, EXPIRES, HEADER_BYTES, Hole, NEWEST, Put, REPLACES, Space, verdict_key};
 use crate::shard::Result;
-use bytes::BytesMut;
+use crate::write_batch::WriteBatch;
 use leasehold_proto::*;
 
 /// A value of the `Rows` space.
@@ -48,11 +48,10 @@ pub fn may_show(stored: &[u8], at: Timestamp) -> bool {
         .is_some_and(|(flags, version)| if version <= at { flags & EXPIRES == 0 } else { flags & REPLACES != 0 })
 }
 
-/// Writes for the store. They are cut from one buffer, so that each needs no allocation.
+/// Spells writes for the store.
 #[derive(Default)]
 pub struct Puts {
-    puts: Vec<Put>,
-    buffer: BytesMut,
+    pub batch: WriteBatch,
     /// The change log's record that is being written.
     pub(super) changes: Vec<u8>,
     /// To be erased before them.
@@ -60,8 +59,6 @@ pub struct Puts {
 }
 
 impl Puts {
-    const BUFFER_BYTES: usize = 16 << 10;
-
     /// `replaced` is the version that the key had, or `NONE`.
     pub fn row(&mut self, key: &[u8], replaced: Timestamp, value: Option<&[u8]>, at: Timestamp) {
         let flags = if value.is_some() { 0 } else { EXPIRES } | if replaced == Timestamp::NONE { 0 } else { REPLACES };
@@ -85,22 +82,14 @@ impl Puts {
 
     /// `kept` are keys and stored values.
     pub fn erase(&mut self, range: &Hole, kept: &[(Key, Bytes)]) {
-        self.puts.extend(kept.iter().cloned().map(|(key, value)| Put { space: range.part.space(), key, value }));
+        kept.iter().for_each(|(key, value)| self.batch.push(range.part.space(), key, &[], value));
         self.erased = Some(range.clone());
     }
 
     fn add(&mut self, space: Space, key: &[u8], flags: u8, at: Timestamp, rest: &[u8]) {
-        let bytes = key.len() + HEADER_BYTES + rest.len();
-        if !self.buffer.try_reclaim(bytes) {
-            self.buffer = BytesMut::with_capacity(bytes.max(Self::BUFFER_BYTES));
-        }
-        [key, &[flags], &at.0.to_be_bytes(), rest].iter().for_each(|part| self.buffer.extend_from_slice(part));
-        let mut value = self.buffer.split().freeze();
-        self.puts.push(Put { space, key: value.split_to(key.len()), value });
-    }
-
-    pub fn drain(&mut self) -> impl Iterator<Item = Put> {
-        self.puts.drain(..)
+        let mut header = [flags; HEADER_BYTES];
+        header[1..].copy_from_slice(&at.0.to_be_bytes());
+        self.batch.push(space, key, &header, rest);
     }
 }
 

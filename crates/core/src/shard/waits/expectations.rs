@@ -31,7 +31,11 @@ impl Expectations {
     }
 
     /// Whom to tell, once.
+    #[inline]
     pub fn written(&mut self, key: &[u8]) -> Vec<(Caller, TxnId)> {
+        if self.generations.iter().all(|it| it.is_empty() || !it.contains_key(&xxh3_64(key))) {
+            return Vec::new();
+        }
         let generations = self.generations.iter_mut().filter(|generation| !generation.is_empty());
         let mut told = Vec::from_iter(generations.filter_map(|it| it.remove(&xxh3_64(key))).flatten());
         told.sort_unstable();
