@@ -22,7 +22,33 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("writing to memory cannot fail");
+    postcard::serialize_with_flavor(value, Append(bytes)).expect("writing to memory cannot fail");
+}
+
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most numbers have one byte, which is not worth a call to `memcpy`.
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn stored(bytes: &[u8]) -> Result<Stored<'_>, StoreError> {

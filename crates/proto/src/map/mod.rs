@@ -7,6 +7,7 @@ mod zones;
 pub use layout::{Layout, Slots};
 
 use crate::{GroupId, META, NodeId};
+use memchr::memchr;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64;
@@ -194,8 +195,8 @@ pub fn tag(key: &[u8]) -> Option<&[u8]> {
 }
 
 fn tag_span(key: &[u8]) -> Option<std::ops::Range<usize>> {
-    let start = key.iter().position(|&byte| byte == b'{')? + 1;
-    let length = key[start..].iter().position(|&byte| byte == b'}')?;
+    let start = memchr(b'{', key)? + 1;
+    let length = memchr(b'}', &key[start..])?;
     (length > 0).then_some(start..start + length)
 }
 

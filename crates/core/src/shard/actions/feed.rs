@@ -123,7 +123,8 @@ impl CommitsPage {
                 match (item?, current) {
                     (Item::Commit(at, txn), _) => (current, planned) = (Some((at, txn)), 0),
                     (Item::Planned(layout), _) => planned = layout,
-                    (Item::Primary(mut shards), Some((at, txn))) if list.after < at && at <= through => {
+                    (Item::Primary(shards), Some((at, txn))) if list.after < at && at <= through => {
+                        let mut shards = shards.into_owned();
                         s.rows.add_work(1);
                         self.room.spend(ITEM_COST * shards.len());
                         shards.push(s.shard);

@@ -14,6 +14,7 @@ use crate::shard::Result;
 use crate::shard::table::lineage::Lineage;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 /// A record is ended early at about this size.
 const RECORD_BYTES: usize = 32 << 10;
@@ -32,7 +33,7 @@ pub enum Item<'a> {
     /// The items that follow in this record are of this commit.
     Commit(Timestamp, TxnId),
     /// This shard decided it, and it also wrote to these.
-    Primary(Vec<GroupId>),
+    Primary(Cow<'a, [GroupId]>),
     Key(#[serde(with = "serde_bytes")] &'a [u8]),
     /// More of its keys follow in a later record.
     Continued,
@@ -70,27 +71,28 @@ impl ChangeLog {
         lineage: &Lineage,
         puts: &mut Puts,
     ) {
-        let mut keys = keys.peekable();
         // After a split a consumer looks for a commit on both sides, and would search to the end of the log.
         let is_unasked = others.map_or(lineage.layout == 0, <[_]>::is_empty);
-        if keys.peek().is_none() && is_first && is_last && is_unasked {
-            return;
-        }
-        self.high = self.high.max(at);
+        let (start, high, mut has_keys) = (puts.changes.len(), self.high, false);
+        self.high = high.max(at);
         format::append(&Item::Commit(at, txn), &mut puts.changes);
         if others.is_some() && lineage.commit_layout != 0 {
             format::append(&Item::Planned(lineage.commit_layout), &mut puts.changes);
         }
-        others.into_iter().for_each(|others| format::append(&Item::Primary(others.to_vec()), &mut puts.changes));
-        for key in keys {
+        others.into_iter().for_each(|others| format::append(&Item::Primary(others.into()), &mut puts.changes));
+        keys.for_each(|key| {
+            has_keys = true;
             if puts.changes.len() >= RECORD_BYTES {
                 format::append(&Item::Continued, &mut puts.changes);
                 self.end_record(puts);
                 format::append(&Item::Commit(at, txn), &mut puts.changes);
             }
             format::append(&Item::Key(key), &mut puts.changes);
-        }
-        if !is_last {
+        });
+        if !has_keys && is_first && is_last && is_unasked {
+            puts.changes.truncate(start);
+            self.high = high;
+        } else if !is_last {
             format::append(&Item::Continued, &mut puts.changes);
         }
     }
