@@ -171,7 +171,10 @@ impl Leases {
         let mut ahead = beat.listed().map(|(_, txn)| txn);
         for (index, (cap, txn)) in beat.listed().enumerate() {
             if index % BATCH == 0 {
-                table.prefetch_slots(SmallVec::<[_; BATCH]>::from_iter(ahead.by_ref().take(BATCH)).iter().copied());
+                table.prefetch_slots(
+                    SmallVec::<[_; BATCH]>::from_iter(ahead.by_ref().take(BATCH)).iter().copied(),
+                    |_| {},
+                );
             }
             let from = |lease_ms| counts_from(lease_ms, beat.reading, arrived).min(cap);
             let slot = table.slot(txn);

@@ -4,19 +4,20 @@
 //!
 //! | Type | Bytes, little-endian |
 //! |---|---|
-//! | `u64`, timestamp | Eight |
-//! | `u32`, length | One, or 255 and four more |
+//! | `u64`, timestamp | One for their number, then up to eight |
+//! | `u32`, length | One, or 254 and two more, or 255 and four more |
+//! | Transaction | Eight for its coordinator, then its number |
 //! | Option, enum | One for the variant, then its fields |
 //! | List, bytes | The length, then the items |
 //!
-//! Three replicas decode each change. With serde that took a fifth of a shard's instructions, mostly for timestamps of nine
-//! bytes and for moving half-built changes.
+//! Three replicas decode each change. With serde that took a fifth of a shard's instructions, mostly for long
+//! varints and for moving half-built changes.
 
 use super::Blob;
 use super::effect::{Change, Delta, Number, Record, Target, Values, Write};
 use crate::format;
 use crate::shard::Result;
-use leasehold_proto::{Timestamp, Verdict};
+use leasehold_proto::{Timestamp, TxnId, Verdict};
 use serde::Deserialize;
 use smallvec::{Array, SmallVec};
 use std::borrow::Cow;
@@ -43,12 +44,21 @@ impl<'a> Reader<'a> {
         T::default()
     }
 
+    /// One that is too near the end to read eight bytes at once.
+    #[cold]
+    fn last_number(&mut self) -> u64 {
+        match <&[u8]>::take(self) {
+            bytes if bytes.len() <= 8 => bytes.iter().rfold(0, |number, &byte| number << 8 | u64::from(byte)),
+            _ => self.fail(),
+        }
+    }
+
     fn postcard<T: Deserialize<'a>>(&mut self) -> Option<T> {
         format::take(&mut self.rest).ok().or_else(|| self.fail())
     }
 }
 
-trait Field<'a> {
+pub trait Field<'a> {
     fn put(&self, to: &mut Vec<u8>);
     fn take(from: &mut Reader<'a>) -> Self;
 }
@@ -81,12 +91,29 @@ field!(impl[const N: usize] for [u8; N]: |bytes, to| to.extend_from_slice(bytes)
     None => [from.fail(); N],
 });
 field!(for bool: |&flag, to| to.push(flag.into()), |from| <[u8; 1]>::take(from) != [0]);
-field!(for u64: |number, to| number.to_le_bytes().put(to), |from| u64::from_le_bytes(Field::take(from)));
+field!(for u64: |number, to| {
+    let length = 8 - number.leading_zeros() as usize / 8;
+    let mut bytes = [length as u8; 9];
+    bytes[1..].copy_from_slice(&number.to_le_bytes());
+    bytes.put(to);
+    to.truncate(to.len() - 8 + length)
+}, |from| match from.rest.first_chunk::<9>() {
+    Some(&[length @ ..=8, ref bytes @ ..]) => {
+        from.rest = &from.rest[1 + usize::from(length)..];
+        u64::from_le_bytes(*bytes) & !u64::MAX.unbounded_shl(8 * u32::from(length))
+    }
+    _ => from.last_number(),
+});
+field!(for TxnId: |txn, to| (txn.coordinator.to_le_bytes(), txn.number).put(to), |from| {
+    TxnId { coordinator: u64::from_le_bytes(Field::take(from)), number: Field::take(from) }
+});
 field!(for i64: |number, to| number.to_le_bytes().put(to), |from| i64::from_le_bytes(Field::take(from)));
 field!(for u32: |&number, to| match number {
-    ..255 => to.push(number as u8),
+    ..254 => to.push(number as u8),
+    254..=0xffff => ([254], (number as u16).to_le_bytes()).put(to),
     _ => ([255], number.to_le_bytes()).put(to),
 }, |from| match <[u8; 1]>::take(from) {
+    [254] => u16::from_le_bytes(Field::take(from)).into(),
     [255] => u32::from_le_bytes(Field::take(from)),
     [small] => small.into(),
 });

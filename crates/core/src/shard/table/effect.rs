@@ -1,15 +1,16 @@
 //! What a shard's log says: changes that the leader has already decided on.
 //!
-//! An entry is the format version, the lease clock as a `u64`, the [effects](codec), the transactions that those are to as two `u64`s
-//! each, and their count as a `u32`, all little-endian. So a replica can [prefetch](crate::shard::prefetch) the transactions.
+//! An entry is the format version, the lease clock as a `u64`, the [effects](codec), the transactions that those are to, and
+//! the length of that list as a `u32`, both little-endian. So a replica can [prefetch](crate::shard::prefetch) the transactions.
 //! An entry of version 2 ends with its effects.
 //!
 //! The state after any prefix of the effects is a valid one. Effects borrow their keys and values from
 //! the request or the entry, so reading and writing them allocates nothing.
 
+use super::codec::{self, Field};
 use super::counters::Share;
 use super::holds::Detached;
-use super::{Blob, Lease, codec};
+use super::{Blob, Lease};
 use crate::format;
 use crate::retention::Retention;
 use crate::rows::Hole;
@@ -257,14 +258,8 @@ const CLOCK: std::ops::Range<usize> = 1..9;
 /// A log entry that is being written.
 pub struct Entry {
     bytes: Vec<u8>,
-    txns: Vec<TxnBytes>,
-}
-
-pub type TxnBytes = [u8; 16];
-
-pub fn txn_id(bytes: &TxnBytes) -> TxnId {
-    let both = u128::from_le_bytes(*bytes);
-    TxnId { coordinator: both as u64, number: (both >> 64) as u64 }
+    txns: Vec<u8>,
+    last_txn: Option<TxnId>,
 }
 
 impl Entry {
@@ -272,11 +267,11 @@ impl Entry {
         let mut bytes = Vec::with_capacity(capacity);
         bytes.push(format::VERSION);
         bytes.resize(CLOCK.end, 0);
-        Entry { bytes, txns: Vec::with_capacity(capacity / 128) }
+        Entry { bytes, txns: Vec::with_capacity(capacity / 16), last_txn: None }
     }
 
     pub fn size(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.txns[..])
+        self.bytes.len() + self.txns.len()
     }
 
     pub fn add(&mut self, effect: &Effect) {
@@ -286,9 +281,8 @@ impl Entry {
     /// As [`Effect::Change`], which would take the change by value.
     pub fn add_change(&mut self, txn: TxnId, change: &Change) {
         const VARIANT: u8 = 1;
-        let txn = (u128::from(txn.number) << 64 | u128::from(txn.coordinator)).to_le_bytes();
-        if self.txns.last() != Some(&txn) {
-            self.txns.push(txn);
+        if self.last_txn.replace(txn) != Some(txn) {
+            txn.put(&mut self.txns);
             self.bytes.push(codec::NEXT_TXN);
         }
         if !codec::put(change, &mut self.bytes) {
@@ -298,18 +292,18 @@ impl Entry {
 
     pub fn finish(mut self, clock: LeaseTime) -> Vec<u8> {
         self.bytes[CLOCK].copy_from_slice(&clock.to_le_bytes());
-        self.bytes.extend_from_slice(self.txns.as_flattened());
+        self.bytes.extend_from_slice(&self.txns);
         self.bytes.extend((self.txns.len() as u32).to_le_bytes());
         self.bytes
     }
 }
 
 /// All that comes before an entry's transactions, and those.
-pub fn split_txns(body: &[u8]) -> Result<(&[u8], &[TxnBytes])> {
-    let split = body.split_last_chunk().and_then(|(body, &count)| {
-        body.split_at_checked(body.len().checked_sub(u32::from_le_bytes(count) as usize * size_of::<TxnBytes>())?)
-    });
-    split.map(|(rest, txns)| (rest, txns.as_chunks().0)).ok_or_else(|| format::malformed("no transactions"))
+pub fn split_txns(body: &[u8]) -> Result<(&[u8], &[u8])> {
+    let split = body
+        .split_last_chunk()
+        .and_then(|(body, &count)| body.split_at_checked(body.len().checked_sub(u32::from_le_bytes(count) as usize)?));
+    split.ok_or_else(|| format::malformed("no transactions"))
 }
 
 /// The clock and the effects, of an entry without its version.

@@ -36,7 +36,6 @@ use super::prefetch::{BATCH, prefetch};
 use budget::Shares;
 use index::Index;
 use leasehold_proto::*;
-use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -93,16 +92,20 @@ impl LockTable {
         &self.totals
     }
 
-    /// For a [batch](super::prefetch) whose leases are about to be looked at. Returns their slots.
-    pub fn prefetch_slots(&self, txns: impl Iterator<Item = TxnId> + Clone) -> SmallVec<[u32; BATCH]> {
+    /// For a [batch](super::prefetch) whose leases are about to be looked at. `found` hears their slots.
+    pub fn prefetch_slots(&self, txns: impl Iterator<Item = TxnId> + Clone, mut found: impl FnMut(u32)) {
         txns.clone().for_each(|txn| self.directory.prefetch(txn));
-        txns.filter_map(|txn| self.directory.guess(txn)).inspect(|&at| self.txns.prefetch(at)).collect()
+        for at in txns.filter_map(|txn| self.directory.guess(txn)) {
+            self.txns.prefetch(at);
+            found(at);
+        }
     }
 
     /// For a batch whose locks are.
     pub fn prefetch(&self, txns: impl Iterator<Item = TxnId> + Clone) {
-        let slots = self.prefetch_slots(txns);
-        let holders = slots.iter().filter_map(|&at| Some(&*self.txns.get(at)?.state));
+        let (mut slots, mut count) = ([None; BATCH], 0);
+        self.prefetch_slots(txns.take(BATCH), |at| (slots[count], count) = (Some(self.txns.place(at)), count + 1));
+        let holders = slots[..count].iter().filter_map(|&slot| Some(&*slot?.as_ref()?.state));
         holders.clone().for_each(prefetch);
         holders.for_each(|holder| holder.locks.prefetch());
     }

@@ -7,13 +7,14 @@
 
 use super::budget::Shares;
 use super::carried::Carried;
+use super::codec::{self, Field, Reader};
 use super::counters::{CounterTable, Share};
 use super::effect::{self, Change, Effect, Prepared, Record, Target, Values, Write};
 use super::holds::Detached;
 use super::holds::Holds;
 use super::lineage::{Child, Lineage};
 use super::unwritten::Unwritten;
-use super::{Blob, Kind, LockTable, RowLock, TxnState, codec};
+use super::{Blob, Kind, LockTable, RowLock, TxnState};
 use crate::retention::Retention;
 use crate::rows::Part;
 use crate::shard::Result;
@@ -132,14 +133,20 @@ impl State {
     pub fn apply_entry(&mut self, body: &[u8], puts: &mut Puts) -> Result<LeaseTime> {
         let (body, txns) = effect::split_txns(body)?;
         let (clock, effects) = body.split_first_chunk().ok_or_else(|| format::malformed("no clock"))?;
-        let (clock, mut reader, mut next) = (LeaseTime::from_le_bytes(*clock), codec::Reader::new(effects), 0);
+        let (clock, [mut reader, mut txns]) = (LeaseTime::from_le_bytes(*clock), [effects, txns].map(Reader::new));
+        let (mut batch, mut left) = ([TxnId { coordinator: 0, number: 0 }; BATCH], 0..0);
         while let [first, rest @ ..] = reader.rest {
             if *first == codec::NEXT_TXN {
-                if next % BATCH == 0 {
-                    self.table.prefetch(txns[next..].iter().take(BATCH).map(effect::txn_id));
+                if left.is_empty() {
+                    left = 0..0;
+                    while left.end < BATCH && !txns.rest.is_empty() {
+                        (batch[left.end], left.end) = (TxnId::take(&mut txns), left.end + 1);
+                    }
+                    txns.check()?;
+                    self.table.prefetch(batch[..left.end].iter().copied());
                 }
-                let txn = txns.get(next).ok_or_else(|| format::malformed("too few transactions"))?;
-                (self.selected, next, reader.rest) = (Some(effect::txn_id(txn)), next + 1, rest);
+                let next = left.next().ok_or_else(|| format::malformed("too few transactions"))?;
+                (self.selected, reader.rest) = (Some(batch[next]), rest);
             } else if let Some(change) = &codec::take(&mut reader) {
                 reader.check()?;
                 self.selected.into_iter().for_each(|txn| self.change(txn, change, puts));
@@ -158,7 +165,7 @@ impl State {
             Effect::Renew { coordinator, ref numbers, from } => {
                 for batch in numbers.chunks(BATCH) {
                     let txns = batch.iter().map(|&number| TxnId { coordinator, number });
-                    self.table.prefetch_slots(txns.clone());
+                    self.table.prefetch_slots(txns.clone(), |_| {});
                     txns.for_each(|txn| _ = self.table.lease_mut(txn).map(|lease| lease.renew(from)));
                 }
             }

@@ -40,6 +40,11 @@ impl Txns {
         self.pages.get(slot as usize / PAGE)?[slot as usize % PAGE].as_ref()
     }
 
+    /// Reads nothing of the slot itself.
+    pub(super) fn place(&self, slot: u32) -> &Option<Slot> {
+        &self.pages[slot as usize / PAGE][slot as usize % PAGE]
+    }
+
     /// And the start of its page, which has the count of the page's copies.
     pub(super) fn prefetch(&self, slot: u32) {
         let page = &self.pages[slot as usize / PAGE];
