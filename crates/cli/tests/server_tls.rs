@@ -32,6 +32,17 @@ fn load(certs: &Path, name: &str) -> Tls {
     Tls::load(certs.join(name)).unwrap()
 }
 
+/// Hundreds of handshakes on a larger curve hold a new leader up for a second.
+#[test]
+fn keys_are_on_the_curve_with_quick_handshakes() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    for name in ["authority", "node", "client"] {
+        let key = std::fs::read_to_string(certs.join(name).join("key.pem")).unwrap();
+        assert_eq!(rcgen::KeyPair::from_pem(&key).unwrap().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+    }
+}
+
 #[test]
 fn a_cluster_admits_each_certificate_only_in_its_role() {
     let dir = tempfile::tempdir().unwrap();

@@ -329,6 +329,7 @@ impl Coordinator {
                 world.router.hint(from, group, term, leader);
             }
             Notice::SplitPlanned { epoch } => world.router.hear_epoch(from, epoch),
+            Notice::Successor { group, node, in_ms } => world.router.expect_successor(group, node, in_ms),
             Notice::Committed => world.router.outputs.push_back(Output::FeedNews),
             Notice::Wanted { group, txn } | Notice::Written { group, txn } => {
                 let Some(handle) = world.heartbeats.find(txn) else { return };

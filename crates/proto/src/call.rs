@@ -237,6 +237,12 @@ pub enum Notice {
     SplitPlanned {
         epoch: u64,
     },
+    /// The leader means to transfer the group to `node` in so many milliseconds. Advice to connect to that meanwhile, sent once.
+    Successor {
+        group: GroupId,
+        node: NodeId,
+        in_ms: u16,
+    },
 }
 
 /// One of a shard's questions to the oracle.

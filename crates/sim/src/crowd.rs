@@ -92,6 +92,20 @@ impl Crowd {
         figures
     }
 
+    /// Tells the first leader's node that it is about to be stopped.
+    pub fn stop_leader(&mut self) {
+        self.world.transfer_leaders(self.leader);
+    }
+
+    pub fn power_off_leader(&mut self) {
+        self.world.inflict(&Fault::Crash { node: self.leader, power: true, damage: None });
+    }
+
+    /// How many connections the coordinators have made so far.
+    pub fn dials(&self) -> usize {
+        self.world.dials()
+    }
+
     /// Orders the next split, and returns how many shards have been born before it.
     pub fn split(&mut self) -> u32 {
         let (born, leader) = (self.world.newest_map().layout, self.world.leader(META).expect("nothing has failed"));

@@ -11,9 +11,7 @@ fn commit_is_late(queue_ms: u64, pause_ms: u64) -> bool {
     told.find("ann: committed").expect("she never commits") > told.find("advance 5s").unwrap()
 }
 
-/// An open bug: journal/congested-failovers.md.
 #[test]
-#[should_panic(expected = "her commit is late")]
 fn a_commit_through_a_follower_is_on_time_beside_a_congested_leader() {
     for queue_ms in [100, 95, 105] {
         for pause_ms in (220..=280).step_by(10) {

@@ -19,6 +19,7 @@ fn proven_layout(notice: &Notice) -> Layout {
         Notice::Reply(Reply { term: 0, .. }) | Notice::Leader { term: 0, .. } => META,
         Notice::Reply(Reply { group, .. })
         | Notice::Leader { group, .. }
+        | Notice::Successor { group, .. }
         | Notice::Wanted { group, .. }
         | Notice::Written { group, .. }
         | Notice::Awaited { group, .. }

@@ -13,6 +13,7 @@ mod piggyback;
 mod replies;
 mod route;
 mod steer;
+mod successor;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -349,7 +350,8 @@ impl Router {
             self.watch_windows();
             self.watch_routes();
         }
-        let is_moving = || self.routes.iter().any(|route| matches!(route.state, State::Moving { .. }));
+        let is_moving =
+            || self.routes.iter().any(|route| matches!(route.state, State::Moving { .. }) || route.successor.is_some());
         if !self.calls.is_empty() || self.throttle.is_throttling() || is_moving() {
             self.keep_ticking();
         }

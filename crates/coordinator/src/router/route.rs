@@ -11,6 +11,7 @@
 
 use super::budget::Budget;
 use super::map::AT_A_TIME;
+use super::successor::Successor;
 use super::window::Window;
 use super::{OWN_ID, OpenCall, Router, Target};
 use crate::{MS, Micros};
@@ -55,6 +56,9 @@ pub(super) struct Route {
     pub asked_at: Micros,
     /// Another way that has brought an answer since then, and when.
     rival: Option<(NodeId, Micros)>,
+    /// The last term in which `via` has said that it has no leader. So it was there for that election.
+    via_term: u64,
+    pub successor: Option<Successor>,
     pub budget: Budget,
     pub window: Window,
     /// Messages that want no reply, and wait for a move to end.
@@ -105,6 +109,8 @@ impl Route {
             doubted,
             asked_at,
             rival,
+            via_term: 0,
+            successor: None,
             budget,
             window: Window::default(),
             told,
@@ -200,6 +206,10 @@ impl Router {
         let route = self.route_to(target);
         if std::mem::replace(&mut route.state, State::Lost) != State::Lost {
             route.doubted.get_or_insert(now);
+            // A successor is about to speak up by itself, so the search can wait.
+            if route.successor.is_some() {
+                route.asked_at = now;
+            }
             self.send_waiting(target);
             if self.calls.values().any(|call| call.target == target) {
                 self.search(target);
@@ -233,6 +243,9 @@ impl Router {
 
     /// The one timer of a route.
     pub(super) fn watch(&mut self, target: Target, owed: Owed) {
+        if let Target::Leader(group) = target {
+            self.dial_successor(group);
+        }
         let now = self.now;
         let route = self.route_to(target);
         let (patience, waited) = (route.patience(), now - route.asked_at);
@@ -350,6 +363,7 @@ impl Router {
             Some(leader) if term > route.term => self.follow(from, group, term, leader),
             // With no term it has no replica, and so no reading of the lease clock.
             _ if from == route.via && (term == 0 || known.is_none() && term >= route.term) => {
+                route.via_term = term;
                 self.lose(Target::Leader(group));
             }
             _ => {}
@@ -358,12 +372,12 @@ impl Router {
 
     /// Turns to a new leader. A follower that has been relaying goes on doing so.
     fn follow(&mut self, from: NodeId, group: GroupId, term: u64, leader: NodeId) {
-        let Route { via, leader: old_leader, term: old_term, doubted, .. } = *self.route(group);
+        let Route { via, leader: old_leader, term: old_term, doubted, via_term, .. } = *self.route(group);
         if old_term == 0 && via == leader {
             // The first guess was right, so the calls that are on their way will be answered.
             return self.route(group).term = term;
         }
-        let relays = via != old_leader && (via == from || doubted.is_none());
+        let relays = via != old_leader && (via == from || via_term == term || doubted.is_none());
         let is_detour = self.is_shunned(leader) && self.map.replicas(group).contains(&from);
         let to = if relays {
             via
@@ -375,7 +389,8 @@ impl Router {
         let calls = self.calls.values_mut().filter(|call| call.target == Target::Leader(group));
         calls.for_each(|call| call.way = None);
         let route = self.route(group);
-        (route.leader, route.term) = (leader, term);
+        // The search has spent the budget, and a new leader may at once need its coordinators to move.
+        (route.leader, route.term, route.successor, route.budget) = (leader, term, None, Budget::default());
         self.take(Target::Leader(group), to);
     }
 

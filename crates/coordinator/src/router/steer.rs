@@ -30,12 +30,10 @@ impl Router {
         }
         let echo_at = self.peers.get(&wanted).and_then(|peer| peer.echo_at);
         if echo_at.is_some_and(|at| at <= now) && self.route(group).budget.spend_spare(now, 1) {
-            // If its connection breaks, the next one goes sooner.
-            self.peers.entry(wanted).or_default().echo_at = Some(now + 3 * LONG);
-            self.send(wanted, Lane::Work, Call::new(OWN_ID, group, Request::Echo(Bytes::from_static(&PADDING))));
+            self.echo(group, wanted);
         }
         let to = [wanted, ways.leader].into_iter().find(|&node| !self.is_shunned(node)).unwrap_or(via);
-        if to != via && self.map.replicas(group).contains(&to) && self.route(group).budget.spend_spare(now, 1) {
+        if to != via && self.map.replicas(group).contains(&to) && self.route(group).budget.spend_on_move(now) {
             self.hurry(group);
             let check = self.ask(Target::Leader(group), via);
             let route = self.route(group);
@@ -44,8 +42,15 @@ impl Router {
         }
     }
 
+    /// Tests the way to a node that is shunned.
+    pub(super) fn echo(&mut self, group: GroupId, node: NodeId) {
+        // If its connection breaks, the next one goes sooner.
+        self.peers.entry(node).or_default().echo_at = Some(self.now + 3 * LONG);
+        self.send(node, Lane::Work, Call::new(OWN_ID, group, Request::Echo(Bytes::from_static(&PADDING))));
+    }
+
     /// Drawn anew for each group, so that a coordinator relays for the same share of them as any other.
-    fn lot(&self, group: GroupId) -> u8 {
+    pub(super) fn lot(&self, group: GroupId) -> u8 {
         let drawn = self.seed.wrapping_add(u64::from(group) << 20).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         ((drawn * u64::from(LOTS)) >> 32) as u8
     }

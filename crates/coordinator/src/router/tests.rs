@@ -440,3 +440,27 @@ fn a_reading_goes_back_only_for_a_call_that_was_made_after_it() {
     let later = router.next_id();
     assert_eq!(hear(&mut router, later, 6_000), 6_000, "the other was of an abandoned era");
 }
+
+#[test]
+fn a_new_leader_is_obeyed_at_once_although_the_search_for_it_has_spent_the_budget() {
+    let mut rig = Rig::with_calls(1);
+    rig.silent = vec![1];
+    rig.run(600);
+    (rig.leader, rig.term, rig.followers) = (2, 3, [(3, LOTS), (1, 0)]);
+    rig.router.hint(2, SHARD, 3, Some(2));
+    rig.run(5);
+    assert_eq!(rig.router.route(SHARD).via, 3);
+}
+
+#[test]
+fn a_follower_that_was_there_for_the_election_goes_on_relaying() {
+    let mut rig = Rig::with_calls(1);
+    rig.followers = [(3, LOTS), (2, 0)];
+    rig.run(5);
+    rig.silent = vec![1];
+    rig.open(get(1));
+    rig.run(300);
+    rig.router.hint(3, SHARD, 3, None);
+    rig.router.hint(2, SHARD, 3, Some(2));
+    assert_eq!(rig.router.route(SHARD).via, 3);
+}

@@ -170,6 +170,7 @@ impl Replica {
         }
         self.raft.execution = Execution {
             sending_snapshot: self.sender.slots(io.now).next().is_some(),
+            coordinators: self.exec.front.coordinators(),
             keeps_leaver: self.mender.keeps_leaver(io, &self.raft),
             ..self.exec.execution()
         };

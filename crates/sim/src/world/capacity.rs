@@ -32,6 +32,10 @@ impl World {
         self.links.interfaces.entry(Host::Node(node)).or_insert_with(new).capacity = capacity;
     }
 
+    pub fn dials(&self) -> usize {
+        self.links.connections.len()
+    }
+
     /// Since it was first limited.
     pub fn packets_of(&self, node: NodeId) -> u64 {
         self.links.interfaces.get(&Host::Node(node)).map_or(0, |interface| interface.packets)

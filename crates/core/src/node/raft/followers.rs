@@ -3,6 +3,7 @@
 use super::Consensus;
 use super::catch_up::CatchUp;
 use super::transfer::Probation;
+use crate::node::health::Delay;
 use crate::node::io::Io;
 use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
 use crate::timing::{DOUBT, ELECTION_TIMEOUT};
@@ -24,6 +25,10 @@ pub struct Follower {
 }
 
 impl Follower {
+    pub(in crate::node) fn sickness(&self) -> Delay {
+        self.last_ack.sickness
+    }
+
     pub fn is_live(&self, now: u64) -> bool {
         now < self.heard_at + ELECTION_TIMEOUT
     }

@@ -86,6 +86,8 @@ pub(super) struct Execution {
     /// It leads, and has yet to serve.
     pub starting: bool,
     pub sending_snapshot: bool,
+    /// How many have lately called.
+    pub coordinators: usize,
     /// A move must not replace the old replica yet.
     pub keeps_leaver: bool,
 }

@@ -76,6 +76,7 @@ impl Consensus {
                     round,
                     fit: self.is_fit(io),
                     votes: self.is_ready_to_vote(io),
+                    sickness: io.health.vitals.sickness().total(),
                     penalty: io.health.penalty(io.now),
                     applied: self.execution.applied.unwrap_or(0),
                     needs_snapshot: self.execution.applied.is_none(),

@@ -137,6 +137,8 @@ impl Consensus {
         let (group, term, leader) = (self.group, self.term(), self.raft.leader_id);
         let seen = self.election.seen();
         let Some((old_term, old_leader)) = self.election.observe(term, leader) else { return };
+        // Telling hundreds of clients that nobody leads would take longer than the transfer itself.
+        let is_handover = term > old_term && (self.transfer.is_under_way() || self.is_candidate());
         if old_leader == io.id {
             let why = why.or(self.end_transfer(io));
             let congested = self.complaints.withdraw(io.now, why.is_none()).then(|| {
@@ -172,7 +174,7 @@ impl Consensus {
         if leader != 0 {
             self.actions.push_back(Action::NewLeader);
         }
-        if leader != 0 || old_leader != 0 {
+        if leader != 0 || old_leader != 0 && !is_handover {
             io.outputs.broadcasts.push(Notice::Leader { group, term, leader: self.leader() });
         }
     }

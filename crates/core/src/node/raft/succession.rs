@@ -7,12 +7,16 @@ use crate::node::health::{Candidate, Failure, Readiness, Reason, Sickness, View,
 use crate::node::io::Io;
 use crate::timing::{DOUBT, ELECTION_TIMEOUT, MS};
 use leasehold_proto::shed::Shed;
+use leasehold_proto::{NodeId, Notice};
 
 /// A follower that has not answered for this long is no transferee.
 const RECENT: u64 = ELECTION_TIMEOUT / 2;
 
 /// The least time between two of a node's transfers that can wait.
 const TRANSFER_GAP: u64 = 100 * MS;
+
+/// A test that shuffles its few coordinators has them treated as a crowd of this many.
+const SHUFFLED: usize = 40;
 
 impl Consensus {
     /// Whether its node or zone leads more than its share.
@@ -29,10 +33,27 @@ impl Consensus {
         } else if let Some((to, why)) =
             choice.filter(|&(_, why)| why != Reason::Congested && !self.transfer.is_under_way())
         {
-            io.next_transfer_at = io.now + TRANSFER_GAP;
-            self.transfer.begin(io.now, to, why);
-            self.actions.push_back(Action::BeganTransfer);
+            self.begin_transfer(io, to, why);
         }
+    }
+
+    fn begin_transfer(&mut self, io: &mut Io, to: NodeId, why: Reason) {
+        if self.execution.applied.is_some() && !self.is_stalled(io) {
+            let coordinators = if io.tuning.shuffles_coordinators { SHUFFLED } else { self.execution.coordinators };
+            if let Some(warning) = self.transfer.warn(io.now, coordinators) {
+                io.outputs.broadcasts.push(Notice::Successor {
+                    group: self.group,
+                    node: to,
+                    in_ms: (warning / MS) as u16,
+                });
+            }
+            if self.transfer.is_warning(io.now) {
+                return;
+            }
+        }
+        io.next_transfer_at = io.now + TRANSFER_GAP;
+        self.transfer.begin(io.now, to, why);
+        self.actions.push_back(Action::BeganTransfer);
     }
 
     /// For a leader that leaves office. Returns why, if that was a transfer.

@@ -2,8 +2,9 @@
 //!
 //! Invariant: a transfer that fails costs less than an election timeout, unless commits are slow.
 //!
-//! The leader stops taking work, lets the answers on their way go out, and asks the transferee to stand. That may lag,
-//! have stalled unnoticed or be unable to win, and nobody serves meanwhile. So it gets little time.
+//! A leader with many coordinators first warns them, so that they connect to the transferee while it still serves. It then
+//! stops taking work, lets the answers on their way go out, and asks the transferee to stand. That may lag, have stalled
+//! unnoticed or be unable to win, and nobody serves meanwhile. So it gets little time.
 //!
 //! A leader that works stays, unless its node leads more than its share. A transfer for that can wait. It goes only to a
 //! replica that has kept up for a while, measured in time, since a few entries can hold seconds of work.
@@ -24,6 +25,12 @@ const INTERVAL: u64 = 5_000 * MS;
 
 /// The same after one that was only to even the load has failed.
 const LONG_INTERVAL: u64 = 300_000 * MS;
+
+/// The warning that a transfer gives for each coordinator, which then makes two TLS handshakes with the transferee.
+const WARNING_EACH: u64 = 1_500;
+
+/// A shorter warning is not worth giving, and a longer one would hold up a shutdown.
+const WARNING: std::ops::RangeInclusive<u64> = 50 * MS..=750 * MS;
 
 /// How long the leader waits for answers that are on their way.
 const DRAIN: u64 = ELECTION_TIMEOUT / 3;
@@ -81,6 +88,8 @@ pub(super) struct Transfer {
     settled_until: u64,
     /// Nor one to even the load before this.
     wary_until: u64,
+    /// When the last warning to coordinators ends.
+    warned_until: Option<u64>,
     /// Its node or zone leads more than its share.
     pub crowded: bool,
     /// The term that the last transferee stood in.
@@ -122,6 +131,19 @@ impl Transfer {
         self.commits.into_iter().flatten().any(|took| took > TIMEOUT)
     }
 
+    /// For a transfer that can wait a moment. Returns the length of the warning to give now, if it has had none.
+    pub fn warn(&mut self, now: u64, coordinators: usize) -> Option<u64> {
+        let warning = (coordinators as u64 * WARNING_EACH).min(*WARNING.end());
+        (WARNING.contains(&warning) && self.warned_until.is_none_or(|until| now >= until + INTERVAL)).then(|| {
+            self.warned_until = Some(now + warning);
+            warning
+        })
+    }
+
+    pub fn is_warning(&self, now: u64) -> bool {
+        self.warned_until.is_some_and(|until| now < until)
+    }
+
     pub fn begin(&mut self, now: u64, to: NodeId, why: Reason) {
         (self.under_way, self.settled_until) = (Some(UnderWay { to, why, since: now, invited: false }), now + INTERVAL);
     }
@@ -147,6 +169,7 @@ impl Transfer {
 
     /// The leader has left office. Returns for whom and why, if that was a transfer.
     pub fn end(&mut self) -> Option<(NodeId, Reason)> {
+        self.warned_until = None;
         self.under_way.take().map(|under_way| (under_way.to, under_way.why))
     }
 

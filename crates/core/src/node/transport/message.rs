@@ -4,7 +4,7 @@ use super::links::Stamps;
 use crate::machine::{GroupMessage, ReplyTo};
 use crate::node::disk::Entry;
 use crate::node::exec::Reading;
-use crate::node::health::Penalty;
+use crate::node::health::{Delay, Penalty};
 use crate::node::holes::Batch;
 use crate::node::map_history::MapDelta;
 use crate::node::mend;
@@ -306,6 +306,8 @@ pub(in crate::node) struct HeartbeatAck {
     pub votes: bool,
     /// Of its node.
     pub penalty: Penalty,
+    /// The part of its node's delay that no load explains.
+    pub sickness: Delay,
     /// The last entry that it has applied.
     pub applied: u64,
     /// It has no usable store.

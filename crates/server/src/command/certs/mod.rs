@@ -87,7 +87,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let home = args.dir.join(AUTHORITY);
     if !home.exists() && args.revoke.is_none() {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         // A revocation list applies to every authority with its name.
         let name = format!("Leasehold authority {:016x}", rand::random::<u64>());
         let certificate = authority(&name).self_signed(&key)?.pem();
@@ -114,7 +114,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for holder in all.into_iter().filter(|&holder| args.role.is_none_or(|role| role == holder)) {
         let role = format!("{holder:?}").to_lowercase();
         let name = args.name.as_ref().unwrap_or(&role);
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = leaf(holder, name, &permissions, &args)?.signed_by(&key, &issuer)?;
         let (folder, pem, key) = (args.dir.join(name), certificate.pem(), key.serialize_pem());
         // A folder that is cut short lacks its key, and not its list.
@@ -125,6 +125,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("{}: {role}, valid for {} days. Pass this folder as --tls.", folder.display(), args.days);
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// P-256 is as strong as the handshake's key exchange, and takes a fraction of the time of rcgen's default, P-384.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 /// While the authority changes, its own ca.pem may hold another's certificate too.

@@ -61,7 +61,7 @@ impl Front {
         };
     }
 
-    fn coordinators(&self) -> usize {
+    pub fn coordinators(&self) -> usize {
         self.counted.max(self.callers.len())
     }
 
@@ -160,7 +160,7 @@ impl Front {
             match raft.voting_followers().find(|follower| follower.id == node && follower.is_live(io.now)) {
                 Some(_) if !delay.is_finite() => Condition::Away,
                 Some(_) if !may_gain(node) => Condition::Away,
-                Some(_) if delay.is_far_above(io.health.vitals.delay()) => Condition::Sick,
+                Some(follower) if follower.sickness().is_far_above(io.health.vitals.delay()) => Condition::Sick,
                 Some(_) => Condition::Well,
                 None => Condition::Away,
             }
