@@ -75,3 +75,17 @@ Reading the detector for other ways to miss a cycle gave three more. Each has a 
 The simulator's first check drew an edge from a call to the holder of any of its keys. That was dropped on paper: a call that waits at a low
 shard has not yet asked the high one, so such a cycle is real but cannot be seen until the call gets there. The check instead
 closes the set of all who asked for the same rows, and wants one of them not to be waiting.
+
+## A ring of 1,100
+
+A tester's ring of 1,100 transactions on 12 shards took 5.7 s to clear. Each waiter's search went all the way round, which is 1.2 million hops.
+Now every search may go 32 hops between shards, half of them 64, a quarter 128, and so on. About 20 go round, whatever the ring's length.
+
+| From the first wait until all have ended, in turn on a busy machine | ms |
+|---|---|
+| Every search goes round | 2,723, 3,173, 2,294 |
+| Ranges | 2,275, 1,749, 1,757 |
+
+I had expected more. That time also includes 1,099 handoffs in a row, each a durable entry, and I did not time the detection apart.
+The price is that the wait which closes a cycle of over 32 may not find it, and then the next repeats do, within half a second.
+Dropping a search when it meets a waiter of higher rank would also save the messages, but would make even a cycle of two wait for a repeat.

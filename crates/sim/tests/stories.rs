@@ -207,3 +207,14 @@ fn a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of() {
     let told = leasehold_sim::story::tell(script, false).script;
     assert!(!told.contains("lease expired"), "a live holder's lease ended");
 }
+
+#[test]
+fn a_cycle_that_is_longer_than_most_searches_go_is_broken() {
+    let row = |buyer: usize| format!("{}/{}", ["seat", "account", "order"][buyer % 3], buyer % 150);
+    let calls =
+        |next: usize| String::from_iter((0..150).map(|buyer| format!("buyer{buyer}: lock {} &\n", row(buyer + next))));
+    let script = format!("{}advance 300ms\n{}advance 1500ms\n---\n", calls(0), calls(1));
+    let told = leasehold_sim::story::tell(&script, false);
+    assert_eq!(told.script.matches("deadlock").count(), 1, "{}", told.script);
+    assert!(told.violations.is_empty(), "{:?}", told.violations);
+}

@@ -20,9 +20,10 @@ use super::queues::Waiter;
 use crate::machine::{GroupMessage, Output, Route};
 use crate::shard::outbox::Outbox;
 use leasehold_proto::*;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 const PERIOD_MS: u64 = 100;
 /// Keys looked at in a period. Past it probes are dropped, like lost ones. It also keeps a message within a frame.
@@ -35,6 +36,9 @@ const PROBES_IN_MESSAGE: usize = 2_000;
 const SHARERS: usize = 256;
 /// Ends a search that circles in a cycle which its origin is not part of.
 const MAX_HOPS: u32 = 100_000;
+
+/// Every search may go on to other shards for this many hops. Half of them go twice as far, a quarter four times, and so on.
+const LEAST_RANGE: u32 = 32;
 
 /// A lock request that stands in line.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +103,13 @@ enum Reach {
 }
 
 impl Search {
+    /// Each waiter of a cycle starts searches, so a few dozen go all round it, however long it is. If all did, a cycle of a
+    /// thousand would cost a million messages.
+    fn is_out_of_range(&self) -> bool {
+        let draw = FxBuildHasher.hash_one((self.origin.txn, self.number));
+        (self.hops / LEAST_RANGE).checked_shr(draw.trailing_zeros()).is_some_and(|beyond| beyond > 0)
+    }
+
     /// The victim is the one that had the fewest ahead of it, and then the youngest. So a request that works its way up
     /// a long queue is not sent to the back by each newcomer. Every search of a cycle picks the same.
     fn consider(&mut self, wait: WaitId, ahead: u32) {
@@ -149,6 +160,7 @@ impl Detector {
                 None
             }
             Probe::Start(wait) => self.start_search(graph, wait, Reach::Everywhere),
+            Probe::Find(search, _) | Probe::Visit(search, _) if search.is_out_of_range() => None,
             Probe::Find(search, hold) if let Some(resumer) = graph.state.holds.resumer_of(hold) => {
                 self.probed(graph, Probe::Find(Search { met_seq: 0, ..search }, resumer))
             }
@@ -287,4 +299,22 @@ fn blockers(graph: Graph, lock: &Lock, search: &Search) -> Vec<Blocker> {
     blockers.sort_unstable();
     blockers.dedup_by_key(|blocker| blocker.txn);
     blockers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_dozen_searches_go_round_a_cycle_of_any_length() {
+        for hops in [20, 100, 1_100, 20_000] {
+            let search = |number| {
+                let origin = WaitId { txn: TxnId { coordinator: 7, number }, seq: 2, shard: 0 };
+                let (met_at, met_seq, follows_all_sharers, victim, kept_for) = Default::default();
+                Search { number: number / 12, origin, hops, met_at, met_seq, follows_all_sharers, victim, kept_for }
+            };
+            let round = (0..hops.into()).map(search).filter(|search| !search.is_out_of_range()).count();
+            assert!((8..=48).contains(&round), "{round} of {hops}");
+        }
+    }
 }
