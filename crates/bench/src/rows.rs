@@ -29,12 +29,25 @@ pub enum Table {
 impl Table {
     pub fn key(self, row: u64) -> Bytes {
         match self {
-            Table::Accounts => format!("{PREFIX}account/{row:08x}"),
-            Table::Merchants => format!("{PREFIX}merchant/{row:08x}"),
-            Table::PastOrders => format!("{PREFIX}order/past/{row:010x}"),
+            Table::Accounts => key([("account/", row, 8)]),
+            Table::Merchants => key([("merchant/", row, 8)]),
+            Table::PastOrders => key([("order/past/", row, 10)]),
         }
-        .into()
     }
+}
+
+/// [`PREFIX`], then each text with its number in at least so many hexadecimal digits. `format!` takes ten times as long.
+fn key<const N: usize>(parts: [(&str, u64, usize); N]) -> Bytes {
+    let needed = |number: u64| number.checked_ilog2().unwrap_or(0) as usize / 4 + 1;
+    let parts = parts.map(|(text, number, digits)| (text, number, digits.max(needed(number))));
+    let length = parts.iter().fold(PREFIX.len(), |length, (text, _, digits)| length + text.len() + digits);
+    let mut key = Vec::with_capacity(length);
+    key.extend_from_slice(PREFIX.as_bytes());
+    for (text, number, digits) in parts {
+        key.extend_from_slice(text.as_bytes());
+        key.extend((0..digits).rev().map(|place| b"0123456789abcdef"[(number >> (4 * place)) as usize % 16]));
+    }
+    key.into()
 }
 
 /// The hexadecimal number after a key's last slash.
@@ -145,7 +158,7 @@ impl Run {
     }
 
     pub fn seat(self, show: u32, seat: u32) -> Bytes {
-        format!("{PREFIX}seat/{:08x}/{{{:08x}}}/{seat:05x}", self.0, Run::tag(show)).into()
+        key([("seat/", self.0.into(), 8), ("/{", Run::tag(show).into(), 8), ("}/", seat.into(), 5)])
     }
 
     pub fn seat_keys(self, seats: Seats) -> impl Iterator<Item = Bytes> {
@@ -163,10 +176,10 @@ impl Run {
 
     pub fn receipt(self, kind: Receipt, id: ReceiptId) -> Bytes {
         let table = match kind {
-            Receipt::Order => "order",
-            Receipt::Ledger => "ledger",
+            Receipt::Order => "order/",
+            Receipt::Ledger => "ledger/",
         };
-        format!("{PREFIX}{table}/{:08x}/{:04x}/{:08x}", self.0, id.life, id.serial).into()
+        key([(table, self.0.into(), 8), ("/", id.life.into(), 4), ("/", id.serial.into(), 8)])
     }
 
     /// The audit can work this out again.
@@ -197,6 +210,14 @@ fn under(prefix: String) -> Range<Bytes> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn numbers_in_keys_are_padded_and_never_cut() {
+        assert_eq!(Run(7).seat(1, 0), "bench/seat/00000007/{9e3779b1}/00000");
+        assert_eq!(Table::Accounts.key(u64::MAX), "bench/account/ffffffffffffffff");
+        let id = ReceiptId { life: 0x1_0000, serial: 0xab };
+        assert_eq!(Run(7).receipt(Receipt::Ledger, id), "bench/ledger/00000007/10000/000000ab");
+    }
 
     #[test]
     fn every_seat_is_in_exactly_one_slice() {
