@@ -77,7 +77,7 @@ impl Router {
 
     /// An open call's shard and request.
     pub fn peek(&self, id: u64) -> Option<(GroupId, &Request)> {
-        self.calls.get(&id).map(|OpenCall { target, request, .. }| (target.group(), request))
+        self.calls.get(&id).map(|call| (call.target.group(), &call.request))
     }
 
     /// Repeats the calls that were refused as moved before the map could say where.

@@ -89,7 +89,8 @@ pub(crate) struct Router {
     /// Transactions whose calls are not sent again.
     pub frozen: FxHashSet<Handle>,
     seed: u64,
-    calls: BTreeMap<u64, OpenCall>,
+    /// Boxed, since the tree moves its values at every change.
+    calls: BTreeMap<u64, Box<OpenCall>>,
     last_id: u64,
     issued: Issued,
     /// The shards', the meta group's, and that to any node.
@@ -179,7 +180,7 @@ impl Router {
         let room = Some(bytes.max(Size::of(&request).bytes as u32)).filter(|&bytes| bytes >= LARGE_BYTES as u32);
         let owed_since = (room.is_none() && throttle::is_timed(target, &request)).then_some(self.now);
         let (way, sent_at, sent_after, tries, reserving, answered, is_queued) = Default::default();
-        let mut call = OpenCall {
+        let mut call = Box::new(OpenCall {
             owner,
             target,
             layout,
@@ -193,7 +194,7 @@ impl Router {
             answered,
             is_queued,
             owed_since,
-        };
+        });
         match self.route_to(target).state {
             State::Open => self.offer(id, &mut call),
             State::Lost => self.search(target),
@@ -206,7 +207,8 @@ impl Router {
     }
 
     pub fn close(&mut self, id: u64) {
-        let Some(OpenCall { room, way, target, .. }) = self.calls.remove(&id) else { return };
+        let Some(call) = self.calls.remove(&id) else { return };
+        let OpenCall { room, way, target, .. } = *call;
         self.route_to(target).window.leave(id);
         if let Some(way) = way.filter(|_| room.is_some()) {
             self.unreserve(way, target.group(), id);

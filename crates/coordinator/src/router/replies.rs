@@ -57,7 +57,8 @@ impl Router {
                 if let Request::Lock(Lock { wait: Wait::InLine { place, .. }, .. }) = &mut call.request {
                     place.get_or_insert(given);
                 }
-                self.calls.insert(reply.id, OpenCall { is_queued: true, ..call });
+                call.is_queued = true;
+                self.calls.insert(reply.id, call);
             }
             Response::Reserved | Response::NoRoom { .. } => self.make_room(from, reply, call),
             _ => self.end(from, reply, &call),
@@ -69,7 +70,7 @@ impl Router {
     }
 
     /// The next tick sends the call again, unless its route is lost. `term` is the route's before this reply.
-    fn went_astray(&mut self, from: NodeId, reply: &Reply, mut call: OpenCall, term: u64) {
+    fn went_astray(&mut self, from: NodeId, reply: &Reply, mut call: Box<OpenCall>, term: u64) {
         let (target, was_its_way) = (call.target, call.way.take_if(|way| *way == from).is_some());
         let has_new_leader = self.route(reply.group).term > term && target != Target::AnyNode;
         call.way.take_if(|_| has_new_leader);
@@ -83,7 +84,7 @@ impl Router {
     }
 
     /// Sends a call that has got its room, or reserves room for a read whose answer was too large to come.
-    fn make_room(&mut self, from: NodeId, reply: &Reply, mut call: OpenCall) {
+    fn make_room(&mut self, from: NodeId, reply: &Reply, mut call: Box<OpenCall>) {
         let is_its_way = call.way == Some(from);
         let route = self.route_to(call.target);
         let is_usable = route.state == State::Open && call.way == Some(route.via);
