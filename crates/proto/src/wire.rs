@@ -163,9 +163,35 @@ pub enum WireError {
 pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER]);
-    postcard::to_io(message, &mut *buffer).expect("writing to memory cannot fail");
+    postcard::serialize_with_flavor(message, Append(buffer)).expect("writing to memory cannot fail");
     let length = (buffer.len() - start - HEADER) as u32;
     buffer[start..start + HEADER].copy_from_slice(&length.to_le_bytes());
+}
+
+/// `postcard::to_io` would call `memcpy` for each number, though most take one byte.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// The first frame of `buffer` and the bytes it took, or `None` until all of it has arrived.
