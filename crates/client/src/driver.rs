@@ -294,6 +294,7 @@ impl Driver {
         let now = state.advance();
         state.coordinator.renew(now);
         self.carry_out(state, &mut wakeups);
+        self.engine.set_batching(state.coordinator.batches_answers());
         let due = state.coordinator.next_tick();
         let sooner = due.is_some_and(|due| state.armed.is_none_or(|armed| due < armed));
         if sooner {

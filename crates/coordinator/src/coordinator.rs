@@ -406,6 +406,11 @@ impl Coordinator {
         self.world.heartbeats.pressed_until.saturating_sub(self.world.now())
     }
 
+    /// Whether answers should be read each millisecond, and not as they come.
+    pub fn batches_answers(&self) -> bool {
+        self.world.router.tempo.batches(self.world.now())
+    }
+
     /// The connection broke, or could not be made.
     pub fn disconnected(&mut self, now: Micros, node: NodeId, lane: wire::Lane) {
         self.set_time(now);

@@ -6,6 +6,8 @@
 //! They are tasks of a small executor with an epoll of its own, so any thread can give them a *turn*. One task on each runtime
 //! does that. The application's is always ready to. The other one, the *deputy*, listens only while the first has taken no
 //! turn lately, so a call to a prompt application's client wakes no other thread.
+//!
+//! While it is *batching*, the sockets wake nobody, and are read at each tick of the runtime's timer.
 
 mod stream;
 
@@ -20,7 +22,7 @@ use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
@@ -33,11 +35,19 @@ use tokio::sync::oneshot;
 const PATIENCE: Duration = Duration::from_millis(20);
 /// No task begins later in a turn, so that the sockets and the application's own tasks get theirs.
 const LONGEST_TURN: Duration = Duration::from_millis(2);
+/// A turn that has no sign of an event looks for some all the same, unless another has within this time.
+const RECHECK: Duration = Duration::from_micros(500);
+/// Tokio rounds this up to its next millisecond.
+const NEXT_TICK: Duration = Duration::from_micros(1);
+/// Batching ends by itself after this many ticks without word that it is to go on.
+const IDLE_BATCHES: u8 = 16;
 const EVENTS_PER_TURN: usize = 256;
 
 pub(crate) struct Engine {
-    /// Held for a whole turn.
-    events: Mutex<Events>,
+    /// With when they were last looked for. Held for a whole turn.
+    events: Mutex<(Events, Instant)>,
+    /// For how many more ticks it batches.
+    batches: AtomicU8,
     sockets: Mutex<Sockets>,
     queue: Mutex<Queue>,
     /// What the tasks spawn or time with tokio is on this runtime, which never hangs.
@@ -124,12 +134,17 @@ impl AsRawFd for Engine {
 impl Engine {
     pub fn new(threads: &Threads) -> io::Result<Arc<Engine>> {
         Ok(Arc::new(Engine {
-            events: Mutex::new(Events::with_capacity(EVENTS_PER_TURN)),
+            events: Mutex::new((Events::with_capacity(EVENTS_PER_TURN), Instant::now())),
+            batches: 0.into(),
             sockets: Mutex::new(Sockets::new()?),
             queue: Mutex::default(),
             own: threads.work.clone(),
             process: threads.process,
         }))
+    }
+
+    pub fn set_batching(&self, is_batching: bool) {
+        self.batches.store(if is_batching { IDLE_BATCHES } else { 0 }, Relaxed);
     }
 
     /// No task gets another turn.
@@ -180,16 +195,20 @@ impl Engine {
         }
         // It is sound, since an engine keeps its epoll open and never replaces it.
         #[allow(deprecated, reason = "its successor would make applications update tokio")]
-        let epoll = AsyncFd::with_interest(self.clone(), Interest::READABLE)?;
+        let listen = || AsyncFd::with_interest(self.clone(), Interest::READABLE);
+        let (mut epoll, mut has_events) = (Some(listen()?), true);
         let (mut alarm, mut set_for) = (pin!(tokio::time::sleep(Duration::ZERO)), None);
         // A forked child must not touch its parent's connections.
         while !self.process.is_ancestor()
-            && let Some(is_done) = self.turn(taker)
+            && let Some(is_done) = self.turn(taker, has_events)
         {
             if !is_done {
                 tokio::task::yield_now().await;
+                has_events = true;
                 continue;
             }
+            // If it cannot listen again, it goes on by the timer.
+            epoll = if self.batches.load(Relaxed) > 0 { None } else { epoll.or_else(|| listen().ok()) };
             let has_work = |cx: &mut Context| {
                 let mut queue = self.queue.lock();
                 if !queue.ready.is_empty() || !queue.has_use_for(taker) {
@@ -199,6 +218,13 @@ impl Engine {
                     Some(cx.waker().clone());
                 let due = queue.alarm.as_ref().map(|(at, _)| *at);
                 drop(queue);
+                let Some(epoll) = &epoll else {
+                    if set_for.take().is_some() || alarm.is_elapsed() {
+                        alarm.as_mut().reset(tokio::time::Instant::now() + NEXT_TICK);
+                        _ = self.batches.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
+                    }
+                    return alarm.as_mut().poll(cx).is_ready();
+                };
                 if let Some(due) = due.filter(|&due| set_for.replace(due) != Some(due) || alarm.is_elapsed()) {
                     // The runtime's clock need not be the system's.
                     alarm.as_mut().reset(tokio::time::Instant::now() + due.saturating_duration_since(Instant::now()));
@@ -207,13 +233,13 @@ impl Engine {
             };
             suspend(has_work).await;
             // The next turn takes all that has happened until now.
-            _ = epoll.try_io(Interest::READABLE, |_| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+            has_events = epoll.as_ref().map_or_else(|| alarm.is_elapsed(), take_readiness);
         }
         Ok(())
     }
 
     /// Returns whether it has left nothing to do, or `None` if `taker` is to take no more.
-    fn turn(&self, taker: Taker) -> Option<bool> {
+    fn turn(&self, taker: Taker, has_events: bool) -> Option<bool> {
         let (mut events, _own, began) = (self.events.lock(), self.own.enter(), Instant::now());
         let mut queue = Some(self.queue.lock()).filter(|queue| queue.has_use_for(taker))?;
         queue.is_turning = true;
@@ -222,8 +248,12 @@ impl Engine {
         let deputy = queue.deputy.take().filter(|_| taker == Taker::Application);
         let alarm = queue.alarm.take_if(|(at, _)| *at <= began).map(|(_, task)| task);
         drop(queue);
+        let ((events, looked_at), mut has_all_events) = (&mut *events, true);
+        let looks = has_events || alarm.is_some() || began >= *looked_at + RECHECK;
         deputy.into_iter().chain(alarm).for_each(Waker::wake);
-        let has_all_events = self.sockets.lock().wake_ready(&mut events);
+        if looks {
+            (has_all_events, *looked_at) = (self.sockets.lock().wake_ready(events), began);
+        }
         loop {
             let mut queue = self.queue.lock();
             let Some(task) = queue.ready.pop_front_if(|_| began.elapsed() < LONGEST_TURN) else {
@@ -247,6 +277,15 @@ impl Engine {
         })
         .await;
     }
+}
+
+fn take_readiness(epoll: &AsyncFd<Arc<Engine>>) -> bool {
+    let mut was_ready = false;
+    _ = epoll.try_io(Interest::READABLE, |_| {
+        was_ready = true;
+        Err::<(), _>(io::ErrorKind::WouldBlock.into())
+    });
+    was_ready
 }
 
 /// Lets other tasks run, until this one is woken. That is at once if it `has_work`.
@@ -308,6 +347,33 @@ mod tests {
         listener.accept().unwrap().0.write_all(b"x").unwrap();
         finish(&application, has_read).unwrap();
         finish(&own, task).unwrap();
+    }
+
+    #[test]
+    fn a_batching_engine_reads_by_its_timer_and_falls_quiet_once_nothing_comes() {
+        let ((engine, application, _own), listener) = (engine(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let (mut stream, mut node) = (Stream::new(&engine, socket).unwrap(), listener.accept().unwrap().0);
+        let turns = || engine.queue.lock().applications_turns;
+        engine.set_batching(true);
+        let reads = engine.run(async move {
+            for _ in 0..2 {
+                poll_fn(|cx| stream.poll_read(cx, &mut ReadBuf::new(&mut [0]))).await.unwrap();
+            }
+        });
+        let writes = async {
+            sleep(NEXT_TICK).await;
+            node.write_all(b"x").unwrap();
+            while engine.batches.load(Relaxed) > 0 {
+                sleep(NEXT_TICK).await;
+            }
+            let while_batching = turns();
+            sleep(5 * PATIENCE).await;
+            assert!(while_batching >= IDLE_BATCHES.into() && turns() <= while_batching + 3, "{while_batching}");
+            node.write_all(b"y").unwrap();
+        };
+        finish(&application, async { tokio::join!(reads, writes) });
     }
 
     #[test]

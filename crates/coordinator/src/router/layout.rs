@@ -6,7 +6,7 @@
 //! a node's about it, raises the layout in this copy of the map, as soon as that lists the child. To raise it early could lose
 //! a write: a commit would carry values for the child, and the parent would not be given them.
 
-use super::{OWN_ID, OpenCall, Route, Router, TICK, Target};
+use super::{OWN_ID, Route, Router, TICK, Target};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use std::sync::Arc;

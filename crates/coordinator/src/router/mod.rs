@@ -14,6 +14,7 @@ mod replies;
 mod route;
 mod steer;
 mod successor;
+mod tempo;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -86,6 +87,7 @@ pub(crate) struct Router {
     pub now: Micros,
     pub outputs: VecDeque<Output>,
     pub stats: Stats,
+    pub tempo: tempo::Tempo,
     /// Transactions whose calls are not sent again.
     pub frozen: FxHashSet<Handle>,
     seed: u64,
@@ -128,6 +130,7 @@ impl Router {
             now,
             outputs: VecDeque::new(),
             stats: Stats::default(),
+            tempo: Default::default(),
             frozen: FxHashSet::default(),
             seed,
             calls: BTreeMap::new(),

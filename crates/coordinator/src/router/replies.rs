@@ -41,6 +41,9 @@ impl Router {
         }
         let (owner, target, repeated) = (call.owner, call.target, call.tries > 1);
         let is_first = !std::mem::replace(&mut call.answered, true) && call.tries == 1 && call.room.is_none();
+        if is_first {
+            self.tempo.answered(self.now, self.now - call.sent_at);
+        }
         let (now, route) = (self.now, self.route_to(target));
         route.window.leave(reply.id);
         if is_first {
