@@ -344,7 +344,7 @@ impl Coordinator {
             }
             Notice::Awaited { group, txn } if world.router.has_group(group) => {
                 match world.heartbeats.find(txn).and_then(|handle| self.entries.get_mut(&handle)) {
-                    Some(entry) => entry.txn.identity().patient.retain(|&shard| shard != group),
+                    Some(entry) => entry.txn.identity().patient.retain(|shard| *shard != group),
                     None => world.router.hurry(group),
                 }
             }

@@ -28,7 +28,7 @@
 //! renewal. They then need not ask its primary whether it lives.
 
 use crate::router::{Reading, Router, Target};
-use crate::{Handle, MS, Micros};
+use crate::{Handle, MS, Micros, Shards};
 use leasehold_proto::limits::{counts_from, heartbeat_interval_ms};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -68,7 +68,7 @@ struct Member {
     listed_from: Micros,
     owner: Option<Owner>,
     /// The other shards at which it is not being named yet.
-    unnamed_at: Vec<GroupId>,
+    unnamed_at: Shards,
     named_from: Micros,
 }
 
@@ -256,7 +256,7 @@ impl Heartbeats {
         let owner = alive_at.map(|alive_at| Owner { alive_at, told: since, steady_since: alive_at, in_full: None });
         // Its shards ask a second before the lease ends, and naming begins with the next heartbeat but one.
         let named_from = since + (Micros::from(txn.lease_ms) * MS).saturating_sub(1_000 * MS + interval * 5 / 2);
-        let unnamed_at = Vec::new();
+        let unnamed_at = Shards::new();
         shard.members.insert(
             txn.id,
             Member {

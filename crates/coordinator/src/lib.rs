@@ -38,3 +38,6 @@ pub use offers::Offers;
 pub use retry::Retry;
 pub use subscription::Subscription;
 pub use token::Token;
+
+/// Most transactions have so few that they need no allocation.
+type Shards = smallvec::SmallVec<[leasehold_proto::GroupId; 4]>;

@@ -423,12 +423,13 @@ impl Acquire {
     }
 
     /// The keys taken, with their committed values. Those of a `skip_locked` are in the order offered.
-    pub fn granted(&self) -> Box<dyn Iterator<Item = (&Key, &Found)> + '_> {
-        match &self.plan {
-            Plan::InOrder(plan) => Box::new(plan.rows()),
-            Plan::Skip(plan) => Box::new(plan.rows()),
-            Plan::First(plan) => Box::new(plan.rows()),
-        }
+    pub fn granted(&self) -> impl Iterator<Item = (&Key, &Found)> {
+        let (in_order, chosen): (_, Option<Box<dyn Iterator<Item = _>>>) = match &self.plan {
+            Plan::InOrder(plan) => (Some(plan.rows()), None),
+            Plan::Skip(plan) => (None, Some(Box::new(plan.rows()))),
+            Plan::First(plan) => (None, Some(Box::new(plan.rows()))),
+        };
+        in_order.into_iter().flatten().chain(chosen.into_iter().flatten())
     }
 
     fn hand_over(&self, txn: &mut Transaction, world: &World, fetched: Vec<Option<Value>>) {

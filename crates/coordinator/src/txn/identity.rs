@@ -28,9 +28,9 @@ pub(crate) struct Identity {
     pub(super) refused: bool,
     pub(super) seq: u32,
     /// The other shards that may hold something of it.
-    pub secondaries: Vec<GroupId>,
+    pub secondaries: Shards,
     /// Those that have not said that somebody waits.
-    pub patient: Vec<GroupId>,
+    pub patient: Shards,
     pub votes: Votes,
     /// What the last commit request carried for them.
     pub carried: Vec<(GroupId, Vec<Mutation>)>,
@@ -220,8 +220,8 @@ impl Transaction {
             hold_until: hold_until(world.now(), self.options.max_hold_ms),
             refused: false,
             seq: 0,
-            secondaries: Vec::new(),
-            patient: Vec::new(),
+            secondaries: Shards::new(),
+            patient: Shards::new(),
             votes: Votes::default(),
             carried: Vec::new(),
             releases: Vec::new(),

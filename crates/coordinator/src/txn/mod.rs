@@ -23,6 +23,7 @@ use read_set::ReadSet;
 pub(crate) use replan::Closed;
 use rustc_hash::FxHashMap;
 pub(crate) use saved::beyond_prefixes;
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use unheard::Unheard;
 
@@ -77,7 +78,7 @@ pub(crate) struct Transaction {
     /// Its commit has been reported as unknown.
     pub unknown: bool,
     /// The running operation's open calls.
-    calls: Vec<u64>,
+    calls: SmallVec<[u64; 4]>,
     pub frozen: bool,
     pub stop_at: Option<Step>,
 }
@@ -117,7 +118,7 @@ impl Transaction {
             alive_at: None,
             lost: None,
             unknown: false,
-            calls: Vec::new(),
+            calls: SmallVec::new(),
             frozen: false,
             stop_at: None,
         }
@@ -243,7 +244,7 @@ impl Transaction {
 
     pub fn close_call(&mut self, world: &mut World, id: u64) {
         world.router.close(id);
-        self.calls.retain(|&open| open != id);
+        self.calls.retain(|open| *open != id);
     }
 
     pub fn close_calls(&mut self, world: &mut World) {

@@ -29,7 +29,7 @@ impl Identity {
             hold.secondaries.extend(heirs);
         }
         let heirs = splits.heirs_of(|parent| parent == primary || self.secondaries.contains(&parent));
-        self.secondaries.extend(&heirs);
+        self.secondaries.extend_from_slice(&heirs);
         heirs.iter().for_each(|&heir| self.votes.has_plain_locks(heir));
         let carried = std::mem::take(&mut self.carried).into_iter().flat_map(|(_, writes)| writes);
         self.carried = by_shard(world, carried, |write| &write.key);
@@ -61,7 +61,7 @@ impl Transaction {
     /// Closes the running operation's calls that a split has made stale. Only the primary can say what became of a commit.
     pub fn close_stale_calls(&mut self, world: &mut World, splits: &Splits) -> Closed {
         let mut closed = Closed::default();
-        self.calls.retain(|&id| {
+        self.calls.retain(|&mut id| {
             let Some((shard, request)) = world.router.peek(id) else { return true };
             if !splits.divide(shard) || !request.depends_on_layout() || matches!(request, Request::Commit(_)) {
                 return true;

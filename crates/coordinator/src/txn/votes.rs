@@ -3,11 +3,12 @@
 //! Invariant: a shard has a floor here only if every key that it has granted is a vote, none with a higher floor.
 
 use leasehold_proto::*;
+use smallvec::SmallVec;
 
 #[derive(Default)]
 pub(crate) struct Votes {
     /// `None` once the shard has granted a plain lock.
-    floors: Vec<(GroupId, Option<Timestamp>)>,
+    floors: SmallVec<[(GroupId, Option<Timestamp>); 2]>,
 }
 
 impl Votes {
