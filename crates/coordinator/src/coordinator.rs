@@ -67,6 +67,7 @@ impl Coordinator {
             router: Router::new(map, config.id, EPOCH),
             contention: Contention::default(),
             last_number: 0,
+            committing_at: 0,
             config,
         };
         Coordinator {

@@ -12,6 +12,8 @@ pub(crate) struct World {
     pub heartbeats: Heartbeats,
     pub contention: Contention,
     pub last_number: u64,
+    /// When the latest commit began.
+    pub committing_at: Micros,
 }
 
 impl World {

@@ -61,3 +61,6 @@ pub fn longest_round_trip_ms(lease_ms: u32) -> u64 {
 pub fn counts_from(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> LeaseTime {
     arrived.min(reading.saturating_add(heartbeat_interval_ms(lease_ms)))
 }
+
+/// For this long after a record is opened or a commit comes, a shard keeps a recent timestamp at hand.
+pub const KEEP_RECENT_MS: u64 = 250;

@@ -13,6 +13,9 @@
 //! has, and waits for the keys that it lacks. A prewrite cannot be given back, so if those keys are in several requests, it
 //! locks them in order beforehand: it could otherwise deadlock with a single lock call. So does a resumer whose blind writes are
 //! guarded, since only a lock request carries an expectation.
+//!
+//! An idle primary would first ask the oracle, to keep commits in order. So a quiet coordinator does that beside its prewrites.
+//! It never waits for the answer.
 
 use super::acquire::Acquire;
 use super::prewrite::{self, Prewrites};
@@ -23,6 +26,7 @@ use crate::router::Target;
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
+use leasehold_proto::limits::KEEP_RECENT_MS;
 use leasehold_proto::*;
 
 enum Stage {
@@ -53,7 +57,12 @@ pub(crate) struct Committing {
     /// It locks what it writes beforehand. So does one that is blind, if a conflict would end an identity that its token names.
     locks_first: bool,
     has_locked: bool,
+    /// Its timestamp will be above one that the oracle has issued since the commit began.
     is_dated: bool,
+    /// It is to ask for such a one, the call in which it does, and the lowest commit timestamp above the answer.
+    wants_date: bool,
+    dating: Option<u64>,
+    above_date: Timestamp,
     /// Until then the primary's word that the record is open will do.
     checked_until: Micros,
     /// A shard has answered so. That stands if the record is still open.
@@ -61,7 +70,9 @@ pub(crate) struct Committing {
 }
 
 impl Committing {
-    pub fn new(txn: &mut Transaction, world: &World, wait: Micros) -> Committing {
+    pub fn new(txn: &mut Transaction, world: &mut World, wait: Micros) -> Committing {
+        let last_began = std::mem::replace(&mut world.committing_at, world.router.now);
+        let is_stale = txn.identity.as_ref().is_some_and(|it| it.age_after_a_round(world.now()) >= KEEP_RECENT_MS * MS);
         let mut commit = Committing {
             stage: Stage::Starting,
             prewrites: Prewrites::default(),
@@ -73,6 +84,9 @@ impl Committing {
             locks_first: txn.has_only_a_token && !txn.pinned && txn.identity.is_some() && !txn.writes.is_empty(),
             has_locked: false,
             is_dated: txn.start_ts == Timestamp::NONE || txn.written().next().is_none(),
+            wants_date: is_stale && world.now() >= last_began + KEEP_RECENT_MS * MS,
+            dating: None,
+            above_date: Timestamp::NONE,
             checked_until: 0,
             is_too_old: false,
         };
@@ -91,6 +105,12 @@ impl Committing {
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
+        if self.dating.take_if(|call| *call == reply.id).is_some() {
+            if let Response::Timestamp(at) = reply.response {
+                (self.is_dated, self.above_date) = (true, Timestamp(at.0 + 1));
+            }
+            return;
+        }
         match (&mut self.stage, reply.response) {
             (_, Response::Leader { .. } | Response::Decided(_)) => return,
             // A resumer must hear whether its hold has ended, and only the primary knows.
@@ -220,6 +240,9 @@ impl Committing {
         if let Some(error) = self.reading.failure.take() {
             return Err(error);
         }
+        if let Some(call) = self.dating.take_if(|_| !self.prewrites.is_busy()) {
+            txn.close_call(world, call);
+        }
         match &mut self.stage {
             Stage::Prewriting | Stage::Blocked if self.prewrites.layout < world.router.map.layout => {
                 self.replan(txn, world);
@@ -258,6 +281,9 @@ impl Committing {
                 self.check(txn, world)
             }
             Stage::Prewriting => {
+                if std::mem::take(&mut self.wants_date) && !self.is_dated && self.prewrites.is_busy() {
+                    self.dating = Some(txn.call(world, Target::AnyNode, Request::Timestamp));
+                }
                 self.prewrites.send(txn, world);
                 if txn.stops_at(world, Step::PrewriteSent) {
                     return Ok(FROZEN);
@@ -333,7 +359,7 @@ impl Committing {
         let commit = Commit {
             txn: txn.identity().txn,
             start_ts: txn.start_ts,
-            min_commit: self.prewrites.min_commit.max(world.commit_floor()),
+            min_commit: self.prewrites.min_commit.max(self.above_date).max(world.commit_floor()),
             writes: prewrite::marked(txn, &self.prewrites.last),
             carried,
             patience_ms: if self.is_dated { 0 } else { half_the_timeout },

@@ -23,7 +23,11 @@ impl Tempo {
     pub fn answered(&mut self, now: Micros, took: Micros) {
         if now >= self.since + PERIOD {
             let batches = self.answers >= MANY && 2 * self.slow > self.answers;
-            *self = Tempo { since: now, batch_until: if batches { self.since + 3 * PERIOD } else { 0 }, ..Tempo::default() };
+            *self = Tempo {
+                since: now,
+                batch_until: if batches { self.since + 3 * PERIOD } else { 0 },
+                ..Tempo::default()
+            };
         }
         self.answers += 1;
         self.slow += u64::from(took > SLOW);
@@ -49,6 +53,9 @@ mod tests {
             (tempo.batches(now), tempo.batches(now + 2 * PERIOD))
         };
         let (yes, no) = ((true, false), (false, false));
-        assert_eq!([batches(100, 5 * MS), batches(100, 3 * MS), batches(400, 9 * MS), batches(MS, 9 * MS)], [yes, no, yes, no]);
+        assert_eq!(
+            [batches(100, 5 * MS), batches(100, 3 * MS), batches(400, 9 * MS), batches(MS, 9 * MS)],
+            [yes, no, yes, no]
+        );
     }
 }

@@ -65,6 +65,11 @@ impl Identity {
         kept.filter(|shard| !self.secondaries.contains(shard)).chain(&self.secondaries).copied().collect()
     }
 
+    /// Its record's, if a round takes as long as the one that opened that.
+    pub fn age_after_a_round(&self, now: Micros) -> Micros {
+        now.saturating_sub(self.since) + self.opened_at.saturating_sub(self.since)
+    }
+
     pub fn next_seq(&mut self) -> u32 {
         self.seq += 1;
         self.seq

@@ -14,14 +14,14 @@ use super::status::{REPEAT_MS, RIVALS_EACH, in_turn};
 use super::waits::parked::Parked;
 use crate::machine::{Caller, Context, Output};
 use crate::timing::{FAILOVER, MS, TICK};
-use leasehold_proto::{GroupId, Notice, Ticket};
+use leasehold_proto::{GroupId, Notice, Ticket, limits::KEEP_RECENT_MS};
 use std::collections::{BTreeSet, VecDeque};
 
 /// The promise is 50 ms. The rest is for the time between reading the clock and reading the request.
 const RECENT_MICROS: u64 = 40_000;
 /// After a transaction has begun or committed here, the shard asks this often for this long.
 const RENEW_MICROS: u64 = 10_000;
-const KEEP_RECENT_MICROS: u64 = 250_000;
+const KEEP_RECENT_MICROS: u64 = KEEP_RECENT_MS * MS;
 /// After so long without an answer the oracle is taken to be away. Counted in ticks, since the leader may be what stood still.
 const OUTAGE_TICKS: u64 = 2_000 * MS / TICK;
 const _: () = assert!(OUTAGE_TICKS * TICK > 2 * FAILOVER);

@@ -27,7 +27,7 @@ measure under 30 ann: commit
 ---
 ann: holds seat/A1=free
 ann: committed
-7 round trips, 10 messages, and under 30 between nodes
+6 round trips, 12 messages, and under 30 between nodes
 
 # A sale from one counter is two durable rounds.
 measure under 13 ann: take 1 from account/left
