@@ -62,3 +62,18 @@ These went in the same change. In clusters of up to 16 nodes a commit was sent w
 round trip of four, but not for a checkout that locks its keys, and in a fleet it was off because each answer needed a packet of its own. It took a place to park
 requests, a message, a response and a stage of the commit. It had hidden one thing: a zombie whose lock request was replayed was told of a conflict
 by the row's shard, and not that its lease had expired. That shard now says that the lock was lost, so the coordinator asks the primary why.
+
+## Idle shards
+
+Behind slow links, a commit on idle shards took 2.5 round trips, or 5.3 with an unlocked key. Before commits were ordered, that was 2.1 and 4.2. The primary's quarter of a second had run out during the prewrite, so it asked the oracle only when the commit came.
+
+| Option | Why, or why not |
+|---|---|
+| Keep the timestamp recent for as long as a record is open | It also helps a commit without prewrites. But one open transaction would cost a hundred questions a second. |
+| The prewritten shard asks, and answers with the timestamp | No message from the coordinator, but one more way for a prewrite to wait, with its own rules for an outage. |
+| The coordinator asks beside its prewrites | Chosen. A timestamp that was asked for after the commit began needs no clock to be recent. |
+
+It asks only if it has begun no other commit for a quarter of a second, and the record will be that old after the prewrites. So a busy coordinator sends nothing more. If the answer comes after the prewrites', the primary asks as before.
+`stories/costs/idle_shards.story` counts 4 round trips. It was not timed on real links.
+
+A commit without prewrites has nothing to overlap. It still waits a round trip on an idle shard, and on any shard for as much as the oracle's round trip is over 40 ms.
