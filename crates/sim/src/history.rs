@@ -47,8 +47,8 @@ pub struct History {
     pub aborts_arrived: FxHashSet<TxnId>,
     /// From an operator's command that may have given commits up, until all nodes were whole again.
     pub repairs: Vec<(Micros, Micros)>,
-    /// The shards in which a replica with a store was beyond every log while the leader had holes.
-    pub stranded: Vec<leasehold_proto::GroupId>,
+    /// A replica whose store was beyond every log while the leader had holes, and a range that another had damaged then.
+    pub stranded: Vec<(leasehold_proto::GroupId, leasehold_proto::NodeId, leasehold_core::rows::Hole)>,
     /// When a shard called a key damaged, while the replicas that may have had a sound copy were away.
     pub last_copies: Vec<(leasehold_proto::GroupId, Option<Key>, Micros)>,
     /// The holds that an application has asked to roll back or to settle.

@@ -7,10 +7,17 @@ use crate::check::{HANDOFF, Promise};
 use crate::history::History;
 use crate::time::{MS, Micros, NEVER, SECOND};
 use crate::world::{Damage, Fault};
-use leasehold_coordinator::{Op, Options};
-use leasehold_proto::{Command, Contents, Expect, GroupId, Key, NodeId, ReplicaStatus, Request};
+use leasehold_coordinator::{Answer, Op, Options};
+use leasehold_proto::{Command, Expect, GroupId, Key, NodeId, ReplicaStatus, Request, Value};
+use std::collections::BTreeMap;
 
-type Step = Result<(), String>;
+type Step<T = ()> = Result<T, String>;
+
+struct Audit {
+    /// As its scans have found them.
+    rows: BTreeMap<Key, Value>,
+    written: Vec<Key>,
+}
 
 impl Run {
     pub(super) fn finale(&mut self) {
@@ -21,12 +28,12 @@ impl Run {
         // Giving a range up erases rows and ends the history, so the checks come first.
         self.world.judge();
         self.excuse_errors_in_lost_ranges();
-        if let Err(evidence) = recovered.and_then(|()| self.give_up_lost_ranges()) {
+        if let Err(evidence) = recovered.and_then(|audit| self.give_up_lost_ranges(audit)) {
             self.world.findings.broken(Promise::Recovery, evidence);
         }
     }
 
-    fn recover(&mut self) -> Step {
+    fn recover(&mut self) -> Step<Audit> {
         // A coordinator's long silence runs its course, since the checks want to see it wake.
         self.await_that("the faults end", 20 * SECOND, |run| {
             run.pending == 0 && run.faults.iter().all(Option::is_none)
@@ -46,19 +53,24 @@ impl Run {
                 .filter_map(|txn| txn.family())
                 .all(|it| verdicts.contains_key(&it))
         });
-        self.audit()?;
+        let audit = self.audit()?;
+        self.await_feeds()?;
+        self.await_that("all damage is mended, or lost", 15 * SECOND, |run| {
+            let lost = run.lost_ranges();
+            run.rotten_shards().iter().all(|shard| lost.iter().any(|(of, _)| of == shard))
+        })?;
+        Ok(audit)
+    }
+
+    fn await_feeds(&mut self) -> Step {
         let last = self.world.history.txns.iter().filter_map(|txn| self.world.history.committed_at(txn)).max();
         self.await_that("the feed catches up", 30 * SECOND, |run| {
             // A feed may not pass a commit that it cannot read.
             run.world.feeds_have_passed(last.unwrap_or_default()) || !run.lost_ranges().is_empty()
-        })?;
-        self.await_that("all damage is mended, or lost", 15 * SECOND, |run| {
-            let lost = run.lost_ranges();
-            run.rotten_shards().iter().all(|shard| lost.iter().any(|(of, _)| of == shard))
         })
     }
 
-    fn give_up_lost_ranges(&mut self) -> Step {
+    fn give_up_lost_ranges(&mut self, before: Audit) -> Step {
         if !self.lost_ranges().is_empty() {
             self.world.findings.tally.count("runs that lost a range to an old store");
             // As after a repair, a consumer may now be too old.
@@ -70,6 +82,12 @@ impl Run {
                 }
                 run.rotten_shards().is_empty()
             })?;
+            self.await_whole()?;
+            let Audit { rows, .. } = self.audit()?;
+            if let Some(key) = before.written.iter().find(|&key| rows.get(key).is_none_or(|value| value != "audited")) {
+                return Err(format!("{key:?} was sound, and has changed since other rows were given up"));
+            }
+            self.await_feeds()?;
         }
         self.await_whole()?;
         self.await_that("replicas hold the same rows", 15 * SECOND, |run| run.world.replicas_agree())
@@ -162,25 +180,29 @@ impl Run {
     }
 
     /// A new coordinator locks, reads and rewrites every row that is not lost. The checks judge what it read.
-    fn audit(&mut self) -> Step {
+    fn audit(&mut self) -> Step<Audit> {
         let app = self.world.add_app(SECOND, true);
         let txn = self.world.begin(app, Options::default());
         let is_sound = |key: &&Key| !self.is_lost(self.world.newest_map().shard_of(key), Some(key));
         let sound = Vec::from_iter(self.mix.keys.iter().filter(is_sound).cloned());
         let keys = sound.iter().map(|key| (key.clone(), Expect::Any)).collect();
         let wait = 20 * SECOND;
-        let scan = Op::Scan { start: Key::new(), end: None, limit: self.mix.keys.len() + 1 };
-        let can_scan = self.lost_ranges().iter().all(|(_, range)| range.contents != Contents::Rows);
-        let ops = [Some(Op::Lock { keys, wait }), can_scan.then_some(scan), Some(Op::Commit { wait })];
-        for op in ops.into_iter().flatten() {
+        let scans =
+            self.sound_ranges().into_iter().map(|(start, end)| Op::Scan { start, end, limit: self.mix.keys.len() + 1 });
+        let ops = Vec::from_iter([Op::Lock { keys, wait }].into_iter().chain(scans).chain([Op::Commit { wait }]));
+        let mut rows = BTreeMap::new();
+        for op in ops {
             if let Op::Commit { .. } = op {
                 sound.iter().for_each(|key| self.world.write(txn, key.clone(), Some("audited".into())));
             }
             self.world.submit(txn, op);
             self.await_that("the audit is answered", 2 * wait, |run| run.audit_answer.is_some())?;
-            self.audit_answer.take().transpose().map_err(|error| format!("the audit failed: {error}"))?;
+            let answer = self.audit_answer.take().transpose().map_err(|error| format!("the audit failed: {error}"))?;
+            if let Some(Answer::Rows(found)) = answer {
+                rows.extend(found);
+            }
         }
         self.world.end(txn);
-        Ok(())
+        Ok(Audit { rows, written: sound })
     }
 }

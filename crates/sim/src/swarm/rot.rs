@@ -9,6 +9,7 @@ use crate::check::Promise;
 use crate::disk::Rot;
 use crate::time::{MS, SECOND};
 use leasehold_coordinator::Error;
+use leasehold_core::range_set::RangeSet;
 use leasehold_core::rows::{Hole, Part, Space};
 use leasehold_proto::{Contents, DamagedRange, GroupId, Key, NodeId};
 use rand::Rng;
@@ -59,14 +60,30 @@ impl Run {
     }
 
     /// The only sound copy of a range can be on a replica that no log reaches, if the others find the damage after they have
-    /// trimmed theirs. These are the ranges that the leaders of such shards call lost.
+    /// trimmed theirs. These are the ranges that the leaders call lost, where the others were damaged while that was so.
     pub(super) fn lost_ranges(&self) -> Vec<(GroupId, DamagedRange)> {
+        let stranded = &self.world.history.stranded;
         let of = |shard| {
             let replicas = self.world.status(self.world.leader(shard)?)?.replicas;
             let ranges = replicas.into_iter().find(|it| it.group == shard)?.integrity.lost_ranges;
-            Some(ranges.into_iter().map(move |range| (shard, range)))
+            let is_explained = move |range: &DamagedRange| {
+                let mut holes = stranded.iter().filter(|it| it.0 == shard).map(|it| DamagedRange::from(&it.2));
+                let begins_before = |one: &DamagedRange, other: &DamagedRange| Some(&one.start) < other.end.as_ref();
+                holes.any(|it| it.contents == range.contents && begins_before(&it, range) && begins_before(range, &it))
+            };
+            Some(ranges.into_iter().filter(is_explained).map(move |range| (shard, range)))
         };
-        BTreeSet::from_iter(&self.world.history.stranded).into_iter().copied().filter_map(of).flatten().collect()
+        BTreeSet::from_iter(stranded.iter().map(|it| it.0)).into_iter().filter_map(of).flatten().collect()
+    }
+
+    /// All the keys between the lost rows.
+    pub(super) fn sound_ranges(&self) -> Vec<(Key, Option<Key>)> {
+        let rows = self.lost_ranges().into_iter().filter(|(_, range)| range.contents == Contents::Rows);
+        let lost = rows.filter_map(|(_, it)| Some(Hole { part: Part::Plain, start: it.start, end: it.end? }));
+        let lost = RangeSet::from_iter(lost);
+        let starts = [Key::new()].into_iter().chain(lost.iter().map(|hole| hole.end.clone()));
+        let ranges = starts.zip(lost.iter().map(|hole| Some(hole.start.clone())).chain([None]));
+        ranges.filter(|(start, end)| end.as_ref() != Some(start)).collect()
     }
 
     /// Whether a row is in one of the lost ranges. With no key, whether a verdict or a record of the feed is.

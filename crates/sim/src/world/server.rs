@@ -218,14 +218,18 @@ impl World {
         }
     }
 
-    /// The nodes say that no log can bring this replica up to date. That counts only if the running ones' logs bear it out.
+    /// The nodes say that no log can bring this replica up to date. That counts only if the running ones' logs bear it out,
+    /// and only for the ranges that are damaged elsewhere now.
     fn witness_stranded(&mut self, id: NodeId, group: GroupId) {
         let replica = |node| self.status(node)?.replicas.into_iter().find(|it| it.group == group);
         let Some(own) = replica(id).filter(|own| own.applied > 0) else { return };
         let others = Vec::from_iter(self.nodes().filter(|&node| node != id).filter_map(replica));
         let needed = others.iter().map(|it| it.first_index - 1).max().unwrap_or(0);
         if !others.iter().any(|it| it.first_index <= own.committed + 1 && it.committed >= needed) {
-            self.history.stranded.push(group);
+            for other in self.nodes().filter(|&node| node != id) {
+                let damaged = Vec::from_iter(self.medium(other).damaged_ranges().map(|(of, it)| (of, id, it.clone())));
+                self.history.stranded.extend(damaged.into_iter().filter(|it| it.0 == group));
+            }
         }
     }
 
@@ -244,7 +248,13 @@ impl World {
                 node::Event::SteppedDown { group, .. } => {
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
-                node::Event::Damaged { .. } => self.findings.tally.count("replicas found damaged"),
+                node::Event::Damaged { group, .. } => {
+                    self.findings.tally.count("replicas found damaged");
+                    let earlier = self.history.stranded.iter().filter(|it| it.0 == group).map(|it| it.1);
+                    std::collections::BTreeSet::from_iter(earlier)
+                        .into_iter()
+                        .for_each(|node| self.witness_stranded(node, group));
+                }
                 node::Event::Replica { group, ref what } if what.contains("no replica has the log") => {
                     self.witness_stranded(id, group)
                 }
