@@ -252,3 +252,15 @@ fn rows_that_are_only_in_damaged_wals_outlive_a_restart_after_a_scrub() {
     assert!((0..3).all(|node| !site.cluster.node(node).dir.join("log.damaged").exists()));
     assert_eq!(site.ok(&["scan"]), listing(0..30));
 }
+
+#[test]
+fn more_lost_ranges_than_status_lists_are_given_up_in_one_call() {
+    let mut site = Site::with_orders();
+    let lost = Vec::from_iter((0..ROWS).step_by(30));
+    site.damage(&[(); 3].map(|()| lost.clone()));
+    assert_eq!(site.report(&["scrub"])["damaged"], 3 * lost.len());
+    let said = site.ok(&["abandon-range", "--shard", "0", "--yes"]);
+    assert!(said.contains("- 24 more ranges") && said.contains("Gave up 40 ranges"), "{said}");
+    site.scrub();
+    assert_eq!(site.ok(&["scan", "a", "z"]), listing((0..ROWS).filter(|row| !lost.contains(row))));
+}

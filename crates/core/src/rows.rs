@@ -152,6 +152,12 @@ pub trait Rows {
         self.scan(Space::Rows, start, end, visit)
     }
 
+    /// After a read of this verdict has met a hole: whether it can have been one of `since` or later. Those of the snapshot
+    /// that filled the store are no later than `received`.
+    fn may_have_lost_verdict(&self, _key: &[u8], _since: Timestamp, _received: Timestamp) -> bool {
+        true
+    }
+
     /// Reads see the writes of every log entry up to this index, and maybe some later ones.
     fn visible(&self) -> u64;
 }

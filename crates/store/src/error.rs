@@ -25,6 +25,10 @@ pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
 
 const UNREADABLE: &str = "the disk cannot read";
 
+pub(crate) fn is_unreadable(error: &StoreError) -> bool {
+    matches!(error, StoreError::Damaged(why) if why.starts_with(UNREADABLE))
+}
+
 /// For work that can make no hole, where damage costs the whole store.
 pub(crate) fn fatal_if_unreadable(error: StoreError) -> StoreError {
     match error {

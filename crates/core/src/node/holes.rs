@@ -39,6 +39,12 @@ pub trait Mend: Send {
 
     /// Ready once the commit is durable, reads see it and [`Holes::holes`] shows it. An error leaves the store as it was.
     fn poll(&mut self) -> Poll<Result<(), StoreError>>;
+
+    /// After that: where it has taken the rows but kept the hole, so as not to divide it into thousands. Such a hole closes once
+    /// later mends have covered the rest.
+    fn kept_open(&self) -> Vec<Hole> {
+        Vec::new()
+    }
 }
 
 /// How far the reading and checking of a store's files has come.

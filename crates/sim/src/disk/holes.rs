@@ -6,7 +6,7 @@ use super::store::{Files, Job, MemoryStore, Spaces, value_at};
 use crate::time::Micros;
 use leasehold_core::node::holes::{Batch, Batches, Holes, Mend, Scrub};
 use leasehold_core::range_set::RangeSet;
-use leasehold_core::rows::{Hole, NEWEST, Part, Put, Rows, Space, StoreError};
+use leasehold_core::rows::{Hole, NEWEST, Part, Put, Rows, Space, StoreError, header};
 use leasehold_proto::{Bytes, Timestamp};
 use std::collections::{BTreeSet, VecDeque};
 use std::task::Poll;
@@ -27,6 +27,8 @@ pub(super) struct Damage {
     pub holes: RangeSet,
     /// What they have swallowed.
     pub hidden: Vec<Put>,
+    /// Those that came with a snapshot.
+    received: RangeSet,
 }
 
 /// What an open store is doing about it.
@@ -112,6 +114,13 @@ impl Files {
             None if self.damage.holes.find(part, key).is_some() => Err(met(part, key)),
             found => Ok(found),
         }
+    }
+
+    /// It knows more than a real store, so that a wrong bound shows as a second verdict.
+    pub(super) fn may_have_lost_verdict(&self, key: &[u8], since: Timestamp, received: Timestamp) -> bool {
+        let lost = self.damage.hidden.iter().filter(|put| put.space == Space::Verdicts && put.key == key);
+        let unknown = self.damage.received.find(Part::Verdicts, key).map_or(Timestamp::NONE, |_| received);
+        lost.filter_map(|put| header(&put.value)).map(|(_, at)| at).fold(unknown, Timestamp::max) >= since
     }
 
     /// Fails if a scan from `from` meets a hole before `end`.
@@ -212,6 +221,7 @@ impl Holes for MemoryStore {
         self.with(|files, _| {
             files.damage.holes.add(&holes.into_iter().collect());
             files.open.care.listed = files.damage.holes.clone();
+            files.damage.received = files.damage.holes.clone();
         });
         self.queue(0, Job::Write(puts), 1);
     }

@@ -178,6 +178,10 @@ impl Rows for MemoryStore {
         self.with(|files, _| files.sound().and_then(|()| files.get(space, key, at)))
     }
 
+    fn may_have_lost_verdict(&self, key: &[u8], since: Timestamp, received: Timestamp) -> bool {
+        self.with(|files, _| files.may_have_lost_verdict(key, since, received))
+    }
+
     fn scan(
         &self,
         space: Space,

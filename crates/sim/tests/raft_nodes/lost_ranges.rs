@@ -298,9 +298,7 @@ fn an_old_store_gives_its_verdicts_and_the_shard_serves_while_the_only_log_that_
     assert!(matches!(ask(&mut cluster, SHARD, commit), Some(Response::Decided(Verdict::Committed(_)))));
 }
 
-/// An open bug: journal/mending-ranges.md.
 #[test]
-#[should_panic(expected = "a new transaction is refused")]
 fn a_new_transaction_commits_although_its_id_is_in_a_lost_range_of_verdicts() {
     let mut cluster = selling(14, 10);
     let [start, end] = [1, 2].map(|coordinator| verdict_key(TxnId { coordinator, number: 0 }).to_vec().into());
@@ -312,7 +310,7 @@ fn a_new_transaction_commits_although_its_id_is_in_a_lost_range_of_verdicts() {
     let start_ts = now(&mut cluster);
     let Request::Commit(commit) = cluster.writing("order") else { unreachable!() };
     let answer = ask(&mut cluster, SHARD, Request::Commit(Commit { start_ts, ..commit }));
-    assert_ne!(answer, Some(Response::Damaged { shard: SHARD, key: None }), "a new transaction is refused");
+    assert!(matches!(answer, Some(Response::Decided(Verdict::Committed(_)))), "{answer:?}");
 }
 
 #[test]
@@ -454,13 +452,16 @@ fn a_shard_that_needs_both_of_two_old_stores_asks_for_an_operator() {
 }
 
 #[test]
-fn scattered_rows_that_no_replica_has_leave_a_bounded_number_of_holes_and_hide_no_other_row() {
-    let mut cluster = selling(22, 1_500);
-    damage(&mut cluster, 1, 0..1_500, 0);
-    cluster.kill(3);
-    (0..1_500).step_by(2).for_each(|row| cluster.host(2).disk.medium().damage_row(SHARD, &key(row)));
-    scrub(&mut cluster, &[1]);
-    let holes = integrity(&cluster, 1).holes;
-    assert!(holes < 500, "{holes} holes");
-    assert!((1..1_500).step_by(2).all(|row| cluster.has(1, &key(row))));
+fn no_call_waits_for_a_replica_that_has_left_the_group_while_its_move_cannot_end() {
+    let mut cluster = selling(22, 30);
+    cluster.add_node();
+    assert_eq!(cluster.command(1, Command::Drain { node: 2 }), Some(Response::Done));
+    let has_left = |it: ReplicaStatus| !it.voters.contains(&2);
+    cluster.wait_for(20_000, |cluster| cluster.replica(1, SHARD).is_some_and(|it| it.voters.len() == 4));
+    cluster.host(3).log_stalled = true;
+    cluster.wait_for(5_000, |cluster| cluster.replica(1, SHARD).is_some_and(has_left));
+    sell(&mut cluster, "later");
+    (1..=4).for_each(|id| damage(&mut cluster, id, 10..20, 0));
+    assert_eq!(scrub(&mut cluster, &[1]), [rows(10..20)]);
+    assert!(cluster.replica(2, SHARD).is_some());
 }

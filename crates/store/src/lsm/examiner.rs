@@ -120,7 +120,8 @@ fn replace(scheduler: &Arc<Scheduler>, part: Part, table: &Arc<Table>, is_newest
         }
     }
     let copy = copy.map(|copy| copy.finish_as_copy_of(table).map(Arc::new)).transpose()?;
-    let lost = Ranges::from_iter(lost).coarsened(MAX_HOLES);
+    let most = (table.summary.bytes_with_values() / MEND_BYTES) as usize;
+    let lost = Ranges::from_iter(lost).coarsened(most.clamp(MANY_HOLES, MAX_HOLES));
     let cost = if lost.is_empty() { "and has been written anew" } else { "and some of its rows cannot be read" };
     tracing::error!("{} is damaged, {cost}", table.path().display());
     scheduler.scrubbing.found.fetch_add(1, SeqCst);

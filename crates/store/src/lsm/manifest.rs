@@ -95,7 +95,13 @@ impl Manifest {
         };
         let runs = |listed: Vec<ListedRun>| listed.into_iter().map(run).collect();
         let hole = |ListedHole { range, remains, is_bottomless }| {
-            Arc::new(Quarantine { range, remains: runs(remains), is_bottomless, serial: site.caches.new_id() })
+            Arc::new(Quarantine {
+                range,
+                remains: runs(remains),
+                is_bottomless,
+                serial: site.caches.new_id(),
+                uncovered: None,
+            })
         };
         let mut version = Version::new(site.caches.clone());
         version.runs = self.runs.map(runs);

@@ -7,6 +7,7 @@
 //! It goes no lower, or a small run under a large one would have the whole part compacted.
 
 use super::examiner;
+use super::export::hole_in;
 use super::ingest::{self, Filling};
 use super::part::Part;
 use super::ranges::{Range, Ranges};
@@ -14,6 +15,7 @@ use super::run::Run;
 use super::scheduler::Scheduler;
 use crate::error::Result;
 use crate::os;
+use bytes::Bytes;
 use leasehold_core::node::holes::{self, Batch};
 use leasehold_core::rows::{Hole, Put, StoreError};
 use std::cmp::Reverse;
@@ -23,44 +25,56 @@ use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
+const MILESTONE_BYTES: usize = 1 << 20;
+
 /// Rows on their way into one part.
 pub struct Fetched {
     part: Part,
     /// Holes with a lower serial number are older than the mend.
     serial: u64,
     filling: Filling,
+    /// A key after every [`MILESTONE_BYTES`], and the bytes so far.
+    milestones: Vec<Bytes>,
+    bytes: usize,
 }
 
 impl Fetched {
     pub fn new(scheduler: &Scheduler, part: Part, serial: u64) -> Fetched {
-        Fetched { part, serial, filling: Filling::new(&scheduler.tree.site) }
+        Fetched { part, serial, filling: Filling::new(&scheduler.tree.site), milestones: Vec::new(), bytes: 0 }
     }
 
     pub fn add(&mut self, mut batch: Batch) -> Result<()> {
         batch.puts.retain(|put| Part::of(put.space, &put.key) == self.part);
+        self.bytes += ingest::bytes(&batch.puts);
+        if self.bytes / MILESTONE_BYTES > self.milestones.len() {
+            self.milestones.extend(batch.puts.last().map(|put| Bytes::copy_from_slice(&put.key)));
+        }
         self.filling.add_batch(batch)
     }
 
-    /// The rows must be those of all of `ranges`. Any others are left out.
-    pub fn install(self, scheduler: &Arc<Scheduler>, ranges: &Ranges) -> Result<()> {
-        let Fetched { part, serial, filling } = self;
+    /// The rows must be those of all of `ranges`. Any others are left out. Returns where it has taken them.
+    pub fn install(self, scheduler: &Arc<Scheduler>, ranges: &Ranges) -> Result<Ranges> {
+        let Fetched { part, serial, filling, milestones, .. } = self;
+        let mut mended = Ranges::default();
         let mut filled = filling.finish()?;
         let mut run = filled.runs[part as usize].pop().unwrap_or_default();
         scheduler.reshape(part, |shape| {
             shape.written.extend(run.tables().cloned());
             shape.values = filled.values;
             let older = shape.holes.0.iter().filter(|hole| hole.serial < serial);
-            let mended =
-                Ranges::from_iter(older.flat_map(|hole| ranges.within(&hole.range).iter().collect::<Vec<_>>()));
+            mended = Ranges::from_iter(older.flat_map(|hole| ranges.within(&hole.range).iter().collect::<Vec<_>>()));
             run.cut(&run.span().without(&mended));
             let mut place = shape.runs.len();
             while place > 0 && !shape.runs[place - 1].may_have_keys_in_any(&mended)? {
                 place -= 1;
             }
             shape.runs.insert(place, run);
-            shape.holes.close(&mended.without(&filled.holes[part as usize]));
+            let before = |key| milestones.partition_point(|milestone| milestone < &key);
+            let is_large = |stretch: &Range| before(stretch.end.clone()) >= before(stretch.start.clone()) + 2;
+            shape.holes.cover(&mended.without(&filled.holes[part as usize]), serial, is_large);
             Ok(())
-        })
+        })?;
+        Ok(mended)
     }
 
     fn discard(self, scheduler: &Arc<Scheduler>) -> Result<()> {
@@ -75,7 +89,8 @@ pub struct Mend {
     scheduler: Arc<Scheduler>,
     /// `None` is the commit. The backlog bounds what it holds.
     batches: Sender<Option<Batch>>,
-    outcome: Arc<OnceLock<Result<()>>>,
+    /// With what is still open where it has taken rows.
+    outcome: Arc<OnceLock<Result<Vec<Hole>>>>,
 }
 
 impl Mend {
@@ -83,12 +98,14 @@ impl Mend {
         let ((batches, receiver), serial) = (channel(), scheduler.tree.site.caches.new_id());
         let mend = Mend { scheduler: scheduler.clone(), batches, outcome: Arc::default() };
         let outcome = mend.outcome.clone();
+        scheduler.reshaping.mends.fetch_add(1, SeqCst);
         let started = os::spawn_in_background("fetch", move || {
             let mut batches = receiver.iter().inspect(|batch: &Option<Batch>| {
                 scheduler.ingesting.fetch_sub(batch.as_ref().map_or(0, |it| ingest::bytes(&it.puts)), SeqCst);
             });
             let fetched = Fetched::new(&scheduler, part, serial);
             let _ = outcome.set(scheduler.reporter.check(run(&scheduler, fetched, start..end, &mut batches)));
+            scheduler.reshaping.mends.fetch_sub(1, SeqCst);
             scheduler.compact();
             batches.for_each(drop);
         });
@@ -105,7 +122,7 @@ fn run(
     mut fetched: Fetched,
     range: Range,
     batches: &mut impl Iterator<Item = Option<Batch>>,
-) -> Result<()> {
+) -> Result<Vec<Hole>> {
     let wait_while = |is_early: &dyn Fn() -> bool| {
         while is_early() && scheduler.is_open() {
             std::thread::sleep(Duration::from_millis(5));
@@ -121,9 +138,16 @@ fn run(
                 wait_while(&|| scheduler.is_tied.load(SeqCst));
                 // With the peer's rows on top, what is left of the hole may have nothing more to hide.
                 let (part, ranges) = (fetched.part, Ranges::from(range));
-                let heal = |()| examiner::heal(scheduler, |of, hole| of == part && ranges.overlaps(&hole.range));
-                let install = || fetched.install(scheduler, &ranges).and_then(heal);
-                return scheduler.holding_files(|| scheduler.touching_folder(install));
+                let mut taken = Ranges::default();
+                let install = || {
+                    taken = fetched.install(scheduler, &ranges)?;
+                    examiner::heal(scheduler, |of, hole| of == part && ranges.overlaps(&hole.range))?;
+                    let open = scheduler.tree.version().holes[part as usize].ranges();
+                    taken = taken.without(&taken.without(&open));
+                    Ok(())
+                };
+                scheduler.holding_files(|| scheduler.touching_folder(install))?;
+                return Ok(taken.iter().map(|range| hole_in(part, range)).collect());
             }
         };
         if let Err(error) = added {
@@ -149,7 +173,11 @@ impl holes::Mend for Mend {
 
     fn poll(&mut self) -> Poll<Result<()>> {
         let fault = self.scheduler.fault.get().cloned().map(Err);
-        fault.or_else(|| self.outcome.get().cloned()).map_or(Poll::Pending, Poll::Ready)
+        fault.or_else(|| self.outcome.get().cloned()).map_or(Poll::Pending, |outcome| Poll::Ready(outcome.map(drop)))
+    }
+
+    fn kept_open(&self) -> Vec<Hole> {
+        self.outcome.get().into_iter().flatten().flatten().cloned().collect()
     }
 }
 

@@ -1,5 +1,6 @@
 //! The replicas' state stores: log-structured merge trees with no WAL of their own.
 
+mod bad_sectors;
 mod compactor;
 mod cursor;
 mod deletions;

@@ -8,10 +8,17 @@
 //! destroyed before a mend, so an error that passes loses nothing.
 
 use super::ranges::{self, Range, Ranges};
-use super::run::Run;
+use super::run::{self, Run};
 use super::table::{Caches, Table};
+use super::version::Version;
 use crate::error::Result;
+use leasehold_core::rows::{NEWEST, Part};
+use leasehold_proto::Timestamp;
 use std::sync::Arc;
+
+/// A mend leaves a part more holes than this only where they are far apart. Each costs a line of the manifest, a seek in every
+/// run whenever it is read out, and an entry to give it up.
+const MANY_HOLES: usize = 128;
 
 #[derive(Clone)]
 pub struct Quarantine {
@@ -22,12 +29,14 @@ pub struct Quarantine {
     pub is_bottomless: bool,
     /// From [`Caches::new_id`], when the remains last grew.
     pub serial: u64,
+    /// What no mend has covered since then, if there has been any. A restart forgets it.
+    pub uncovered: Option<Ranges>,
 }
 
 impl Quarantine {
     fn narrowed(&self, range: Range) -> Quarantine {
         let remains = self.remains.iter().map(|run| run.slice(&range)).filter(|run| run.bytes() > 0).collect();
-        Quarantine { range, remains, ..*self }
+        Quarantine { uncovered: self.uncovered.as_ref().map(|it| it.within(&range)), range, remains, ..*self }
     }
 }
 
@@ -37,7 +46,13 @@ pub struct Holes(pub Vec<Arc<Quarantine>>);
 
 impl Holes {
     pub fn bottomless(ranges: &Ranges, caches: &Caches) -> Holes {
-        let hole = |range| Quarantine { range, remains: Vec::new(), is_bottomless: true, serial: caches.new_id() };
+        let hole = |range| Quarantine {
+            range,
+            remains: Vec::new(),
+            is_bottomless: true,
+            serial: caches.new_id(),
+            uncovered: None,
+        };
         Holes(ranges.iter().map(hole).map(Arc::new).collect())
     }
 
@@ -69,6 +84,21 @@ impl Holes {
         }
     }
 
+    /// The runs now have all of `covered`, in the holes that are older than `serial`. That closes, unless the holes would be too
+    /// many. Then only the stretches that are `large` do.
+    pub fn cover(&mut self, covered: &Ranges, serial: u64, is_large: impl Fn(&Range) -> bool) {
+        let (mut room, mut closed) = (MANY_HOLES.saturating_sub(self.0.len()), Vec::new());
+        for hole in self.0.iter_mut().filter(|hole| hole.serial < serial && covered.overlaps(&hole.range)) {
+            let whole = Ranges::from(hole.range.clone());
+            let left = hole.uncovered.as_ref().unwrap_or(&whole).without(covered);
+            let rest = room.checked_sub(left.iter().count().saturating_sub(1));
+            room = rest.unwrap_or(room);
+            closed.extend(whole.without(&left).iter().filter(|stretch| rest.is_some() || is_large(stretch)));
+            Arc::make_mut(hole).uncovered = Some(left);
+        }
+        self.close(&closed.into_iter().collect());
+    }
+
     /// Moves what `runs` have in these ranges to the remains of holes. It reads the tables.
     pub fn open(&mut self, runs: &mut Vec<Run>, damaged: &Ranges, caches: &Caches) -> Result<()> {
         let mut pieces = Holes::bottomless(&damaged.without(&self.ranges()), caches).0;
@@ -88,7 +118,13 @@ impl Holes {
             }
             if !remains.is_empty() {
                 remains.extend(older);
-                opened.0.push(Arc::new(Quarantine { range, remains, is_bottomless, serial: caches.new_id() }));
+                opened.0.push(Arc::new(Quarantine {
+                    range,
+                    remains,
+                    is_bottomless,
+                    serial: caches.new_id(),
+                    uncovered: None,
+                }));
             }
         }
         runs.iter_mut().zip(cuts).for_each(|(run, cuts)| run.cut(&cuts.into_iter().collect()));
@@ -105,4 +141,17 @@ impl Holes {
             Arc::make_mut(hole).remains.iter_mut().for_each(|run| run.replace(table, copy));
         }
     }
+}
+
+/// As [`leasehold_core::rows::Rows::may_have_lost_verdict`]. The manifest has the last timestamp of each table, so the older
+/// ones need not be read.
+pub fn may_have_lost_verdict(version: &Version, key: &[u8], since: Timestamp, received: Timestamp) -> bool {
+    let hole = version.holes[Part::Verdicts as usize].holding(key);
+    let mut runs = version.runs[Part::Verdicts as usize].iter().chain(hole.iter().flat_map(|hole| &hole.remains));
+    let may_have = |run: &Run| {
+        let mut run = run.slice(&ranges::spanning(key, key));
+        run.newest.retain(|table| table.summary.last_expiry >= since);
+        !matches!(run::get([&run].into_iter(), key, NEWEST), Ok(None))
+    };
+    since <= received && hole.is_some_and(|hole| hole.is_bottomless) || runs.any(may_have)
 }

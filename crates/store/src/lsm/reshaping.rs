@@ -34,6 +34,8 @@ pub struct Reshaping {
     folder_turn: Mutex<()>,
     /// How many wait for the compactors to stand back.
     reshapers: AtomicU64,
+    /// Mends that have begun, and may yet be installed.
+    pub mends: AtomicU64,
     /// How often the examiner has been called for, and how many of those calls it has dealt with.
     alarms: AtomicU64,
     examined: AtomicU64,
@@ -43,8 +45,15 @@ pub struct Reshaping {
 
 impl Default for Reshaping {
     fn default() -> Reshaping {
-        let (folder_turn, reshapers, alarms, examined) = Default::default();
-        Reshaping { folder_turn, reshapers, alarms, examined, healing: Mutex::new((Instant::now(), HEALING_WAITS[0])) }
+        let (folder_turn, reshapers, mends, alarms, examined) = Default::default();
+        Reshaping {
+            folder_turn,
+            reshapers,
+            mends,
+            alarms,
+            examined,
+            healing: Mutex::new((Instant::now(), HEALING_WAITS[0])),
+        }
     }
 }
 

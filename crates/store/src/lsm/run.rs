@@ -2,6 +2,7 @@
 //! newest first. So a scan never steps over old versions, and those can go without a compaction. A part is a list of runs,
 //! newest first, and a read takes the first that has a version for it.
 
+use super::bad_sectors::{self, Read};
 use super::cursor::{Cursor, Mode};
 use super::hash_index::Stamp;
 use super::part::Part;
@@ -38,7 +39,7 @@ fn tables_in<'a>(tables: &'a [Arc<Table>], start: &[u8], end: Option<&[u8]>) -> 
 /// The highest version that is not above `at`.
 pub fn get<'a>(mut runs: impl Iterator<Item = &'a Run>, key: &[u8], at: Timestamp) -> Result<Option<Entry>> {
     let probe = LazyCell::new(|| Probe::new(key, at));
-    runs.find_map(|run| run.get(key, &probe).transpose()).transpose()
+    runs.find_map(|run| run.get(key, at, &probe).transpose()).transpose()
 }
 
 impl Run {
@@ -107,13 +108,18 @@ impl Run {
         ranges.iter().try_fold(false, |may, range| Ok(may || self.may_have_keys_in(&range)?))
     }
 
-    fn get(&self, key: &[u8], probe: &Probe) -> Result<Option<Entry>> {
+    fn get(&self, key: &[u8], at: Timestamp, probe: &Probe) -> Result<Option<Entry>> {
         let older = if probe.wants_newest() { &[][..] } else { &self.older };
         let holding = |tables| tables_from(tables, key).iter().take_while(|table| table.first_key() <= key);
         let mut tables = holding(&self.newest)
             .chain(holding(older))
             .filter(|_| *self.from <= *key && self.cuts.holding(key).is_none());
-        tables.find_map(|table| table.get(probe).transpose()).transpose()
+        let name = || Read::Get(key.into(), at.0);
+        tables
+            .find_map(|table| {
+                bad_sectors::guard(table.path(), table.is_suspect(), name, || table.get(probe)).transpose()
+            })
+            .transpose()
     }
 
     /// For reading all of it once.
@@ -123,7 +129,11 @@ impl Run {
 
     /// For a scan of the newest versions in `start..end`, which the cursor may run past.
     pub fn seek(&self, start: &[u8], end: Option<&[u8]>) -> Result<Cursor> {
-        self.cursor(&self.newest, Mode::Cached, start, end)
+        let seek = || self.cursor(&self.newest, Mode::Cached, start, end);
+        let Some(first) = tables_in(&self.newest, start, end).first().filter(|table| table.is_suspect()) else {
+            return seek();
+        };
+        bad_sectors::guard(first.path(), true, || Read::Seek(start.into()), seek)
     }
 
     /// For reading all that is left of it, or of one range. Damage is a [`super::cursor::Loss`], and no error.

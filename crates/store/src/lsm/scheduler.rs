@@ -24,7 +24,7 @@ use leasehold_core::node::disk::LogEnd;
 use leasehold_core::node::holes::Batch;
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{Hole, Put, StoreError};
-use leasehold_proto::Slots;
+use leasehold_proto::{Slots, Timestamp};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
@@ -252,7 +252,11 @@ impl Scheduler {
             return Ok(true);
         }
         let may_go_on = || !self.closed.load(SeqCst) && !self.reshaping.awaits_compactors();
-        let (retention, mut changed) = (self.retention.lock().unwrap().clone(), false);
+        let (mut retention, mut changed) = (self.retention.lock().unwrap().clone(), false);
+        if self.reshaping.mends.load(SeqCst) > 0 {
+            // A peer's earlier put of the same key may be on its way.
+            retention.verdicts = Timestamp::NONE;
+        }
         let runs = self.runs.load(SeqCst);
         let _pressure = self.tree.site.pacer.as_ref().map(|pacer| pacer.compacting(runs));
         for (compactor, earned) in compactors.iter_mut().zip(&self.earned) {

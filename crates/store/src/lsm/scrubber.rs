@@ -214,6 +214,8 @@ impl Rounds {
 
 fn end_pass(store: &Arc<Scheduler>) -> Result<()> {
     store.touching_folder(|| {
+        // Its own next try may be half a minute away.
+        examiner::heal(store, |_, _| true)?;
         store.scrubbing.found.fetch_add(store.tree.check_small_files()?, SeqCst);
         store.tree.commit(None, |version| (version.passes.ended_at, version.passes.is_under_way) = (now(), false))?;
         store.scrubbing.ended.store(store.scrubbing.begun.load(SeqCst), SeqCst);

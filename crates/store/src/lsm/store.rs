@@ -173,6 +173,7 @@ impl TableStore {
     /// Names the place of a read that has met damage, and has that examined.
     fn in_hole(&self, part: Part, key: &[u8], error: StoreError) -> StoreError {
         let StoreError::Damaged(why) = error else { return error };
+        super::bad_sectors::spare_this_thread();
         if self.scheduler.tree.version().holes[part as usize].holding(key).is_none() {
             self.scheduler.examine();
         }
@@ -296,6 +297,10 @@ impl Rows for TableStore {
         let scanned = disk_waits::timed(|| self.try_scan(Space::Rows, start, end, at, &mut count));
         self.deletions.borrow_mut().stepped_over(&first, steps);
         self.scheduler.reporter.check(scanned)
+    }
+
+    fn may_have_lost_verdict(&self, key: &[u8], since: Timestamp, received: Timestamp) -> bool {
+        super::quarantine::may_have_lost_verdict(&self.scheduler.tree.version(), key, since, received)
     }
 
     fn visible(&self) -> u64 {

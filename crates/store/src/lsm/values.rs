@@ -6,6 +6,7 @@
 //! A value file is a sequence of records: a value without its header, and a checksum. The table keeps the header, so only
 //! a read that returns the value touches the file.
 
+use super::bad_sectors::{self, Read};
 use super::table::{Caches, Entry};
 use super::writer::Site;
 use crate::error::{At, Result, damaged, unknown};
@@ -100,7 +101,9 @@ impl ValueFile {
     }
 
     fn read(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
-        self.descriptor()?.read_exact_at(buffer, offset).reading_rows(&self.path)
+        let bytes = buffer.len();
+        let read = || self.descriptor()?.read_exact_at(buffer, offset).reading_rows(&self.path);
+        bad_sectors::guard(&self.path, true, || Read::Bytes(offset, bytes), read)
     }
 
     fn descriptor(&self) -> Result<Arc<File>> {

@@ -3,10 +3,12 @@
 use crate::harness::*;
 use crate::system::{Call, System};
 use crate::{Promised, check, work};
-use leasehold_core::rows::StoreError;
+use leasehold_core::node::holes::Batch;
+use leasehold_core::rows::{NEWEST, Put, Space, StoreError};
 use leasehold_store::OpenError;
-use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::{fs, thread};
 use xxhash_rust::xxh3::xxh3_64;
 
 const SEED: u64 = 4;
@@ -77,4 +79,35 @@ fn a_second_damaged_log_does_not_replace_the_first() {
     drop(Node::open(root.path()));
     let kept = |name| fs::read_to_string(root.path().join(format!("data/log.{name}/0000000000.segment"))).unwrap();
     assert_eq!(["damaged", "damaged-2", "damaged-3"].map(kept), ["first", "second", "third"]);
+}
+
+#[test]
+fn the_loop_does_not_ask_the_disk_again_for_what_it_has_just_failed() {
+    let system = System::take();
+    for (kind, value_bytes) in [("table", 20), ("values", 2_000)] {
+        let root = tempfile::tempdir().unwrap();
+        let mut node = Node::open(root.path());
+        let (mut store, _) = node.open_store().unwrap();
+        let put = Put { space: Space::Rows, key: "row".into(), value: value(false, 1, &vec![1; value_bytes]) };
+        store.fill(Batch { puts: vec![put], holes: Vec::new() });
+        checkpoint(&mut *store, 1);
+        let (path, _) = files(root.path()).into_iter().find(|(it, _)| it.extension() == Some(kind.as_ref())).unwrap();
+        fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", 45).unwrap();
+        scrub(&mut *store);
+        let serve = || {
+            let store = store;
+            let get = || store.get(Space::Rows, b"row", NEWEST).is_err();
+            let reaches_disk = |read: &dyn Fn() -> bool| {
+                system.reset();
+                system.fail_once_on("loop", Call::Read, 0, libc::EIO);
+                assert!(read());
+                System::has_failed()
+            };
+            assert_eq!([reaches_disk(&get), reaches_disk(&get)], [true, false], "{kind}");
+            let scan = || scan(&*store, Space::Rows, b"", None).is_err();
+            reaches_disk(&scan);
+            assert!(!reaches_disk(&scan), "{kind}");
+        };
+        thread::scope(|scope| drop(thread::Builder::new().name("loop".into()).spawn_scoped(scope, serve)));
+    }
 }

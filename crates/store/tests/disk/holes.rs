@@ -453,6 +453,99 @@ fn an_erasure_gives_a_hole_up_and_keeps_the_rows_that_still_read() {
     }
 }
 
+#[test]
+fn a_hole_stays_whole_until_peers_with_damage_all_over_it_have_covered_it_between_them() {
+    let harm = |first: u64| {
+        move |root: &Path| {
+            let file = paths(root, "values").remove(0);
+            (first..300).step_by(2).for_each(|n| flip(&file, 208 * n + 3))
+        }
+    };
+    let mut replica =
+        Replica::with_rows(300, 200, |root| paths(root, "table").iter().for_each(|it| fs::remove_file(it).unwrap()));
+    scrub(&mut *replica.store);
+    mend_from(&mut *replica.store, &mut *Replica::with_rows(300, 200, harm(0)).store);
+    assert_eq!((replica.store.holes().len(), replica.failing(300, 200)), (1, Vec::from_iter((0..300).step_by(2))));
+    mend_from(&mut *replica.store, &mut *Replica::with_rows(300, 200, harm(1)).store);
+    assert!(replica.store.holes().is_empty() && replica.failing(300, 200).is_empty());
+}
+
+#[test]
+fn what_one_peer_has_covered_is_forgotten_once_it_is_damaged_too() {
+    let (mut replica, hole) = (Replica::new(), Hole { part: Part::Plain, start: key(0), end: key(600) });
+    replica.store.fill(Batch { puts: Vec::new(), holes: vec![hole.clone()] });
+    checkpoint(&mut *replica.store, 1);
+    for first in [0, 1] {
+        let mut mend = replica.store.begin_mend(hole.clone());
+        let holes = (1 - first..600).step_by(2).map(|n| Hole::of_key(Space::Rows, &key(n))).collect();
+        mend.add(Batch { puts: (first..600).step_by(2).map(|n| row(n, 1, 20)).collect(), holes });
+        finish(&mut *mend).unwrap();
+        if first == 0 {
+            assert_eq!(replica.store.holes(), std::slice::from_ref(&hole));
+            flip_in("table", 6_000)(replica.root.path());
+            scrub(&mut *replica.store);
+        }
+    }
+    assert!(!replica.failing(600, 20).is_empty());
+}
+
+fn verdict(n: u64, at: u64) -> Put {
+    Put { space: Space::Verdicts, key: key(n), value: value(true, at, &[]) }
+}
+
+#[test]
+fn a_hole_hides_no_verdict_that_is_newer_than_its_tables_or_its_snapshot() {
+    let mut replica = Replica::new();
+    replica.store.write(1, (0..20).map(|n| verdict(n, 10 + n)).collect());
+    checkpoint(&mut *replica.store, 1);
+    let (mut replica, _) = replica.restart(|root| fs::remove_file(&paths(root, "table")[0]).unwrap());
+    let mut copy = replica.node.disk.open(StoreId { generation: 2, ..STORE }).unwrap().store;
+    read_out(&mut *replica.store, None).into_iter().for_each(|batch| copy.fill(batch));
+    checkpoint(&mut *copy, 1);
+    scrub(&mut *replica.store);
+    for (store, last) in [(&replica.store, 29), (&copy, 50)] {
+        assert!(store.get(Space::Verdicts, &key(5), NEWEST).is_err());
+        let may_be_lost = |since| store.may_have_lost_verdict(&key(5), Timestamp(since), Timestamp(50));
+        assert_eq!([0, last, last + 1].map(may_be_lost), [true, true, false]);
+    }
+}
+
+#[test]
+fn a_slow_mend_does_not_bring_back_a_verdict_whose_successor_has_expired() {
+    let (mut replica, hole) = (Replica::new(), Hole::of_key(Space::Verdicts, &key(0)));
+    replica.store.fill(Batch { puts: Vec::new(), holes: vec![hole.clone()] });
+    checkpoint(&mut *replica.store, 1);
+    let mut mend = replica.store.begin_mend(hole);
+    mend.add(Batch { puts: vec![verdict(0, 1)], holes: Vec::new() });
+    replica.store.write(2, vec![verdict(0, 2)]);
+    checkpoint(&mut *replica.store, 2);
+    replica.store.set_retention(&Retention::at(Timestamp(3)));
+    // Time for the compactor.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    finish(&mut *mend).unwrap();
+    assert_ne!(replica.store.get(Space::Verdicts, &key(0), NEWEST).unwrap(), Some(verdict(0, 1).value));
+}
+
+#[test]
+fn a_scrub_ends_with_no_hole_whose_bytes_read_again() {
+    let mut replica = Replica::with_rows(200, 50, flip_in("table", 100));
+    let table = paths(replica.root.path(), "table").remove(0);
+    scrub(&mut *replica.store);
+    flip(&table, 100);
+    scrub(&mut *replica.store);
+    assert!(replica.store.scrub().found == 1 && replica.store.holes().is_empty());
+}
+
+#[test]
+fn many_small_ranges_are_read_out_in_few_batches() {
+    let mut replica = Replica::with_rows(600, 20, |_| ());
+    let ranges = (0..600).step_by(2).map(|n| Hole::of_key(Space::Rows, &key(n))).collect();
+    let mut reading = replica.store.read_out(Some(ranges), 4 << 10);
+    let batches = Vec::from_iter(std::iter::from_fn(|| next_batch(&mut *reading)));
+    assert_eq!(batches.len(), 3);
+    assert!(batches.into_iter().flat_map(|batch| batch.puts).eq((0..600).step_by(2).map(|n| row(n, 1, 20))));
+}
+
 /// Every key in a hole that the store answers is in its reading out, and is kept if the hole is given up. The reads go first,
 /// since a mend may yet end.
 fn check_offered(model: &StoreModel, store: &mut dyn Store) {

@@ -30,13 +30,11 @@ const MAX_PIECES: u64 = 64;
 const HURRIED: u64 = 200 * MS;
 
 pub enum End {
-    /// The store has all of `ranges` that the peer could give. `is_cut` if they are less than was asked for, and `is_coarse`
-    /// if the peer can read some of what it `lacks`.
+    /// The store has all of `ranges` that the peer could give. `is_cut` if they are less than was asked for.
     Mended {
         ranges: RangeSet,
         lacks: RangeSet,
         is_cut: bool,
-        is_coarse: bool,
     },
     /// The peer's store is of the old entry `at`, and nothing shows that its `rows` are still current. It has no hole in
     /// `readable`.
@@ -65,9 +63,6 @@ pub struct Fetch {
     since: Option<u64>,
     pub ranges: RangeSet,
     span: Hole,
-    /// Whether the peer's holes may divide one of ours.
-    may_split: bool,
-    is_coarse: bool,
     mend: Box<dyn Mend>,
     /// The last entry that had written to our store when it began, and where the change log ended.
     written: u64,
@@ -97,7 +92,7 @@ struct Survey {
 }
 
 impl Fetch {
-    pub fn begin(now: u64, state: &mut State, choice: Choice, may_split: bool) -> Fetch {
+    pub fn begin(now: u64, state: &mut State, choice: Choice) -> Fetch {
         let Choice { from, ranges, is_old, patience } = choice;
         let span = ranges.span().expect("there is something to fetch");
         let mut mend = state.store.begin_mend(span.clone());
@@ -108,8 +103,6 @@ impl Fetch {
             since: (!is_old).then_some(state.applied()),
             ranges,
             span,
-            may_split,
-            is_coarse: false,
             mend,
             written: state.written(),
             records: state.machine.shard().map_or(0, |shard| shard.change_records()),
@@ -163,8 +156,10 @@ impl Fetch {
             }
             match piece.mark.take() {
                 _ if self.since.is_some() || piece.number > 0 => self.take(io.now, piece, wanted),
-                // After a repair the entries of an earlier term may have been given up.
-                Some(mark) if piece.at.term >= raft.risked() => self.stage = Stage::Proving(piece, mark),
+                // After a repair the entries of an earlier term may have been given up. And this store may be older still.
+                Some(mark) if piece.at.term >= raft.risked() && piece.at.index <= state.applied() => {
+                    self.stage = Stage::Proving(piece, mark)
+                }
                 _ => {
                     self.survey = Some(Survey::default());
                     self.take(io.now, piece, wanted);
@@ -203,9 +198,6 @@ impl Fetch {
             Stage::Fetched if state.applied() < at.index || state.logged() < at.index => {}
             Stage::Fetched if !self.is_verified => return Poll::Ready(Ok(End::Failed)),
             Stage::Fetched => {
-                if !self.may_split {
-                    self.keep_holes_whole();
-                }
                 self.mend.commit();
                 self.stage = Stage::Committing;
                 io.poll_soon(raft.group);
@@ -261,22 +253,11 @@ impl Fetch {
         survey.rows_in_holes.extend(batch.puts.last().map(of_row));
     }
 
-    fn lacks(&self) -> RangeSet {
-        RangeSet::from_iter(self.lacks.iter().cloned()).within(&self.ranges)
-    }
-
-    /// The rows between the peer's holes are stored all the same.
-    fn keep_holes_whole(&mut self) {
-        let lacks = self.lacks();
-        let holes = Vec::from_iter(self.ranges.iter().filter(|range| lacks.overlapping(range).count() > 1).cloned());
-        self.is_coarse = !holes.is_empty();
-        self.add(Batch { puts: Vec::new(), holes });
-    }
-
     fn end(&mut self, at: LogEnd) -> End {
-        let (lacks, ranges) = (self.lacks(), std::mem::take(&mut self.ranges));
+        let ranges = std::mem::take(&mut self.ranges);
+        let lacks = RangeSet::from_iter(self.lacks.drain(..).chain(self.mend.kept_open())).within(&ranges);
         let Some(Survey { has_rows, rows_in_holes }) = self.survey.take() else {
-            return End::Mended { ranges, lacks, is_cut: self.cut.is_some(), is_coarse: self.is_coarse };
+            return End::Mended { ranges, lacks, is_cut: self.cut.is_some() };
         };
         let readable = ranges.without(&lacks);
         let rows = readable.iter().filter(|_| has_rows).cloned().chain(rows_in_holes).collect();

@@ -35,9 +35,6 @@ use std::task::Poll;
 /// So many ranges get a line of the log each, when many change at once.
 const LOGGED_AT_ONCE: usize = 8;
 
-/// A store with this many holes lets no fetch divide one. Each costs a line of the manifest, and an entry to give it up.
-const MANY_HOLES: usize = 256;
-
 /// The time between two looks at the holes, for each of them, in microseconds.
 const REST_PER_HOLE: u64 = 20;
 
@@ -180,9 +177,6 @@ impl Mender {
             (self.forgone, self.holes) = (self.forgone.within(&holes), holes);
         }
         self.look_at = io.now + PROBE.min(REST_PER_HOLE * self.holes.len() as u64);
-        if self.holes.len() < MANY_HOLES {
-            self.peers.refine();
-        }
         self.fetch.take_if(|it| {
             it.silence(io.now) >= QUIET
                 && !self.peers.is_worth_waiting_for(io.now, it.from, it.is_from_old_store(), &it.ranges)
@@ -227,8 +221,7 @@ impl Mender {
             let before = Hole { part, start: Key::new(), end: Key::copy_from_slice(key) };
             choice.ranges = choice.ranges.without(&RangeSet::of(before));
         }
-        let may_split = self.holes.len() < MANY_HOLES;
-        (self.fetch, self.fetch_at) = (Some(Fetch::begin(io.now, state, choice, may_split)), io.now + 1);
+        (self.fetch, self.fetch_at) = (Some(Fetch::begin(io.now, state, choice)), io.now + 1);
         io.wake_at(io.now, raft.group);
     }
 
@@ -242,12 +235,12 @@ impl Mender {
         self.is_due = true;
         let Some(Fetch { from, .. }) = self.fetch.take() else { return Ok(()) };
         let Some(peer) = self.peers.get_mut(from) else { return Ok(()) };
+        peer.checked_at = io.now;
         let is_done = match end {
-            Ok(End::Mended { ranges, lacks, is_cut, is_coarse }) => {
+            Ok(End::Mended { ranges, lacks, is_cut }) => {
                 let given = ranges.within(&self.holes).without(&lacks);
                 peer.lacks.add(&lacks);
-                peer.is_coarse |= is_coarse;
-                (peer.last_given, self.has_large_hole) = (ranges, is_cut);
+                self.has_large_hole = is_cut;
                 let mended = given.without(&RangeSet::from_iter(state.store.holes()));
                 self.mended += mended.len() as u64;
                 for range in mended.iter().take(LOGGED_AT_ONCE) {

@@ -25,8 +25,6 @@ pub const QUIET: u64 = 2 * PROBE;
 /// Of the keys that one request names.
 const ASK_BYTES: usize = 32 << 10;
 
-const MANY_LEFTOVERS: usize = 16;
-
 /// How long a fetch waits for a piece. It doubles with each failure, so that a slow peer gets its chance.
 const PATIENCE: u64 = 1_000 * MS;
 
@@ -46,14 +44,10 @@ pub struct Peer {
     /// The part in which that store has no hole, and its last entry.
     pub readable: RangeSet,
     pub at: LogEnd,
-    /// It could narrow some of our holes, if we had fewer.
-    pub is_coarse: bool,
     /// It may have mended something since. It is asked again once nothing else is left to fetch.
     has_gained: bool,
-    checked_at: u64,
+    pub checked_at: u64,
     rechecks: u32,
-    /// The ranges of its last fetch.
-    pub last_given: RangeSet,
     /// In a row.
     pub failures: u32,
 }
@@ -79,7 +73,7 @@ impl Peer {
     }
 
     fn forget(&mut self) {
-        (self.lacks, self.unproven, self.readable, self.is_coarse, self.has_gained) = Default::default();
+        (self.lacks, self.unproven, self.readable, self.has_gained) = Default::default();
     }
 
     /// Those of `holes` in which it may have more than we do.
@@ -137,8 +131,12 @@ impl Peers {
         true
     }
 
-    pub fn hear(&mut self, now: u64, raft: &Consensus, from: NodeId, report: Report) {
+    pub fn hear(&mut self, now: u64, raft: &Consensus, from: NodeId, mut report: Report) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
+        if raft.members().all().all(|id| id != from) {
+            // Nobody sends it entries any more, though it keeps its store until its move has ended.
+            (report.is_behind, report.prospect) = (true, Prospect::Stranded);
+        }
         let is_old = report.is_behind || needs_snapshot(raft, from);
         if is_old != peer.is_old {
             peer.forget();
@@ -168,11 +166,6 @@ impl Peers {
         self.peers.values_mut().for_each(|peer| peer.has_gained |= !peer.lacks.is_empty());
     }
 
-    /// There is room for more holes again.
-    pub fn refine(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.has_gained |= peer.is_coarse);
-    }
-
     /// Whether a fetch that this peer has not answered for a while should go on waiting for it.
     pub fn is_worth_waiting_for(&self, now: u64, id: NodeId, was_old: bool, ranges: &RangeSet) -> bool {
         let Some(peer) = self.peers.get(&id) else { return false };
@@ -193,32 +186,19 @@ impl Peers {
         let ranked = self.peers.iter().filter(|(_, peer)| !peer.is_away(now)).filter_map(|(&from, peer)| {
             let (applied, useful) = (peer.report?.applied?, peer.may_cover(holes));
             let urgent = wanted.filter(|&(part, key)| useful.find(part, key).is_some());
-            let leftovers = self.leftovers(from, &useful).filter(|_| !peer.is_old && peer.failures == 0);
             let (is_old, is_quiet, failures) = peer.standing(now);
-            let rank = (is_old, is_quiet, urgent.is_none(), failures, leftovers.is_none(), u64::MAX - applied);
+            let rank = (is_old, is_quiet, urgent.is_none(), failures, u64::MAX - applied);
             let next = urgent.map_or(&useful[..], |(part, key)| useful.after(part, key));
             let (first, mut bytes) = (next.first()?, 0);
             let fits = |range: &&Hole| {
                 bytes += range.start.len() + range.end.len();
                 range.part == first.part && bytes <= ASK_BYTES
             };
-            let ranges = match leftovers.filter(|span| urgent.is_none_or(|(part, key)| span.contains(part, key))) {
-                Some(span) => RangeSet::of(span),
-                // The change log vouches for an old store hole by hole.
-                None if is_old => RangeSet::of(first.clone()),
-                None => next.iter().take_while(fits).chain([first]).cloned().collect(),
-            };
+            // The change log vouches for an old store hole by hole.
+            let ranges = next.iter().take_while(fits).filter(|_| !is_old).chain([first]).cloned().collect();
             Some((rank, Choice { from, ranges, is_old, patience: PATIENCE << failures.min(6) }))
         });
         ranked.min_by_key(|(rank, _)| *rank).map(|(_, choice)| choice)
-    }
-
-    /// One range for all the `useful` holes into which another peer's last fetch has divided one, however many they are.
-    fn leftovers(&self, id: NodeId, useful: &RangeSet) -> Option<Hole> {
-        let others = self.peers.iter().filter(|&(&other, _)| other != id);
-        let given = others.flat_map(|(_, peer)| peer.last_given.iter());
-        let (count, given) = given.map(|given| (useful.overlapping(given).count(), given)).max()?;
-        RangeSet::of(given.clone()).within(useful).span().filter(|_| count >= MANY_LEFTOVERS)
     }
 
     /// Those of `holes` that no peer which answers can mend.

@@ -25,7 +25,7 @@ pub fn commit<'a>(
     fx: &mut Effects<'a>,
 ) -> Act {
     let (txn, start_ts) = (commit.txn.id, commit.start_ts);
-    match verdict::status_of(s, txn, slot)? {
+    match verdict::status_since(s, txn, slot, || start_ts)? {
         TxnStatus::Open { .. } => {}
         TxnStatus::Overdue => return Err(Until::GraceEnds.into()),
         TxnStatus::Unknown if is_told_by_verdict(s, commit) => {

@@ -136,9 +136,13 @@ pub fn resume(s: &Snapshot, call: &Call, resume: &Resume, fx: &mut Effects) -> A
     if resumer != Some(txn) {
         let is_repeat = (nonce.zip(state.and_then(|state| state.nonce)))
             .is_some_and(|(new, old)| new.random == old.random && new.attempt >= old.attempt);
+        // A resumer asks for later parts with later readings.
+        let since = || if part == 0 { s.timestamps.lowest_verdict_since(reading) } else { Timestamp::NONE };
         if !detached.has_no_owner() || resumer.is_some() && !is_repeat {
             return Err(Response::NotDetached.into());
-        } else if s.state.table.get(txn).is_some() || s.rows.verdict(txn)?.is_some() {
+        } else if s.state.table.get(txn).is_some()
+            || matches!(verdict::status_since(s, txn, None, since)?, TxnStatus::Decided(_))
+        {
             return Err(Response::LockLost.into());
         } else if verdict::is_too_late_to_open(s, lease_ms, reading) {
             return Err(Response::Stale.into());

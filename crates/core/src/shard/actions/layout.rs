@@ -28,7 +28,7 @@ pub fn check(s: &Snapshot, call: &Call) -> Act<()> {
 /// Answers a commit from before this shard's last split. An earlier copy of it may have its verdict.
 pub fn stale_commit(s: &Snapshot, commit: &Commit, fx: &mut Effects) -> Act {
     let (txn, start_ts) = (commit.txn.id, commit.start_ts);
-    match verdict::status(s, txn)? {
+    match verdict::status_since(s, txn, s.state.table.slot(txn), || start_ts)? {
         TxnStatus::Open { .. } | TxnStatus::Overdue => Ok(Response::Moved { layout: s.state.lineage.layout }.into()),
         // It has no record, so it could not go on across two shards.
         TxnStatus::Unknown if commit::is_told_by_verdict(s, commit) => {

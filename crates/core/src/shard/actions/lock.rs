@@ -177,7 +177,8 @@ fn begin(
     if lock.open.is_some() && slot.is_none() && (s.out.is_full() || call.fresh.is_none() && sheds(s, lock)) {
         return Err(OVERLOADED);
     }
-    let start_ts = match verdict::status_of(s, txn.id, slot)? {
+    let since = || lock.open.as_ref().map_or(Timestamp::NONE, |open| s.timestamps.lowest_verdict_since(open.reading));
+    let start_ts = match verdict::status_since(s, txn.id, slot, since)? {
         TxnStatus::Open { start_ts: Timestamp::NONE } if lacks_start_ts => {
             *call.fresh.as_ref().inspect(|&&fresh| fx.change(txn.id, Change::Start(fresh))).ok_or(Until::Timestamp)?
         }

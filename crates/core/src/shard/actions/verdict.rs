@@ -5,10 +5,12 @@
 //! Verdicts are written only for a transaction that has none, in the primary's log. A rollback leaves
 //! one even where there was no record, or a delayed request could open the transaction afterwards.
 //! A verdict is collected only once `Retention::verdicts` has passed its timestamp, so a caller whose start
-//! timestamp is below that is told "too old" rather than given a guess.
+//! timestamp is below that is told "too old" rather than given a guess. Likewise a hole in the store hides
+//! nothing of a transaction that is newer than all that was lost.
 
 use super::resolve::decide;
 use super::{Act, Effects, OVERLOADED, Snapshot, invalid};
+use crate::rows::{StoreError, verdict_key};
 use crate::shard::Result;
 use crate::shard::history::RECENT_MS;
 use crate::shard::lease::is_stale;
@@ -46,6 +48,20 @@ pub(super) fn status_of(s: &Snapshot, txn: TxnId, slot: Option<&Slot>) -> Result
         (Some(verdict), _) => Ok(TxnStatus::Decided(verdict)),
         (_, Some(lease)) if s.cx.now <= lease.deadline => Ok(TxnStatus::Open { start_ts: record.start_ts }),
         _ => s.state.holds.resumer_of(txn).map_or(Ok(TxnStatus::Overdue), |resumer| status(s, resumer)),
+    }
+}
+
+/// For a transaction that has no verdict below `since`, or none that matters to its caller.
+pub(super) fn status_since(
+    s: &Snapshot,
+    txn: TxnId,
+    slot: Option<&Slot>,
+    since: impl Fn() -> Timestamp,
+) -> Result<TxnStatus> {
+    let may_be_lost = || s.cx.rows.may_have_lost_verdict(&verdict_key(txn), since(), s.timestamps.inherited());
+    match status_of(s, txn, slot) {
+        Err(StoreError::Hole { .. }) if slot.is_none() && !may_be_lost() => Ok(TxnStatus::Unknown),
+        status => status,
     }
 }
 
@@ -119,7 +135,7 @@ pub(super) fn question(s: &Snapshot, txn: TxnId, shard: GroupId, fx: &mut Effect
 
 pub(super) fn outcome(s: &Snapshot, txn: TxnId, unopened: Option<Timestamp>) -> Act {
     let is_recent = unopened.is_some_and(|start_ts| start_ts >= s.state.verdicts_since());
-    let response = match status(s, txn)? {
+    let response = match status_since(s, txn, s.state.table.slot(txn), || unopened.unwrap_or(Timestamp::NONE))? {
         TxnStatus::Decided(verdict) if is_recent => Response::Decided(verdict),
         // Its commit may be on its way.
         TxnStatus::Unknown if is_recent => Response::Undecided,
@@ -139,7 +155,7 @@ pub(super) fn abort(s: &Snapshot, txn: TxnId, fx: &mut Effects) -> Act {
 pub(super) fn rollback(s: &Snapshot, txn: TxnId, start_ts: Timestamp, fx: &mut Effects) -> Act {
     let may_be_collected = start_ts != Timestamp::NONE && start_ts < s.state.verdicts_since();
     let slot = s.state.table.slot(txn);
-    let verdict = match status_of(s, txn, slot)? {
+    let verdict = match status_since(s, txn, slot, || start_ts)? {
         TxnStatus::Decided(verdict) if !(is_stand_in(verdict) && may_be_collected) => verdict,
         TxnStatus::Open { .. } | TxnStatus::Overdue => roll_back(s, txn, AbortReason::Requested, start_ts, fx),
         TxnStatus::Unknown if slot.is_some() => return Err(invalid("only the primary takes a rollback")),

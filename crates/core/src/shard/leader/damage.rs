@@ -6,20 +6,26 @@
 //! Giving a range up changes what snapshots have seen, and what the feed would say. So the shard's history goes with it.
 
 use super::Leader;
-use crate::machine::{Output, ReplyTo};
+use crate::machine::{Context, Output, ReplyTo};
 use crate::retention::Retention;
-use crate::rows::{Hole, Part, Put, StoreError};
+use crate::rows::{Hole, Part, Put, StoreError, verdict_key};
 use crate::shard::Result;
 use crate::shard::table::effect::Effect;
 use crate::shard::waits::parked::Event;
+use crate::shard::waits::{Call, Until};
 use leasehold_proto::*;
 use std::collections::BTreeMap;
+
+/// A transaction that may have a lost verdict begins again this often.
+const REOPEN_MS: u64 = 200;
 
 #[derive(Default)]
 pub struct Damage {
     /// The ranges that no replica can read, in order.
     lost: Vec<Hole>,
     pub wanted: Option<(Part, Key)>,
+    /// The calls that have met damage are to try again.
+    is_retry_due: bool,
     /// The number of the last entry that erases a range.
     erased_in: u64,
 }
@@ -35,6 +41,16 @@ impl Damage {
         }
         !is_lost
     }
+}
+
+/// The reading of a request that would open a record, if it has failed at a verdict.
+pub(super) fn opening(request: &Request, error: &StoreError) -> Option<LeaseTime> {
+    let (txn, reading) = match request {
+        Request::Lock(Lock { txn, open: Some(open), .. }) => (txn.id, open.reading),
+        Request::Resume(resume) if resume.part == 0 => (resume.txn, resume.reading),
+        _ => return None,
+    };
+    matches!(error, StoreError::Hole { part: Part::Verdicts, key, .. } if **key == verdict_key(txn)).then_some(reading)
 }
 
 impl Leader {
@@ -60,9 +76,26 @@ impl Leader {
         Ok(())
     }
 
+    /// For a call that would open a record with this `reading`, and whose verdict may be lost. A new leader cannot rule that
+    /// out for about a second. The coordinator then tries with a later reading.
+    pub(super) fn open_later(&mut self, cx: &Context, call: Box<Call>, reading: LeaseTime) {
+        if cx.now.abs_diff(reading) >= REOPEN_MS {
+            return self.out.reply_now(call.from, Response::Stale);
+        }
+        self.damage.is_retry_due = true;
+        self.wait(cx, call, Until::Mended);
+    }
+
+    pub(super) fn retry_damaged_if_due(&mut self) {
+        if std::mem::take(&mut self.damage.is_retry_due) {
+            self.parked.wake(Event::Mended);
+        }
+    }
+
     pub fn retry_damaged(&mut self, lost: &[Hole]) {
         lost.clone_into(&mut self.damage.lost);
-        self.parked.wake(Event::Mended);
+        self.damage.is_retry_due = true;
+        self.retry_damaged_if_due();
     }
 
     pub fn give_up(&mut self, from: ReplyTo, mut range: Hole, kept: Vec<Put>) {

@@ -221,6 +221,9 @@ impl Leader {
             }
             Outcome::Wait(until) => self.wait(cx, call, until),
             Outcome::Failed(error) if self.damage.awaits(&error) => self.wait(cx, call, Until::Mended),
+            Outcome::Failed(error) if let Some(reading) = damage::opening(&call.request, &error) => {
+                self.open_later(cx, call, reading)
+            }
             Outcome::Again => {
                 self.hand_off(cx)?;
                 return self.serve(cx, call);
@@ -609,6 +612,7 @@ impl Leader {
             self.renew_ceiling(cx);
         }
         self.timestamps.sample(cx.now);
+        self.retry_damaged_if_due();
         if self.reports.tick(cx.now, self.timestamps.max_read_ts()) {
             self.oracle.ask();
         }
