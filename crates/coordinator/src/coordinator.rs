@@ -6,7 +6,7 @@
 
 use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
-use crate::ops::{Progress, Running};
+use crate::ops::{Progress, Running, admit};
 use crate::replan::Splits;
 use crate::router::Router;
 use crate::txn::{Phase, Transaction};
@@ -354,6 +354,13 @@ impl Coordinator {
         }
         // After the reply that has it, whose word of what is issued goes along.
         errand.into_iter().for_each(|(to, request)| self.world.router.carry(from, to, request));
+        self.let_in();
+    }
+
+    fn let_in(&mut self) {
+        while let Some(handle) = self.world.router.next_turn() {
+            self.advance(handle);
+        }
     }
 
     fn reply(&mut self, from: NodeId, reply: Reply) {
@@ -438,7 +445,7 @@ impl Coordinator {
         let txn = &mut entry.txn;
         let (mut timer, mut result) = (None, None);
         if !txn.frozen {
-            if let Some(op) = entry.deferred.take() {
+            if let Some(op) = entry.deferred.take_if(|op| !admit::holds_back(op, txn, world)) {
                 match Running::start(op, txn, world) {
                     Ok(running) => entry.running = Some(running),
                     Err(error) => result = Some(Err(error)),
@@ -500,9 +507,7 @@ impl Coordinator {
         self.renew(now);
         let now = self.world.now();
         self.world.router.tick();
-        while let Some((node, refusal)) = self.world.router.next_refusal() {
-            self.reply(node, refusal);
-        }
+        self.let_in();
         let due = Vec::from_iter(self.timers.range(..=(now, Handle(u64::MAX))).copied());
         for (at, handle) in due {
             match self.entries.get_mut(&handle).filter(|entry| now - at > STALL && entry.put_off_to != at) {

@@ -59,6 +59,10 @@ impl Tolerance {
         }
         let weight = elapsed.min(if wait > self.wait { ROUND } else { RECENT });
         self.wait = (self.wait * (RECENT - weight) + wait.min(BURST + BURST / 3) * weight) / RECENT;
+        if wait == 0 && elapsed >= ROUND / 2 {
+            // Its owner has had time to rest.
+            self.wait = 0;
+        }
         if self.wait <= STANDING {
             (self.peak, self.grows_until) = (0, 0);
         } else if self.wait > self.peak {
@@ -77,8 +81,8 @@ impl Tolerance {
         self.tolerated = tolerated.clamp(STANDING as f64, (BURST + RESERVE) as f64);
     }
 
-    pub fn is_exceeded_by(&self, wait: u64) -> bool {
-        wait > self.limit()
+    pub fn refuses_all_at(&self, wait: u64) -> bool {
+        wait >= self.limit() + SPAN
     }
 
     fn limit(&self) -> u64 {

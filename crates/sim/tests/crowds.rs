@@ -90,9 +90,7 @@ fn splits_under_load_fail_nobody_and_pause_nobody_for_long() {
     }
 }
 
-/// An open bug: journal/starved-hot-row.md.
 #[test]
-#[should_panic(expected = "the row has collapsed")]
 fn a_hot_row_goes_on_after_a_burst_and_a_change_of_leader() {
     let mut crowd = Crowd::new(1, 4, Capacity { bytes: 300_000, ..AMPLE });
     crowd.shares_a_row = true;

@@ -1,34 +1,63 @@
-//! Refuses a transaction's first operation at the gate.
+//! Holds a transaction's first operation back, or refuses it, while its shards have no room.
 //!
 //! Invariant: only a transaction that has nothing in the store is refused here, and nothing is sent for it.
 
+use crate::router::Turn;
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
-use leasehold_proto::shed::{Priority, Shed};
+use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
+
+pub(crate) fn holds_back(op: &Op, txn: &mut Transaction, world: &mut World) -> bool {
+    let shards = shards_to_enter(op, txn, world);
+    !shards.is_empty()
+        && !is_refused(op, &shards, txn, world)
+        && world.router.holds_back(txn.handle, &shards, world.give_up_at())
+}
 
 pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
     crate::permit::check(op, txn.options.permissions())?;
     if let Op::Raw { request, .. } = op {
         within("a range's bound", request.longest_bound(), limits::MAX_BOUND_BYTES)?;
     }
-    let (router, map) = (&world.router, &world.router.map);
-    if router.admits_all() || txn.phase != Phase::Fresh || txn.start_ts != Timestamp::NONE {
+    let shards = shards_to_enter(op, txn, world);
+    if shards.is_empty() || !is_refused(op, &shards, txn, world) {
         return Ok(());
     }
-    let at = |key: &Key| router.shed(map.shard_of(key));
-    let shed = match op {
-        Op::Get(keys) => keys.iter().filter(|key| txn.known(key).is_none()).map(at).reduce(Shed::max),
-        Op::Scan { start, end, .. } | Op::Page { start, end, .. } => match map.shard_of_range(start, end.as_deref()) {
-            Some(shard) => Some(router.shed(shard)),
-            None => map.born().map(|shard| router.shed(shard)).reduce(Shed::max),
-        },
-        Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).reduce(Shed::max),
-        Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).reduce(Shed::max),
-        Op::LockFirst(offers) => offers.group(0).map(|(key, _)| at(key)).reduce(Shed::max),
-        Op::Take { key, .. } => Some(at(key)),
-        Op::Token | Op::Commit { .. } => txn.written().map(at).reduce(Shed::max),
+    // The next try draws another priority.
+    (txn.admitted_as, _) = (None, world.router.next_id());
+    if let Op::Commit { .. } = op {
+        txn.phase = Phase::Ending;
+    }
+    Err(Error::Overloaded)
+}
+
+fn is_refused(op: &Op, shards: &[GroupId], txn: &mut Transaction, world: &mut World) -> bool {
+    let priority = match op {
+        Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_priority(),
+        _ => Priority::of(*txn.admitted_as.get_or_insert_with(|| world.next_txn(&txn.options))),
+    };
+    world.router.turn_of(txn.handle) == Some(Turn::IsRefused)
+        || shards.iter().any(|&shard| world.router.shed(shard).refuses(priority))
+}
+
+/// None unless the transaction is new, and some shard is short of room.
+fn shards_to_enter(op: &Op, txn: &Transaction, World { router, .. }: &World) -> Vec<GroupId> {
+    if router.admits_all() || txn.phase != Phase::Fresh || txn.start_ts != Timestamp::NONE {
+        return Vec::new();
+    }
+    let at = |key: &Key| router.map.shard_of(key);
+    match op {
+        Op::Get(keys) => keys.iter().filter(|key| txn.known(key).is_none()).map(at).collect(),
+        Op::Scan { start, end, .. } | Op::Page { start, end, .. } => {
+            router.map.shard_of_range(start, end.as_deref()).map_or_else(|| router.map.born().collect(), |it| vec![it])
+        }
+        Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).collect(),
+        Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).collect(),
+        Op::LockFirst(offers) => offers.group(0).map(|(key, _)| at(key)).collect(),
+        Op::Take { key, .. } => vec![at(key)],
+        Op::Token | Op::Commit { .. } => txn.written().map(at).collect(),
         Op::StartTs
         | Op::Unlock(_)
         | Op::Rollback
@@ -38,20 +67,6 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         | Op::Extend { .. }
         | Op::Outcome(_)
         | Op::Settle(_)
-        | Op::Raw { .. } => None,
-    };
-    let Some(shed) = shed else { return Ok(()) };
-    let priority = match op {
-        Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_priority(),
-        _ => Priority::of(*txn.admitted_as.insert(world.next_txn(&txn.options))),
-    };
-    if !shed.refuses(priority) {
-        return Ok(());
+        | Op::Raw { .. } => Vec::new(),
     }
-    // The next try draws another priority.
-    (txn.admitted_as, _) = (None, world.router.next_id());
-    if let Op::Commit { .. } = op {
-        txn.phase = Phase::Ending;
-    }
-    Err(Error::Overloaded)
 }

@@ -5,7 +5,7 @@
 //! that is not advanced.
 
 mod acquire;
-mod admit;
+pub(crate) mod admit;
 mod ask;
 mod commit;
 mod detach;

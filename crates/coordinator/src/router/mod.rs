@@ -7,6 +7,7 @@
 
 mod backlog;
 mod budget;
+mod gate;
 mod layout;
 mod map;
 mod piggyback;
@@ -21,6 +22,7 @@ mod throttle;
 mod window;
 
 use crate::{Handle, MS, Micros, Output, Stats};
+pub(crate) use gate::Turn;
 use leasehold_proto::frames::Size;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -276,10 +278,11 @@ impl Router {
 
     /// Sends the call, or has it wait for the window.
     fn offer(&mut self, id: u64, call: &mut OpenCall) {
-        let (now, window) = (self.now, &mut self.route_to(call.target).window);
+        let window = &mut self.route_to(call.target).window;
         if window.applies() {
             call.owed_since = None;
-            window.join(now, id, if call.room.is_some() { 0 } else { Size::of(&call.request).bytes as u32 });
+            let is_first_lock = matches!(call.request, Request::Lock(Lock { open: Some(_), .. }));
+            window.join(id, is_first_lock, if call.room.is_some() { 0 } else { Size::of(&call.request).bytes as u32 });
         } else {
             self.transmit(id, call, true);
         }
@@ -352,7 +355,7 @@ impl Router {
         if now - due <= TICK || !std::mem::replace(&mut self.was_on_time, false) {
             self.was_on_time = now - due <= TICK;
             self.watch_backlogs();
-            self.watch_windows();
+            self.watch_gates();
             self.watch_routes();
         }
         let is_moving =

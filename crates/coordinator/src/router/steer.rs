@@ -13,7 +13,7 @@ static PADDING: [u8; 9_000] = [0; _];
 impl Router {
     pub(super) fn obey(&mut self, group: GroupId, ways: Ways) {
         self.route(group).window.granted = ways.window;
-        self.throttle.hear(self.now, group, ways.shed);
+        self.throttle.hear(self.now, group, ways);
         self.fill_window(Target::Leader(group));
         self.steer(group, ways);
     }

@@ -286,7 +286,9 @@ fn calls_past_the_window_wait_here_in_order_and_new_transactions_are_refused_whi
     rig.window = Some(2 * CALL_BYTES + 100);
     rig.run(1);
     (1..=5_100).for_each(|bytes| _ = rig.open(get(bytes % 40)));
+    assert!(rig.router.holds_back(Handle(7), &[SHARD], Micros::MAX));
     rig.run(2_000);
+    assert_eq!(rig.router.next_turn(), None);
     assert!(rig.sent.len() == 4_001 && rig.router.shed(SHARD) == shed::Shed::NONE);
     rig.run(400);
     assert_eq!(rig.router.shed(SHARD), shed::Shed::ALL);
@@ -294,6 +296,7 @@ fn calls_past_the_window_wait_here_in_order_and_new_transactions_are_refused_whi
     let Some(Output::Send { node, call, .. }) = rig.router.outputs.pop_front() else { unreachable!() };
     rig.deliver(node, call);
     assert!(rig.router.outputs.len() == 299 && rig.router.shed(SHARD) == shed::Shed::NONE);
+    assert!(rig.router.next_turn() == Some(Handle(7)) && rig.router.turn_of(Handle(7)) == Some(Turn::Begins));
     assert!(rig.sent[1..].iter().zip(1..).all(|((_, request), bytes)| *request == get(bytes % 40)));
 }
 

@@ -7,12 +7,13 @@
 //! replies therefore says what it refuses. That word fades, and a few transactions are always sent to fetch the next.
 
 use super::backlog::{Backlog, SLOW, Unanswered};
+use super::gate::{Gate, Turn};
+use super::route::{Route, State};
 use super::{OpenCall, Router, Target};
-use crate::{MS, Micros};
-use leasehold_proto::shed::{Priority, Shed};
-use leasehold_proto::tolerance::Tolerance;
+use crate::{Handle, MS, Micros};
+use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// How long a share of all takes to fade to none. Refusals must end within a second even if this clock is slow.
 const FADE: Micros = 600 * MS;
@@ -26,18 +27,18 @@ const PERIOD: Micros = 250 * MS;
 const SWAMPED_PERIODS: usize = 12;
 
 #[derive(Default)]
-struct Gate {
-    /// What the shard's leader last said, and when.
+struct Shard {
+    /// What its leader last said, and when.
     told: (Shed, Micros),
-    /// For the calls that wait for its window.
-    window: Tolerance,
+    gate: Gate,
 }
 
 pub(super) struct Throttle {
-    shards: Vec<Gate>,
+    shards: Vec<Shard>,
     all_clear_at: Micros,
-    /// Calls that were refused while they waited for a window.
-    refused: Vec<u64>,
+    /// Those that wait at a gate, and the one that has just left its gate.
+    held_back: FxHashSet<Handle>,
+    turn: Option<(Handle, Turn)>,
     /// Only of the nodes whose calls are slow, or have lately been.
     backlogs: FxHashMap<NodeId, Backlog>,
     /// The current period, and its answers so far.
@@ -55,11 +56,16 @@ pub(super) fn is_timed(target: Target, request: &Request) -> bool {
     work && matches!(target, Target::Leader(_))
 }
 
+fn has_room(route: &Route) -> bool {
+    !route.window.applies() || route.state == State::Open && !route.window.is_full()
+}
+
 impl Throttle {
     pub fn new(shards: usize) -> Throttle {
         Throttle {
-            shards: (0..shards).map(|_| Gate::default()).collect(),
-            refused: Vec::new(),
+            shards: (0..shards).map(|_| Shard::default()).collect(),
+            held_back: FxHashSet::default(),
+            turn: None,
             all_clear_at: 0,
             backlogs: FxHashMap::default(),
             period: (0, 0),
@@ -68,17 +74,17 @@ impl Throttle {
     }
 
     pub fn grow(&mut self, shards: usize) {
-        self.shards.resize_with(shards, Gate::default);
+        self.shards.resize_with(shards, Shard::default);
     }
 
     pub fn is_throttling(&self) -> bool {
-        self.backlogs.values().any(Backlog::is_throttling) || self.shards.iter().any(|gate| gate.window.wait() > 0)
+        self.backlogs.values().any(Backlog::is_throttling) || self.shards.iter().any(|shard| !shard.gate.is_idle())
     }
 
-    pub fn hear(&mut self, now: Micros, shard: GroupId, shed: Shed) {
-        let Some(gate) = self.shards.get_mut(shard as usize) else { return };
-        gate.told = (shed, now);
-        if shed != Shed::NONE {
+    pub fn hear(&mut self, now: Micros, shard: GroupId, Ways { shed, window, .. }: Ways) {
+        let Some(shard) = self.shards.get_mut(shard as usize) else { return };
+        shard.told = (shed, now);
+        if shed != Shed::NONE || window.is_some() {
             self.all_clear_at = now + FADE;
         }
     }
@@ -102,44 +108,54 @@ impl Throttle {
 
 impl Router {
     pub fn admits_all(&self) -> bool {
-        self.now >= self.throttle.all_clear_at && self.throttle.backlogs.is_empty()
+        self.now >= self.throttle.all_clear_at
+            && self.throttle.held_back.is_empty()
+            && self.throttle.turn.is_none()
+            && self.throttle.backlogs.is_empty()
     }
 
     /// The share of the new transactions for this shard that should not be sent.
     pub fn shed(&self, shard: GroupId) -> Shed {
-        let Gate { told: (told, at), window } = &self.throttle.shards[shard as usize];
+        let Shard { told: (told, at), gate } = &self.throttle.shards[shard as usize];
         let told = told.min(Shed::of(MOST_OBEYED)).minus((self.now - at) as f64 / FADE as f64);
-        let route = &self.routes[shard as usize];
-        let window = if route.window.applies() { Shed::of(window.share()) } else { Shed::NONE };
-        let backlog = self.throttle.backlogs.get(&route.leader);
-        told.max(window).max(backlog.map_or(Shed::NONE, Backlog::shed))
+        let backlog = self.throttle.backlogs.get(&self.routes[shard as usize].leader);
+        // One that has had its turn has passed its gate.
+        let gate = if self.throttle.turn.is_some() { Shed::NONE } else { Shed::of(gate.share()) };
+        told.max(gate).max(backlog.map_or(Shed::NONE, Backlog::shed))
     }
 
-    /// New work is refused at the head of the queue too, as at a node, so that none waits much longer than is tolerated.
-    pub(super) fn watch_windows(&mut self) {
-        let (now, Throttle { shards, refused, all_clear_at, .. }) = (self.now, &mut self.throttle);
-        for (gate, route) in shards.iter_mut().zip(&self.routes) {
-            // While the leader is silent, calls wait for an election, and not for room.
-            let wait = route.window.waiting().next().map_or(0, |(_, since)| route.heard_at.saturating_sub(since));
-            gate.window.observe(now, wait);
-            let shed = Shed::of(gate.window.share());
-            if shed != Shed::NONE {
-                let priority = |id| Priority::of_call(id, &self.calls.get(&id).filter(|call| call.tries == 0)?.request);
-                let waiting = route.window.waiting().map(|(id, since)| (id, route.heard_at.saturating_sub(since)));
-                let overdue = waiting.take_while(|&(_, wait)| gate.window.is_exceeded_by(wait)).map(|(id, _)| id);
-                refused.extend(overdue.filter(|&id| priority(id).is_some_and(|priority| shed.refuses(priority))));
-                *all_clear_at = now + FADE;
-            }
+    /// Whether a new transaction must wait before it turns to these shards. It does so at the gate with the longest wait.
+    pub fn holds_back(&mut self, handle: Handle, shards: &[GroupId], give_up_at: Micros) -> bool {
+        if self.turn_of(handle).is_some() {
+            return false;
         }
+        let since = |&shard: &GroupId| {
+            let (gate, route) = (&self.throttle.shards[shard as usize].gate, &self.routes[shard as usize]);
+            Some((gate.since().or((!has_room(route)).then_some(self.now))?, shard))
+        };
+        let Some((_, shard)) = shards.iter().filter_map(since).min() else { return false };
+        if self.throttle.held_back.insert(handle) {
+            self.throttle.shards[shard as usize].gate.join(self.now, handle, give_up_at);
+            self.keep_ticking();
+        }
+        true
     }
 
-    /// The answer to a call that was refused here, and the node in whose name it is given.
-    pub fn next_refusal(&mut self) -> Option<(NodeId, Reply)> {
-        let calls = &self.calls;
-        let open = |id| Some((id, calls.get(&id).filter(|call| call.tries == 0)?.target.group()));
-        let (id, group) = std::iter::from_fn(|| self.throttle.refused.pop()).find_map(open)?;
-        let (issued, response, route) = (self.issued, Response::Overloaded, self.route(group));
-        Some((route.via, Reply { id, group, term: route.term, clock: 0, issued, ways: None, response }))
+    /// The next transaction that has waited enough.
+    pub fn next_turn(&mut self) -> Option<Handle> {
+        let Throttle { shards, held_back, turn, .. } = &mut self.throttle;
+        let mut gates = shards.iter_mut().zip(&self.routes).take_while(|_| !held_back.is_empty());
+        *turn = gates.find_map(|(shard, route)| shard.gate.next(self.now, route.heard_at, has_room(route)));
+        turn.map(|(handle, _)| handle).inspect(|handle| _ = held_back.remove(handle))
+    }
+
+    pub fn turn_of(&self, handle: Handle) -> Option<Turn> {
+        self.throttle.turn.filter(|&(of, _)| of == handle).map(|(_, turn)| turn)
+    }
+
+    pub(super) fn watch_gates(&mut self) {
+        let gates = self.throttle.shards.iter_mut().zip(&self.routes);
+        gates.for_each(|(shard, route)| shard.gate.tick(self.now, route.heard_at));
     }
 
     pub(super) fn watch_backlogs(&mut self) {

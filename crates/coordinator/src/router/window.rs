@@ -1,8 +1,10 @@
 //! Keeps a route's unanswered calls within the window that its leader grants.
 //!
-//! Invariant: calls that wait for the window leave in the order they were made, and one call always fits.
+//! Invariant: calls that wait for the window leave in the order they were made, but first locks after all others, and one
+//! call always fits.
+//!
+//! After a change of leader every waiter asks again, and the commit that they all wait for must not stand behind them.
 
-use crate::Micros;
 use leasehold_proto::CALL_BYTES;
 use std::collections::BTreeMap;
 
@@ -12,8 +14,8 @@ pub(super) struct Window {
     /// The calls that were sent under a window and have had no answer, with their weights.
     sent: BTreeMap<u64, u32>,
     sent_bytes: u32,
-    /// Each with its weight, and since when it waits.
-    waiting: BTreeMap<u64, (u32, Micros)>,
+    /// Their weights, by whether each is a first lock.
+    waiting: BTreeMap<(bool, u64), u32>,
 }
 
 impl Window {
@@ -22,24 +24,24 @@ impl Window {
         self.granted.is_some() || !self.waiting.is_empty()
     }
 
-    pub fn join(&mut self, now: Micros, call: u64, bytes: u32) {
+    pub fn join(&mut self, call: u64, is_first_lock: bool, bytes: u32) {
         self.sent_bytes -= self.sent.remove(&call).unwrap_or(0);
-        self.waiting.entry(call).or_insert((bytes + CALL_BYTES, now));
+        self.waiting.insert((is_first_lock, call), bytes + CALL_BYTES);
     }
 
     /// The call has been answered or closed.
     pub fn leave(&mut self, call: u64) {
         self.sent_bytes -= self.sent.remove(&call).unwrap_or(0);
-        self.waiting.remove(&call);
+        self.waiting.remove(&(false, call)).or_else(|| self.waiting.remove(&(true, call)));
     }
 
     /// The next call that may be sent.
     pub fn next(&mut self) -> Option<u64> {
-        let (&call, &(bytes, _)) = self.waiting.first_key_value()?;
+        let (&(_, call), &bytes) = self.waiting.first_key_value()?;
         if self.granted.is_some_and(|granted| self.sent_bytes > 0 && self.sent_bytes + bytes > granted) {
             return None;
         }
-        self.waiting.remove(&call);
+        self.waiting.pop_first();
         if self.granted.is_some() {
             self.sent.insert(call, bytes);
             self.sent_bytes += bytes;
@@ -53,8 +55,7 @@ impl Window {
         self.sent_bytes = self.sent.values().sum();
     }
 
-    /// The calls that wait, in order, each with since when.
-    pub fn waiting(&self) -> impl Iterator<Item = (u64, Micros)> {
-        self.waiting.iter().map(|(&call, &(_, since))| (call, since))
+    pub fn is_full(&self) -> bool {
+        !self.waiting.is_empty()
     }
 }

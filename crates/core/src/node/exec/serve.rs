@@ -109,6 +109,14 @@ fn is_refused(shed: Shed, work: &Work) -> bool {
     newcomers_priority(work).is_some_and(|priority| shed.refuses(priority))
 }
 
+/// A lease cannot begin from an old reading. If the line is what has made it old, the coordinator must not just ask again,
+/// or the line would be full of calls that are too late each time.
+fn has_outwaited_its_lease(work: &Work, waited: u64, clock: LeaseTime) -> bool {
+    let Work::Call(_, Request::Lock(Lock { txn, open: Some(open), .. }), _) = work else { return false };
+    let allowed = limits::heartbeat_interval_ms(txn.lease_ms) + limits::longest_round_trip_ms(txn.lease_ms);
+    waited / MS > allowed * 3 / 4 && clock.saturating_sub(open.reading) > allowed * 15 / 16
+}
+
 /// Where work stands while there is a backlog.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
@@ -294,9 +302,14 @@ impl Executor {
         let (shed, mut cost) = (self.shed(io, raft), 0);
         while cost < most * REFUSALS_FOR_ONE {
             let (true, Some(leader)) = (self.is_serving(), &mut self.leader) else { return };
+            let waited = queue(leader).wait(io.now);
             let Some(work) = queue(leader).pop() else { return };
-            cost += if is_refused(shed, &work) { 1 } else { REFUSALS_FOR_ONE };
+            let is_late = has_outwaited_its_lease(&work, waited, self.clock.now(io.now));
+            cost += if is_late || is_refused(shed, &work) { 1 } else { REFUSALS_FOR_ONE };
+            let was_refusing = io.refusing;
+            io.refusing |= is_late;
             self.take_up(io, raft, work);
+            io.refusing = was_refusing;
         }
         io.wake_at(io.now, raft.group);
     }
@@ -351,10 +364,10 @@ impl Executor {
         self.take_up_queued(io, raft, |leader| &mut leader.queued, QUEUED_IN_ROUND);
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.phase == Phase::Serving) {
             io.admission.lines_waited(leader.newcomers.wait(io.now), leader.readers.wait(io.now));
-            let reads = leader.reads_in_round(io);
+            let (reads, is_idle) = (leader.reads_in_round(io), leader.lines().iter().all(|line| line.is_empty()));
             self.take_up_queued(io, raft, |leader| &mut leader.newcomers, QUEUED_IN_ROUND);
             self.take_up_queued(io, raft, |leader| &mut leader.readers, reads);
-            self.front.refuses(io.now, self.shed(io, raft));
+            self.front.refuses(io.now, self.shed(io, raft), is_idle && !io.admission.is_pressed());
         }
         if self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.tick_due)) {
             self.with_machine(io, raft, |machine, cx| machine.tick(cx));

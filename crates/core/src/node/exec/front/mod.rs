@@ -104,10 +104,11 @@ impl Front {
         io.reply_with(to, group, term_and_clock, Some(Ways { window, shed: self.shed.0, ..ways }), response);
     }
 
-    /// The leader now refuses this much.
-    pub fn refuses(&mut self, now: u64, shed: Shed) {
+    /// The leader now refuses this much. `is_idle`: nothing stands in its lines.
+    pub fn refuses(&mut self, now: u64, shed: Shed, is_idle: bool) {
         let (told, step) = (self.shed.0, (now / MS - self.shed.1) as f64 * SLEW);
-        self.shed = (shed.min(told.plus(step)).max(told.minus(2.0 * step)), now / MS);
+        let least = if is_idle && step > SLEW { Shed::NONE } else { told.minus(2.0 * step) };
+        self.shed = (shed.min(told.plus(step)).max(least), now / MS);
     }
 
     pub fn expect(&mut self, call: ReplyTo) {
