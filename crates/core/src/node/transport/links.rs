@@ -6,9 +6,8 @@
 //! way. A node that has nothing to say sends an empty message for the sake of those echoes.
 //!
 //! Heartbeats are small and have a connection of their own, so they cross a link that loses only large packets. When work
-//! is overdue one is therefore padded to a large packet's size, and the peer says when it has that. A link that is only slow
-//! passes the test. The other kind falls silent, as after a clean cut, since nothing passes the padding on its connection.
-//! If a later message is echoed all the same, the connection is new, and the next is padded again.
+//! is overdue they are therefore padded to a large packet's size, until one has got through. A link that is only slow
+//! passes that test. The other kind falls silent, as after a clean cut.
 //!
 //! Padding and relaying both add traffic, which a congested link cannot take. Its round trips grow before it loses
 //! anything, so it is given that much longer.
@@ -29,9 +28,6 @@ const MAX_ALLOWANCE: u64 = 1_000 * MS;
 /// The least time between two tests with padding, which a narrow link pays for.
 const TEST_INTERVAL: u64 = 500 * MS;
 
-/// Padding is repeated this often while no echo says what has become of it.
-const REPEAT_INTERVAL: u64 = 2_000 * MS;
-
 /// A link that has become longer is known to be so after two such spans.
 const SPAN: u64 = 250 * MS;
 
@@ -48,8 +44,6 @@ pub struct Stamps {
     echoes: Echoes,
     /// The echo that came last, and how long it has waited for this message.
     latest: (u64, u64),
-    /// How many padded messages have come, modulo 256.
-    paddings: u8,
     /// Of the sender.
     delay: Delay,
 }
@@ -107,10 +101,7 @@ struct Link {
     /// When the first work left since any was last echoed.
     work_sent_at: Option<u64>,
     padded_since: Option<u64>,
-    /// When padding last left with other messages, and with work, unless it is known to be lost.
-    padded_at: [Option<u64>; 2],
-    /// How many padded messages have come, and the peer's own count.
-    paddings: (u8, u8),
+    work_padded_at: u64,
     next_test_at: u64,
     /// Beyond the usual patience, as of `answered_at`.
     allowance: u64,
@@ -199,8 +190,7 @@ impl Links {
 
     pub fn stamps(&self, now: u64, to: NodeId) -> Stamps {
         let (echoes, (echo, at)) = self.links.get(&to).map(|link| (link.heard, link.latest)).unwrap_or_default();
-        let paddings = self.links.get(&to).map_or(0, |link| link.paddings.0);
-        Stamps { sent: self.base + now, echoes, paddings, latest: (echo, now - at), delay: self.delay }
+        Stamps { sent: self.base + now, echoes, latest: (echo, now - at), delay: self.delay }
     }
 
     /// A message leaves directly. Returns whether to pad it.
@@ -216,11 +206,10 @@ impl Links {
         } else if link.work_sent_at.is_some_and(|at| now >= link.next_test_at.max(at + LINK_TIMEOUT + link.allowance)) {
             link.padded_since.get_or_insert(now);
         }
-        // Work is padded too, or small entries could keep a leader in office.
-        let padded_at = &mut link.padded_at[usize::from(lane == Lane::Work)];
-        let pad = link.padded_since.is_some() && padded_at.is_none_or(|at| now >= at + REPEAT_INTERVAL);
-        if pad {
-            *padded_at = Some(now);
+        // Work is padded too, or small entries could keep a leader in office. Now and then is enough to jam its connection.
+        let pad = link.padded_since.is_some() && (lane != Lane::Work || now >= link.work_padded_at + HEARTBEAT);
+        if pad && lane == Lane::Work {
+            link.work_padded_at = now;
         }
         pad
     }
@@ -241,12 +230,7 @@ impl Links {
         if wants_echo {
             link.owed_since.get_or_insert(now);
         }
-        link.echoed(now, work, other, round_trip.unwrap_or(0), stamps.paddings);
-    }
-
-    pub fn received_padding(&mut self, from: NodeId) {
-        let (count, _) = &mut self.links.entry(from).or_default().paddings;
-        *count = count.wrapping_add(1);
+        link.echoed(now, work, other, round_trip.unwrap_or(0));
     }
 
     /// A message with these stamps left after the one that it echoes.
@@ -265,7 +249,7 @@ impl Link {
         self.asked_at.is_some_and(|at| now >= at + patience + self.allowance)
     }
 
-    fn echoed(&mut self, now: u64, work: u64, other: u64, round_trip: u64, paddings: u8) {
+    fn echoed(&mut self, now: u64, work: u64, other: u64, round_trip: u64) {
         if work <= self.echoed.work && other <= self.echoed.other {
             return;
         }
@@ -281,11 +265,7 @@ impl Link {
         (self.echoed.work, self.echoed.other) = (work.max(self.echoed.work), other.max(self.echoed.other));
         self.unechoed_work.echoed(work);
         self.unechoed_other.echoed(other);
-        let has_come = paddings != std::mem::replace(&mut self.paddings.1, paddings);
-        for (padded_at, echo) in self.padded_at.iter_mut().zip([other, work]) {
-            padded_at.take_if(|at| has_come || echo > *at);
-        }
-        if let Some(since) = self.padded_since.take_if(|_| has_come) {
+        if let Some(since) = self.padded_since.take_if(|since| other > *since) {
             // Work that anybody waits for is repeated. So this was lost, and no echo will ever say so.
             if self.unechoed_work.0.back().is_some_and(|last| last + LINK_TIMEOUT <= since) {
                 self.unechoed_work.0.clear();

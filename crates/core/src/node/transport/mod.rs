@@ -217,9 +217,6 @@ impl Channel {
         let PeerMessage { from, to, stamps, relay, mut parts, .. } = message;
         let lane = parts.first().map_or(Lane::Pulse, Part::lane);
         self.links.received(now, from, lane, stamps, parts.iter().any(Part::wants_echo));
-        if parts.iter().any(|part| matches!(part, Part::Padding(_))) {
-            self.links.received_padding(from);
-        }
         let Some(envelope) = relay else {
             parts.iter_mut().for_each(|part| self.take_piece(now, from, part));
             return Some(Delivery { from, stamps: Some(stamps), helper: None, parts });
