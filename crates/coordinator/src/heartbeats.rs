@@ -213,15 +213,15 @@ fn messages(
     let mut beats = Vec::new();
     while listed.peek().is_some() {
         let (mut numbers, mut capped) = (Vec::new(), BTreeMap::<LeaseTime, Vec<u64>>::new());
-        let mut noted = Vec::new();
+        let mut noted = BTreeMap::<Noted, Vec<u64>>::new();
         for (txn, alive_at) in listed.by_ref().take(limits::MAX_ITEMS) {
-            noted.extend(proof(txn).map(|proof| (txn.number, proof)));
+            proof(txn).into_iter().for_each(|proof| noted.entry(proof).or_default().push(txn.number));
             match alive_at.map(|at| cap(reading, at)) {
                 Some(cap) => capped.entry(cap).or_default().push(txn.number),
                 None => numbers.push(txn.number),
             }
         }
-        let capped = Vec::from_iter(capped);
+        let (capped, noted) = (Vec::from_iter(capped), Vec::from_iter(noted));
         beats.push(Heartbeat { coordinator, reading: reading.clock, numbers, capped, noted });
     }
     beats

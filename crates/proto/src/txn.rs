@@ -379,12 +379,12 @@ pub struct Heartbeat {
     /// the reading at which that one was last known to be alive.
     pub capped: Vec<(LeaseTime, Vec<u64>)>,
     /// For those of them whose earlier heartbeats no leader is known to have logged.
-    pub noted: Vec<(u64, Noted)>,
+    pub noted: Vec<(Noted, Vec<u64>)>,
 }
 
 /// What a run of [`crate::Response::Noted`] proves of a lease, on its shard's clock: each of those heartbeats arrived within
 /// a lease of the one before it. So it stands in for them all, whatever has become of the notes.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Noted {
     /// When the first arrived. They count only if the lease still ran then.
     pub since: LeaseTime,
@@ -402,7 +402,9 @@ impl Heartbeat {
     }
 
     pub fn noted(&self) -> impl Iterator<Item = (Noted, TxnId)> {
-        self.noted.iter().map(|&(number, noted)| (noted, TxnId { coordinator: self.coordinator, number }))
+        self.noted.iter().flat_map(|(noted, numbers)| {
+            numbers.iter().map(|&number| (*noted, TxnId { coordinator: self.coordinator, number }))
+        })
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Link {
     /// The poll reports only changes, so these remember what it last said.
     readable: bool,
     hung_up: bool,
+    /// When a message to a peer last had padding.
+    pub padded_at: Option<u64>,
 }
 
 impl Link {
@@ -37,6 +39,7 @@ impl Link {
         socket.set_nodelay(true)?;
         let mut link = Link {
             socket,
+            padded_at: None,
             tls: tls.map(Box::new),
             outbox: Buffer::default(),
             credential: None,

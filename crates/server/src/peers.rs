@@ -98,7 +98,8 @@ impl Peers {
     pub fn send(&mut self, node: &Node, callers: &mut Callers, now: u64, lane: Lane, message: &PeerMessage) {
         let Some(at) = self.reach(node, callers, now, message.to, lane) else { return };
         if let Some(link) = self.peers[at].link(callers).filter(|link| link.unsent() < MAX_UNSENT_BYTES) {
-            link.push(message);
+            let lighter = message.without_needless_padding(now, &mut link.padded_at);
+            link.push(lighter.as_ref().unwrap_or(message));
         } else if let State::Resolving { waiting, .. } = &mut self.peers[at].state
             && waiting.len() < MAX_WAITING
         {

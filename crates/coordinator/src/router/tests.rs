@@ -295,8 +295,8 @@ fn calls_past_the_window_wait_here_in_order_and_new_transactions_are_refused_whi
     rig.window = None;
     let Some(Output::Send { node, call, .. }) = rig.router.outputs.pop_front() else { unreachable!() };
     rig.deliver(node, call);
-    assert!(rig.router.outputs.len() == 299 && rig.router.shed(SHARD) == shed::Shed::NONE);
     assert!(rig.router.next_turn() == Some(Handle(7)) && rig.router.turn_of(Handle(7)) == Some(Turn::Begins));
+    assert!(rig.router.outputs.len() == 299 && rig.router.shed(SHARD) == shed::Shed::NONE);
     assert!(rig.sent[1..].iter().zip(1..).all(|((_, request), bytes)| *request == get(bytes % 40)));
 }
 

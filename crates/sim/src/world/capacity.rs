@@ -4,10 +4,11 @@
 //! dropped, since TCP would send it again. Messages that a connection carries at one instant share a packet.
 
 use super::World;
-use super::links::Packet;
+use super::links::{Message, Packet};
 use crate::net::Host;
 use crate::time::{Micros, SECOND};
 use leasehold_proto::NodeId;
+use leasehold_proto::frames::Size;
 use leasehold_proto::wire::Lane;
 use rustc_hash::FxHashMap;
 
@@ -23,12 +24,19 @@ pub(super) struct Interface {
     busy_until: Micros,
     /// When each connection's last packet was made.
     made_at: FxHashMap<(Host, Host, Lane), Micros>,
+    padded_at: FxHashMap<(Host, Host, Lane), Option<Micros>>,
     packets: u64,
 }
 
 impl World {
     pub fn limit(&mut self, node: NodeId, capacity: Capacity) {
-        let new = || Interface { capacity, busy_until: 0, made_at: FxHashMap::default(), packets: 0 };
+        let new = || Interface {
+            capacity,
+            busy_until: 0,
+            made_at: FxHashMap::default(),
+            padded_at: FxHashMap::default(),
+            packets: 0,
+        };
         self.links.interfaces.entry(Host::Node(node)).or_insert_with(new).capacity = capacity;
     }
 
@@ -44,9 +52,18 @@ impl World {
     /// When a message that was sent at `sent_at`, and reaches the host's interface now, has passed it.
     pub(super) fn pass(&mut self, host: Host, packet: &Packet, sent_at: Micros) -> Micros {
         let Some(interface) = self.links.interfaces.get_mut(&host) else { return self.now };
-        let is_new = interface.made_at.insert((packet.from, packet.to, packet.lane), sent_at) != Some(sent_at);
+        let connection = (packet.from, packet.to, packet.lane);
+        let is_new = interface.made_at.insert(connection, sent_at) != Some(sent_at);
+        // As the server does. The packet itself keeps its padding, since it may turn out to be a new connection's first.
+        let lighter = match &packet.message {
+            Message::Peer(it) => {
+                it.without_needless_padding(sent_at, interface.padded_at.entry(connection).or_default())
+            }
+            _ => None,
+        };
+        let size = lighter.map_or_else(|| packet.message.size().0, |message| Size::of(&message));
         let Capacity { packets, bytes } = interface.capacity;
-        let takes = u64::from(is_new) * SECOND / packets + packet.message.size().0.bytes as u64 * SECOND / bytes;
+        let takes = u64::from(is_new) * SECOND / packets + size.bytes as u64 * SECOND / bytes;
         interface.packets += u64::from(is_new);
         interface.busy_until = interface.busy_until.max(self.now) + takes;
         interface.busy_until

@@ -47,7 +47,7 @@ fn stir(cluster: &mut Cluster) {
             reading: 1,
             numbers: vec![1, 2],
             capped: vec![(1, vec![3])],
-            noted: vec![(2, Noted { since: 1, from: 2 })],
+            noted: vec![(Noted { since: 1, from: 2 }, vec![2])],
         }),
         _ => return,
     };

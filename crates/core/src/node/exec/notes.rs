@@ -43,8 +43,8 @@ struct Note {
 impl Note {
     fn size(&self) -> usize {
         let capped = self.beat.capped.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
-        let lists = size_of_val(&self.beat.numbers[..]) + size_of_val(&self.beat.noted[..]);
-        size_of::<(NoteId, Note)>() + lists + capped.sum::<usize>()
+        let noted = self.beat.noted.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
+        size_of::<(NoteId, Note)>() + size_of_val(&self.beat.numbers[..]) + capped.chain(noted).sum::<usize>()
     }
 }
 
@@ -159,7 +159,7 @@ mod tests {
     }
 
     fn beat(coordinator: u64, transactions: usize) -> Heartbeat {
-        let (numbers, noted) = (vec![1; transactions], vec![(1, Noted { since: 1, from: 1 }); transactions]);
+        let (numbers, noted) = (vec![1; transactions], vec![(Noted { since: 1, from: 1 }, vec![1]); transactions / 2]);
         Heartbeat { coordinator, numbers, noted, ..Heartbeat::default() }
     }
 

@@ -26,7 +26,7 @@ const ECHO_DELAY: u64 = HEARTBEAT + TICK;
 const MAX_ALLOWANCE: u64 = 1_000 * MS;
 
 /// The least time between two tests with padding, which a narrow link pays for.
-const TEST_INTERVAL: u64 = 500 * MS;
+pub const TEST_INTERVAL: u64 = 500 * MS;
 
 /// A link that has become longer is known to be so after two such spans.
 const SPAN: u64 = 250 * MS;
@@ -107,6 +107,8 @@ struct Link {
     allowance: u64,
     helper: Option<(NodeId, u64)>,
     steady_from: u64,
+    /// Until when it counts as having just come back.
+    back_until: u64,
 }
 
 pub struct Links {
@@ -159,9 +161,10 @@ impl Links {
         self.links.get(&peer).map(of).unwrap_or_default()
     }
 
-    /// Whether it has been down for longer than one large call would explain.
+    /// Whether it has been down for longer than one large call would explain. A peer that has just come back has old
+    /// messages to read before it can echo a new one.
     pub fn is_silent(&self, now: u64, peer: NodeId) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.is_overdue(now, ELECTION_TIMEOUT))
+        self.links.get(&peer).is_some_and(|link| link.is_overdue(now, ELECTION_TIMEOUT) && now >= link.back_until)
     }
 
     /// Of its recent round trips with the peer.
@@ -220,6 +223,9 @@ impl Links {
         let [work, other] = [echoes.work, echoes.other].map(|echo| self.own(now, echo).unwrap_or(0));
         let link = self.links.entry(from).or_default();
         *(if lane == Lane::Work { &mut link.heard.work } else { &mut link.heard.other }) = sent;
+        if now > link.latest.1 + ELECTION_TIMEOUT && now > link.back_until + WAY_BACK {
+            link.back_until = now + MAX_ALLOWANCE;
+        }
         link.latest = (sent, now);
         if let Some(took) = round_trip {
             if now >= link.span_ends_at {

@@ -37,6 +37,19 @@ const MESSAGE_BYTES: usize = 2 << 20;
 /// As large as a jumbo frame.
 static PADDING: [u8; 9_000] = [0; _];
 
+impl PeerMessage {
+    /// What to send in its place, if it has padding that its connection can do without. Nothing passes earlier padding
+    /// there. `padded_at` is when that left, and is the driver's to keep for each connection.
+    pub fn without_needless_padding(&self, now: u64, padded_at: &mut Option<u64>) -> Option<PeerMessage> {
+        let [parts @ .., Part::Padding(_)] = &self.parts[..] else { return None };
+        if padded_at.is_some_and(|at| now < at + links::TEST_INTERVAL) {
+            return Some(PeerMessage { parts: parts.to_vec(), ..*self });
+        }
+        *padded_at = Some(now);
+        None
+    }
+}
+
 /// What has come from a peer for this node.
 #[derive(Debug)]
 pub(super) struct Delivery {
