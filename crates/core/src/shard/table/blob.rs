@@ -16,6 +16,7 @@ pub enum Blob {
 }
 
 impl From<&[u8]> for Blob {
+    #[inline]
     fn from(bytes: &[u8]) -> Blob {
         let mut inline = [0; INLINE_BYTES];
         let Some(room) = inline.get_mut(..bytes.len()) else { return Blob::Shared(bytes.into()) };

@@ -70,6 +70,7 @@ impl RowLock {
         self.has_intent() || self.is_vote()
     }
 
+    #[inline]
     fn size(&self) -> Size {
         let value_bytes = self.intent().flatten().map_or(0, <[u8]>::len);
         Size {
@@ -167,6 +168,7 @@ impl Locks {
         self.first_page.reserve(more.min(PAGE - self.first_page.len()));
     }
 
+    #[inline]
     pub fn push(&mut self, lock: RowLock) {
         self.size.change(Size::default(), lock.size());
         match self.pages.last_mut().filter(|last| last.len() < PAGE) {
@@ -185,6 +187,18 @@ impl Locks {
         let result = update(lock);
         self.size.change(before, lock.size());
         Some(result)
+    }
+
+    /// It has never had room for many.
+    pub fn are_few(&self) -> bool {
+        self.first_page.capacity() <= 4
+    }
+
+    /// Keeps the first page's memory.
+    pub fn clear(&mut self) {
+        self.first_page.clear();
+        self.pages.clear();
+        self.size = Size::default();
     }
 
     /// Drops those from this number on.

@@ -38,11 +38,14 @@ use index::Index;
 use leasehold_proto::*;
 use std::collections::VecDeque;
 use std::ops::Bound;
-use std::sync::Arc;
+use triomphe::Arc;
 use txns::Directory;
 
 /// A follower keeps an index once the table's memory is this many steps, about 50,000 locks, and until half is left.
 const INDEXED_STEPS: usize = 8;
+
+/// The memory of so many transactions is kept for the next ones.
+const SPARE_TXNS: usize = 256;
 
 #[derive(Clone, Default)]
 pub struct Totals {
@@ -72,12 +75,21 @@ pub struct LockTable {
     /// Those that have a verdict, in the order in which to clear them: commits first, since they still hold rows.
     clearing: VecDeque<TxnId>,
     index: Option<Index>,
+    /// Of transactions that have left, without their locks.
+    spare: Vec<Arc<TxnState>>,
 }
 
 impl LockTable {
     pub fn new(step_bytes: usize) -> LockTable {
         let (txns, directory) = (Txns::new(step_bytes), Directory::default());
-        LockTable { txns, directory, totals: Totals::default(), clearing: VecDeque::new(), index: None }
+        LockTable {
+            txns,
+            directory,
+            totals: Totals::default(),
+            clearing: VecDeque::new(),
+            index: None,
+            spare: Vec::new(),
+        }
     }
 
     pub fn txns(&self) -> &Txns {
@@ -157,10 +169,18 @@ impl LockTable {
     }
 
     /// The transaction must be new here, and have no locks yet.
+    #[inline]
     pub fn insert(&mut self, state: TxnState, lease: Option<Lease>) {
+        let Some(mut spare) = self.spare.pop() else { return self.place(Arc::new(state), lease) };
+        let old = Arc::make_mut(&mut spare);
+        *old = TxnState { locks: std::mem::take(&mut old.locks), ..state };
+        self.place(spare, lease);
+    }
+
+    fn place(&mut self, state: Arc<TxnState>, lease: Option<Lease>) {
         let (txn, verdict) = (state.txn.id, state.verdict);
         let at = self.directory.get(&self.txns, txn).map(|(at, _)| at).unwrap_or_else(|| self.directory.add(txn));
-        let slot = Slot { id: txn, lease, is_handed_on: state.is_handed_on(), state: Arc::new(state) };
+        let slot = Slot { id: txn, lease, is_handed_on: state.is_handed_on(), state };
         self.totals.change(txn, [0; 3], Totals::of(&slot));
         *self.txns.get_mut(at) = Some(slot);
         if let Some(verdict) = verdict {
@@ -200,6 +220,14 @@ impl LockTable {
         if keep == 0 {
             self.directory.remove(txn, at);
             self.totals.change(txn, before, [0; 3]);
+            if let Some(state) = Arc::get_mut(&mut slot.state).filter(|_| self.spare.len() < SPARE_TXNS)
+                && state.locks.are_few()
+                && state.counters.is_empty()
+                && state.detached().is_none()
+            {
+                state.locks.clear();
+                self.spare.push(slot.state);
+            }
             return self.clearing.retain(|&other| other != txn);
         }
         let state = Arc::make_mut(&mut slot.state);
@@ -216,7 +244,14 @@ impl LockTable {
     /// A copy, which takes the index with it.
     pub fn fork(&mut self) -> LockTable {
         let (txns, totals, clearing) = (self.txns.clone(), self.totals.clone(), self.clearing.clone());
-        LockTable { txns, directory: self.directory.clone(), totals, clearing, index: self.index.take() }
+        LockTable {
+            txns,
+            directory: self.directory.clone(),
+            totals,
+            clearing,
+            index: self.index.take(),
+            spare: Vec::new(),
+        }
     }
 
     /// Frees a transaction or a key for each item.

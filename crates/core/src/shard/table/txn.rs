@@ -7,7 +7,7 @@ use super::locks::{Locks, RowLock};
 use crate::machine::Caller;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use triomphe::Arc;
 
 /// What a transaction takes in memory beside its locks.
 pub const TXN_BYTES: usize = 512;

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a transaction stays in its slot, so an index or a cursor can name it by that. No log or checkpoint does.
 //!
-//! Copies share their pages until one writes to them.
+//! Copies share their pages until one writes to them. With this `Arc`, finding that a page is not shared takes no locked
+//! instruction, which would wait for every earlier write to reach the cache.
 
 use super::locks::LOCK_BYTES;
 use super::txn::Slot;
@@ -10,7 +11,7 @@ use crate::shard::flat_table::{FlatTable, Hash};
 use crate::shard::prefetch::prefetch;
 use leasehold_proto::TxnId;
 use std::ops::Range;
-use std::sync::Arc;
+use triomphe::Arc;
 
 const PAGE: usize = 32;
 
