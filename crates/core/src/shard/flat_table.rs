@@ -9,6 +9,9 @@ use super::prefetch::prefetch;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 
+/// A part with more shrinks once it is nearly empty, or one burst would spread its few values over many cache lines for good.
+const KEPT_BUCKETS: usize = 2_048;
+
 /// The default marks an empty bucket.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Hash(u32);
@@ -56,7 +59,7 @@ impl<T: Copy + Default + PartialEq, const PARTS: usize> FlatTable<T, PARTS> {
         let part = &mut self.0[Self::part(hash)];
         part.used += 1;
         if 2 * part.used > part.buckets.len() {
-            part.grow();
+            part.resize((2 * part.buckets.len()).max(8));
         }
         part.place(hash, value);
     }
@@ -72,6 +75,9 @@ impl<T: Copy + Default + PartialEq, const PARTS: usize> FlatTable<T, PARTS> {
             at = part.wrap(at + 1);
         }
         (part.buckets[gap], part.used) = (Default::default(), part.used - 1);
+        if part.buckets.len() > KEPT_BUCKETS.max(32 * part.used) {
+            part.resize(KEPT_BUCKETS.max(part.buckets.len() / 8));
+        }
     }
 }
 
@@ -105,9 +111,8 @@ impl<T: Copy + Default> Part<T> {
     }
 
     #[cold]
-    fn grow(&mut self) {
-        let larger = vec![Default::default(); (2 * self.buckets.len()).max(8)].into();
-        let old = std::mem::replace(&mut self.buckets, larger);
+    fn resize(&mut self, buckets: usize) {
+        let old = std::mem::replace(&mut self.buckets, vec![Default::default(); buckets].into());
         old.iter().filter(|(hash, _)| hash.0 != 0).for_each(|&(hash, value)| self.place(hash, value));
     }
 }

@@ -10,7 +10,7 @@ pub const BATCH: usize = 32;
 const CACHE_LINE: usize = 64;
 
 /// Of a large value, the processor finds the rest by itself.
-const MOST_BYTES: usize = 1 << 10;
+pub const MOST_BYTES: usize = 1 << 10;
 
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {

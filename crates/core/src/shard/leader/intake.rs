@@ -6,28 +6,27 @@
 
 use super::Leader;
 use crate::machine::{Context, ReplyTo};
+use crate::rows::verdict_key;
 use crate::shard::Result;
 use crate::shard::actions::validate;
-use crate::shard::prefetch::BATCH;
+use crate::shard::prefetch::{BATCH, prefetch};
 use crate::shard::waits::Call;
 use leasehold_proto::*;
 
 impl Leader {
     pub fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, layout: Layout) -> Result {
         let txn = txn_of(&request);
+        prefetch_lists(&request);
         self.intake.push((Box::new(Call::new(from, request, layout, cx.micros)), cx.shed));
         if txn.is_some() && self.intake.len() < BATCH { Ok(()) } else { self.serve_intake(cx) }
     }
 
     pub fn serve_intake(&mut self, cx: &Context) -> Result {
-        let (mut calls, table) = (std::mem::take(&mut self.intake), &self.state.table);
-        if !calls.is_empty() {
-            for (locks, writes) in calls.iter().map(|(call, _)| rows_of(&call.request)) {
-                locks.iter().take(BATCH).for_each(|(key, _)| table.prefetch_key(key));
-                writes.iter().take(BATCH).for_each(|write| table.prefetch_key(&write.key));
-            }
-            table.prefetch(calls.iter().filter_map(|(call, _)| txn_of(&call.request)));
+        if self.intake.is_empty() {
+            return Ok(());
         }
+        let mut calls = std::mem::take(&mut self.intake);
+        self.prefetch(calls.iter().map(|(call, _)| &call.request));
         for (call, shed) in calls.drain(..) {
             let cx = &Context { shed, ..*cx };
             self.receive(cx, call)?;
@@ -36,6 +35,45 @@ impl Leader {
         self.intake = calls;
         Ok(())
     }
+
+    fn prefetch<'a>(&self, requests: impl Iterator<Item = &'a Request> + Clone) {
+        // Another thread may have decoded them.
+        for request in requests.clone() {
+            let (locks, writes) = rows_of(request);
+            locks.iter().take(BATCH).for_each(|(key, _)| prefetch(&key[..]));
+            writes.iter().take(BATCH).for_each(prefetch_write);
+            if let Request::Commit(commit) = request {
+                commit.carried.iter().flat_map(|(_, writes)| writes).take(BATCH).for_each(prefetch_write);
+            }
+        }
+        self.state.table.prefetch(requests.clone().filter_map(txn_of));
+        for request in requests {
+            let (locks, writes) = rows_of(request);
+            let row = |key: &[u8]| {
+                self.state.table.prefetch_key(key);
+                self.overlay.prefetch(key);
+            };
+            locks.iter().take(BATCH).for_each(|(key, _)| row(key));
+            writes.iter().take(BATCH).for_each(|write| row(&write.key));
+            if let Request::Lock(Lock { txn, open: Some(_), .. }) | Request::Commit(Commit { txn, .. }) = request {
+                self.overlay.prefetch(&verdict_key(txn.id));
+            }
+        }
+    }
+}
+
+fn prefetch_lists(request: &Request) {
+    let (locks, writes) = rows_of(request);
+    prefetch(locks);
+    prefetch(writes);
+    if let Request::Commit(commit) = request {
+        prefetch(&commit.carried[..]);
+    }
+}
+
+fn prefetch_write(write: &Mutation) {
+    prefetch(&write.key[..]);
+    write.value.as_deref().into_iter().for_each(prefetch);
 }
 
 fn txn_of(request: &Request) -> Option<TxnId> {

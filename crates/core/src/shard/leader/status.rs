@@ -8,6 +8,7 @@ use crate::machine::{Caller, Context};
 use crate::shard::Result;
 use crate::shard::actions::resolve;
 use crate::shard::actions::verdict::{self, TxnStatus};
+use crate::shard::prefetch::BATCH;
 use crate::shard::status::{Need, Question, Status};
 use crate::shard::table::effect::{Change, Effect};
 use crate::shard::waits::parked::Event;
@@ -24,7 +25,10 @@ impl Leader {
 
     pub(super) fn asked(&mut self, cx: &Context, Question { from, route, asked_at, txns }: Question) -> Result {
         self.counters.watch_messages += 1;
-        for (txn, need) in txns {
+        for (index, &(txn, need)) in txns.iter().enumerate() {
+            if index % BATCH == 0 {
+                self.state.table.prefetch(txns[index..].iter().map(|&(txn, _)| txn));
+            }
             let status = match need {
                 Need::Delivery if self.is_under_repair(cx) => continue,
                 // A vote is durable before its commit, so a transaction that is not here has had its verdict.

@@ -65,6 +65,10 @@ impl Overlay {
         }
     }
 
+    pub fn prefetch(&self, key: &[u8]) {
+        self.last.prefetch(Hash::of(key));
+    }
+
     /// Empties the batch.
     pub fn take(&mut self, batch: &mut WriteBatch, entry: u64) {
         for PutRef { space, key, value } in batch.iter() {

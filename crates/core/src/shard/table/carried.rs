@@ -78,7 +78,7 @@ impl Carried {
     /// All the values as they are now, by shard.
     pub fn chunks(&self) -> Vec<(GroupId, Chunk)> {
         let logs = self.values.iter();
-        logs.flat_map(|(&shard, values)| values.chunks().iter().map(move |chunk| (shard, chunk.clone()))).collect()
+        logs.flat_map(|(&shard, values)| values.chunks().map(move |chunk| (shard, chunk))).collect()
     }
 
     pub fn has(&self, shard: GroupId, txn: TxnId) -> bool {
@@ -87,6 +87,6 @@ impl Carried {
 
     /// Those that have values for the shard.
     pub fn txns(&self, shard: GroupId) -> impl Iterator<Item = TxnId> {
-        self.values.get(&shard).into_iter().flat_map(ValueLog::chunks).flat_map(Chunk::values).map(|(txn, _)| txn)
+        self.values.get(&shard).into_iter().flat_map(ValueLog::txns)
     }
 }

@@ -113,7 +113,7 @@ impl LockTable {
         }
     }
 
-    /// For a batch whose locks are.
+    /// For the first batch of these, whose locks are.
     pub fn prefetch(&self, txns: impl Iterator<Item = TxnId> + Clone) {
         let (mut slots, mut count) = ([None; BATCH], 0);
         self.prefetch_slots(txns.take(BATCH), |at| (slots[count], count) = (Some(self.txns.place(at)), count + 1));

@@ -20,7 +20,7 @@ use crate::rows::Part;
 use crate::shard::Result;
 use crate::shard::mvcc::change_log::ChangeLog;
 use crate::shard::mvcc::versions::Puts;
-use crate::shard::prefetch::BATCH;
+use crate::shard::prefetch::{BATCH, MOST_BYTES, prefetch};
 use crate::{format, migrate};
 use leasehold_proto::*;
 use rustc_hash::FxHashSet;
@@ -135,7 +135,13 @@ impl State {
         let (clock, effects) = body.split_first_chunk().ok_or_else(|| format::malformed("no clock"))?;
         let (clock, [mut reader, mut txns]) = (LeaseTime::from_le_bytes(*clock), [effects, txns].map(Reader::new));
         let (mut batch, mut left) = ([TxnId { coordinator: 0, number: 0 }; BATCH], 0..0);
+        let mut unfetched = effects;
         while let [first, rest @ ..] = reader.rest {
+            // The entry was received a round or more ago.
+            while !unfetched.is_empty() && unfetched.len() + 2 * MOST_BYTES > rest.len() {
+                prefetch(unfetched);
+                unfetched = unfetched.get(MOST_BYTES..).unwrap_or_default();
+            }
             if *first == codec::NEXT_TXN {
                 if left.is_empty() {
                     left = 0..0;

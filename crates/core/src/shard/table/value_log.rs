@@ -5,9 +5,9 @@
 //! They lie end to end in chunks, which copies of the log share. So a value costs no allocation.
 
 use crate::shard::flat_table::{FlatTable, Hash};
-use crate::shard::prefetch::BATCH;
+use crate::shard::prefetch::{BATCH, prefetch};
 use leasehold_proto::TxnId;
-use std::sync::Arc;
+use triomphe::Arc;
 
 /// Unless it has one larger value.
 const CHUNK_BYTES: usize = 14 << 10;
@@ -15,8 +15,9 @@ const CHUNK_BYTES: usize = 14 << 10;
 #[derive(Clone, Default)]
 pub struct ValueLog {
     chunks: Vec<Chunk>,
-    /// The chunk that is being filled, and those that are not in use.
-    open: Option<usize>,
+    /// The next chunk. Its values have no places yet.
+    open: Contents,
+    /// The chunks that are not in use.
     free: Vec<usize>,
     /// Each value's chunk, and its number there.
     places: FlatTable<(u32, u32), 1>,
@@ -29,71 +30,82 @@ pub struct Chunk {
     kept_bytes: usize,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Contents {
     bytes: Vec<u8>,
     /// Where each value starts and ends. One that has been dropped is empty.
     values: Vec<(TxnId, u32, u32)>,
 }
 
-impl Chunk {
-    pub fn values(&self) -> impl Iterator<Item = (TxnId, &[u8])> {
-        let count = self.contents.as_ref().map_or(0, |it| it.values.len() as u32);
-        (0..count).filter_map(|number| self.get(number)).filter(|(_, value)| !value.is_empty())
+impl Contents {
+    fn values(&self) -> impl Iterator<Item = (TxnId, &[u8])> {
+        (0..self.values.len() as u32).map(|number| self.get(number)).filter(|(_, value)| !value.is_empty())
     }
 
-    fn get(&self, number: u32) -> Option<(TxnId, &[u8])> {
-        let Contents { bytes, values } = self.contents.as_deref()?;
-        let (txn, start, end) = values[number as usize];
-        Some((txn, &bytes[start as usize..end as usize]))
+    fn get(&self, number: u32) -> (TxnId, &[u8]) {
+        let (txn, start, end) = self.values[number as usize];
+        (txn, &self.bytes[start as usize..end as usize])
+    }
+}
+
+impl Chunk {
+    fn new(contents: Contents) -> Chunk {
+        Chunk { kept_bytes: contents.bytes.len(), contents: Some(Arc::new(contents)) }
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = (TxnId, &[u8])> {
+        self.contents.iter().flat_map(|contents| contents.values())
     }
 }
 
 impl ValueLog {
-    pub fn chunks(&self) -> &[Chunk] {
-        &self.chunks
+    /// All the values as they are now.
+    pub fn chunks(&self) -> impl Iterator<Item = Chunk> {
+        self.chunks.iter().cloned().chain([Chunk::new(self.open.clone())]).filter(|chunk| chunk.kept_bytes > 0)
+    }
+
+    pub fn txns(&self) -> impl Iterator<Item = TxnId> {
+        self.chunks.iter().flat_map(Chunk::values).chain(self.open.values()).map(|(txn, _)| txn)
     }
 
     fn find(&self, txn: TxnId) -> Option<((u32, u32), &[u8])> {
         self.places.get(Hash::of(txn)).find_map(|place @ (chunk, number)| {
-            self.chunks[chunk as usize].get(number).filter(|(of, _)| *of == txn).map(|(_, value)| (place, value))
+            let (of, value) = self.chunks[chunk as usize].contents.as_ref()?.get(number);
+            (of == txn).then_some((place, value))
         })
     }
 
     pub fn get(&self, txn: TxnId) -> Option<&[u8]> {
-        let in_open = || self.chunks[self.open?].values().find(|(of, _)| *of == txn);
+        let in_open = || self.open.values().find(|(of, _)| *of == txn);
         self.find(txn).map(|(_, value)| value).or_else(|| Some(in_open()?.1))
     }
 
     /// The transaction has none yet, and the value is not empty.
     pub fn push(&mut self, txn: TxnId, value: &[u8]) {
-        let has_room = |it: &Arc<Contents>| it.bytes.capacity() - it.bytes.len() >= value.len();
-        let open = self.open.filter(|&open| self.chunks[open].contents.as_ref().is_some_and(has_room));
-        let open = open.unwrap_or_else(|| self.begin_chunk(value.len()));
-        let Chunk { contents, kept_bytes } = &mut self.chunks[open];
-        let Contents { bytes, values } = Arc::make_mut(contents.as_mut().expect("it is open"));
+        if self.open.bytes.spare_capacity_mut().len() < value.len() {
+            self.close();
+            let capacity = self.bytes.min(CHUNK_BYTES).max(value.len());
+            self.open =
+                Contents { bytes: Vec::with_capacity(capacity), values: Vec::with_capacity(capacity / value.len()) };
+        }
+        let Contents { bytes, values } = &mut self.open;
         values.push((txn, bytes.len() as u32, (bytes.len() + value.len()) as u32));
         bytes.extend_from_slice(value);
-        *kept_bytes += value.len();
+        prefetch(bytes.spare_capacity_mut());
         self.bytes += value.len();
-    }
-
-    fn begin_chunk(&mut self, first_bytes: usize) -> usize {
-        self.close();
-        let capacity = self.bytes.min(CHUNK_BYTES).max(first_bytes);
-        let (bytes, values) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity / first_bytes));
-        let open = self.free.pop().unwrap_or(self.chunks.len());
-        self.chunks.resize_with(self.chunks.len().max(open + 1), Chunk::default);
-        self.chunks[open].contents = Some(Arc::new(Contents { bytes, values }));
-        *self.open.insert(open)
     }
 
     /// The open chunk's values get their places all at once, so that their cache misses overlap.
     fn close(&mut self) {
-        let Some(open) = self.open.take() else { return };
-        let hashes = || self.chunks[open].values().map(|(txn, _)| Hash::of(txn));
-        hashes().for_each(|hash| self.places.prefetch(hash));
-        (0..).zip(hashes()).for_each(|(number, hash)| self.places.insert(hash, (open as u32, number)));
+        if self.open.values.is_empty() {
+            return;
+        }
+        let at = self.free.pop().unwrap_or(self.chunks.len());
+        let hashes = self.open.values.iter().map(|(txn, ..)| Hash::of(txn));
+        hashes.clone().for_each(|hash| self.places.prefetch(hash));
+        (0..).zip(hashes).for_each(|(number, hash)| self.places.insert(hash, (at as u32, number)));
+        self.chunks.resize_with(self.chunks.len().max(at + 1), Chunk::default);
+        self.chunks[at] = Chunk::new(std::mem::take(&mut self.open));
     }
 
     /// `dropped` hears the size of each value that was there.
@@ -146,7 +158,9 @@ mod tests {
     fn it_agrees_with_a_map_and_stragglers_keep_no_chunks_alive() {
         let (mut log, mut map, mut rng) = (ValueLog::default(), BTreeMap::new(), SmallRng::seed_from_u64(1));
         let all = |log: &ValueLog| {
-            BTreeMap::from_iter(log.chunks.iter().flat_map(Chunk::values).map(|(txn, value)| (txn, value.to_vec())))
+            BTreeMap::from_iter(
+                Vec::from_iter(log.chunks()).iter().flat_map(Chunk::values).map(|(txn, value)| (txn, value.to_vec())),
+            )
         };
         for round in 0..50 {
             for number in 0..200 {
