@@ -10,7 +10,8 @@
 //! them to every replica, so what a leader has [collected](Context::collected) in earlier terms counts towards that.
 //!
 //! No heartbeat saves a hold, so it gets no grace. A shard may have a million, and one that ends in every tick. So a sweep
-//! takes out the [fixed](Lease::is_fixed) ends of the next seconds, and those need no sweep of their own.
+//! takes out the [fixed](Lease::is_fixed) ends of the next seconds, and those need no sweep of their own. If they are many,
+//! they lapse together, in the turn of the renewals.
 
 use super::outbox::Outbox;
 use super::prefetch::BATCH;
@@ -45,6 +46,8 @@ const SWEEP_MS: u64 = 20;
 /// A fixed end is taken out at least this long beforehand, which is more than any grace, and at most twice as long.
 const AHEAD_MS: u64 = 5_000;
 const _: () = assert!(AHEAD_MS > OUTAGE_GRACE_MS + GRACE_MS);
+/// So many fixed ends are about one for each turn.
+const MANY_ENDS: usize = (2 * AHEAD_MS / RENEWAL_ENTRY_MS) as usize;
 /// A reading that is so far ahead of the clock is of another era, and says nothing about this one.
 const OTHER_ERA_MS: u64 = 1 << 31;
 
@@ -66,6 +69,8 @@ pub struct Leases {
     renewals: Vec<Effect<'static>>,
     answers: Vec<(ReplyTo, Response)>,
     last_turn: Option<u64>,
+    /// The present turn, whether or not it has renewals, and when it began.
+    turn: (u64, LeaseTime),
 }
 
 /// Whether a request may not start a lease from `reading`. A coordinator may have had the reading for an interval, and it
@@ -108,7 +113,12 @@ impl Leases {
     }
 
     pub fn is_sweeping(&self, now: LeaseTime) -> bool {
-        self.sweep_may_go_on(now) || self.fixed_ends.first().is_some_and(|&(end, _)| end < now)
+        self.sweep_may_go_on(now) || self.fixed_ends.first().is_some_and(|&(end, _)| end < self.lapse_before(now))
+    }
+
+    fn lapse_before(&self, now: LeaseTime) -> LeaseTime {
+        let is_in_turn = now < self.turn.1 + RENEWAL_ENTRY_MS;
+        if self.fixed_ends.len() > MANY_ENDS && is_in_turn { self.turn.1 } else { now }
     }
 
     fn sweep_may_go_on(&self, now: LeaseTime) -> bool {
@@ -208,8 +218,11 @@ impl Leases {
     /// Renewals wait for their turn, which comes for all of a node's shards at once. So the answers to
     /// one coordinator share a packet. Returns whether they have begun an entry.
     pub fn log_in_turn(&mut self, cx: &Context, out: &mut Outbox) -> bool {
-        let (turn, entries) = (Some(cx.micros / (RENEWAL_ENTRY_MS * 1_000)), out.entries());
-        if self.renewals.is_empty() || std::mem::replace(&mut self.last_turn, turn) != turn {
+        let (turn, entries) = (cx.micros / (RENEWAL_ENTRY_MS * 1_000), out.entries());
+        if self.turn.0 != turn {
+            self.turn = (turn, cx.now);
+        }
+        if self.renewals.is_empty() || self.last_turn.replace(turn) != Some(turn) {
             self.log_now(out);
             self.answers.drain(..).for_each(|(to, answer)| out.reply(to, answer));
         }
@@ -243,7 +256,8 @@ impl Leases {
 
     /// The next overdue transactions, up to `most`.
     pub fn sweep_step(&mut self, table: &LockTable, now: LeaseTime, most: usize) -> Vec<TxnId> {
-        let ended = self.fixed_ends.extract_if(..(now, TxnId { coordinator: 0, number: 0 }), |_| true);
+        let before = self.lapse_before(now);
+        let ended = self.fixed_ends.extract_if(..(before, TxnId { coordinator: 0, number: 0 }), |_| true);
         let mut ended = Vec::from_iter(ended.take(most).map(|(_, txn)| txn));
         if !self.sweep_may_go_on(now) {
             return ended;

@@ -44,3 +44,30 @@ fn a_leader_grants_no_more_than_its_followers_have_room_for() {
     cluster.has(1, "seat");
     assert_eq!(fill(&mut cluster, 2), 100, "a silent follower holds nobody back");
 }
+
+#[test]
+fn a_large_table_is_checkpointed_after_more_log() {
+    let mut cluster = Cluster::new(1);
+    let restart = |cluster: &mut Cluster, node, checkpoint_bytes| {
+        cluster.tuning.checkpoint_bytes = checkpoint_bytes;
+        cluster.kill(node);
+        cluster.start(node);
+        cluster.pass(3_000);
+    };
+    let checkpoints = |cluster: &mut Cluster, name: char| {
+        restart(cluster, 3, 4_000);
+        let after_each = (0..120).map(|row| {
+            assert!(cluster.put(cluster.leader(SHARD).unwrap(), &format!("{name}{row:0200}")));
+            cluster.pass(20);
+            cluster.replica(3, SHARD).unwrap().checkpointed
+        });
+        std::collections::BTreeSet::from_iter(after_each.skip(10)).len() - 1
+    };
+    let usual = checkpoints(&mut cluster, 'a');
+    (1..=3).for_each(|node| restart(&mut cluster, node, 1 << 30));
+    cluster.wait_for(60_000, |cluster| cluster.leader(SHARD) == Some(1));
+    cluster.has(1, "seat");
+    assert_eq!([77, 78].map(|coordinator| fill(&mut cluster, coordinator)), [100; 2]);
+    let large = checkpoints(&mut cluster, 'b');
+    assert!(large > 0 && 2 * large <= usual, "{large} against {usual}");
+}

@@ -14,12 +14,19 @@ use crate::write_batch::WriteBatch;
 use leasehold_proto::*;
 use rand::Rng;
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// A replica stops applying while its store has this much to write.
 const MAX_BACKLOG: usize = 128 << 20;
 
 /// A store has stalled once a backlog for which work is refused has not shrunk for this long. A flush takes less.
 const FLUSH_TIMEOUT: u64 = 2_000 * MS;
+
+/// A checkpoint that is larger than this, as one with 20,000 holds is, waits for more log in proportion. So by default
+/// checkpoints write a quarter as much as the log. The stretch has a limit, since a restart replays that log.
+const USUAL_CHECKPOINT_BYTES: u64 = 16 << 20;
+const MOST_STRETCH: u64 = 4;
 
 /// A machine, which may be the meta group's.
 pub trait Replicated: Machine {
@@ -81,9 +88,18 @@ pub struct State {
     checkpoints: VecDeque<(u64, u64)>,
     /// A checkpoint that waits for its entry to be durable here.
     unwritten: Option<(u64, Checkpoint)>,
-    /// When the next checkpoint is due, in `bytes` and in time.
+    /// The size of the last checkpoint, which the thread that writes it counts.
+    checkpoint_bytes: Arc<AtomicU64>,
+    /// `bytes` at the last checkpoint.
+    checkpoint_at: u64,
+    /// After how much log a usual checkpoint is due, and at what time any is.
     due: (u64, u64),
     pub(super) ties: super::split::Ties,
+}
+
+/// How much log comes before the next checkpoint, if the last had this size.
+fn stretched(log_bytes: u64, size: u64) -> u64 {
+    (log_bytes.saturating_mul(size.min(MOST_STRETCH * USUAL_CHECKPOINT_BYTES)) / USUAL_CHECKPOINT_BYTES).max(log_bytes)
 }
 
 impl State {
@@ -125,6 +141,8 @@ impl State {
             checkpointed: at.index,
             checkpoints: VecDeque::from([(at.index, 0)]),
             unwritten: None,
+            checkpoint_bytes: Arc::new(AtomicU64::new(checkpoint.map_or(0, <[u8]>::len) as u64)),
+            checkpoint_at: 0,
             due: (0, 0),
             ties: Default::default(),
         };
@@ -136,7 +154,8 @@ impl State {
     fn plan_checkpoint(&mut self, io: &mut Io) {
         let percent = io.rng.random_range(75..=125);
         let (bytes, delay) = (io.tuning.checkpoint_bytes / 100, io.tuning.checkpoint_ms.saturating_mul(MS) / 100);
-        self.due = (self.bytes + bytes * percent, io.now.saturating_add(delay.saturating_mul(percent)));
+        self.checkpoint_at = self.bytes;
+        self.due = (bytes * percent, io.now.saturating_add(delay.saturating_mul(percent)));
     }
 
     pub fn hasten_checkpoint(&mut self) {
@@ -173,9 +192,15 @@ impl State {
             self.store.set_retention(retention);
         }
         let idle = self.checkpoints.back().is_none_or(|(index, _)| *index <= self.checkpointed);
-        let due = || self.bytes >= self.due.0 || io.now >= self.due.1 || self.store.wants_checkpoint();
+        let log_bytes = stretched(self.due.0, self.checkpoint_bytes.load(Relaxed));
+        let due =
+            || self.bytes - self.checkpoint_at >= log_bytes || io.now >= self.due.1 || self.store.wants_checkpoint();
         if idle && barrier.is_none() && self.applied > self.checkpointed && due() {
-            self.unwritten = Some((self.applied, self.checkpoint(io, raft).1));
+            self.checkpoint_bytes = Arc::default();
+            let size = self.checkpoint_bytes.clone();
+            let pieces =
+                self.checkpoint(io, raft).1.0.inspect(move |piece| _ = size.fetch_add(piece.len() as u64, Relaxed));
+            self.unwritten = Some((self.applied, Checkpoint(Box::new(pieces))));
             self.checkpoints.push_back((self.applied, self.bytes));
             self.plan_checkpoint(io);
         }

@@ -32,13 +32,22 @@ impl Held<'_> {
 
 pub struct Index {
     places: Box<FlatTable<Place>>,
+    /// While an entry is applied, the places to add or remove. They are prefetched meanwhile, and nobody looks for a key.
+    postponed: Vec<(Hash, Place, bool)>,
+    is_postponing: bool,
     unbuilt: Option<Cursor>,
     ordered: Vec<Ordered>,
 }
 
 impl Default for Index {
     fn default() -> Index {
-        Index { places: Box::default(), unbuilt: Some(START), ordered: Vec::new() }
+        Index {
+            places: Box::default(),
+            postponed: Vec::new(),
+            is_postponing: false,
+            unbuilt: Some(START),
+            ordered: Vec::new(),
+        }
     }
 }
 
@@ -56,9 +65,32 @@ impl Index {
         });
     }
 
+    #[inline]
+    fn set(&mut self, hash: Hash, place: Place, is_held: bool) {
+        if self.is_postponing {
+            self.places.prefetch(hash);
+            self.postponed.push((hash, place, is_held));
+        } else if is_held {
+            self.places.insert(hash, place);
+        } else {
+            self.places.remove(hash, place);
+        }
+    }
+
+    pub fn postpone(&mut self) {
+        self.is_postponing = true;
+    }
+
+    pub fn catch_up(&mut self) {
+        self.is_postponing = false;
+        let mut postponed = std::mem::take(&mut self.postponed);
+        postponed.drain(..).for_each(|(hash, place, is_held)| self.set(hash, place, is_held));
+        self.postponed = postponed;
+    }
+
     pub fn insert(&mut self, slot: u32, number: usize, lock: &RowLock) {
         if self.unbuilt.is_none_or(|unbuilt| (slot, number) < unbuilt) {
-            self.places.insert(Hash::of(&*lock.key), Place { slot, number: number as u32 });
+            self.set(Hash::of(&*lock.key), Place { slot, number: number as u32 }, true);
         }
         self.update(slot, lock);
     }
@@ -69,7 +101,7 @@ impl Index {
     }
 
     pub fn remove(&mut self, slot: u32, number: usize, lock: &RowLock) {
-        self.places.remove(Hash::of(&*lock.key), Place { slot, number: number as u32 });
+        self.set(Hash::of(&*lock.key), Place { slot, number: number as u32 }, false);
         self.ordered.iter_mut().for_each(|ordered| ordered.remove(slot, lock));
     }
 

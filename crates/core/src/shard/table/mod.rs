@@ -267,6 +267,15 @@ impl LockTable {
         self.index.get_or_insert_default().build_step(&self.txns);
     }
 
+    /// Before an entry is applied. No key may be looked up until [`LockTable::catch_up_index`].
+    pub fn postpone_indexing(&mut self) {
+        self.index.iter_mut().for_each(Index::postpone);
+    }
+
+    pub fn catch_up_index(&mut self) {
+        self.index.iter_mut().for_each(Index::catch_up);
+    }
+
     /// On a follower, after each entry.
     pub fn index_if_large(&mut self) {
         match self.totals.memory.total() / self.txns.step_bytes {

@@ -136,6 +136,7 @@ impl State {
         let (clock, [mut reader, mut txns]) = (LeaseTime::from_le_bytes(*clock), [effects, txns].map(Reader::new));
         let (mut batch, mut left) = ([TxnId { coordinator: 0, number: 0 }; BATCH], 0..0);
         let mut unfetched = effects;
+        self.table.postpone_indexing();
         while let [first, rest @ ..] = reader.rest {
             // The entry was received a round or more ago.
             while !unfetched.is_empty() && unfetched.len() + 2 * MOST_BYTES > rest.len() {
@@ -160,6 +161,7 @@ impl State {
                 self.apply(&format::take(&mut reader.rest)?, puts);
             }
         }
+        self.table.catch_up_index();
         Ok(clock)
     }
 

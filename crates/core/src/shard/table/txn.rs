@@ -5,6 +5,7 @@ use super::effect::{Prepared, Record};
 use super::holds::Detached;
 use super::locks::{Locks, RowLock};
 use crate::machine::Caller;
+use crate::shard::prefetch::prefetch;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
@@ -144,6 +145,12 @@ impl TxnState {
             commits_above: Timestamp::NONE,
             notices: Notices::default(),
         }
+    }
+
+    /// What it points to.
+    pub fn prefetch(&self) {
+        self.locks.prefetch();
+        self.detached().into_iter().for_each(prefetch);
     }
 
     pub fn memory(&self) -> usize {

@@ -15,6 +15,9 @@ use triomphe::Arc;
 
 const PAGE: usize = 32;
 
+/// A walk prefetches so many slots ahead.
+const AHEAD: u32 = 4;
+
 /// A slot, and the number of one of its transaction's locks.
 pub type Cursor = (u32, usize);
 
@@ -65,6 +68,8 @@ impl Txns {
     pub fn walk(&self, from: Cursor, mut visit: impl FnMut(u32, &Slot, Range<usize>)) -> Option<Cursor> {
         let mut weight = 0;
         for (at, slot) in (from.0..self.end()).filter_map(|at| Some((at, self.get(at)?))) {
+            self.get(at + 2 * AHEAD).into_iter().for_each(|later| prefetch(&*later.state));
+            self.get(at + AHEAD).into_iter().for_each(|later| later.state.prefetch());
             let first = if at == from.0 { from.1 } else { 0 };
             if weight >= self.step_bytes {
                 return Some((at, first));

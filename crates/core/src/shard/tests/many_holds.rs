@@ -67,3 +67,40 @@ fn a_hold_is_asked_about_often_only_while_somebody_wants_it() {
         assert!(questions.contains(&later), "{later} is not in {questions:?}");
     }
 }
+
+#[test]
+fn a_crowd_of_holds_lapses_in_ten_entries_a_second_and_none_early_or_late() {
+    let (mut rig, mut ends) = (Rig::new(), Vec::new());
+    for number in 0..1_000 {
+        let (txn, ttl_ms, saved) = (txn(number, 0), 1_000 + 10 * number as u32, Bytes::new());
+        rig.send(1, Request::Lock(rig.lock_request(txn, vec![(seat(number), Expect::Any)], Wait::No)));
+        let (reading, start_ts, secret) = (rig.now, rig.timestamp(), Some(1));
+        rig.send(1, Request::Detach(Detach { txn, seq: 2, reading, ttl_ms, start_ts, part: 0, saved, secret }));
+        ends.push(rig.now + u64::from(ttl_ms));
+    }
+    rig.advance(1_000);
+    let (before, mut lapsed) = (rig.entries, 0);
+    while lapsed < 300 {
+        for output in rig.advance(TICK_MS) {
+            let Output::Ended { txn, .. } = output else { continue };
+            assert!((rig.now - 110..rig.now).contains(&ends[txn.number as usize]), "{txn} at {}", rig.now);
+            lapsed += 1;
+        }
+    }
+    assert!(rig.entries - before <= 32, "{} entries in 3 s", rig.entries - before);
+}
+
+#[test]
+fn a_follower_of_a_crowd_keeps_its_index_ready_and_right() {
+    let (mut rig, mut follower) =
+        (Rig::new(), Shard::new(0, TableTuning { step_bytes: 4 << 10, ..Default::default() }));
+    for number in 0..300 {
+        rig.send(1, Request::Lock(rig.lock_request(txn(number, 0), vec![(seat(number), Expect::Any)], Wait::No)));
+        if number % 3 == 2 {
+            rig.send(1, Request::Rollback { txn: txn(number - 1, 0).id, start_ts: Timestamp::NONE });
+            follower.apply(&rig.flush().entry.unwrap(), &mut WriteBatch::default()).unwrap();
+        }
+    }
+    let holders = (0..300).map(|number| Some(follower.applied.table.find(&seat(number))?.holder.txn.id.number));
+    assert_eq!(Vec::from_iter(holders), Vec::from_iter((0..300).map(|number| (number % 3 != 1).then_some(number))));
+}
