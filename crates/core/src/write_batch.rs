@@ -30,11 +30,14 @@ impl From<PutRef<'_>> for Put {
 impl WriteBatch {
     /// The value is `head` followed by `rest`.
     #[inline]
-    pub fn push(&mut self, space: Space, key: &[u8], head: &[u8], rest: &[u8]) {
+    pub fn push<const N: usize>(&mut self, space: Space, key: &[u8], head: &[u8; N], rest: &[u8]) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(key);
         self.bytes.extend_from_slice(head);
-        self.bytes.extend_from_slice(rest);
+        // glibc's masked copy is slow for the dangling pointer of an empty slice.
+        if !rest.is_empty() {
+            self.bytes.extend_from_slice(rest);
+        }
         let end = u32::try_from(self.bytes.len()).expect("a batch has one entry's writes");
         self.writes.push((space, [start as u32, (start + key.len()) as u32, end]));
     }

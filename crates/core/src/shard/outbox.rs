@@ -66,7 +66,11 @@ impl Outbox {
     /// The first of this leader's unapplied entries has committed.
     pub fn entry_applied(&mut self) {
         self.applied = self.entries.min(self.applied + 1);
-        self.immediate.extend(self.after_entry.remove(&self.applied).into_iter().flatten());
+        match self.after_entry.remove(&self.applied) {
+            Some(answers) if self.immediate.is_empty() => self.immediate = answers,
+            Some(mut answers) => self.immediate.append(&mut answers),
+            None => {}
+        }
     }
 
     /// How many entries have been begun, which is the number of the one that has the last effect.
@@ -121,7 +125,7 @@ impl Outbox {
         if entry <= self.applied {
             self.reply_now(to, response);
         } else if to.id != 0 {
-            self.after_entry.entry(entry).or_default().push(Output::Reply(to, response));
+            self.after_entry.entry(entry).or_insert_with(|| Vec::with_capacity(16)).push(Output::Reply(to, response));
             if entry == self.entries {
                 self.hurry();
             }

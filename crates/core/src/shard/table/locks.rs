@@ -124,6 +124,8 @@ impl Locks {
     pub fn prefetch(&self) {
         if self.first_page.spilled() {
             prefetch(&self.first_page[..]);
+        } else if let Some(value) = self.first_page.first().and_then(RowLock::intent).flatten() {
+            prefetch(value);
         }
     }
 

@@ -41,7 +41,7 @@ use std::ops::Bound;
 use triomphe::Arc;
 use txns::Directory;
 
-/// A follower keeps an index once the table's memory is this many steps, about 50,000 locks, and until half is left.
+/// A follower keeps an index once the locks' memory is this many steps, about 50,000 locks, and until half is left.
 const INDEXED_STEPS: usize = 8;
 
 /// The memory of so many transactions is kept for the next ones.
@@ -57,10 +57,12 @@ pub struct Totals {
 
 impl Totals {
     /// What a transaction counts for.
+    #[inline]
     fn of(slot: &Slot) -> [usize; 3] {
         [slot.lease.is_some().into(), slot.state.locks.size().held + slot.state.counters.len(), slot.state.memory()]
     }
 
+    #[inline]
     fn change(&mut self, txn: TxnId, from: [usize; 3], to: [usize; 3]) {
         self.open = self.open + to[0] - from[0];
         self.locks = self.locks + to[1] - from[1];
@@ -116,7 +118,12 @@ impl LockTable {
     /// For the first batch of these, whose locks are.
     pub fn prefetch(&self, txns: impl Iterator<Item = TxnId> + Clone) {
         let (mut slots, mut count) = ([None; BATCH], 0);
-        self.prefetch_slots(txns.take(BATCH), |at| (slots[count], count) = (Some(self.txns.place(at)), count + 1));
+        self.prefetch_slots(txns.clone().take(BATCH), |at| {
+            (slots[count], count) = (Some(self.txns.place(at)), count + 1)
+        });
+        let new = txns.take(BATCH).count() - count;
+        self.directory.next_free().take(new).for_each(|at| self.txns.prefetch(at));
+        self.spare.iter().rev().take(new).for_each(|state| prefetch(&**state));
         let holders = slots[..count].iter().filter_map(|&slot| Some(&*slot?.as_ref()?.state));
         holders.clone().for_each(prefetch);
         holders.for_each(|holder| holder.locks.prefetch());
@@ -278,7 +285,7 @@ impl LockTable {
 
     /// On a follower, after each entry.
     pub fn index_if_large(&mut self) {
-        match self.totals.memory.total() / self.txns.step_bytes {
+        match (self.totals.memory.total() - self.directory.len() * TXN_BYTES) / self.txns.step_bytes {
             INDEXED_STEPS.. => self.index_step(),
             steps if steps < INDEXED_STEPS / 2 => self.index = None,
             _ => {}

@@ -335,12 +335,12 @@ impl State {
                 let commit_ts = if let Verdict::Committed(at) = verdict { Some(at) } else { None };
                 let step_bytes = table.step_bytes();
                 table.clear(id, verdict, keep as usize, |holder| {
+                    let shares = holder.map_or(&[][..], |holder| &holder.counters);
                     if let Some((holder, at)) = holder.zip(commit_ts) {
                         self.unwritten.note(holder, writes, keep as usize, at, step_bytes);
                     }
                     if let Some(at) = commit_ts.filter(|_| self.logs_changes) {
-                        let shares = holder.into_iter().flat_map(|holder| holder.counters.iter());
-                        let added = shares.filter(|key| counters.adds_to(id, key, at)).map(|key| &key[..]);
+                        let added = shares.iter().filter(|key| counters.adds_to(id, key, at)).map(|key| &key[..]);
                         let keys = committed(holder, writes, keep).map(|(key, ..)| key);
                         let keys = keys.chain(deltas.iter().map(|delta| delta.key)).chain(added);
                         let step = (holder.is_none_or(|holder| holder.verdict.is_none()), keep == 0);
@@ -351,7 +351,7 @@ impl State {
                         committed(holder, writes, keep).for_each(|(key, old, value)| puts.row(key, old, value, at));
                         deltas.iter().for_each(|delta| counters.commit(id, delta, at, puts));
                     }
-                    for key in holder.into_iter().flat_map(|holder| holder.counters.iter()) {
+                    for key in shares {
                         counters.leave(id, key, commit_ts, puts);
                     }
                 });
@@ -436,10 +436,17 @@ pub fn committed<'a>(
     writes: &'a [Write<'a>],
     keep: u32,
 ) -> impl Iterator<Item = (&'a [u8], Timestamp, Option<&'a [u8]>)> {
-    let locks = holder.into_iter().flat_map(move |holder| holder.locks.from(keep as usize));
-    let intents = locks.filter_map(|(_, lock)| Some((&*lock.key, lock.version, lock.intent()?)));
-    intents.chain(writes.iter().filter_map(move |write| match write.row {
-        Target::Free(key, version) => Some((key, version, write.value)),
-        Target::Held(number) => holder?.locks.get(number as usize).map(|lock| (&*lock.key, lock.version, write.value)),
-    }))
+    let with_intents = holder.filter(|holder| holder.locks.size().intents > 0);
+    let (mut numbers, mut writes) = (keep as usize..with_intents.map_or(0, |it| it.locks.end()), writes.iter());
+    std::iter::from_fn(move || {
+        for number in numbers.by_ref() {
+            if let Some(RowLock { key, version, kind: Kind::Intent(value), .. }) = holder?.locks.get(number) {
+                return Some((&**key, *version, value.as_deref()));
+            }
+        }
+        writes.find_map(|write| match write.row {
+            Target::Free(key, version) => Some((key, version, write.value)),
+            Target::Held(number) => holder?.locks.get(number as usize).map(|it| (&*it.key, it.version, write.value)),
+        })
+    })
 }

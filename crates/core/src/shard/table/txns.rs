@@ -57,11 +57,21 @@ impl Txns {
     }
 
     /// The slot is below [`Txns::end`], or the first after it.
+    #[inline]
     pub(super) fn get_mut(&mut self, slot: u32) -> &mut Option<Slot> {
-        if slot == self.end() {
-            self.pages.push(Arc::default());
+        let page = slot as usize / PAGE;
+        if !self.pages.get(page).is_some_and(Arc::is_unique) {
+            self.own(page);
         }
-        &mut Arc::make_mut(&mut self.pages[slot as usize / PAGE])[slot as usize % PAGE]
+        &mut Arc::get_mut(&mut self.pages[page]).expect("it is not shared")[slot as usize % PAGE]
+    }
+
+    #[cold]
+    fn own(&mut self, page: usize) {
+        match self.pages.get_mut(page) {
+            Some(page) => _ = Arc::make_mut(page),
+            None => self.pages.push(Arc::default()),
+        }
     }
 
     /// Visits a step's worth of transactions, each with the numbers of its locks that the step covers. Returns where to go on.
@@ -116,6 +126,15 @@ impl Directory {
     #[inline]
     pub fn get<'a>(&self, txns: &'a Txns, txn: TxnId) -> Option<(u32, &'a Slot)> {
         self.slots.get(Hash::of(txn)).find_map(|at| Some((at, txns.get(at).filter(|slot| slot.id == txn)?)))
+    }
+
+    pub fn len(&self) -> usize {
+        self.used as usize - self.free.len()
+    }
+
+    /// The slots that the next transactions get, unless others come free first.
+    pub fn next_free(&self) -> impl Iterator<Item = u32> {
+        self.free.iter().rev().copied()
     }
 
     /// A free slot, for a transaction that has none.

@@ -93,7 +93,7 @@ fn a_crowd_of_holds_lapses_in_ten_entries_a_second_and_none_early_or_late() {
 #[test]
 fn a_follower_of_a_crowd_keeps_its_index_ready_and_right() {
     let (mut rig, mut follower) =
-        (Rig::new(), Shard::new(0, TableTuning { step_bytes: 4 << 10, ..Default::default() }));
+        (Rig::new(), Shard::new(0, TableTuning { step_bytes: 2 << 10, ..Default::default() }));
     for number in 0..300 {
         rig.send(1, Request::Lock(rig.lock_request(txn(number, 0), vec![(seat(number), Expect::Any)], Wait::No)));
         if number % 3 == 2 {
