@@ -34,7 +34,7 @@ fn holes_that_open_at_any_step_are_mended_on_both_sides() {
 }
 
 #[test]
-fn a_parent_that_forks_again_has_taken_no_mend_without_the_childs_rows() {
+fn holes_are_mended_although_a_fork_hangs_and_its_node_then_crashes() {
     for slow in 1..=3 {
         let mut cluster = loaded(slow);
         plan(&mut cluster, 2);
@@ -45,6 +45,8 @@ fn a_parent_that_forks_again_has_taken_no_mend_without_the_childs_rows() {
         cluster.host(slow).disk.medium().stalled_checkpoints = None;
         cluster.start(slow);
         await_end(&mut cluster, 1, 2);
+        // Until the first fork has been deleted.
+        cluster.pass(2_000);
         assert_whole(&mut cluster, 1);
         await_mending(&mut cluster);
     }

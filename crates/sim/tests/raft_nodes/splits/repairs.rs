@@ -99,6 +99,8 @@ fn a_child_that_a_repair_gave_up_brings_nothing_back_and_stops_nobody() {
         let expected = [first_rows(&mut cluster, CHILD), vec![sold]].concat();
         assert_eq!(keys(&mut cluster, CHILD), expected);
         cluster.wait_for(5_000, |cluster| stored(cluster, 3, CHILD) == expected);
+        cluster.kill(1);
+        sell(&mut cluster, 2, CHILD, "without the first");
     }
 }
 
@@ -150,9 +152,10 @@ fn a_parent_that_is_abandoned_after_the_birth_leaves_the_child_its_rows() {
     let mut cluster = patient(7);
     plan(&mut cluster, 2);
     cluster.pass(100);
-    cluster.kill(1);
-    let sold = sell(&mut cluster, 2, CHILD, "sold");
-    cluster.pass(500);
+    cluster.kill(2);
+    let sold = sell(&mut cluster, 1, CHILD, "sold");
+    // It is to begin the empty parent, and would lead a second child.
+    cluster.wait_for(2_000, |cluster| map(cluster, 1).replicas(SHARD)[0] == 2);
     lose_stores(&mut cluster, SHARD);
     cluster.pass(2_000);
     assert_eq!(map(&mut cluster, 1).planned(), Some(CHILD));
