@@ -27,8 +27,9 @@ So the coordinator raises the layout in its own copy of the map on a `Moved`, on
 a hold's saved state and another transaction's primary prove nothing, since a client chose those bytes. The first version believed the last of these. A layout that is raised early
 is not just slow: a commit would file values under the child, and the parent, which still has the votes, would ask for them in vain.
 
-**The map is fetched when it is needed.** The design had every reply name the map's shard count, so that coordinators would fetch the plan early. That is a
-byte in each reply for ever, to save one round trip at each split. It was left out. The fetch skips the usual pace of 200 ms, and goes to the node that brought the news.
+**The map is fetched at a notice.** The design had every reply name the map's shard count, so that coordinators would fetch the plan early. That is a
+byte in each reply for ever, to save one round trip at each split. Instead the parent's nodes tell their clients of the plan, 300 ms before the birth.
+One that has missed that fetches the map at the first `Moved`. That fetch skips the usual pace of 200 ms, and goes to the node that brought the news.
 
 **A first lock call starts again under a new identity** if its primary splits before the record is known to be open. Only one request may open a record,
 and all its keys may have left that shard. It costs a rollback, for the calls that are on their way in those milliseconds. A waiter has a record, and keeps its place.
@@ -75,4 +76,4 @@ All operations, the feed and raw calls follow a split. Each rule above has a sto
 
 - A verdict that is on its way to the parent at the split, or is held for the next packet, is refused like any stale call, and is not repeated. Whoever wants those rows waits 50 ms longer, until their shard asks the primary.
 - A commit on one shard that meets the split is rolled back unseen, and goes on with a record. It counts as having met a holder.
-- A coordinator takes no map that lacks a shard which its own lists. If a repair of the meta group lost a plan, clients that had heard of it would have to restart.
+- A coordinator takes no map that lacks a shard which its own lists. If a repair of the meta group lost a plan, clients that had heard of it have to restart.

@@ -3,9 +3,6 @@
 **The problem.** A cluster could not outgrow the shard count that it was created with, except by a backup, a restore and hours of outage.
 A show that turned out to be huge shared its shard for ever.
 
-**The state of the work** is in [the last section](#what-is-built-and-what-remains). No user can start a split yet: `leasehold split` is hidden,
-and nodes refuse it unless they were built with the server's `testing` feature.
-
 ## Split, and move afterwards
 
 | | Split in place, then move replicas | Move slots between groups |
@@ -95,21 +92,51 @@ The three nodes' stores took 1,058 MB before, 1,621 MB just after the last split
 One byte in each call for the layout, and two comparisons where a request is served. A cluster that has never split logs and stores nothing more, but for a few bytes in each checkpoint.
 After a split, a commit's change record has two or three more bytes, and the primary decodes a carried value once more when it drops it.
 
-## What is built, and what remains
+## Repairs
 
-The map, the meta group's steps, the shard's division, the birth of replicas and the store's fork are built. Coordinators, the feed, backups and the operator's
-commands follow a split, and `status` shows it. The simulator's checks follow keys. Seeds split in the shape `splitting`, and real processes with `chaos --faults split`, in a build for tests.
+A repair can lose the entry of a split that has not ended, and the child's whole log with it. The map still says planned, so the parent splits again.
 
-Before users may split:
+| When | Result |
+|---|---|
+| After its repair, as first built | The parent's roll call fetches only the values that are filed under the parent. One that a primary keeps for the child meets no vote there, and is dropped: half a commit. |
+| Never: the child is abandoned | It gives up rows that the good disk has. |
+| Before its repair, and the child inherits that | The child holds its own roll call, and gets its values like any repaired shard. |
 
-- A repair that loses the entry of a split that has not ended. The split is then logged again, and its second child knows nothing of a first one whose disks may come back.
-- `abandon-shard` refuses while a split is planned. A parent that loses all its disks in that time has no way out.
-- Splits among the faults of every shape and of every `chaos` run, a run with a shard of 10 GB, and a sale night from 12 shards to 24.
-- `leasehold local` remembers the shard count that it was founded with.
-- The operator's documentation, and taking the command out of hiding.
+The last was built. The second child begins in a term that has leapt, so the first one's log loses to it. Its incarnations must leap too: a disk that came back told the new replicas that they were
+superseded, and the child stopped at the next failure. A guard that kept the parent from applying verdicts before it had split was written and removed again. No story failed without it, since the child's repair writes values without their votes.
 
-Later:
+**An abandoned parent bears no child.** Its empty child would begin in a later term, win, and replace rows that had survived. So it logs the split without a birth, and its nodes make empty replicas
+where they have none. Those are rebuilt, or the operator abandons the child too. Having the meta group end the split instead would deadlock if that is under repair as well, since it waits for the child.
 
-- Each shard's size, load and hottest tags in `status`. Leaders are still evened out by count.
-- A move that follows a split copies the other side's rows too, if their purge has not run yet.
-- A coordinator learns of a split only from a refusal. Replies could name the layout, so that it fetches the map early.
+A replica of a shard that the map has forgotten is now deleted. It used to stay, and would have met the next child of its number.
+
+Holes needed no change. A test opens them on two replicas of every row at each step of a split, and `chaos` has run splits among flipped bytes.
+
+## Growing under the sale night
+
+`scripts/grow --rate 10000 --secs 45` goes from 12 shards on three nodes to 24 on six. All nodes and coordinators shared 14 cores of a machine with a load average of 50 to 100, and one disk with other work.
+The splits took 7 s, and the moves 30 to 45 s more. No run refused anybody, lost a lease or failed its audit.
+
+| Data on | Plain p99 | Growing | Worst second while splitting | Worst second while moving |
+|---|---:|---:|---:|---:|
+| tmpfs | 26 ms | 36 ms | 66 ms | 59 ms |
+| ext4 with `discard` | 36 ms | 225 ms | 63 ms | 334 ms |
+| The same | 29 ms | 945 ms | 69 ms | 1,188 ms |
+| The same, for 40 s | 36 ms | 157 ms | 68 ms | 347 ms |
+
+So the splits are cheap, and the moves are not. The first guess was the scrubs that guard each move, which read 550 MB a second. But those run throughout, and the bad seconds came late, as moved stores were deleted.
+Early deletions free little, since the other half still links the files.
+
+## A shard of 10 GB
+
+`scripts/full-shard --gb 10 --secs 420 --split-at 40`: one replica at 2,500 transactions a second, with its files dropped from the page cache, at low priority on the same busy machine.
+The split took 0.8 s from the command. The seconds around it had a p99 of 22, 20, 25, 24, 21, 19 and 14 ms. The store went from 10.2 GB through 12.0 to 10.9 in four minutes, with the night's new rows. The audit was clean, also after a kill.
+
+That run cannot say what the rewrite costs. The median second had a p99 of 10 to 220 ms during it, and 124 ms before the split. 10,566 arrivals were refused, in bad seconds before the split and two minutes after the rewrite.
+
+## What remains
+
+- A node that counted as dead through a whole split has no store of the child. If it then has the only good disk, its parent drops the child's rows, which it could have forked.
+- A node may get the entry of a split a moment before the map that plans it. If both other disks of that shard and of the meta group are lost just then, no map lists the child, and the repair waits for it for ever. This is reasoned, and has not been seen.
+- A mend that spans a split can leave a few rows of the other side in a store. No call sees them.
+- `SIZE` counts shared files in both halves until they are rewritten, so a second `split --to` just after the first asks for more free disk than it needs.
