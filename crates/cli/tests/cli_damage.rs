@@ -5,13 +5,14 @@ mod damage_support;
 mod server_support;
 
 use cli_support::{Site, Talk, eventually};
-use damage_support::{LARGE, ROWS, SMALL, key, listing, scattered, value};
+use damage_support::{LARGE, ROWS, SMALL, key, listing, scattered, sparing_last_copies, value};
 use leasehold_check::chaos::disks;
 use leasehold_local::Process;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde_json::json;
 use server_support::{free_address, http_get};
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
@@ -36,8 +37,11 @@ fn scrub_succeeds_only_once_it_has_seen_every_replica() {
 #[test]
 fn three_replicas_that_are_damaged_in_different_places_mend_each_other() {
     let (mut site, mut rows) = (Site::with_orders(), scattered(1));
+    let mut mended = [const { BTreeSet::new() }; 3];
     for reads_first in [false, true, false] {
-        site.damage(&rows);
+        let harmed = sparing_last_copies(&rows, &mended);
+        site.damage(&harmed);
+        mended.iter_mut().zip(harmed).for_each(|(mended, rows)| mended.extend(rows));
         if reads_first {
             site.assert_has_all_orders();
         }

@@ -6,13 +6,14 @@ use leasehold_local::{Cluster, NodeEntry, Options};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-/// Rows of different bands share no block of a table.
+/// Rows of different bands share no block of a table, until they are mended together.
 const BAND: usize = 100;
 const BANDS: usize = 12;
 pub const ROWS: usize = BAND * BANDS;
@@ -45,6 +46,22 @@ pub fn scattered(seed: u64) -> [Vec<usize>; 3] {
     }
     assert!(rows.iter().all(|rows| !rows.is_empty()), "this seed spares a node");
     rows
+}
+
+/// A row that a node has `mended` shares a block with those that it has mended next to it. It is left alone if that block has
+/// the last sound copy of one of them.
+pub fn sparing_last_copies(rows: &[Vec<usize>; 3], mended: &[BTreeSet<usize>; 3]) -> [Vec<usize>; 3] {
+    let is_in_table = |row: usize| !row.is_multiple_of(10);
+    std::array::from_fn(|node| {
+        let is_last_copy = |row: &usize| (0..3).all(|other| (other == node) != rows[other].contains(row));
+        // The hole of a row in a table fills a block, so none beyond it is that near.
+        let is_next = |row: &&usize| is_last_copy(row) || is_in_table(**row);
+        let is_fatal = |row: usize| {
+            let near = [mended[node].range(..row).rfind(is_next), mended[node].range(row + 1..).find(is_next)];
+            is_in_table(row) && mended[node].contains(&row) && near.into_iter().flatten().any(is_last_copy)
+        };
+        rows[node].iter().copied().filter(|&row| !is_fatal(row)).collect()
+    })
 }
 
 impl Site {
