@@ -107,13 +107,12 @@ fn give_up(dialler: &Dialler, shard: GroupId, chosen: &[DamagedRange]) -> Result
                 output::note(format_args!("Now at {}", Lost::new(shard, first)));
             }
             let request = |range: &DamagedRange| (node, shard, Request::Command(Command::GiveUp(range.clone()).into()));
-            match survey.ask(next.iter().map(request).collect()).remove(&(node, shard)) {
-                Some(Response::Done) if last != next => {
-                    (deadline, refusal, last) = (Instant::now() + PATIENCE, None, next);
-                    continue;
-                }
-                Some(Response::Invalid(reason)) => refusal = Some(reason),
-                _ => {}
+            let answer = survey.ask(next.iter().map(request).collect()).remove(&(node, shard));
+            if last != next {
+                (deadline, refusal, last) = (Instant::now() + PATIENCE, None, next);
+                continue;
+            } else if let Some(Response::Invalid(reason)) = answer {
+                refusal = Some(reason);
             }
         }
         std::thread::sleep(POLL);
