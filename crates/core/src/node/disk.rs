@@ -97,7 +97,8 @@ pub struct Opened {
     pub store: Box<dyn Store>,
     /// The last durable checkpoint.
     pub checkpoint: Option<Bytes>,
-    /// An entry given to [`Store::set_logged`], after which it has no rows. An earlier release recorded none.
+    /// An entry given to [`Store::set_logged`], after which it has no rows, or zero if it is empty. An earlier release
+    /// recorded none.
     pub logged: Option<LogEnd>,
 }
 

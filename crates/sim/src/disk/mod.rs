@@ -284,7 +284,8 @@ impl Disk for MemoryDisk {
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError> {
         let Medium { folder, rng, .. } = &mut *self.medium();
         let checkpoint = folder.stores.entry(id).or_default().reopen(rng)?;
-        let logged = folder.stores[&id].logged;
+        let files = &folder.stores[&id];
+        let logged = files.logged.or(files.durable.0.iter().all(|rows| rows.is_empty()).then(Default::default));
         Ok(Opened { store: Box::new(MemoryStore { disk: self.clone(), id }), checkpoint, logged })
     }
 

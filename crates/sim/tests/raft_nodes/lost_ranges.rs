@@ -465,3 +465,25 @@ fn no_call_waits_for_a_replica_that_has_left_the_group_while_its_move_cannot_end
     assert_eq!(scrub(&mut cluster, &[1]), [rows(10..20)]);
     assert!(cluster.replica(2, SHARD).is_some());
 }
+
+#[test]
+fn a_repair_keeps_a_store_that_was_never_flushed_and_whose_log_has_the_last_copy() {
+    let mut cluster = selling(23, 2);
+    let leader = cluster.leader(SHARD).unwrap();
+    let [other, empty] = [leader % 3 + 1, (leader + 1) % 3 + 1];
+    cluster.cuts = vec![(leader, other), (leader, empty)];
+    assert!(!cluster.put(leader, "uncommitted"));
+    power_off(&mut cluster, leader);
+    cluster.host(leader).disk.medium().folder.stores.clear();
+    cluster.cuts.clear();
+    sell(&mut cluster, "later");
+    damage(&mut cluster, other, 0..1, 0);
+    cluster.wipe(empty);
+    cluster.start(leader);
+    cluster.pass(2_000);
+    assert_eq!(cluster.command(empty, Command::AcceptRisk(Risk::default())), Some(Response::Done));
+    cluster.wait_for(10_000, |cluster| has_rejoined(cluster, leader) && cluster.leader(META).is_some());
+    assert!(
+        matches!(get(&mut cluster, Timestamp::NONE, 0), Some(Response::Values { values, .. }) if values[0].is_some())
+    );
+}

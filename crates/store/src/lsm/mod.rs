@@ -120,7 +120,7 @@ impl Stores {
         let tree = self.shared.empty_tree(id);
         let exists = tree.exists()?;
         let checkpoint = if exists { tree.load()? } else { None };
-        let logged = tree.version().logged;
+        let logged = tree.version().logged.or(tree.version().tables().next().is_none().then(Default::default));
         let scheduler = self.shared.add(id, tree);
         if exists {
             scheduler.compact()

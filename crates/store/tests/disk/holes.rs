@@ -489,6 +489,13 @@ fn what_one_peer_has_covered_is_forgotten_once_it_is_damaged_too() {
     assert!(!replica.failing(600, 20).is_empty());
 }
 
+#[test]
+fn a_store_that_was_never_flushed_says_that_it_has_no_rows_of_any_entry() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    assert_eq!(node.disk.open(STORE).unwrap().logged, Some(Default::default()));
+}
+
 fn verdict(n: u64, at: u64) -> Put {
     Put { space: Space::Verdicts, key: key(n), value: value(true, at, &[]) }
 }
