@@ -15,8 +15,7 @@ The lender need not be current, or even have a store. It checks that its log has
 By then the leader has taken every verdict and every unchanged row from the old store, and rows that it cannot prove keep that store anyway. Waiting could only show that the hole has no *other* verdicts. So a shard without a majority goes on.
 
 **The seeds.** Damage used to strike only while all good replicas were up and within each other's logs. It now strikes whenever two disks are good.
-A run is excused from recovery and service only if all the damage left is in shards where a replica was beyond every log, which the simulator checks against the logs themselves.
-Such a run, about one in 1,000 with overlapping faults, is not audited at its end.
+A lost range is accepted only if it was damaged on the others while a replica was beyond every log, which the simulator checks against the logs themselves.
 
 The wider fault found a bug. With one disk empty and one rebooted and damaged, a repair that lost no commit discarded the sound store, because its log had an uncommitted entry that the new leader lacked.
 A store records how far its rows go, so it is now discarded only if they may include an entry that was given up.
@@ -25,5 +24,6 @@ It also showed that the check of service took every `damaged` for groundless whi
 
 **Cost to the checkout.** None: each round looks at one empty map.
 
-**A lead from reading, not reproduced.** `reaches` ignores terms at or below the commit index. After `accept-risk`, a returning replica with given-up commits past the leader's base may therefore
-count as able to catch up for ever, if every lender refuses. A leader with holes would then withhold its snapshot, and the range would never fail by name.
+**Commits that were given up.** A replica took any entry at or below its commit index for its own, whatever the term. After `accept-risk`, one that came back with given-up commits therefore
+counted as able to catch up for ever, and a leader with holes withheld its snapshot. A script showed it, but only once the leader's log was longer than the replica's: otherwise the first append exposes the difference.
+It gave no wrong answer, since appends and fetched rows are checked by term. The term is now compared here too.

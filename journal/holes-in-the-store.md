@@ -46,9 +46,19 @@ A store without holes pays one test of an empty list for each run that a read vi
 
 Three stores harmed at random during writes, compactions, mends and restarts pass 400 seeds against the model.
 
-**Open.** A read inside a hole tries the bad sector again, on the node's loop. A disk that takes seconds to fail it holds the loop that long, until the mend.
+## Bad sectors
 
-## An unexplained failure
+A read inside a hole tried the bad sector again on the node's loop, five times a second for a call that waited. Failing every read in such a hole would hide rows that the table's filter clears, and the
+library has no way to ask the filter alone. So the loop remembers each read that the disk has failed, for a minute. The first read of each key in a bad block still waits for the disk.
 
-Seed 11 of the three replicas' random test failed once on 957eefb, and not in over 1,300 later runs: a reading out had a verdict whose value was not its key's last put.
-The test writes a verdict's key again and again, so a guess is that an expired put was dropped before the expired one under it. That would be harmless. It was not confirmed, so the check stays as it is.
+## An earlier put of a verdict
+
+The three replicas' random test failed once in over 1,300 runs: a reading out had a verdict whose value was not its key's last put. One way to that was found by reading, and a test now shows it.
+In a hole without remains, a compaction may drop an expired verdict. A mend that had fetched the key's earlier put before the later one was written then brought that back.
+The failure itself never recurred, so this is its likely cause and not a proven one.
+
+Both puts had expired, and a shard writes a verdict's key twice only to stand in for a collected one, so the earlier put is the true verdict. No verdict is dropped during a mend any more.
+
+## A scrub that failed for damage that had gone
+
+A store tries its holes again only every 30 s at last, and a peer is asked again ever less often. `scrub` waits for 5 s. A pass now ends by trying the holes, and the command has the peers asked again.

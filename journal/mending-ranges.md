@@ -48,37 +48,57 @@ One more case was excused at first, and is now closed by [borrowing a peer's log
 
 A few seeds in a thousand still leave a range's only sound copy beyond every log. At first those runs were excused from recovery and service altogether, which could hide any hang in them.
 Now they audit the other rows, and are judged. Then an operator gives the lost ranges up, and the replicas must be whole and agree. Giving up comes last, since it erases rows and ends the history.
+The first audit scans between the lost ranges. A second one afterwards scans everything, and must find the sound rows as the first left them. Every consumer must then catch up or be told `too_old`.
 
 Real processes found two more. A scan returned rows twice, because the store could not yet say where its hole began, and the page resumed before rows that it had already shown.
 And giving up a shard with hundreds of lost ranges took 14 to 21 s. Reports carried a hash of the peer's holes, so each erased range made every replica ask for all the others again. They now carry a number that changes only when a hole has been mended.
 
-A peer that is damaged in scattered values leaves many small holes in a wide one, and a busy node mended about 50 of those a second. The next peer is now asked for all of them as one range.
-In the simulator 100 rows, of which each peer lacks every other one, took 358 ms and now take 112.
+## New transactions in a lost range of verdicts
 
-## Open: new transactions in a lost range of verdicts
+Opening a transaction asks whether it has a verdict already, since the request may be a repeat. In a lost range the store could not say, so a client whose id lay there was refused until the range was given up.
+But every such request already bounds its verdict from below, for the sake of collected verdicts: by its start timestamp, or by its lease-clock value. What was missing was a bound on the lost ones.
 
-Opening a transaction asks whether it has a verdict already, since the request may be a repeat. In a lost range the store cannot say, so a client whose id is there is refused until the range is given up.
-A transaction that began after the damage can have no lost verdict. But the store does not know the newest timestamp that a hole has lost, and more damage inside a hole changes nothing that the shard sees.
-A guess could commit a repeated request twice. The sound fix is for each hole to carry that bound, through snapshots and mends, and for the shard to treat it as it does collected verdicts.
+| Option | Why not |
+|---|---|
+| The shard notes its timestamp when it learns of a hole | More damage inside a hole changes nothing that the shard sees. |
+| Each hole carries a bound through manifests, snapshots and mends | Three formats, for something that is known already. |
+| Skip the tables whose last timestamp, which the manifest has, is below the request's | Chosen. A hole that came with a snapshot has no tables, but all that it lost is older than the leader's election. |
 
-## Open: thousands of small holes
+For about a second a new leader cannot turn a lease-clock value into a timestamp that is high enough. It holds such a request for 200 ms and calls it stale, and the coordinator opens a new identity.
 
-A quarter of each of a shard's files was zeroed on all three replicas, under the sale night at 400 a second, with an unoptimised build on a busy machine. Of seven runs, four settled in 20 to 63 s.
-The other three had not after 70 s or more. The two that were looked at had 2,000 and 24,000 holes, many of one row, and mended at most about 40 a second. Once settled, `abandon-range` took 2.4 and 3.0 s.
+Another shard's question has no such bound. Its own read timestamp would do only if the transaction writes there. So if a client in the range dies between locking a row elsewhere and opening its record, that lock stays until the range is given up.
 
-Fetching more than 32 holes as one range did not help: three of four runs still had 40,000 holes after 50 s. It was dropped. Why the holes split so finely is not known.
+## Thousands of small holes
+
+With a quarter of every file zeroed on all three replicas, a shard had up to 40,000 holes, many of one row, and mended about 40 a second. Each damaged value of a peer's is a hole in what it sends.
+The store joined those to 64, the replica then fetched each gap between them by itself, and every fetch costs a flush and a manifest.
+
+The trials used one shard of 176 MB a replica, an unoptimised build and a busy machine, once each. "Quarter" is the damage above, with the sale night started beside it. "Tenth" zeroes every tenth sector, at random.
+
+| Design | Quarter | Tenth |
+|---|---|---|
+| One range for each fetch | Three of seven earlier runs, on other data, had not settled after 70 s | 11,800 holes after 100 s |
+| Many ranges for each fetch. Holes are narrowed exactly, until there are 256 | 39,000 holes after 100 s | 2,500 holes after 100 s |
+| Many ranges for each fetch. A hole stays whole, and remembers what has been covered | `scrub` ended after 39 s, with 126 lost ranges | 11 s, with 3 to 121 |
+
+I expected the second to work, since the next peer closes most of the small holes at once, and in the simulator it did. But one fetch made 15,000, and the real store seeks in every run for each: 73% of the profile.
+The third keeps the exact picture in memory, where it is cheap, and divides a hole only while there are fewer than 128 or a stretch has over a megabyte. A restart, or more damage there, forgets the picture, and the peers are asked again.
+`abandon-range` then took 5 and 8 s, in one call. The price is that a wide lost range does not name its lost rows, and that its sound rows pass through the log when it is given up.
 
 ## Cost to the checkout
 
 No message, log entry or allocation. Each round of a replica tests a few flags, each applied entry asks whether it erased a range, and each tick asks the store for its list of holes, which is empty.
 
-## Open: three seeds
+## Waits that never ended
 
-They fail once the finale gives lost ranges up, where it used to excuse the run, or failed before that too. None gives a wrong answer, and none has been traced to its cause.
-Their tests replay the seeds, so another change can make one pass without a fix. They should become scripts.
+Four seeds, none with a wrong answer. Each is a script now.
 
-| Seed | What happens |
-|---|---|
-| `stormy` 1151 | Two old stores leave the shard without a leader, so its range cannot even be given up. |
-| 1304 | Two replicas have lost some verdicts. The third is damaged elsewhere and behind the leader's log, and never gets its snapshot. |
-| 841 | A read waits 2.06 s. The leader finds the hole while one peer is cut off, and mends it from the other only after 2.8 s. |
+| What happened | Cause | Change |
+|---|---|---|
+| A read waited 2 s. I blamed the peer that was cut off | The asker had rebooted. Its fetches were numbered by its clock, so the other peer took them for late copies. | They name the asker's start. A fetch also turns to a better peer after 0.4 s of silence. |
+| An old replica never got its snapshot | It waited for the log of a member that had left while it was down. | The leader names the lenders. |
+| A range was never called lost | A replica had left the group, but its move could not end. It got no more entries, and did not count as old. | It does now. |
+| A shard had no leader | It kept both followers' old stores, and so had no majority to give the range up with. | Below |
+
+For the last, setting the old store aside and taking the snapshot would always serve. But nothing can open such a store, and a peer's log could no longer make it current, so rows that might have come back would not.
+The leader instead reads what each old store has, and lets one go if a newer one reads whole wherever that has rows. Otherwise it waits, as a shard with two doubtful disks does, and `abandon-range` works without a majority.
