@@ -6,6 +6,7 @@ pub mod machine;
 pub mod meta;
 mod migrate;
 pub mod node;
+pub mod prefetch;
 pub mod range_set;
 pub mod retention;
 mod roll_call;

@@ -5,7 +5,7 @@
 //! It keeps no keys. A value says where its key lies, and the caller compares that. The standard table reads two lines, one
 //! after the other, and does not say where they are.
 
-use super::prefetch::prefetch;
+use crate::prefetch::prefetch;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 

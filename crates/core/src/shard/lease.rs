@@ -14,13 +14,13 @@
 //! they lapse together, in the turn of the renewals.
 
 use super::outbox::Outbox;
-use super::prefetch::BATCH;
 use super::status::Questions;
 use super::table::effect::Effect;
 use super::table::state::State;
 use super::table::sweep::Sweep;
 use super::table::{Lease, LockTable, Slot};
 use crate::machine::{Context, ReplyTo};
+use crate::prefetch::BATCH;
 use crate::timing::{FAILOVER, FREED_WITHIN, GRACE, MS, OUTAGE, OUTAGE_GRACE};
 use leasehold_proto::limits::{heartbeat_interval_ms, longest_round_trip_ms};
 use leasehold_proto::*;

@@ -25,7 +25,6 @@ pub(crate) mod mvcc;
 mod oldest;
 mod oracle;
 mod outbox;
-mod prefetch;
 mod status;
 pub(crate) mod table;
 #[cfg(test)]

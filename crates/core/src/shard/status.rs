@@ -26,7 +26,6 @@
 //! question then covers all such commits. That shard is asked again only while values are left.
 
 use super::errands::{ERRANDS_EACH, Errands};
-use super::prefetch::BATCH;
 use super::table::carried::Carried;
 use super::table::effect::Prepared;
 use super::table::state::State;
@@ -35,6 +34,7 @@ use super::table::{LOCK_BYTES, LockTable, TxnState};
 use super::waits::graph::Graph;
 use super::waits::parked::Parked;
 use crate::machine::{Caller, Context, GroupMessage, Output, Route};
+use crate::prefetch::BATCH;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};

@@ -78,7 +78,7 @@ impl Leader {
 
     /// For a call that would open a record with this `reading`, and whose verdict may be lost. A new leader cannot rule that
     /// out for about a second. The coordinator then tries with a later reading.
-    pub(super) fn open_later(&mut self, cx: &Context, call: Box<Call>, reading: LeaseTime) {
+    pub(super) fn open_later(&mut self, cx: &Context, call: &mut Call, reading: LeaseTime) {
         if cx.now.abs_diff(reading) >= REOPEN_MS {
             return self.out.reply_now(call.from, Response::Stale);
         }

@@ -1,4 +1,4 @@
-//! Gathers the calls of transactions, so that what they need can be [prefetched](crate::shard::prefetch) together.
+//! Gathers the calls of transactions, so that what they need can be [prefetched](crate::prefetch) together.
 //!
 //! Invariant: inputs are served in the order of their arrival, and in the round in which they arrived.
 //!
@@ -6,18 +6,18 @@
 
 use super::Leader;
 use crate::machine::{Context, ReplyTo};
+use crate::prefetch::{BATCH, prefetch};
 use crate::rows::verdict_key;
 use crate::shard::Result;
 use crate::shard::actions::validate;
-use crate::shard::prefetch::{BATCH, prefetch};
-use crate::shard::waits::Call;
+use crate::shard::waits::{Call, Until};
 use leasehold_proto::*;
 
 impl Leader {
     pub fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, layout: Layout) -> Result {
         let txn = txn_of(&request);
         prefetch_lists(&request);
-        self.intake.push((Box::new(Call::new(from, request, layout, cx.micros)), cx.shed));
+        self.intake.push((Call::new(from, request, layout, cx.micros), cx.shed));
         if txn.is_some() && self.intake.len() < BATCH { Ok(()) } else { self.serve_intake(cx) }
     }
 
@@ -27,11 +27,12 @@ impl Leader {
         }
         let mut calls = std::mem::take(&mut self.intake);
         self.prefetch(calls.iter().map(|(call, _)| &call.request));
-        for (call, shed) in calls.drain(..) {
+        for &mut (ref mut call, shed) in &mut calls {
             let cx = &Context { shed, ..*cx };
             self.receive(cx, call)?;
             self.settle(cx)?;
         }
+        calls.clear();
         self.intake = calls;
         Ok(())
     }
@@ -59,6 +60,19 @@ impl Leader {
                 self.overlay.prefetch(&verdict_key(txn.id));
             }
         }
+    }
+
+    /// For the next batch of the calls that have been woken. Most are first locks, whose timestamp has come.
+    pub(super) fn prefetch_woken(&self) {
+        let calls = self.parked.woken().take(BATCH);
+        for call in calls.clone() {
+            if let Some(Until::StartTimestamp { granted, .. }) = &call.waited {
+                prefetch(&granted.rows[..]);
+            }
+        }
+        let requests = calls.map(|call| &call.request);
+        requests.clone().for_each(prefetch_lists);
+        self.state.table.prefetch(requests.filter_map(txn_of));
     }
 }
 

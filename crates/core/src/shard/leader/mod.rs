@@ -35,6 +35,7 @@ use super::waits::{Call, Until};
 use super::withdrawn::Withdrawn;
 use super::{Result, mvcc};
 use crate::machine::*;
+use crate::prefetch::BATCH;
 use crate::retention::Retention;
 use leasehold_proto::*;
 
@@ -57,7 +58,7 @@ pub struct Leader {
     oracle: Oracle,
     queues: WaitQueues,
     /// Each with what was to be refused when it arrived.
-    intake: Vec<(Box<Call>, shed::Shed)>,
+    intake: Vec<(Call, shed::Shed)>,
     parked: Parked,
     withdrawn: Withdrawn,
     listeners: Listeners,
@@ -164,7 +165,7 @@ impl Leader {
             || table.is_indexed() && self.graph().would_be_next(self.id, lock)
     }
 
-    fn receive(&mut self, cx: &Context, call: Box<Call>) -> Result {
+    fn receive(&mut self, cx: &Context, call: &mut Call) -> Result {
         let Call { from, layout, .. } = *call;
         self.questions.errands.called(from.caller);
         match call.request {
@@ -172,7 +173,7 @@ impl Leader {
                 let behind = (layout as usize > cx.map.shards.len()).then(|| actions::layout::behind(cx));
                 self.out.reply_now(from, behind.unwrap_or(Response::Invalid(problem)));
             }
-            Request::Heartbeat(beat) => self.heartbeat(cx, from, beat, cx.now)?,
+            Request::Heartbeat(ref mut beat) => self.heartbeat(cx, from, std::mem::take(beat), cx.now)?,
             Request::Activity => self.out.reply(from, Response::Activity(Box::new(self.activity(cx.now)))),
             // An operator may need to know whose locks it has.
             _ if self.is_under_repair(cx) && !matches!(call.request, Request::Locks { .. }) => {
@@ -184,7 +185,7 @@ impl Leader {
     }
 
     /// Returns how much it has read.
-    fn serve(&mut self, cx: &Context, mut call: Box<Call>) -> Result<usize> {
+    fn serve(&mut self, cx: &Context, call: &mut Call) -> Result<usize> {
         match call.request {
             Request::Commit(_) => {
                 self.oracle.expect_commits(cx.micros);
@@ -197,15 +198,17 @@ impl Leader {
             _ => {}
         }
         validate::subject(&call.request).into_iter().for_each(|txn| self.expire(cx, txn));
-        let (waited, snapshot) = (call.waited.take(), self.snapshot(cx));
-        let mut effects = Effects::default();
-        let (Ok(outcome) | Err(outcome)) = actions::run(&snapshot, &call, waited, &mut effects);
-        let (needs, work) = (snapshot.rows.needed_entry().max(call.needs), snapshot.rows.work());
-        self.apply_unless_failed(cx, &outcome, &mut effects, call.from);
-        if let Outcome::Wait(Until::FirstInLine { .. }) = outcome {
-            effects.in_the_way.iter().for_each(|&txn| self.ask_to_yield(txn));
-        }
-        drop(effects);
+        let (outcome, needs, work) = {
+            let (waited, snapshot) = (call.waited.take(), self.snapshot(cx));
+            let mut effects = Effects::default();
+            let (Ok(outcome) | Err(outcome)) = actions::run(&snapshot, call, waited, &mut effects);
+            let (needs, work) = (snapshot.rows.needed_entry().max(call.needs), snapshot.rows.work());
+            self.apply_unless_failed(cx, &outcome, &mut effects, call.from);
+            if let Outcome::Wait(Until::FirstInLine { .. }) = outcome {
+                effects.in_the_way.iter().for_each(|&txn| self.ask_to_yield(txn));
+            }
+            (outcome, needs, work)
+        };
         // It leaves no verdict, and may have overtaken the request that opens the record.
         if let (&Request::Rollback { txn, .. }, Outcome::Answer(Response::TooOld)) = (&call.request, &outcome) {
             self.withdrawn.all(txn);
@@ -271,10 +274,10 @@ impl Leader {
     }
 
     /// Sets off whatever the request waits for, and parks it until that has happened.
-    fn wait(&mut self, cx: &Context, mut call: Box<Call>, mut until: Until) {
+    fn wait(&mut self, cx: &Context, call: &mut Call, mut until: Until) {
         let event = match &mut until {
             &mut Until::FirstInLine { start_ts } => {
-                let Request::Lock(lock) = call.request else { unreachable!("only locks stand in line") };
+                let Request::Lock(lock) = call.take().request else { unreachable!("only locks stand in line") };
                 return self.stand_in_line(cx, call.from, Lock { start_ts, ..lock });
             }
             Until::Timestamp => Some(Event::Ticket(self.oracle.ask())),
@@ -316,7 +319,7 @@ impl Leader {
             Until::FirstSlice | Until::NextSlice(_) => None,
         };
         call.waited = Some(until);
-        self.parked.park(event, call);
+        self.parked.park(event, Box::new(call.take()));
     }
 
     /// Returns the event to wait for first.
@@ -367,10 +370,13 @@ impl Leader {
         loop {
             self.hand_off(cx)?;
             if self.served_woken < self.step_size()
-                && let Some(call) = self.parked.next_woken(false)
+                && let Some(mut call) = self.parked.next_woken(false)
             {
+                if self.served_woken.is_multiple_of(BATCH) {
+                    self.prefetch_woken();
+                }
                 self.served_woken += 1;
-                self.serve_woken(cx, call)?;
+                self.serve_woken(cx, &mut call)?;
             } else if let Some(txn) = self.queues.next_changed(cx.now) {
                 let remedy = self.deadlocks.probe(Graph { state: &self.state, queues: &self.queues }, txn);
                 self.break_cycle(remedy);
@@ -381,12 +387,12 @@ impl Leader {
     }
 
     /// Rows are read again only once, when the last of their writers is out of the way.
-    fn serve_woken(&mut self, cx: &Context, mut call: Box<Call>) -> Result<usize> {
+    fn serve_woken(&mut self, cx: &Context, call: &mut Call) -> Result<usize> {
         if let Some(Until::Resolved { at, writers }) = &mut call.waited {
             let in_the_way = |txn: &Txn| self.state.table.get(txn.id).is_some_and(|holder| holder.may_commit_by(*at));
             while writers.pop_if(|txn| !in_the_way(txn)).is_some() {}
             if let Some(next) = writers.last() {
-                self.parked.park(Some(Event::News(next.id)), call);
+                self.parked.park(Some(Event::News(next.id)), Box::new(call.take()));
                 return Ok(1);
             }
         }
@@ -659,12 +665,12 @@ impl Leader {
         let mut work = 0;
         while work < 2 * actions::slice_rows(&self.state)
             && !self.out.is_full()
-            && let Some(call) = self.parked.next_woken(true)
+            && let Some(mut call) = self.parked.next_woken(true)
         {
-            work += 1 + self.serve_woken(cx, call)?;
+            work += 1 + self.serve_woken(cx, &mut call)?;
         }
-        if let Some(call) = (!self.out.is_full()).then(|| self.parked.next_unfinished()).flatten() {
-            self.serve(cx, call)?;
+        if let Some(mut call) = (!self.out.is_full()).then(|| self.parked.next_unfinished()).flatten() {
+            self.serve(cx, &mut call)?;
         }
         Ok(())
     }

@@ -5,10 +5,10 @@
 
 use super::Leader;
 use crate::machine::{Caller, Context};
+use crate::prefetch::BATCH;
 use crate::shard::Result;
 use crate::shard::actions::resolve;
 use crate::shard::actions::verdict::{self, TxnStatus};
-use crate::shard::prefetch::BATCH;
 use crate::shard::status::{Need, Question, Status};
 use crate::shard::table::effect::{Change, Effect};
 use crate::shard::waits::parked::Event;

@@ -1,7 +1,7 @@
 //! What a shard's log says: changes that the leader has already decided on.
 //!
 //! An entry is the format version, the lease clock as a `u64`, the [effects](codec), the transactions that those are to, and
-//! the length of that list as a `u32`, both little-endian. So a replica can [prefetch](crate::shard::prefetch) the transactions.
+//! the length of that list as a `u32`, both little-endian. So a replica can [prefetch](crate::prefetch) the transactions.
 //! An entry of version 2 ends with its effects.
 //!
 //! The state after any prefix of the effects is a valid one. Effects borrow their keys and values from

@@ -5,7 +5,7 @@
 //! They lie in pages that copies of the table share, so a change to a large transaction copies one page at most.
 
 use super::blob::Blob;
-use crate::shard::prefetch::prefetch;
+use crate::prefetch::prefetch;
 use leasehold_proto::Timestamp;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;

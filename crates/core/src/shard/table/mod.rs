@@ -32,7 +32,7 @@ pub use ordered::Keys;
 pub use txn::{Lease, Slot, TXN_BYTES, TxnState};
 pub use txns::{Cursor, START, Txns};
 
-use super::prefetch::{BATCH, prefetch};
+use crate::prefetch::{BATCH, prefetch};
 use budget::Shares;
 use index::Index;
 use leasehold_proto::*;
@@ -106,7 +106,7 @@ impl LockTable {
         &self.totals
     }
 
-    /// For a [batch](super::prefetch) whose leases are about to be looked at. `found` hears their slots.
+    /// For a [batch](crate::prefetch) whose leases are about to be looked at. `found` hears their slots.
     pub fn prefetch_slots(&self, txns: impl Iterator<Item = TxnId> + Clone, mut found: impl FnMut(u32)) {
         txns.clone().for_each(|txn| self.directory.prefetch(txn));
         for at in txns.filter_map(|txn| self.directory.guess(txn)) {

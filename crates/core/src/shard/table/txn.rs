@@ -5,7 +5,7 @@ use super::effect::{Prepared, Record};
 use super::holds::Detached;
 use super::locks::{Locks, RowLock};
 use crate::machine::Caller;
-use crate::shard::prefetch::prefetch;
+use crate::prefetch::prefetch;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;

@@ -7,8 +7,8 @@
 
 use super::locks::LOCK_BYTES;
 use super::txn::Slot;
+use crate::prefetch::prefetch;
 use crate::shard::flat_table::{FlatTable, Hash};
-use crate::shard::prefetch::prefetch;
 use leasehold_proto::TxnId;
 use std::ops::Range;
 use triomphe::Arc;

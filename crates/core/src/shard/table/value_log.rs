@@ -4,8 +4,8 @@
 //!
 //! They lie end to end in chunks, which copies of the log share. So a value costs no allocation.
 
+use crate::prefetch::{BATCH, prefetch};
 use crate::shard::flat_table::{FlatTable, Hash};
-use crate::shard::prefetch::{BATCH, prefetch};
 use leasehold_proto::TxnId;
 use triomphe::Arc;
 

@@ -109,6 +109,11 @@ impl Call {
         Call { from, request, layout, arrived, fresh: None, waited: None, slices: 0, needs: 0 }
     }
 
+    /// Leaves an empty one behind.
+    pub fn take(&mut self) -> Call {
+        std::mem::replace(self, Call::new(self.from, Request::Probe, self.layout, self.arrived))
+    }
+
     pub fn patient_until(&self) -> u64 {
         self.arrived + if let Request::Resume(_) = self.request { RESUME_PATIENCE } else { PATIENCE }
     }

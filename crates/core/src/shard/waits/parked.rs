@@ -6,6 +6,7 @@
 
 use super::{Call, Until};
 use crate::machine::Caller;
+use crate::prefetch::{BATCH, prefetch};
 use crate::timing::TICK;
 use leasehold_proto::{Lock, Request, Timestamp, Txn, TxnId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -108,6 +109,7 @@ impl Parked {
     /// `fresh` is the timestamp that they have waited for, if they have.
     pub fn wake_all(&mut self, events: RangeInclusive<Event>, fresh: Option<Timestamp>) {
         for (_, calls) in self.asleep.extract_if(events, |_, _| true) {
+            calls.iter().take(BATCH).for_each(|(call, _)| prefetch(&**call));
             for (mut call, bytes) in calls {
                 call.fresh = fresh.or(call.fresh);
                 match (&call.request, &call.waited) {
@@ -156,6 +158,11 @@ impl Parked {
 
     pub fn has_woken(&self) -> bool {
         self.woken.iter().chain([&self.newcomers, &self.unfinished]).any(|calls| !calls.is_empty())
+    }
+
+    /// Those that are not reads, but for the newcomers.
+    pub fn woken(&self) -> impl Iterator<Item = &Call> + Clone {
+        self.woken[0].iter().map(|(call, _)| &**call)
     }
 
     pub fn next_woken(&mut self, reads: bool) -> Option<Box<Call>> {
