@@ -57,8 +57,8 @@ const INHERITED_HOLDS_PER_MS: u64 = 100;
 const AT_ONCE: usize = 4_096;
 /// The guests that are asked about in one step. Each may cost its primary a lookup and a rollback.
 const GUESTS_AT_ONCE: usize = 256;
-/// With more carried values than this, a primary does not wait long to drop them.
-const CARRIED_BYTES: usize = 16 << 20;
+/// With more carried values than this, a primary does not wait long to drop them. Every checkpoint writes them.
+const CARRIED_BYTES: usize = 2 << 20;
 
 /// The rivals that are told to ask in one round: about each guest, or in all if that is more. Most may be dead, cut off
 /// too, or limited to other prefixes.
