@@ -6,8 +6,10 @@
 //! sleeper, so one of them sees the other. A reactor that is awake is thus told without a system call.
 
 use crate::callers::Connection;
+use crate::mailed_calls::MailedCall;
 use crate::metrics::Probe;
 use leasehold_core::node::Mail;
+use leasehold_proto::frames::Size;
 use leasehold_proto::{NodeId, Notice};
 use mio::{Events, Poll, Token, Waker};
 use std::io;
@@ -21,7 +23,9 @@ const MAX_BYTES: usize = 64 << 20;
 const CROWDED_BYTES: usize = 16 << 20;
 
 pub enum Letter {
+    /// Anything but a call.
     Mail(Mail),
+    Call(MailedCall),
     /// For one of the receiver's connections.
     Notice(u64, Notice),
     Broadcast(Notice),
@@ -33,17 +37,26 @@ pub enum Letter {
     Probe(Probe),
 }
 
+impl From<Mail> for Letter {
+    fn from(mail: Mail) -> Letter {
+        match mail {
+            Mail::Call(connection, call) => Letter::Call(MailedCall::new(connection, call)),
+            mail => Letter::Mail(mail),
+        }
+    }
+}
+
 impl Letter {
     /// The size of a letter that may be dropped.
     fn droppable_bytes(&self) -> Option<usize> {
         let size = match self {
-            Letter::Mail(Mail::Call(_, call)) => postcard::experimental::serialized_size(call),
-            Letter::Mail(Mail::Peer(message)) => postcard::experimental::serialized_size(message),
-            Letter::Mail(Mail::Sibling(sibling)) => Ok(sibling.droppable_bytes()?),
-            Letter::Probe(_) => Ok(0),
+            Letter::Call(call) => call.bytes(),
+            Letter::Mail(Mail::Peer(message)) => Size::of(message).bytes,
+            Letter::Mail(Mail::Sibling(sibling)) => sibling.droppable_bytes()?,
+            Letter::Probe(_) => 0,
             _ => return None,
         };
-        Some(size_of::<Letter>() + size.expect("counting cannot fail"))
+        Some(size_of::<Letter>() + size)
     }
 }
 
@@ -77,21 +90,22 @@ impl Mailbox {
         })
     }
 
-    /// Adds the letters in order, and wakes the reactor if there were any.
-    pub fn post(&self, letters: impl IntoIterator<Item = Letter>) {
-        let mut letters = letters.into_iter().peekable();
-        if letters.peek().is_none() {
+    /// Moves the letters here in order, and wakes the reactor if there were any.
+    pub fn post(&self, letters: &mut Vec<Letter>) {
+        if letters.is_empty() {
             return;
         }
+        let bytes: usize = letters.iter().filter_map(Letter::droppable_bytes).sum();
         let mut queue = self.queue();
-        for letter in letters {
-            match letter.droppable_bytes() {
-                Some(_) if queue.bytes > MAX_BYTES => {}
-                bytes => {
-                    queue.bytes += bytes.unwrap_or(0);
-                    queue.letters.push(letter);
-                }
-            }
+        if queue.bytes > MAX_BYTES {
+            letters.retain(|letter| letter.droppable_bytes().is_none());
+        } else {
+            queue.bytes += bytes;
+        }
+        if queue.letters.is_empty() {
+            std::mem::swap(&mut queue.letters, letters);
+        } else {
+            queue.letters.append(letters);
         }
         drop(queue);
         self.wake();
@@ -128,5 +142,32 @@ impl Mailbox {
 
     fn queue(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock().expect("nothing panics under this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use leasehold_proto::{Call, Request};
+
+    #[test]
+    fn a_full_mailbox_drops_calls_and_keeps_the_rest_in_order() {
+        let poll = Poll::new().unwrap();
+        let mailbox = Mailbox::new(&poll, Token(0)).unwrap();
+        let request = Request::Echo(vec![0; MAX_BYTES / 2].into());
+        for id in 1..=3 {
+            let mut letters =
+                vec![Mail::Call(id, Call::new(id, 0, request.clone())).into(), Letter::ClientClosed(10 * id)];
+            mailbox.post(&mut letters);
+            assert!(letters.is_empty());
+        }
+        let mut letters = Vec::new();
+        mailbox.take(&mut letters);
+        let number = |letter| match letter {
+            Letter::Call(MailedCall { connection, .. }) | Letter::ClientClosed(connection) => connection,
+            _ => 0,
+        };
+        assert_eq!(Vec::from_iter(letters.into_iter().map(number)), [1, 10, 2, 20, 30]);
+        assert!(!mailbox.is_crowded());
     }
 }

@@ -81,7 +81,7 @@ impl Endpoints {
         let mut reports = Vec::new();
         for mailbox in &self.shared.mailboxes {
             let (probe, report) = oneshot::channel();
-            mailbox.post([Letter::Probe(probe)]);
+            mailbox.post(&mut vec![Letter::Probe(probe)]);
             reports.push(tokio::time::timeout(Duration::from_secs(2), report).await.ok()?.ok()?);
         }
         reports.into_iter().reduce(Report::merge)

@@ -14,7 +14,7 @@ use crate::peers::{self, Peers};
 use crate::polling::Polling;
 use crate::shared::{MAILBOX, Shared};
 use anyhow::Result;
-use leasehold_core::node::{Mail, Node, Outputs};
+use leasehold_core::node::{Node, Outputs};
 use leasehold_store::ReadAhead;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
@@ -25,8 +25,9 @@ use std::time::Duration;
 const LISTENER: Token = Token(0);
 const SWEEP_MICROS: u64 = 200_000;
 const SLOW_ROUND_MICROS: u64 = 150_000;
-/// How long calls from other reactors may be served in one round.
-const MAILED_CALLS_MICROS: u64 = 2_000;
+/// How long calls from other reactors may be served in one round: in the order in which they came, and then by turns.
+const IN_ORDER_MICROS: u64 = 500;
+const BACKLOG_MICROS: u64 = 2_000;
 const TRANSFER_MICROS: u64 = 2_000_000;
 /// After the leaders have been transferred, clients still have to hear of the new ones.
 const LINGER_MICROS: u64 = 100_000;
@@ -116,7 +117,7 @@ impl Reactor {
             accepting = accepting && self.listener.as_ref().is_some_and(|listener| self.callers.accept(listener));
             self.callers.serve(&mut self.intake);
             self.read_letters(mailbox);
-            self.serve_mailed_calls(mailbox);
+            self.serve_backlog(mailbox);
             let node = &mut self.intake.node;
             node.synced(clock.now(), shared.synced());
             due = node.poll(clock.now(), &mut self.outputs);
@@ -145,17 +146,20 @@ impl Reactor {
         }
     }
 
+    /// Calls are served as they come, until there is a backlog. Then their connections take turns.
     fn read_letters(&mut self, mailbox: &Mailbox) {
         let clock = self.shared.clock;
         mailbox.take(&mut self.inbox);
-        let (mut inbox, now) = (std::mem::take(&mut self.inbox), clock.now());
+        let (mut inbox, mut now) = (std::mem::take(&mut self.inbox), clock.now());
         let arrived = now.saturating_sub(self.shared.front_wait.load(Relaxed));
+        let deadline = now + IN_ORDER_MICROS;
         for letter in inbox.drain(..) {
             match letter {
-                Letter::Mail(Mail::Call(connection, call)) => match (MailedCall { connection, call, arrived }) {
-                    mailed if mailed.is_urgent() => self.intake.call(now, connection, mailed.call),
-                    mailed => self.mailed.push(mailed),
-                },
+                Letter::Call(mailed) if mailed.is_urgent() => self.intake.call(now, mailed.connection, mailed.call),
+                Letter::Call(mailed) if self.mailed.is_empty() && now <= deadline => {
+                    now = self.serve(now, arrived, mailed)
+                }
+                Letter::Call(mailed) => self.mailed.push(arrived, mailed),
                 Letter::Mail(mail) => self.intake.mail(now, mail),
                 Letter::Notice(id, notice) => self.callers.notify(id, now, &self.intake.node, notice),
                 Letter::Broadcast(notice) => self.callers.broadcast(&notice),
@@ -173,16 +177,20 @@ impl Reactor {
         self.inbox = inbox;
     }
 
-    fn serve_mailed_calls(&mut self, mailbox: &Mailbox) {
-        let clock = self.shared.clock;
-        let deadline = clock.now() + MAILED_CALLS_MICROS;
-        while let Some(mailed) = self.mailed.pop() {
-            let now = clock.now();
-            self.callers.note_wait(now - mailed.arrived);
-            self.intake.call(now, mailed.connection, mailed.call);
-            if now > deadline {
-                break;
-            }
+    /// Returns the time when it is done.
+    fn serve(&mut self, now: u64, arrived: u64, mailed: MailedCall) -> u64 {
+        self.callers.note_wait(now - arrived);
+        self.intake.call(now, mailed.connection, mailed.call);
+        self.shared.clock.now()
+    }
+
+    fn serve_backlog(&mut self, mailbox: &Mailbox) {
+        let mut now = self.shared.clock.now();
+        let deadline = now + BACKLOG_MICROS;
+        while now <= deadline
+            && let Some((arrived, mailed)) = self.mailed.pop()
+        {
+            now = self.serve(now, arrived, mailed);
         }
         mailbox.unserved_bytes.store(self.mailed.bytes(), SeqCst);
     }
@@ -193,7 +201,7 @@ impl Reactor {
             self.peers.send(&self.intake.node, &mut self.callers, now, lane, &message);
         }
         self.peers.flush(&mut self.callers, now);
-        outputs.mail.drain(..).for_each(|(to, mail)| self.letters[to].push(Letter::Mail(mail)));
+        outputs.mail.drain(..).for_each(|(to, mail)| self.letters[to].push(mail.into()));
         for (id, notice) in outputs.notices.drain(..) {
             match (id % reactors) as usize {
                 owner if owner == self.number => self.callers.notify(id, now, &self.intake.node, notice),
@@ -204,7 +212,7 @@ impl Reactor {
             self.letters.iter_mut().for_each(|letters| letters.push(Letter::Broadcast(notice.clone())));
         }
         self.callers.letters.drain(..).for_each(|(to, letter)| self.letters[to].push(letter));
-        self.shared.mailboxes.iter().zip(&mut self.letters).for_each(|(to, letters)| to.post(letters.drain(..)));
+        self.shared.mailboxes.iter().zip(&mut self.letters).for_each(|(to, letters)| to.post(letters));
         self.callers.flush();
         outputs.disconnected.drain(..).for_each(|caller| self.intake.ahead.forget(caller));
         outputs.events.drain(..).for_each(|event| logging::event(&event));
