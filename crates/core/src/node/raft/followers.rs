@@ -10,6 +10,9 @@ use crate::timing::{DOUBT, ELECTION_TIMEOUT};
 use leasehold_proto::NodeId;
 use raft::eraftpb::{Message, MessageType};
 
+/// The entries that go to a follower whose log may not fit them, unless a single one is larger.
+const PROBE_BYTES: u64 = 4 << 10;
+
 /// A follower that lacks more entries than this is not close behind.
 const MAX_LAG: u64 = 256;
 
@@ -151,6 +154,20 @@ impl Consensus {
             body => return Some(body),
         }
         None
+    }
+
+    /// Raft repeats a probe for each heartbeat that is answered, and a follower that wakes answers many at once.
+    pub(super) fn shorten_probes(&mut self) {
+        for at in 0..self.raft.msgs.len() {
+            let Message { to, ref entries, .. } = self.raft.msgs[at];
+            let is_probed = || self.raft.prs().get(to).is_some_and(|it| it.state == raft::ProgressState::Probe);
+            // A new leader may be waiting for this follower.
+            if entries.len() > 1 && is_probed() && self.raft.commit_to_current_term() {
+                let mut entries = self.raft.msgs[at].take_entries().into_vec();
+                raft::util::limit_size(&mut entries, Some(PROBE_BYTES));
+                self.raft.msgs[at].entries = entries.into();
+            }
+        }
     }
 
     pub fn send_heartbeats(&mut self) {
