@@ -15,6 +15,7 @@ use crate::shard::table::effect::Change;
 use crate::shard::waits::Until;
 use crate::timing::MS;
 use leasehold_proto::*;
+use rustc_hash::FxHashSet;
 
 /// A request that waits is served again this often. That repeats the notice, or finds that the request has been given up.
 const LOOK_AGAIN: u64 = 500 * MS;
@@ -48,9 +49,12 @@ pub(super) fn end_earlier(s: &Snapshot, request: &Request, slot: Option<&Slot>, 
     let holders = blockers.chain(counter::debtors(s, request, txn.id)).filter_map(|it| s.state.table.get(it));
     let holder = holders.filter(|it| it.verdict.is_none()).find(|it| is_earlier(it.txn, it.attempt)).map(|it| it.txn);
     let waiter = || {
-        let waiters = rows.filter_map(|(key, _)| s.queues.queue(key)).flat_map(|queue| queue.waiters());
-        let mut requests = waiters.filter_map(|it| Some(&s.queues.waiter(it)?.request));
-        requests.find(|it| is_earlier(it.txn, it.terms.attempt)).map(|it| it.txn)
+        let requests = s.queues.attempts_of(own.random).map(|waiter| &waiter.request);
+        let wants_a_row = |request: &&Lock| {
+            let keys = FxHashSet::from_iter(request.keys.iter().map(|(key, _)| key));
+            rows.clone().any(|(key, _)| keys.contains(key))
+        };
+        requests.filter(|it| is_earlier(it.txn, it.terms.attempt)).find(wants_a_row).map(|it| it.txn)
     };
     let Some(earlier) = holder.or_else(waiter) else { return Ok(()) };
 

@@ -17,7 +17,7 @@ use crate::shard::table::Blob;
 use crate::shard::table::budget::Shares;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What a waiter counts for in the budget. It is more than one takes, which keeps their number down.
 const WAITER_BYTES: usize = 4 << 10;
@@ -108,6 +108,8 @@ impl Queue {
 #[derive(Default)]
 pub struct WaitQueues {
     waiters: FxHashMap<TxnId, Waiter>,
+    /// Those that are attempts, by their runs.
+    attempts: BTreeSet<(u64, TxnId)>,
     queues: FxHashMap<Key, Queue>,
     term: u64,
     arrivals: u64,
@@ -192,6 +194,11 @@ impl WaitQueues {
         self.queues.get(key)
     }
 
+    pub fn attempts_of(&self, run: u64) -> impl Iterator<Item = &Waiter> {
+        let attempts = self.attempts.range((run, TxnId { coordinator: 0, number: 0 })..);
+        attempts.take_while(move |(of, _)| *of == run).filter_map(|&(_, txn)| self.waiter(txn))
+    }
+
     pub fn kept_for(&self, key: &[u8]) -> Option<TxnId> {
         self.queue(key).filter(|queue| queue.kept)?.waiters().next()
     }
@@ -218,6 +225,7 @@ impl WaitQueues {
             }
         }
         self.memory.change(txn, 0, memory(&request));
+        self.attempts.extend(request.terms.attempt.map(|attempt| (attempt.random, txn)));
         let (changed, is_search_due, tried_after, passes) = (since, false, 0, 0);
         let waiter = Waiter { request, reply, since, ahead, changed, is_search_due, tried_after, passes, place };
         self.waiters.insert(txn, waiter);
@@ -238,6 +246,7 @@ impl WaitQueues {
     pub fn leave(&mut self, txn: TxnId) -> Option<Waiter> {
         let waiter = self.waiters.remove(&txn)?;
         self.memory.change(txn, memory(&waiter.request), 0);
+        waiter.request.terms.attempt.into_iter().for_each(|attempt| _ = self.attempts.remove(&(attempt.random, txn)));
         for (key, _) in &waiter.request.keys {
             let Some(queue) = self.queues.get_mut(key) else { continue };
             let was_head = queue.waiters().next() == Some(txn);
