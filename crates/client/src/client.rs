@@ -7,7 +7,7 @@ use crate::watch::{Consumers, Hubs};
 use crate::{
     ClientBuilder, Error, HoldHandle, Outcome, Result, Snapshot, Stats, Timestamp, Token, Transaction, TxnOptions,
 };
-use leasehold_coordinator::{Handle, Op, Options};
+use leasehold_coordinator::{Handle, Op, Options, Retry, RetryBudget};
 use leasehold_proto::{ClusterMap, GroupId, Layout, META, Permissions, Reply, Request, Response};
 use std::fmt;
 use std::sync::Arc;
@@ -26,6 +26,7 @@ struct Shared {
     pool: Pool,
     hubs: Hubs,
     consumers: Consumers,
+    retries: RetryBudget,
     settings: ClientBuilder,
 }
 
@@ -47,10 +48,22 @@ impl Client {
         Client::builder().connect(endpoints).await
     }
 
+    /// Notes an attempt's failure. Gives the microseconds to pause before the next, or `None` if there must be none.
+    #[doc(hidden)]
+    pub fn pause_after(&self, error: &Error, retry: &mut Retry) -> Option<u64> {
+        self.shared.retries.after(self.pool().drivers[0].update(|_, now| now), retry, error, crate::runtime::random())
+    }
+
     pub(crate) fn new(pool: Pool, settings: ClientBuilder) -> Client {
         Client {
             permissions: pool.drivers[0].dialer.permissions(),
-            shared: Arc::new(Shared { pool, hubs: Hubs::default(), consumers: Consumers::default(), settings }),
+            shared: Arc::new(Shared {
+                pool,
+                hubs: Hubs::default(),
+                consumers: Consumers::default(),
+                retries: RetryBudget::default(),
+                settings,
+            }),
         }
     }
 

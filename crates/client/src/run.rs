@@ -66,7 +66,7 @@ impl Client {
                 Ok(value) => return Ok(value),
                 Err(failure) => failure,
             };
-            let pause = cause.and_then(|cause| retry.after(&cause, crate::runtime::random()));
+            let pause = cause.and_then(|cause| self.pause_after(&cause, &mut retry));
             let Some(pause) = pause.filter(|_| retry.failures() < Retry::ATTEMPTS) else { return Err(error) };
             drop(error);
             if pause > 0 {

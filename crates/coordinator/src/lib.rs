@@ -35,7 +35,7 @@ pub use hold_handle::HoldHandle;
 pub use last_commit::LastCommit;
 pub use memory::Memory;
 pub use offers::Offers;
-pub use retry::Retry;
+pub use retry::{Retry, RetryBudget};
 pub use subscription::Subscription;
 pub use token::Token;
 

@@ -13,12 +13,38 @@ use crate::{Answer, Error, MS, Micros, Op, Outcome, Token};
 use leasehold_proto::{Expect, Key};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The longest pause doubles with each failure, from this.
 const FIRST_PAUSE: Micros = 4 * MS;
 const DOUBLINGS: u32 = 8;
 /// The contested keys are a hint, so only this many bytes of them travel.
 const ENCODED_KEY_BYTES: usize = 256 << 10;
+
+/// A client may repeat one refused attempt soon in each such time, and a second's worth at once.
+const RETRY_PRICE: Micros = 20 * MS;
+/// Past that, a run pauses for this long on average, and gives up so many of its attempts.
+const LONG_PAUSE: Micros = 1_000 * MS;
+const FORFEITED: u32 = 4;
+
+/// Bounds how much a client's runs add to an overload. Without it each refused one comes back nine times within a second.
+#[derive(Default)]
+pub struct RetryBudget {
+    paid_off_at: AtomicU64,
+}
+
+impl RetryBudget {
+    /// As [`Retry::after`].
+    pub fn after(&self, now: Micros, retry: &mut Retry, error: &Error, random: u64) -> Option<Micros> {
+        let pause = retry.after(error, random)?;
+        let spend = |at: Micros| Some(at.max(now) + RETRY_PRICE).filter(|&at| at <= now + LONG_PAUSE);
+        if *error != Error::Overloaded || self.paid_off_at.fetch_update(Relaxed, Relaxed, spend).is_ok() {
+            return Some(pause);
+        }
+        retry.failures = retry.failures.saturating_add(FORFEITED);
+        Some(LONG_PAUSE / 2 + random % LONG_PAUSE)
+    }
+}
 
 /// What a run has learnt from its failures.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -109,6 +135,17 @@ mod tests {
         (0..100).for_each(|_| _ = retry.after(&Error::Overloaded, 0));
         assert_eq!(longest(&retry), Some(1_023 * MS));
         assert_eq!(retry.after(&Error::RolledBack(AbortReason::Aborted), 0), None);
+    }
+
+    #[test]
+    fn a_crowd_that_is_refused_tries_twice_and_a_single_run_ten_times() {
+        let budget = RetryBudget::default();
+        let attempts = |now, error| {
+            let mut retry = Retry::default();
+            (1..).find(|_| budget.after(now, &mut retry, &error, 7).is_none() || retry.failures() >= Retry::ATTEMPTS)
+        };
+        assert!((2_000..2_100).contains(&(0..1_000).filter_map(|_| attempts(0, Error::Overloaded)).sum::<u32>()));
+        assert_eq!([attempts(0, Error::Deadlock), attempts(LONG_PAUSE, Error::Overloaded)], [Some(10); 2]);
     }
 
     #[test]

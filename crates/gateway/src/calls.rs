@@ -99,9 +99,9 @@ pub async fn rerun(txn: &mut Transaction, call: api::Rerun, retry: &mut Retry, k
 }
 
 /// With the advice for the next attempt, if there may be one.
-pub fn advised(error: Error, retry: &Retry) -> api::Error {
+pub fn advised(db: &Client, error: Error, retry: &Retry) -> api::Error {
     let mut next = retry.clone();
-    let pause = next.after(&error, rand::random());
+    let pause = db.pause_after(&error, &mut next);
     let retry = pause.map(|micros| api::Retry { after_ms: micros.div_ceil(1_000) as u32, state: next.encode().into() });
     api::Error { retry, ..error.into() }
 }

@@ -140,7 +140,7 @@ async fn run(
             Err(error) => return ended(error.into()),
         };
         let answer = |result: leasehold::Result<Response>| {
-            result.unwrap_or_else(|error| Kind::Error(metrics.failure(calls::advised(error, &retry))).into())
+            result.unwrap_or_else(|error| Kind::Error(metrics.failure(calls::advised(db, error, &retry))).into())
         };
         let started = Instant::now();
         match call {
@@ -149,7 +149,7 @@ async fn run(
             Call::Rerun(call) if is_first => {
                 let sent = match link.during(calls::rerun(&mut txn, call, &mut retry, &mut kept)).await {
                     Ok(Ok(done)) => link.send(done).await,
-                    Ok(Err(error)) => return ended(calls::advised(error, &retry)),
+                    Ok(Err(error)) => return ended(calls::advised(db, error, &retry)),
                     Err(why) => Err(why),
                 };
                 if let Err(why) = sent {
