@@ -4,7 +4,6 @@
 //! at its end, and a struct may not change.
 
 mod admin;
-pub mod admission;
 mod call;
 pub mod counter;
 mod damage;

@@ -23,6 +23,8 @@ pub struct Ways {
     pub window: Option<u32>,
     /// What the leader would refuse, and need not be sent.
     pub shed: crate::shed::Shed,
+    /// New work waits at the leader, so a slow answer is no sign of a queue in the network.
+    pub has_backlog: bool,
 }
 
 impl Ways {

@@ -5,9 +5,11 @@
 //!
 //! So three things cost only time: a stall, whose backlog shrinks once answers come; a slow node or link that keeps up;
 //! and a fixed number of tasks, however many, which cannot have more calls open than there are of them.
+//!
+//! Nobody can refuse at the head of such a queue, and most of a transaction's bytes follow its admission by as long as it
+//! holds its locks. So the admitted share changes slowly, and in proportion to itself.
 
 use crate::{MS, Micros};
-use leasehold_proto::admission::{Aim, Controller};
 use leasehold_proto::shed::Shed;
 
 /// A node that answers quicker than this is not watched.
@@ -15,9 +17,15 @@ pub(super) const SLOW: Micros = 150 * MS;
 const GROWTH: Micros = 1_000 * MS;
 /// The backlog is growing if it reached a new high in this many of the last 32 ticks that brought answers.
 const NEW_HIGHS: u32 = 6;
-/// The pace is slow because most of a transaction's bytes follow its admission by as long as it holds its locks.
-const AIM: Aim =
-    Aim { busy: 120 * MS, swamped: 50 * MS, span: 300 * MS, pace: 1_500 * MS, calm: 3_000 * MS, start: 0.3 };
+/// The wait to aim at, from while half or less is admitted to while all is. At [`SPAN`] more, all is refused.
+const AIM: std::ops::Range<Micros> = 50 * MS..120 * MS;
+const SPAN: Micros = 300 * MS;
+/// The time in which the admitted share grows by a factor of e, while nothing waits.
+const PACE: Micros = 1_500 * MS;
+const FIRST_ADMITTED: f64 = 0.3;
+const LEAST_ADMITTED: f64 = 0.02;
+/// Throttling ends once it has refused nothing for this long.
+const CALM: Micros = 3_000 * MS;
 /// If answers stay slow for this long although few calls are left, refusing does not help.
 const HOPELESS: Micros = 10_000 * MS;
 
@@ -65,7 +73,29 @@ pub(super) struct Backlog {
     /// The mean of both kinds at the last tick.
     wait: Micros,
     ticked_at: Micros,
-    controller: Controller,
+    throttled: Option<Throttled>,
+}
+
+struct Throttled {
+    /// The share that is admitted while the wait is no longer than the aim.
+    admits: f64,
+    shed: Shed,
+    refused_at: Micros,
+}
+
+impl Throttled {
+    fn adjust(&mut self, now: Micros, elapsed: Micros, wait: Micros) {
+        let aim = AIM.start as f64 + (AIM.end - AIM.start) as f64 * (2.0 * self.admits - 1.0).max(0.0);
+        let room = (1.0 - (wait as f64 - aim) / SPAN as f64).clamp(0.0, 1.0);
+        // A cut that lasts becomes part of the share. But with no room at all, the queue is of the past.
+        let error = (aim - wait as f64) / (aim + wait as f64) - 2.0 * (1.0 - room);
+        let step = room * error * (elapsed as f64 / PACE as f64).min(0.5);
+        self.admits = (self.admits * (1.0 + step)).clamp(LEAST_ADMITTED, 1.0);
+        self.shed = Shed::of(1.0 - self.admits * room);
+        if self.shed != Shed::NONE {
+            self.refused_at = now;
+        }
+    }
 }
 
 impl Backlog {
@@ -79,9 +109,10 @@ impl Backlog {
             self.follow_streak(now, unanswered);
         } else {
             // Where calls are few, most ticks have nothing to go by.
-            self.wait = wait.max(self.wait.min(AIM.span).saturating_sub(elapsed / 2));
+            self.wait = wait.max(self.wait.min(SPAN).saturating_sub(elapsed / 2));
         }
-        self.controller.adjust(&AIM, now, self.wait);
+        self.throttled.iter_mut().for_each(|it| it.adjust(now, elapsed, self.wait));
+        self.throttled.take_if(|it| now - it.refused_at > CALM);
         self.is_throttling() || self.streak.is_some() && owed.count > 0
     }
 
@@ -94,21 +125,21 @@ impl Backlog {
         streak.new_highs = streak.new_highs << 1 | u32::from(calls > streak.most_calls);
         streak.most_calls = streak.most_calls.max(calls);
         let growing = streak.new_highs & 1 == 1 && streak.new_highs.count_ones() >= NEW_HIGHS;
-        if self.controller.is_strict() {
+        if self.throttled.is_some() {
             if !crowded && now - streak.since > HOPELESS {
-                (self.controller, streak.usual) = (Controller::default(), 2 * took);
+                (self.throttled, streak.usual) = (None, 2 * took);
             }
         } else if crowded && growing && took >= streak.usual + if swamped { SLOW } else { GROWTH } {
             streak.since = now;
-            self.controller.make_strict(&AIM, now);
+            self.throttled = Some(Throttled { admits: FIRST_ADMITTED, shed: Shed::NONE, refused_at: now });
         }
     }
 
     pub fn is_throttling(&self) -> bool {
-        self.controller.is_strict()
+        self.throttled.is_some()
     }
 
     pub fn shed(&self) -> Shed {
-        self.controller.shed()
+        self.throttled.as_ref().map_or(Shed::NONE, |it| it.shed)
     }
 }

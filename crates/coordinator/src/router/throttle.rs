@@ -30,6 +30,7 @@ const SWAMPED_PERIODS: usize = 12;
 struct Shard {
     /// What its leader last said, and when.
     told: (Shed, Micros),
+    has_backlog: bool,
     gate: Gate,
 }
 
@@ -81,9 +82,9 @@ impl Throttle {
         self.backlogs.values().any(Backlog::is_throttling) || self.shards.iter().any(|shard| !shard.gate.is_idle())
     }
 
-    pub fn hear(&mut self, now: Micros, shard: GroupId, Ways { shed, window, .. }: Ways) {
+    pub fn hear(&mut self, now: Micros, shard: GroupId, Ways { shed, window, has_backlog, .. }: Ways) {
         let Some(shard) = self.shards.get_mut(shard as usize) else { return };
-        shard.told = (shed, now);
+        (shard.told, shard.has_backlog) = ((shed, now), has_backlog);
         if shed != Shed::NONE || window.is_some() {
             self.all_clear_at = now + FADE;
         }
@@ -98,6 +99,7 @@ impl Throttle {
         self.best_pace = self.best_pace.max(self.period.1);
         match reply.response {
             Response::Overloaded => {}
+            _ if reply.ways.is_some_and(|ways| ways.has_backlog) => {}
             // Its word that it stood in line was lost.
             Response::Granted(Granted { waited: true, .. }) => {}
             _ if now - since < SLOW && !self.backlogs.contains_key(&leader) => {}
@@ -116,7 +118,7 @@ impl Router {
 
     /// The share of the new transactions for this shard that should not be sent.
     pub fn shed(&self, shard: GroupId) -> Shed {
-        let Shard { told: (told, at), gate } = &self.throttle.shards[shard as usize];
+        let Shard { told: (told, at), gate, .. } = &self.throttle.shards[shard as usize];
         let told = told.min(Shed::of(MOST_OBEYED)).minus((self.now - at) as f64 / FADE as f64);
         let backlog = self.throttle.backlogs.get(&self.routes[shard as usize].leader);
         // One that has had its turn has passed its gate.
@@ -167,7 +169,8 @@ impl Router {
             let Target::Leader(group) = call.target else { continue };
             let backlog =
                 self.routes.get(group as usize).and_then(|route| self.throttle.backlogs.get_mut(&route.leader));
-            let Some(since) = call.owed_since else { continue };
+            let is_explained = self.throttle.shards.get(group as usize).is_some_and(|shard| shard.has_backlog);
+            let Some(since) = call.owed_since.filter(|_| !is_explained) else { continue };
             calls += 1;
             if waiting.len() < CROWD && !waiting.contains(&call.owner) {
                 waiting.push(call.owner);

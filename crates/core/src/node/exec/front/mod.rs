@@ -41,6 +41,7 @@ pub struct Front {
     open: OpenCalls,
     /// What coordinators are told to refuse, and the millisecond in which that was set.
     shed: (Shed, u64),
+    backlog_until: u64,
     next_period: u64,
     /// Those that have called since the last census, and how many that found.
     callers: FxHashSet<Caller>,
@@ -101,7 +102,13 @@ impl Front {
         }
         let ways = if self.spread.ways.leader == io.id { self.spread.ways } else { Ways::straight_to(io.id) };
         let window = self.window.of_each(self.coordinators());
-        io.reply_with(to, group, term_and_clock, Some(Ways { window, shed: self.shed.0, ..ways }), response);
+        io.reply_with(
+            to,
+            group,
+            term_and_clock,
+            Some(Ways { window, shed: self.shed.0, has_backlog: io.now < self.backlog_until, ..ways }),
+            response,
+        );
     }
 
     /// The leader now refuses this much. `is_idle`: nothing stands in its lines.
@@ -109,6 +116,13 @@ impl Front {
         let (told, step) = (self.shed.0, (now / MS - self.shed.1) as f64 * SLEW);
         let least = if is_idle && step > SLEW { Shed::NONE } else { told.minus(2.0 * step) };
         self.shed = (shed.min(told.plus(step)).max(least), now / MS);
+    }
+
+    /// The first in its lines has waited this long. Its answer takes a moment more.
+    pub fn line_waited(&mut self, now: u64, wait: u64) {
+        if wait > PERIOD {
+            self.backlog_until = now + 2 * PERIOD;
+        }
     }
 
     pub fn expect(&mut self, call: ReplyTo) {
