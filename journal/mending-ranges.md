@@ -91,13 +91,16 @@ No message, log entry or allocation. Each round of a replica tests a few flags, 
 
 ## Waits that never ended
 
-Four seeds, none with a wrong answer. Each is a script now.
+Seven seeds, none with a wrong answer. Each is a script now.
 
 | What happened | Cause | Change |
 |---|---|---|
 | A read waited 2 s. I blamed the peer that was cut off | The asker had rebooted. Its fetches were numbered by its clock, so the other peer took them for late copies. | They name the asker's start. A fetch also turns to a better peer after 0.4 s of silence. |
 | An old replica never got its snapshot | It waited for the log of a member that had left while it was down. | The leader names the lenders. |
 | A range was never called lost | A replica had left the group, but its move could not end. It got no more entries, and did not count as old. | It does now. |
+| A read waited for as long as the leader lost large packets | Only the pieces were large, and the link table watches work. | A stalled fetch that a call needs sends each peer 9 kB of work. |
+| A lost range was at times not called lost | Each trim of the log made an old replica forget who had refused it. | Refusals last for the term. |
+| A repair discarded the only sound store | It had never been flushed, and so named no entry. | An empty store names entry zero. |
 | A shard had no leader | It kept both followers' old stores, and so had no majority to give the range up with. | Below |
 
 For the last, setting the old store aside and taking the snapshot would always serve. But nothing can open such a store, and a peer's log could no longer make it current, so rows that might have come back would not.

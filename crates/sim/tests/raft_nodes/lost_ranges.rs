@@ -214,6 +214,15 @@ fn a_store_that_is_older_than_the_change_log_is_kept_until_the_range_is_given_up
 }
 
 #[test]
+fn a_range_stays_lost_beside_an_old_store_while_the_leader_trims_its_log() {
+    let mut cluster = with_an_old_store(Cluster::with_history(24, 3, 1, 3_000), 30_000);
+    for row in 1_000..1_200 {
+        sell(&mut cluster, &key(row));
+        assert_eq!(integrity(&cluster, 1).lost, 1);
+    }
+}
+
+#[test]
 fn the_log_is_kept_through_restarts_for_a_replica_that_can_fill_a_hole() {
     let mut cluster = Cluster::new(10);
     cluster.tuning.retained_bytes = 0;

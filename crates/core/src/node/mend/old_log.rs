@@ -14,14 +14,14 @@ use crate::node::io::Io;
 use crate::node::raft::{Consensus, MESSAGE_BYTES, Reader, size};
 use crate::node::record::LogEnd;
 use leasehold_proto::NodeId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Borrower {
     /// The leader's term, and the entry before its first.
     term: u64,
     goal: LogEnd,
     others: Vec<NodeId>,
-    refused: Vec<NodeId>,
+    refused: BTreeSet<NodeId>,
     progress_at: u64,
 }
 
@@ -30,10 +30,11 @@ impl Borrower {
     pub fn hear_leader(this: &mut Option<Borrower>, io: &Io, raft: &mut Consensus, goal: Option<Goal>) {
         let Some(Goal { base: goal, lenders }) = goal else { return *this = None };
         let (term, (others, refused)) = (raft.term(), Default::default());
-        this.take_if(|it| (it.term, it.goal) != (term, goal));
+        this.take_if(|it| it.term != term);
         let it = this.get_or_insert(Borrower { term, goal, others, refused, progress_at: io.now });
-        it.others = lenders;
-        it.lenders(io).into_iter().for_each(|id| it.ask(raft, id));
+        // A refusal stands when the leader trims its log, or a lost range would stop being lost each time.
+        (it.goal, it.others) = (goal, lenders);
+        it.others.iter().for_each(|&id| it.ask(raft, id));
     }
 
     fn lenders(&self, io: &Io) -> Vec<NodeId> {
@@ -59,8 +60,10 @@ impl Borrower {
             if self.lenders(io) == [from] {
                 io.tell(raft.group, format!("no replica has the log that it lacks before entry {}", goal.index + 1));
             }
-            return self.refused.push(from);
+            self.refused.insert(from);
+            return;
         };
+        self.refused.remove(&from);
         let before = raft.log_end();
         raft.append_borrowed(io, prev, entries, goal);
         self.progress_at = io.now;
