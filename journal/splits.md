@@ -108,6 +108,9 @@ superseded, and the child stopped at the next failure. A guard that kept the par
 **An abandoned parent bears no child.** Its empty child would begin in a later term, win, and replace rows that had survived. So it logs the split without a birth, and its nodes make empty replicas
 where they have none. Those are rebuilt, or the operator abandons the child too. Having the meta group end the split instead would deadlock if that is under repair as well, since it waits for the child.
 
+**`--intact` waits for the birth.** A seed vouched for two disks, of which one had not yet replayed the split. The child counted one log, and began a full repair, which ended a consumer.
+It now ignores that word while a replica may be unborn, and the operator repeats it once the parent serves.
+
 A replica of a shard that the map has forgotten is now deleted. It used to stay, and would have met the next child of its number.
 
 Holes needed no change. A test opens them on two replicas of every row at each step of a split, and `chaos` has run splits among flipped bytes.

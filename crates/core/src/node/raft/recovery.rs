@@ -440,11 +440,19 @@ impl Consensus {
 
     /// Returns whether the replica lacked proof. One that follows a leader needs no help.
     pub fn accept_risk(&mut self, io: &mut Io, risk: Risk) -> bool {
-        if !self.recovery.is_proven() && self.leader().is_none() {
+        if !self.recovery.is_proven() && self.leader().is_none() && !(risk.intact && self.awaits_birth(io)) {
             io.tell(self.group, "an operator has accepted that commits may be lost");
             self.recovery.accept_risk(risk);
         }
         !self.recovery.is_proven()
+    }
+
+    /// Whether the disks that an operator vouches for may be too few only because one has yet to bear this child.
+    fn awaits_birth(&self, io: &Io) -> bool {
+        let listed = io.map.replicas(self.group);
+        let own = Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed };
+        let is_unheard = |id: &NodeId| *id != io.id && !self.recovery.reports.contains_key(id);
+        io.map.planned() == Some(self.group) && listed.iter().any(is_unheard) && !self.recovery.has_most_disks(&own)
     }
 
     /// For the operator: what its recovery waits for, unless that is over.
