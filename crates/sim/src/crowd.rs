@@ -97,6 +97,19 @@ impl Crowd {
         self.world.transfer_leaders(self.leader);
     }
 
+    /// The shard's last replica, which does not lead at first.
+    fn follower(&self) -> NodeId {
+        self.world.map.replicas(0)[2]
+    }
+
+    pub fn limit_follower(&mut self, capacity: Capacity) {
+        self.world.limit(self.follower(), capacity);
+    }
+
+    pub fn power_off_follower(&mut self) {
+        self.world.inflict(&Fault::Crash { node: self.follower(), power: true, damage: None });
+    }
+
     pub fn power_off_leader(&mut self) {
         self.world.inflict(&Fault::Crash { node: self.leader, power: true, damage: None });
     }

@@ -17,16 +17,20 @@ fn coordinators_connect_to_a_successor_before_the_transfer() {
     assert_eq!(crowd.violations(), []);
 }
 
+/// The machines are so short of packets that most calls go through the followers.
 #[test]
-fn a_successor_that_is_short_of_packets_is_soon_relieved_by_the_last_follower() {
-    let mut crowd = Crowd::new(1, 200, AMPLE);
-    crowd.run(2_000, 1_000, 100);
-    crowd.limit(Capacity { packets: 7_000, ..AMPLE });
-    let usual = crowd.run(3_000, 1_000, 100);
-    crowd.power_off_leader();
-    let (during, after) = (crowd.run(3_000, 1_000, 100), crowd.run(1_000, 1_000, 100));
-    println!("{usual:?}\n{during:?}\n{after:?}");
-    assert!(during.refused + during.failed == 0 && during.elections == 1 && during.slowest_ms < 1_500, "{during:?}");
-    assert!(after.slowest_ms <= 2 * usual.slowest_ms, "{usual:?} {after:?}");
-    assert_eq!(crowd.violations(), []);
+fn a_shard_is_quick_again_three_seconds_after_a_machine_fails() {
+    let starve_follower = |crowd: &mut Crowd| crowd.limit_follower(Capacity { packets: 700, ..AMPLE });
+    let faults = [Crowd::power_off_leader, Crowd::power_off_follower, starve_follower];
+    for (fault, elections) in faults.into_iter().zip([1, 0, 0]) {
+        let mut crowd = Crowd::new(1, 200, AMPLE);
+        crowd.run(2_000, 1_000, 100);
+        crowd.limit(Capacity { packets: 7_000, ..AMPLE });
+        let usual = crowd.run(3_000, 1_000, 100);
+        fault(&mut crowd);
+        let (during, after) = (crowd.run(3_000, 1_000, 100), crowd.run(1_000, 1_000, 100));
+        assert_eq!((during.refused, during.failed, during.elections), (0, 0, elections));
+        assert!(during.slowest_ms < 1_500 && after.slowest_ms <= 2 * usual.slowest_ms, "{during:?} {after:?}");
+        assert_eq!(crowd.violations(), []);
+    }
 }

@@ -25,6 +25,9 @@ const SICK_LOSS: u64 = WINDOW * 3 / 10;
 /// A thread that shares its cores with the rest of its load waits for up to so many times as long as it works.
 const CONTENTION: u64 = 3;
 
+/// That is no excuse while calls wait this long. The node then lacks the time that it loses, and a follower may have it.
+const BEHIND: u64 = 100 * MS;
+
 /// The most that hold-ups add to an election.
 const MAX_LOST: u64 = 5_000 * MS;
 
@@ -63,8 +66,9 @@ pub struct Vitals {
     window_ends_at: u64,
     waking_until: u64,
     longest_hold_up: u64,
-    /// The sum of this window's hold-ups that its own work does not explain.
+    /// The sum of this window's hold-ups, and of those that its own work does not explain.
     lost: u64,
+    unexplained: u64,
     shortest_queue: Option<u64>,
     wary_windows: u8,
     quickest_sync: Option<u64>,
@@ -176,8 +180,9 @@ impl Vitals {
     }
 
     pub fn held_up(&mut self, micros: u64, worked: u64) {
+        self.lost += micros;
         if micros > MARGIN.max(CONTENTION * worked) {
-            self.lost += micros;
+            self.unexplained += micros;
         }
         self.longest_hold_up = self.longest_hold_up.max(micros);
         if micros >= ELECTION_TIMEOUT {
@@ -210,8 +215,9 @@ impl Vitals {
         self.window_ends_at = now + WINDOW;
         self.wary_windows = self.wary_windows.saturating_sub(1);
         self.hold_ups.push(std::mem::take(&mut self.longest_hold_up));
-        self.losses.push(std::mem::take(&mut self.lost));
         self.queues.push(self.shortest_queue.take().unwrap_or(0));
+        self.losses.push(if self.queues.0[0] >= BEHIND { self.lost } else { self.unexplained });
+        (self.lost, self.unexplained) = (0, 0);
         self.quickest_sync.take().into_iter().for_each(|took| self.syncs.push(took));
         self.round_trips.push(self.quickest_round_trip.take().unwrap_or(u64::MAX));
         let measured = || self.round_trips.0.into_iter().filter(|&took| took < u64::MAX);

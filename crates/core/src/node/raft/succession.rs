@@ -86,7 +86,7 @@ impl Consensus {
             is_stalled: self.is_stalled(io),
             is_congested: self.is_congested(io),
             is_moving: self.is_due_to_change(io),
-            is_crowded: self.transfer.should_even_load(io.now),
+            is_crowded: self.transfer.should_even_load(io.now, self.took_office_at, self.execution.coordinators),
             is_refusing_work: io.admission.shed([]) > Shed::NONE,
             // A new leader would have to send a snapshot from its beginning.
             is_at_leisure: io.now >= io.next_transfer_at

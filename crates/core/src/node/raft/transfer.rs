@@ -26,6 +26,10 @@ const INTERVAL: u64 = 5_000 * MS;
 /// The same after one that was only to even the load has failed.
 const LONG_INTERVAL: u64 = 300_000 * MS;
 
+/// Coordinators that are so many as to need a warning are not moved again this soon, just to even the load. The node that they
+/// have left is still flushing what it replayed, and the next zone may be about to restart.
+const RESPITE: u64 = 20_000 * MS;
+
 /// The warning that a transfer gives for each coordinator, which then makes two TLS handshakes with the transferee.
 const WARNING_EACH: u64 = 1_500;
 
@@ -122,8 +126,9 @@ impl Transfer {
         now >= self.settled_until
     }
 
-    pub fn should_even_load(&self, now: u64) -> bool {
-        self.crowded && now >= self.wary_until
+    pub fn should_even_load(&self, now: u64, took_office_at: u64, coordinators: usize) -> bool {
+        let has_crowd = coordinators as u64 * WARNING_EACH >= *WARNING.start();
+        self.crowded && now >= self.wary_until && (!has_crowd || now >= took_office_at + RESPITE)
     }
 
     /// Where commits take this long, the transferee's answers would come too late, and nobody would lead.
@@ -197,5 +202,17 @@ impl Transfer {
     fn allowance(&self, quick: u64) -> u64 {
         let slow = self.commits.into_iter().flatten().min().is_some_and(|took| took > QUICK_COMMIT);
         if slow { ELECTION_TIMEOUT } else { quick }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_crowd_is_spared_a_second_change_of_leader() {
+        let transfer = Transfer { crowded: true, ..Transfer::default() };
+        let evens = |(second, coordinators): (u64, _)| transfer.should_even_load(second * 1_000 * MS, 0, coordinators);
+        assert_eq!([(3, 8), (3, 400), (20, 400)].map(evens), [true, false, true]);
     }
 }
