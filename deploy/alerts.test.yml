@@ -24,6 +24,10 @@ tests:
       - { series: 'leasehold_gateway_expiries_total{instance="db2"}', values: 0x40 }
       - { series: 'leasehold_disk_free_bytes{instance="db1"}', values: 1x40 }
       - { series: 'leasehold_disk_free_bytes{instance="db2"}', values: 50x40 }
+      - { series: 'leasehold_disk_pressure{instance="db1"}', values: 2x40 }
+      - { series: 'leasehold_disk_pressure{instance="db2"}', values: 0x40 }
+      - { series: 'leasehold_disk_full{instance="db1",group="1"}', values: 1x40 }
+      - { series: 'leasehold_disk_full{instance="db2",group="2"}', values: 0x40 }
       - { series: 'leasehold_disk_size_bytes{instance="db1"}', values: 100x40 }
       - { series: 'leasehold_disk_size_bytes{instance="db2"}', values: 100x40 }
       - { series: 'leasehold_certificate_expiry_timestamp_seconds{instance="db1"}', values: 86400x40 }
@@ -44,6 +48,7 @@ tests:
           - { labels: '{alertname="LeaseholdLeasesExpiring"}', value: 1 }
           - { labels: '{alertname="LeaseholdDiskFilling",instance="db1"}', value: 1 }
           - { labels: '{alertname="LeaseholdDiskAlmostFull",instance="db1"}', value: 1 }
+          - { labels: '{alertname="LeaseholdRefusingWrites",group="1"}', value: 1 }
           - { labels: '{alertname="LeaseholdCertificateExpiring",instance="db1"}', value: 1 }
           - { labels: '{alertname="LeaseholdOldHold",group="1"}', value: 1 }
 

@@ -105,10 +105,16 @@ groups:
           summary: "Under a quarter of the disk of {{ $labels.instance }} is free."
 
       - alert: LeaseholdDiskAlmostFull
-        expr: leasehold_disk_free_bytes / leasehold_disk_size_bytes < 0.05
+        expr: leasehold_disk_pressure > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} stops when its disk is full, and under a twentieth is free."
+          summary: "The disk of {{ $labels.instance }} is full, or nearly. A shard refuses new writes once most of its disks are."
+
+      - alert: LeaseholdRefusingWrites
+        expr: max by (group) (leasehold_disk_full) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Shard {{ $labels.group }} refuses new writes, because its disks are full. See leasehold status."
 
       - alert: LeaseholdCertificateExpiring
         expr: |

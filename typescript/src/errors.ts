@@ -46,6 +46,9 @@ export class Expired extends RolledBack {}
 /** The store refuses new work. */
 export class Overloaded extends LeaseholdError {}
 
+/** Most of a shard's disks are full. Reads, deletions and the transactions that had begun go on. */
+export class DiskFull extends LeaseholdError {}
+
 /** A gateway or a shard did not answer, or the client is closed. */
 export class Unavailable extends LeaseholdError {}
 

@@ -15,6 +15,7 @@ const KINDS: Partial<Record<string, typeof errors.LeaseholdError>> = {
   expired: errors.Expired,
   overloaded: errors.Overloaded,
   unavailable: errors.Unavailable,
+  disk_full: errors.DiskFull,
   too_old: errors.TooOld,
   damaged: errors.Damaged,
   forbidden: errors.Forbidden,

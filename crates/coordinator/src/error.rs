@@ -50,6 +50,11 @@ pub enum Error {
     RolledBack(AbortReason),
     #[error("the store is overloaded and refuses new work")]
     Overloaded,
+    /// Most of a shard's disks are full. Reads, deletions and the transactions that had begun go on.
+    #[error(
+        "the disks of shard {shard} are full, so it refuses new writes until it has room again; see `leasehold status`"
+    )]
+    DiskFull { shard: GroupId },
     #[error("unavailable: {0}")]
     Unavailable(String),
     #[error("the timestamp or outcome is older than the history that the store keeps")]
@@ -109,6 +114,7 @@ impl Debug for Error {
             Error::Deadlock => f.write_str("Deadlock"),
             Error::RolledBack(reason) => f.debug_tuple("RolledBack").field(reason).finish(),
             Error::Overloaded => f.write_str("Overloaded"),
+            Error::DiskFull { shard } => f.debug_struct("DiskFull").field("shard", shard).finish(),
             Error::Unavailable(why) => f.debug_tuple("Unavailable").field(why).finish(),
             Error::TooOld => f.write_str("TooOld"),
             Error::Damaged { shard, key } => f.debug_struct("Damaged").field("shard", shard).field("key", key).finish(),
@@ -167,6 +173,8 @@ impl Error {
             Error::Invalid(_) | Error::StaleWrite { .. } | Error::Forbidden(_) | Error::Incompatible(_) => false,
             // It takes a replica's return, or an operator.
             Error::Damaged { .. } => false,
+            // It takes minutes, or an operator.
+            Error::DiskFull { .. } => false,
             // It has committed, or may have.
             Error::Committed { .. } | Error::Unknown { .. } | Error::ForeignToken { .. } | Error::TooOld => false,
         }
@@ -214,6 +222,7 @@ impl Error {
             Error::RolledBack(AbortReason::Expired | AbortReason::MaxHold | AbortReason::HoldExpired) => "expired",
             Error::RolledBack(_) => "rolled_back",
             Error::Overloaded => "overloaded",
+            Error::DiskFull { .. } => "disk_full",
             Error::Unavailable(_) => "unavailable",
             Error::TooOld => "too_old",
             Error::Damaged { .. } => "damaged",

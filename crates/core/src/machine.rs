@@ -63,11 +63,29 @@ pub struct Context<'a> {
     pub page_bytes: usize,
     /// The least memory for locks that a follower's node has left.
     pub followers_free: usize,
+    pub fullness: Fullness,
     /// The oracle is known to have issued this.
     pub issued: Timestamp,
     pub term: u64,
     /// An operator has accepted that entries from before this term may be lost. Usually zero.
     pub risked: u64,
+}
+
+/// How full the disks of a group are.
+#[derive(Clone, Copy, Default)]
+pub struct Fullness {
+    pub room: Room,
+    /// The latest timestamp that the leader knew of when they filled.
+    pub since: Timestamp,
+}
+
+impl Fullness {
+    pub fn follow(&mut self, room: Room, issued: Timestamp) {
+        if self.room < Room::Full {
+            self.since = issued.last_step();
+        }
+        self.room = room;
+    }
 }
 
 /// From one group's leader to another's. May be lost, repeated or late.

@@ -2,7 +2,7 @@
 
 use crate::frames::Size;
 use crate::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
-use crate::{Activity, ClusterMap, DamagedRange, GroupId, Integrity, NodeId};
+use crate::{Activity, ClusterMap, DamagedRange, GroupId, Integrity, NodeId, Room};
 use serde::{Deserialize, Serialize};
 
 /// Answered with [`crate::Response::Done`] once it is durable, or with [`crate::Response::Invalid`].
@@ -83,6 +83,7 @@ pub struct NodeStatus {
     pub overloaded: bool,
     /// On the disk of its folder.
     pub free_bytes: u64,
+    pub room: Room,
     /// The last that it has seen end since it started.
     pub last_split: Option<Ended>,
     pub last_move: Option<Ended>,
@@ -160,6 +161,8 @@ pub struct ReplicaStatus {
     /// It leads, or has applied what its leader had committed a few seconds ago.
     pub is_current: bool,
     pub checkpointed: u64,
+    /// From a leader: that of its shard.
+    pub room: Room,
     /// Why it is not yet a full member, in words for the operator.
     pub waiting: Option<String>,
     /// How its holes stand, in words for the operator, while it has any.

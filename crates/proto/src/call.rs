@@ -451,6 +451,10 @@ pub enum Response {
     Moved {
         layout: Layout,
     },
+    /// Most of the shard's disks are full. The request changed nothing.
+    DiskFull {
+        shard: GroupId,
+    },
 }
 
 impl Notice {
@@ -476,6 +480,6 @@ impl Response {
     /// Whether this answer to a request with an [`Open`] says that the identity gets no rows, and so needs no rollback.
     pub fn refuses_opening(&self) -> bool {
         use Response::*;
-        matches!(self, Unexpected { .. } | Insufficient { .. } | Conflict { .. } | Overloaded | Stale)
+        matches!(self, Unexpected { .. } | Insufficient { .. } | Conflict { .. } | Overloaded | DiskFull { .. } | Stale)
     }
 }

@@ -263,6 +263,7 @@ impl Permissions {
             | Response::Demoted
             | Response::LockLost
             | Response::LockMemoryFull
+            | Response::DiskFull { .. }
             | Response::Decided(_)
             | Response::Undecided
             | Response::Answer(_)

@@ -6,7 +6,7 @@ use crate::mailbox::Letter;
 use crate::shared::Shared;
 use leasehold_flags::spelling::spell;
 use leasehold_net::Tls;
-use leasehold_proto::{ClusterMap, ConsumerInfo, META, NodeId, NodeStatus, ReplicaStatus, Role};
+use leasehold_proto::{ClusterMap, ConsumerInfo, META, NodeId, NodeStatus, ReplicaStatus, Role, Room};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -97,6 +97,11 @@ impl Endpoints {
         let mut whole = vec![
             ("uptime_seconds", "Time since the node started", status.uptime_ms / 1000),
             ("overloaded", "1 while new transactions are refused", status.overloaded.into()),
+            (
+                "disk_pressure",
+                "1 if the disk is nearly full, 2 if full, 3 if its reserve is used up",
+                status.room as u64,
+            ),
             ("connections", "Accepted connections", report.connections as u64),
             ("buffered_bytes", "Requests and replies in connections' buffers", report.buffered as u64),
             (
@@ -192,6 +197,7 @@ const BY_GROUP: &[(&str, &str, Reading<ReplicaStatus>)] = &[
     ("leader", "1 if this replica leads", |replica| (replica.role == Role::Leader).into()),
     ("has_leader", "1 if this replica knows a leader", |replica| replica.leader.is_some().into()),
     ("recovering", "1 until this replica has caught up and may vote", |replica| replica.waiting.is_some().into()),
+    ("disk_full", "1 while this leader refuses new writes for lack of room", |it| (it.room >= Room::Full).into()),
     ("damaged_ranges", "Ranges that this replica cannot read", |replica| replica.integrity.holes.into()),
     ("lost_ranges", "Those of them that no replica which answers can read", |replica| replica.integrity.lost.into()),
     ("mended_ranges_total", "Ranges mended from other replicas", |replica| replica.integrity.mended),

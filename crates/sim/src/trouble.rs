@@ -29,6 +29,8 @@ pub enum Trouble {
     Leap,
     /// A node refuses new work.
     Overload,
+    /// The node's disk is full, or was a moment ago.
+    FullDisk(NodeId),
     /// The network is slow, or loses, delays or repeats messages. Only the two below excuse P4 and P5.
     Noise,
     /// It has lost or delayed a heartbeat of this coordinator for this shard, a replica's copy of one, or an answer.

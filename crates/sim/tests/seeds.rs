@@ -66,6 +66,14 @@ fn counters_keep_every_promise() {
     }
 }
 
+#[test]
+fn full_disks_break_no_promise() {
+    let tally = run_all(Shape::Filling, 0..24);
+    for what in ["fault: disk full", "disk_full", "judged: handoffs", "judged: resumes"] {
+        assert!(tally.get(what) > 0, "no seed has any of: {what}");
+    }
+}
+
 /// In the one that is listed, a child that was born after its parent's election waited for the old leader.
 #[test]
 fn splits_break_no_promise() {

@@ -55,6 +55,11 @@ fn costs() {
 }
 
 #[test]
+fn disks() {
+    tell_all("disks");
+}
+
+#[test]
 fn counters() {
     tell_all("counters");
 }

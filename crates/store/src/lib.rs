@@ -17,6 +17,7 @@ mod lsm;
 mod marker;
 mod os;
 mod report;
+mod space;
 mod wal;
 
 pub use folder::{FORMAT, OpenError};
@@ -28,8 +29,9 @@ use bytes::Bytes;
 use leasehold_core::node::disk::{ClockSetting, Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
 use leasehold_core::node::holes::LogScrub;
 use leasehold_core::rows::StoreError;
-use leasehold_proto::{GroupId, NodeId};
+use leasehold_proto::{GroupId, NodeId, Room};
 use report::Reporter;
+use space::DiskSpace;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -74,6 +76,8 @@ pub struct DataFolder {
     markers: marker::Markers,
     recovered: Recovered,
     reporter: Arc<Reporter>,
+    space: Arc<DiskSpace>,
+    room: Room,
     /// Last, so that the lock outlasts the threads.
     folder: folder::Folder,
 }
@@ -88,13 +92,20 @@ impl DataFolder {
         let folder = folder::Folder::claim(path)?;
         let reporter = Arc::new(Reporter::new(notify));
         let markers = marker::Markers::open(&options.markers, &folder.path)?;
-        let pacer = Arc::new(lsm::Pacer::default());
-        let (wal, mut recovered) = wal::Wal::open(&folder.path.join("log"), &options, pacer.clone(), reporter.clone())?;
+        let (pacer, space) = (Arc::new(lsm::Pacer::default()), Arc::new(DiskSpace::new(folder.path.clone())));
+        let (wal, mut recovered) =
+            wal::Wal::open(&folder.path.join("log"), &options, pacer.clone(), space.clone(), reporter.clone())?;
         folder.upgrade()?;
-        let stores =
-            lsm::Stores::open(folder.path.join("stores"), &options, wal.newest_segment(), pacer, reporter.clone())?;
+        let stores = lsm::Stores::open(
+            folder.path.join("stores"),
+            &options,
+            wal.newest_segment(),
+            pacer,
+            space.clone(),
+            reporter.clone(),
+        )?;
         recovered.stores = stores.list()?;
-        Ok(DataFolder { wal, stores, markers, recovered, reporter, folder })
+        Ok(DataFolder { wal, stores, markers, recovered, reporter, space, room: Room::Ample, folder })
     }
 
     /// Whether [`DataFolder::open`] would upgrade the folder.
@@ -114,6 +125,12 @@ impl DataFolder {
     /// For one reactor. `wake` is called from others when a call is ready, and must not block.
     pub fn read_ahead(&self, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
         self.stores.read_ahead(wake)
+    }
+}
+
+impl Drop for DataFolder {
+    fn drop(&mut self) {
+        self.space.close();
     }
 }
 
@@ -175,10 +192,12 @@ impl Disk for DataFolder {
     }
 
     fn spare_bytes(&self) -> u64 {
-        // A tenth of a small disk. On a large one, what a busy node writes while compactions make room.
-        rustix::fs::statvfs(&self.folder.path).map_or(u64::MAX, |disk| {
-            (disk.f_bavail * disk.f_frsize).saturating_sub((disk.f_blocks / 10 * disk.f_frsize).min(10 << 30))
-        })
+        self.space.spare_bytes()
+    }
+
+    fn room(&mut self) -> Room {
+        self.room = self.space.room(self.room, || self.stores.usage());
+        self.room
     }
 
     fn stop(&mut self, why: &str) {

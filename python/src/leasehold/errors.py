@@ -78,6 +78,10 @@ class Overloaded(Error):
     transient = True
 
 
+class DiskFull(Error):
+    """Most of a shard's disks are full. Reads, deletions and the transactions that had begun go on."""
+
+
 class Unavailable(Error):
     """A gateway or a shard did not answer. Not transient if the client is set up wrongly, or asked for an outcome."""
 
@@ -145,6 +149,7 @@ _KINDS: dict[str, type[Error]] = {
     "expired": Expired,
     "overloaded": Overloaded,
     "unavailable": Unavailable,
+    "disk_full": DiskFull,
     "too_old": TooOld,
     "already_resumed": AlreadyResumed,
     "committed": AlreadyCommitted,

@@ -6,7 +6,7 @@ use crate::damage::Lost;
 use crate::output::count;
 use crate::spelling::spell;
 use leasehold_proto::wire::Refusal;
-use leasehold_proto::{GroupId, META, Move, NodeId, NodeInfo, Role};
+use leasehold_proto::{GroupId, META, Move, NodeId, NodeInfo, Role, Room};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -89,6 +89,7 @@ pub struct Node {
     /// Of the shards that it leads.
     pub calls_per_sec: u64,
     pub free_bytes: Option<u64>,
+    pub room: Option<Room>,
 }
 
 #[derive(Default, Serialize)]
@@ -169,7 +170,7 @@ impl Health {
         let groups = || shards.iter().chain([&meta]);
         let nodes: Vec<Node> = survey.map.nodes.iter().map(|info| node(survey, info)).collect();
 
-        let mut problems = Vec::new();
+        let mut problems = super::disks::problems(survey, &nodes);
         let mut alike: BTreeMap<_, Vec<&Group>> = BTreeMap::new();
         for group in groups() {
             for problem in group_problem(group).into_iter().chain(super::damage::problem(group)) {
@@ -248,6 +249,7 @@ fn node(survey: &Survey, info: &NodeInfo) -> Node {
         replicas: groups().filter(|&group| survey.map.replicas(group).contains(&info.id)).count(),
         leads: led().count(),
         calls_per_sec: status.iter().flat_map(|it| &it.replicas).map(|it| it.activity.load.calls_per_sec).sum(),
+        room: status.map(|status| status.room),
         free_bytes: status.map(|status| status.free_bytes),
     }
 }

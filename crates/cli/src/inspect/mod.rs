@@ -2,6 +2,7 @@
 
 mod consumers;
 pub mod damage;
+mod disks;
 pub mod health;
 pub mod locks;
 pub mod status;

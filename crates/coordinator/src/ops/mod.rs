@@ -71,6 +71,7 @@ pub(crate) fn refusal(response: Response) -> Error {
         Response::LockMemoryFull => Error::Unavailable(
             "this client's transactions have their share of a node's memory for locks; end some of them".into(),
         ),
+        Response::DiskFull { shard } => Error::DiskFull { shard },
         Response::TooOld => Error::TooOld,
         Response::Damaged { shard, key } => Error::Damaged { shard, key },
         Response::Blocked { key, holder } => Error::Locked { key, holder: Some(holder) },

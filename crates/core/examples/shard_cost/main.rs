@@ -89,6 +89,7 @@ fn context<'a>(now: LeaseTime, rows: &'a Accounts, map: &'a ClusterMap) -> Conte
         shed: Shed::NONE,
         page_bytes: limits::CHUNK_BYTES,
         followers_free: usize::MAX,
+        fullness: Default::default(),
         issued: timestamp(now),
         term: 1,
         risked: 0,

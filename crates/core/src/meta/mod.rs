@@ -448,6 +448,7 @@ mod tests {
             shed: Shed::NONE,
             page_bytes: 0,
             followers_free: 0,
+            fullness: Default::default(),
             collected: 0,
             follows_outage: false,
             has_unread_notes: false,

@@ -11,7 +11,7 @@ use crate::machine::Checkpoint;
 use crate::retention::Retention;
 use crate::rows::{Put, Rows, StoreError};
 use crate::write_batch::WriteBatch;
-use leasehold_proto::{Bytes, GroupId, LeaseTime, NodeId};
+use leasehold_proto::{Bytes, GroupId, LeaseTime, NodeId, Room};
 use serde::{Deserialize, Serialize};
 use std::sync::mpsc::Receiver;
 
@@ -149,6 +149,9 @@ pub trait Disk: Send {
 
     /// What can be written before the disk is nearly full, and history must be given up to keep the node running.
     fn spare_bytes(&self) -> u64;
+
+    /// Called at every tick. While the disk has no room, writes wait for some.
+    fn room(&mut self) -> Room;
 
     /// For a [`StoreError::Fatal`]: no file changes any more, no sync is reported, and the driver stops the node before it
     /// sends the outputs of this round.

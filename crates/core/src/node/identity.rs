@@ -111,6 +111,7 @@ impl Node {
             leaving: false,
             admission: Default::default(),
             refusing: false,
+            room: Room::Ample,
             next_transfer_at: 0,
         };
         Node {

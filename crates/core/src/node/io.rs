@@ -46,6 +46,8 @@ pub(super) struct Io {
 
     pub rng: SmallRng,
     pub disk: SharedDisk,
+    /// Of the disk, as of the last tick.
+    pub room: Room,
     pub wal: Wal,
     pub transport: Transport,
     pub throttle: Throttle,

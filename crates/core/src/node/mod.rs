@@ -173,6 +173,7 @@ impl Node {
             commit_latency: Vec::new(),
             overloaded: self.replicas.values().any(|replica| replica.exec.shed(&self.io, &replica.raft) > Shed::NONE),
             free_bytes: self.io.disk.free_bytes(),
+            room: self.io.room,
             last_split: self.maps.last_split(self.io.now),
             last_move: self.maps.last_move(self.io.now),
             traffic: self.io.traffic,
@@ -250,6 +251,7 @@ impl Node {
             self.next_heartbeat = now + HEARTBEAT - TICK / 2;
         }
         self.io.reservations.tick(now);
+        self.look_at_disk();
         let slots = self.replicas.values().flat_map(|replica| replica.sender.slots(self.io.now)).collect();
         self.io.throttle.recount(slots);
         self.io.transport.tick(now, self.io.health.vitals.advertised());

@@ -11,6 +11,7 @@ use super::record::{LogEnd, ReplicaRecord};
 use super::snapshot;
 use super::transport::message::{Body, Gossip, MAX_NUMBER, Part};
 use crate::rows::StoreError;
+use crate::timing::MS;
 use leasehold_proto::*;
 
 /// The least log that it keeps for a peer that may fill its holes.
@@ -58,8 +59,9 @@ impl Replica {
         self.raft.hear_gossip(io, gossip.members, gossip.risked);
         let rest = match body {
             _ if term >= MAX_NUMBER => None,
+            _ if self.exec.lacks_room_for(io, &self.raft, term, &body) => None,
             Body::LeaseHeartbeat(_) | Body::Ways { .. } | Body::Load { .. } => Some(body),
-            Body::Mend(_) | Body::Abandon(_) => Some(body),
+            Body::Mend(_) | Body::Abandon(_) | Body::FullDisk(_) => Some(body),
             _ => self.raft.receive(io, from, term, gossip.in_doubt, body),
         };
         if let Some(congestion) = gossip.congestion.filter(|_| term == self.raft.term()) {
@@ -72,6 +74,10 @@ impl Replica {
                 self.exec.front.hear(io, &mut self.raft, from, body)
             }
             Some(Body::Mend(message)) => self.mender.receive(io, &mut self.raft, &self.exec, from, *message),
+            // A link that heals delivers what it has held back, which may no longer be so.
+            Some(Body::FullDisk(message)) if age.is_some_and(|age| age < 1_000 * MS) => {
+                self.exec.hear_of_disk(io, &self.raft, (from, term), *message)
+            }
             Some(Body::Abandon(message)) => {
                 Abandonment::receive(self.abandonment.as_mut(), io, &mut self.raft, from, message)
             }
@@ -98,6 +104,7 @@ impl Replica {
         self.exec.trim_log(io, &mut self.raft, needs);
         if heartbeat {
             self.exec.trim_damaged_log(io, &mut self.raft);
+            self.exec.watch_disks(io, &mut self.raft);
         }
         self.abandonment.take_if(|it| heartbeat && it.tick(io, &mut self.raft, &mut self.exec));
         self.react(io);
@@ -218,6 +225,7 @@ impl Replica {
             applied: self.exec.execution().applied.unwrap_or(0),
             is_current: raft.is_current(io.now),
             checkpointed,
+            room: self.exec.disk_room(),
             waiting,
             damage: self.mender.in_words(io, raft),
             integrity: self.mender.integrity(io.disk.log_scrub(raft.group), self.exec.opened()),

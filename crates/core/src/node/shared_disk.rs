@@ -5,7 +5,7 @@
 use super::disk::{Change, ClockSetting, Disk, Entry, LogWrite, Opened, Position, StoreId};
 use super::holes::LogScrub;
 use crate::rows::StoreError;
-use leasehold_proto::{GroupId, NodeId};
+use leasehold_proto::{GroupId, NodeId, Room};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -93,6 +93,10 @@ impl SharedDisk {
 
     pub fn is_nearly_full(&self) -> bool {
         self.spare_bytes() == 0
+    }
+
+    pub fn room(&self) -> Room {
+        self.lock().disk.room()
     }
 
     pub fn stop(&self, why: &str) {

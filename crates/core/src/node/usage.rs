@@ -7,6 +7,14 @@ use crate::meta::usage::{Report, Space, Weight};
 use leasehold_proto::META;
 
 impl Node {
+    /// Called at every tick.
+    pub(super) fn look_at_disk(&mut self) {
+        let room = self.io.disk.room();
+        if std::mem::replace(&mut self.io.room, room) != room && self.io.place.is_first() {
+            self.io.outputs.events.push(super::Event::Disk(room));
+        }
+    }
+
     /// Called every second. The first reactor collects what all say.
     pub(super) fn measure_usage(&mut self) {
         let serving = self.replicas.iter_mut().filter(|(_, replica)| replica.exec.is_serving());

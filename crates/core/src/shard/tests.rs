@@ -143,6 +143,7 @@ impl Rig {
             shed: Shed::NONE,
             page_bytes: self.page_bytes,
             followers_free: usize::MAX,
+            fullness: Default::default(),
             collected: 0,
             follows_outage: false,
             has_unread_notes: self.has_unread_notes,

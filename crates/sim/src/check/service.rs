@@ -35,6 +35,14 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                     undisturbed() && !answers.any(|(.., at)| (txn.began..=*when).contains(at))
                 }
                 Error::Overloaded => timeline.never(Trouble::Overload, from, *when) && undisturbed(),
+                // One full disk refuses nothing while the other replicas are well.
+                &Error::DiskFull { shard } => {
+                    let count = |trouble: fn(_) -> _| {
+                        timeline.hosts(shard).filter(|&it| !timeline.never(trouble(it), from, *when)).count()
+                    };
+                    let is_shaken = count(Trouble::Node) > 0 || !timeline.never(Trouble::Noise, from, *when);
+                    count(Trouble::FullDisk) + usize::from(is_shaken) < 2 && undisturbed()
+                }
                 // A transaction that lives and reaches the cluster holds its history.
                 Error::TooOld => !txn.historic && history.verdict(txn).is_none_or(|it| it.1 > *when) && undisturbed(),
                 // Calls alone never deadlock: it takes a lock from an earlier one, or a commit's staged writes.

@@ -11,7 +11,7 @@ pub use holes::Rot;
 use crate::time::{Micros, NEVER};
 use leasehold_core::node::disk::*;
 use leasehold_core::rows::{Hole, Put, Space, StoreError};
-use leasehold_proto::{Bytes, GroupId, NodeId};
+use leasehold_proto::{Bytes, GroupId, NodeId, Room};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -40,6 +40,8 @@ pub struct Medium {
     pub unflushed_bytes: usize,
     pub is_nearly_full: bool,
     pub free_bytes: u64,
+    /// One for each fault that has filled it.
+    pub filled: Vec<Room>,
     /// What [`Disk::stop`] was given, until the process has gone.
     pub stopped: Option<String>,
     /// Entries that have been read for [`Disk::entries_later`], and when they are handed over.
@@ -207,6 +209,7 @@ impl MemoryDisk {
             unflushed_bytes: 0,
             is_nearly_full: false,
             free_bytes: u64::MAX,
+            filled: Vec::new(),
             stopped: None,
             reads: Vec::new(),
             now: 0,
@@ -294,6 +297,11 @@ impl Disk for MemoryDisk {
         if medium.stopped.is_none() {
             medium.folder.stores.remove(&id);
         }
+    }
+
+    fn room(&mut self) -> Room {
+        let medium = self.medium();
+        medium.filled.iter().copied().max().unwrap_or(if medium.is_nearly_full { Room::Low } else { Room::Ample })
     }
 
     fn free_bytes(&self) -> u64 {

@@ -9,6 +9,7 @@
 //! | `shuffled coordinators` | Leaders send coordinators to their followers at random |
 //! | `pause WHO`, `suspend WHO`, `stall [stores of] WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
 //! | `overload WHO` | Until `resume`, it refuses all the new work that it may |
+//! | `fill up WHO`, `exhaust WHO` | Until `resume`, its disk has only its reserve left, or has used that up |
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
 //! | `move WHO`, `move back WHO` | Each kills it. It restarts on a copy on a new machine, or on what it left on the last |
@@ -36,7 +37,7 @@ use crate::time::MS;
 use crate::world::{Damage, Fault, Filter, Message, Packet, Sickness, Way};
 use leasehold_core::rows::{Hole, Part, Space};
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Counters, GroupId, Key, NodeId, NodeStatus, Role};
+use leasehold_proto::{Counters, GroupId, Key, NodeId, NodeStatus, Role, Room};
 use std::collections::BTreeMap;
 
 pub(super) type Counts = BTreeMap<(GroupId, String), u64>;
@@ -94,6 +95,8 @@ impl Story {
                 self.strike(who, |host| Fault::Pause { host, suspend: verb != "pause" })
             }
             ["overload", who] => self.strike(who, |host| Fault::Overload(node(host))),
+            ["fill", "up", who] => self.strike(who, |host| Fault::FullDisk(node(host), Room::Full)),
+            ["exhaust", who] => self.strike(who, |host| Fault::FullDisk(node(host), Room::Exhausted)),
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
             ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),
             ["starve", who] => self.strike(who, |host| Fault::Sick(node(host), Sickness::Starved)),

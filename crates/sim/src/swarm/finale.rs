@@ -8,7 +8,7 @@ use crate::history::History;
 use crate::time::{MS, Micros, NEVER, SECOND};
 use crate::world::{Damage, Fault};
 use leasehold_coordinator::{Answer, Op, Options};
-use leasehold_proto::{Command, Expect, GroupId, Key, NodeId, ReplicaStatus, Request, Value};
+use leasehold_proto::{Command, Expect, GroupId, Key, NodeId, ReplicaStatus, Request, Room, Value};
 use std::collections::BTreeMap;
 
 type Step<T = ()> = Result<T, String>;
@@ -141,6 +141,11 @@ impl Run {
             world.newest_map().moves.is_empty()
                 && world.newest_map().planned().is_none()
                 && world.nodes().all(|node| world.is_whole(node))
+                && world
+                    .nodes()
+                    .filter_map(|node| world.status(node))
+                    .flat_map(|it| it.replicas)
+                    .all(|it| it.room < Room::Full)
                 && world.newest_map().groups().all(|it| world.leader(it).is_some())
         };
         self.await_that("every replica is a full member", 15 * SECOND, whole).map_err(|evidence| {

@@ -28,6 +28,8 @@ pub enum Shape {
     Counting,
     /// Shards split during a small, stormy, echoing or counting run, and faults strike as their children are born.
     Splitting,
+    /// Disks fill during a small, stormy, counting or splitting run.
+    Filling,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -118,6 +120,10 @@ impl Mix {
             Shape::Sick => {
                 let sick = vec![NodeFault::Sick; small.node_faults.len().max(1)];
                 Mix { node_faults: [sick, small.node_faults.clone()].concat(), ..small }
+            }
+            Shape::Filling => {
+                let base = pick(rng, &[Shape::Small, Shape::Small, Shape::Stormy, Shape::Counting, Shape::Splitting]);
+                Mix::draw(rng, base)
             }
             Shape::Counting => {
                 let base = pick(rng, &[Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Echoing]);

@@ -1,6 +1,7 @@
 //! One seed's run: a drawn load under drawn faults, then calm, then the checks.
 
 mod finale;
+mod full_disks;
 mod gateway;
 mod load;
 mod mix;
@@ -47,6 +48,7 @@ enum Cue {
     GatewayFault(usize),
     NodeFault,
     Rot,
+    FillDisks,
     AppFault,
     Noise,
     Operate,
@@ -112,7 +114,7 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
     if run.mix.setup.sync.1 > 100 * MS {
         run.world.timeline.begin(Trouble::SlowDisks, 0);
     }
-    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| run.play())) {
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| run.play(shape))) {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         run.world.findings.broken(Promise::NoPanic, message.unwrap_or_default().to_owned());
     }
@@ -121,7 +123,7 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
 }
 
 impl Run {
-    fn play(&mut self) {
+    fn play(&mut self, shape: Shape) {
         self.world.note(format_args!("{:?}", self.mix));
         if let Err(evidence) = self.await_whole() {
             return self.world.findings.broken(Promise::Recovery, evidence);
@@ -137,6 +139,7 @@ impl Run {
             (*operated, Cue::Operate),
             (node_faults.contains(&nemesis::NodeFault::Rot), Cue::Rot),
             (self.mix.split_gap.is_some(), Cue::Split),
+            (shape == Shape::Filling, Cue::FillDisks),
         ];
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
             self.cues.push(self.world.now + self.world.rng.random_range(0..2 * SECOND), cue);
@@ -223,6 +226,7 @@ impl Run {
             _ if self.calm => {}
             Cue::NodeFault => self.node_fault(),
             Cue::Rot => self.rot(),
+            Cue::FillDisks => self.fill_disks(),
             Cue::AppFault => self.app_fault(),
             Cue::GatewayFault(app) => self.gateway_fault(app),
             Cue::Noise => self.noise(),

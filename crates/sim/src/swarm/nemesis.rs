@@ -116,7 +116,7 @@ impl Run {
         Fault::Cut { host, others: others.into_iter().filter(|&other| other != host).collect(), way, cut }
     }
 
-    fn group(&mut self) -> (GroupId, Vec<NodeId>) {
+    pub(super) fn group(&mut self) -> (GroupId, Vec<NodeId>) {
         let group = self.world.newest_map().groups().choose(&mut self.world.rng).expect("a cluster has groups");
         (group, self.world.newest_map().replicas(group).to_vec())
     }

@@ -5,7 +5,7 @@ use super::{Damage, Sickness, World};
 use crate::net::{Cut, Host, Noise};
 use crate::time::Micros;
 use crate::trouble::{RECOVERY, Spell, Trouble};
-use leasehold_proto::{NodeId, wire::Lane};
+use leasehold_proto::{NodeId, Room, wire::Lane};
 
 /// Lasts from [`World::inflict`] to [`World::relieve`].
 #[derive(Clone, Debug)]
@@ -34,6 +34,7 @@ pub enum Fault {
     Sick(NodeId, Sickness),
     /// The node refuses new work, which excuses no promise.
     Overload(NodeId),
+    FullDisk(NodeId, Room),
     Noise(Noise),
 }
 
@@ -61,6 +62,7 @@ impl Fault {
             Fault::StallLog(_) | Fault::StallStores(_) => "fault: disk stalled",
             Fault::Sick(..) => "fault: node sick",
             Fault::Overload(_) => "fault: overload",
+            Fault::FullDisk(..) => "fault: disk full",
             Fault::Noise(_) => "fault: noise",
         }
     }
@@ -100,6 +102,9 @@ impl Fault {
                 troubles
             }
             Fault::Overload(_) => vec![Trouble::Overload],
+            // It takes no entries, as if it were down.
+            Fault::FullDisk(node, Room::Exhausted) => vec![Trouble::FullDisk(node), Trouble::Node(node)],
+            Fault::FullDisk(node, _) => vec![Trouble::FullDisk(node)],
             Fault::Noise(noise) => noise.excuses().then_some(Trouble::Noise).into_iter().collect(),
         }
     }
@@ -132,6 +137,7 @@ impl World {
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = true,
             Fault::Sick(node, sickness) => self.sicken(node, sickness),
             Fault::Overload(node) => self.server(node).call_wait = 2 * leasehold_proto::tolerance::BURST,
+            Fault::FullDisk(node, room) => self.server(node).disk.medium().filled.push(room),
             Fault::Noise(noise) => self.net.noise = noise,
         }
     }
@@ -143,6 +149,7 @@ impl World {
             match (trouble, fault) {
                 (Trouble::Node(node), _) => self.mend(node),
                 (_, Fault::Noise(noise)) => self.timeline.end(trouble, now + noise.delay + RECOVERY),
+                (Trouble::FullDisk(_), _) => self.timeline.end(trouble, now + 2 * RECOVERY),
                 _ => self.timeline.end(trouble, now),
             }
         }
@@ -176,6 +183,9 @@ impl World {
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = false,
             Fault::Sick(node, sickness) => self.cure(node, sickness),
             Fault::Overload(node) => self.server(node).call_wait = 0,
+            Fault::FullDisk(node, room) => {
+                self.server(node).disk.medium().filled.extract_if(.., |filled| *filled == room).next();
+            }
             Fault::Noise(_) => self.net.noise = Noise::default(),
         }
     }

@@ -70,6 +70,10 @@ impl Compactor {
     /// Does one bounded piece of work, for as long as it `may_go_on`. Returns whether there was any to do.
     pub fn work(&mut self, tree: &Tree, retention: &Retention, may_go_on: &dyn Fn() -> bool) -> Result<bool> {
         let (part, expiry) = (self.part as usize, retention.expiry(self.part.space()));
+        let space = &*tree.site.space;
+        if space.is_spent() && !self.compactions.is_empty() {
+            self.abandon(tree);
+        }
         let version = tree.version();
         let (runs, holes) = (&version.runs[part], &version.holes[part]);
         if self.compactions.is_empty() {
@@ -77,11 +81,13 @@ impl Compactor {
             if drop_expired(&mut runs.clone(), self.part, retention, may_go) {
                 tree.commit(None, |version| _ = drop_expired(&mut version.runs[part], self.part, retention, may_go))?;
                 return Ok(true);
+            } else if space.is_spent() {
+                return Ok(false);
             }
             let mut foreign = runs.iter().flat_map(Run::tables).filter(|table| has_foreign_rows(table)).peekable();
             let victims = match foreign.peek().and(version.owned.as_ref()) {
                 Some(_) => Some(foreign.flat_map(|table| table.summary.values.keys().copied()).collect()),
-                None => garbage::worth_collecting(runs, &version.values, retention.safe_point, expiry),
+                None => garbage::worth_collecting(runs, &version.values, retention.safe_point, expiry, space),
             };
             if let Some(victims) = victims {
                 if self.tail.is_in(|file| victims.contains(&file)) {
@@ -96,13 +102,23 @@ impl Compactor {
             Part::Verdicts => policy::by_age(&sizes, tree.site.table_bytes),
             _ => policy::by_size(&sizes, tree.site.table_bytes, self.flushed_width),
         };
-        if let Some(count) = count.or(policy::for_scans(&sizes, self.earned)) {
+        let fits = |&count: &usize| !space.is_low() || sizes[..count].iter().sum::<u64>() < space.free_bytes() / 4;
+        if let Some(count) = count.or(policy::for_scans(&sizes, self.earned)).filter(fits) {
             self.earned = self.earned.saturating_sub(sizes[..count].iter().sum());
             self.start(tree, &runs[..count], runs.len() - count, Victims::new())?;
         }
         drop(version);
         let Some(compaction) = self.compactions.pop() else { return Ok(false) };
-        self.step(tree, compaction, retention, may_go_on).map(|()| true)
+        let may_go_on = &|| may_go_on() && !space.is_spent();
+        self.step(tree, compaction, retention, may_go_on)?;
+        // One that is half done holds room which the next may need.
+        while let Some(compaction) =
+            self.compactions.pop_if(|it| !it.victims.is_empty() && space.is_low() && may_go_on())
+        {
+            self.step(tree, compaction, retention, may_go_on)?;
+            tree.remove_unused()?;
+        }
+        Ok(true)
     }
 
     fn start(&mut self, tree: &Tree, inputs: &[Run], below: usize, victims: Victims) -> Result<()> {

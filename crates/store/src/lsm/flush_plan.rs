@@ -3,11 +3,12 @@
 //! A restart reads the WAL from the oldest checkpoint. So a store asks for one with each full memtable, which it would flush
 //! anyway, and when the WAL has grown by a few seconds' worth. A disk can read that back in less time than it took to write.
 
+use crate::space::DiskSpace;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// A checkpoint is stale once the WAL has gone this many segments past it, and this much time.
+/// A checkpoint is stale once the WAL has gone this many segments past it, and this much time unless the disk is low.
 const STALE_SEGMENTS: u64 = 3;
 const STALE: Duration = Duration::from_secs(8);
 
@@ -28,7 +29,7 @@ pub struct FlushPlan {
     /// The share of the limit at which this memtable is full. The first has a random one, so that stores which are evenly
     /// loaded do not all flush together.
     percent: usize,
-    memtable_bytes: usize,
+    pub memtable_bytes: usize,
     flushed_at: Instant,
     /// Since the last checkpoint, and the time and the WAL's segment then.
     written_bytes: usize,
@@ -67,9 +68,10 @@ impl FlushPlan {
     }
 
     /// It asks a little early, since the checkpoint comes some ticks later.
-    pub fn wants_checkpoint(&self, last_bytes: usize) -> bool {
+    pub fn wants_checkpoint(&self, last_bytes: usize, space: &DiskSpace) -> bool {
         let (then, segment) = self.checkpointed;
-        let is_stale = self.gauges.segment.load(Relaxed) >= segment + STALE_SEGMENTS && then.elapsed() >= STALE;
+        let is_stale = self.gauges.segment.load(Relaxed) >= segment + STALE_SEGMENTS
+            && (then.elapsed() >= STALE || space.is_low());
         let is_cheap = last_bytes <= SMALL_CHECKPOINT_BYTES + self.written_bytes / CHECKPOINT_SHARE;
         is_cheap && (is_stale || self.memtable_bytes >= self.limit() / 16 * 15)
     }

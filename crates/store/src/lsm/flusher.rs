@@ -29,6 +29,7 @@ const PREFETCHED_BYTES: usize = 1 << 10;
 /// The memtables of one flush.
 pub struct Sealed {
     pub writes: [Arc<Writes>; 3],
+    pub bytes: usize,
     /// A follower's keys would only push others out of the hash index.
     pub is_read: bool,
     /// None of the writes is of a later entry.

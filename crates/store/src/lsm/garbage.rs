@@ -6,6 +6,7 @@
 
 use super::run::Run;
 use super::values::ValueFiles;
+use crate::space::DiskSpace;
 use leasehold_proto::Timestamp;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,10 +20,22 @@ const TOTAL_SHARE: u64 = 6;
 /// A file is worth emptying once this fraction of it is garbage.
 const FILE_SHARE: u64 = 4;
 
-/// A victim's values are on the disk twice until the compaction ends, so it moves at most about this fraction of all.
+/// A victim's values are on the disk twice until the compaction ends, so it moves at most about this fraction of all, or
+/// of the free disk.
 const MOVED_SHARE: u64 = 8;
 
-pub fn worth_collecting(runs: &[Run], files: &ValueFiles, safe_point: Timestamp, expiry: Timestamp) -> Option<Victims> {
+/// On a disk that is low, this many times less garbage is worth the work.
+const LOW_DISK_EAGERNESS: u64 = 8;
+
+pub fn worth_collecting(
+    runs: &[Run],
+    files: &ValueFiles,
+    safe_point: Timestamp,
+    expiry: Timestamp,
+    space: &DiskSpace,
+) -> Option<Victims> {
+    let eagerness = if space.is_low() { LOW_DISK_EAGERNESS } else { 1 };
+    let [table_share, total_share, file_share] = [TABLE_SHARE, TOTAL_SHARE, FILE_SHARE].map(|share| share * eagerness);
     let (mut entries, mut table_bytes, mut freed_entries, mut freed_bytes) = (0, 0, 0, 0);
     for table in runs.iter().flat_map(|run| &run.newest).map(|table| &table.summary) {
         (entries, table_bytes) = (entries + table.entries, table_bytes + table.bytes);
@@ -38,10 +51,11 @@ pub fn worth_collecting(runs: &[Run], files: &ValueFiles, safe_point: Timestamp,
     let files = live.into_iter().map(|(number, live)| Usage { number, live, bytes: files[&number].bytes.max(live) });
     let mut files: Vec<_> = files.collect();
     let total_bytes = table_bytes + files.iter().map(|file| file.bytes).sum::<u64>();
-    files.retain(|file| (file.bytes - file.live) * FILE_SHARE >= file.bytes);
+    files.retain(|file| (file.bytes - file.live) * file_share >= file.bytes);
     freed_bytes += files.iter().map(|file| file.bytes - file.live).sum::<u64>();
-    let frees_bytes = freed_bytes * TABLE_SHARE > table_bytes && freed_bytes * TOTAL_SHARE > total_bytes;
-    (frees_bytes || freed_entries * TABLE_SHARE > entries).then(|| emptiest(files, total_bytes / MOVED_SHARE))
+    let frees_bytes = freed_bytes * table_share > table_bytes && freed_bytes * total_share > total_bytes;
+    let victims = || emptiest(files, total_bytes.min(space.free_bytes()) / MOVED_SHARE);
+    (frees_bytes || freed_entries * table_share > entries).then(victims)
 }
 
 struct Usage {

@@ -43,8 +43,9 @@ mod version;
 mod workers;
 mod writer;
 
-use crate::error::{At, Result};
+use crate::error::{At, Result, unless_missing};
 use crate::report::Reporter;
+use crate::space::DiskSpace;
 use crate::{Options, file};
 use flush_plan::Gauges;
 use leasehold_core::node::disk::{Opened, StoreId};
@@ -55,12 +56,16 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
 use store::TableStore;
 use table::Caches;
 
 pub(crate) use pacer::Pacer;
 pub use read_ahead::{Held, ReadAhead, Ready};
 pub(crate) use workers::{Priority, Workers};
+
+/// Deleting a store lets compactions go in between, this often.
+const REMOVAL_TURN: Duration = Duration::from_millis(500);
 
 /// Of the stores that have been opened and not destroyed.
 type Schedulers = Arc<Mutex<BTreeMap<StoreId, Weak<Scheduler>>>>;
@@ -78,6 +83,7 @@ impl Stores {
         options: &Options,
         segment: Arc<AtomicU64>,
         pacer: Arc<Pacer>,
+        space: Arc<DiskSpace>,
         reporter: Arc<Reporter>,
     ) -> Result<Stores> {
         file::create_folder(&folder)?;
@@ -94,6 +100,7 @@ impl Stores {
             schedulers,
             reporter,
             pacer,
+            space,
             queues: Queues { flushes, compactions, mends, scrubber: scrubber.thread() },
         };
         for path in file::list(&shared.folder)?.iter().filter(|path| path.extension() == Some("old".as_ref())) {
@@ -135,6 +142,14 @@ impl Stores {
         Ok(Opened { store: Box::new(TableStore::new(scheduler, self.shared.clone())), checkpoint, logged })
     }
 
+    /// The bytes in their files, and in the memtables that have yet to begin their flush.
+    pub fn usage(&self) -> (u64, u64) {
+        let stores = Vec::from_iter(self.shared.schedulers.lock().unwrap().values().filter_map(Weak::upgrade));
+        let stored = stores.iter().map(|store| scrubber::progress(store).total_bytes).sum();
+        let unflushed = stores.iter().flat_map(|store| [&store.fresh_bytes, &store.waiting_bytes]);
+        (stored, unflushed.map(|bytes| bytes.load(Ordering::SeqCst) as u64).sum())
+    }
+
     pub fn read_ahead(&self, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
         ReadAhead::start(self.shared.schedulers.clone(), wake)
     }
@@ -143,16 +158,29 @@ impl Stores {
         let scheduler = self.shared.schedulers.lock().unwrap().remove(&id);
         let (path, reporter) = (self.shared.path(id), self.shared.reporter.clone());
         self.shared.share_memory();
+        let (old, mut files) = (path.with_extension("old"), None::<Vec<PathBuf>>);
+        let mut remove_next = move || {
+            let Some(files) = &mut files else {
+                // Renamed first, so that a crash leaves no half of a store under its name.
+                let renamed = unless_missing(std::fs::rename(&path, &old)).writing(&path)?;
+                files = renamed.map(|()| file::list(&old)).transpose()?;
+                return Ok(files.is_some());
+            };
+            match std::iter::from_fn(|| files.pop()).find(|path| path.is_file()) {
+                Some(path) => file::remove(&path).map(|()| true),
+                None => std::fs::remove_dir_all(&old).writing(&old).map(|()| false),
+            }
+        };
         self.shared.queues.compactions.push(Box::new(move || {
             if let Some(scheduler) = scheduler.as_ref().and_then(Weak::upgrade) {
                 scheduler.wait_until_still();
             }
+            let began = Instant::now();
             // A node that is stopping changes no file.
-            if !reporter.has_failed() && path.exists() {
-                // Renamed first, so that a crash leaves no half of a store under its name.
-                let old = path.with_extension("old");
-                let removed = std::fs::rename(&path, &old).and_then(|()| std::fs::remove_dir_all(&old));
-                let _ = reporter.check(removed.writing(&path));
+            while !reporter.has_failed() && reporter.check(remove_next()) == Ok(true) {
+                if began.elapsed() >= REMOVAL_TURN {
+                    return true;
+                }
             }
             false
         }));

@@ -82,6 +82,9 @@ pub struct Scheduler {
     pub retention: Mutex<Retention>,
     /// For each part, the bytes of compaction that scans have earned since its last turn.
     pub earned: [AtomicU64; 3],
+    /// The bytes in the memtables that take writes as of the last tick, and in those whose flush has yet to begin.
+    pub fresh_bytes: AtomicUsize,
+    pub waiting_bytes: AtomicUsize,
     /// The bytes that wait to be ingested.
     pub ingesting: AtomicUsize,
     /// How many are at [`Scheduler::holding_files`].
@@ -114,6 +117,8 @@ impl Scheduler {
             runs: AtomicUsize::new(0),
             retention: Mutex::default(),
             earned: Default::default(),
+            fresh_bytes: AtomicUsize::new(0),
+            waiting_bytes: AtomicUsize::new(0),
             ingesting: AtomicUsize::new(0),
             holders: AtomicU64::new(0),
             closed: AtomicBool::new(false),
@@ -209,6 +214,8 @@ impl Scheduler {
             Task::Create => self.tree.create()?,
             Task::Flush(sealed, checkpoint, pressures) => {
                 drop(pressures.until_begun);
+                self.tree.site.space.wait_to_grow(sealed.bytes)?;
+                self.waiting_bytes.fetch_sub(sealed.bytes, SeqCst);
                 let (index, contents) = checkpoint.unzip();
                 let contents = contents.map(Checkpoint::into_bytes);
                 contents.iter().for_each(|bytes| self.checkpoint_bytes.store(bytes.len(), SeqCst));

@@ -9,6 +9,7 @@ use super::tree::Tree;
 use super::writer::Site;
 use crate::Options;
 use crate::report::Reporter;
+use crate::space::DiskSpace;
 use leasehold_core::node::disk::StoreId;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub struct Shared {
     pub schedulers: Schedulers,
     pub reporter: Arc<Reporter>,
     pub pacer: Arc<Pacer>,
+    pub space: Arc<DiskSpace>,
     pub queues: Queues,
 }
 
@@ -39,6 +41,7 @@ impl Shared {
             caches: self.caches.clone(),
             table_bytes: self.options.table_bytes as u64,
             pacer: Some(self.pacer.clone()),
+            space: self.space.clone(),
             last_number: Arc::default(),
             spares: Arc::default(),
         })

@@ -104,7 +104,9 @@ impl TableStore {
         let (bytes, filled_in) = self.plan.flushed(checkpoint.is_some());
         let pressures = self.shared.pacer.flushing(bytes, filled_in);
         self.sealed_bytes.get_mut().push_back(bytes);
-        let sealed = Sealed { writes, is_read: self.flushes < self.indexed_until.get(), logged: None };
+        self.scheduler.fresh_bytes.store(0, SeqCst);
+        self.scheduler.waiting_bytes.fetch_add(bytes, SeqCst);
+        let sealed = Sealed { writes, bytes, is_read: self.flushes < self.indexed_until.get(), logged: None };
         self.flushes += 1;
         self.submit(Task::Flush(sealed, checkpoint, pressures));
     }
@@ -427,6 +429,7 @@ impl Store for TableStore {
 
     fn checkpointed(&self) -> Result<u64> {
         self.free_flushed();
+        self.scheduler.fresh_bytes.store(self.plan.memtable_bytes, SeqCst);
         match self.scheduler.fault.get() {
             Some(fault) => Err(fault.clone()),
             None => Ok(self.scheduler.checkpointed.load(SeqCst)),
@@ -434,7 +437,7 @@ impl Store for TableStore {
     }
 
     fn wants_checkpoint(&self) -> bool {
-        self.plan.wants_checkpoint(self.scheduler.checkpoint_bytes.load(SeqCst))
+        self.plan.wants_checkpoint(self.scheduler.checkpoint_bytes.load(SeqCst), &self.shared.space)
             || self.scheduler.tree.lacks_checkpoint.load(SeqCst)
     }
 

@@ -413,7 +413,7 @@ impl TableWriter {
         }
         if summary.bytes >= self.written_back + PIECE_BYTES {
             let piece = summary.bytes - std::mem::replace(&mut self.written_back, summary.bytes);
-            self.site.pacer.iter().for_each(|pacer| pacer.wait(piece));
+            self.site.pace(piece)?;
             os::write_back(&self.file).writing(&self.path)?;
         }
         self.make_room_for(entry.stored_key.len());

@@ -10,6 +10,7 @@ use super::table::{Entry, PIECE_BYTES};
 use super::values::{Extent, Pointer, SUM_BYTES, ValueFile, ValueFiles, checksum, seed};
 use super::writer::Site;
 use crate::error::{At, Result, damaged, unless_missing};
+use crate::space::DiskSpace;
 use crate::{file, os};
 use leasehold_core::rows::HEADER_BYTES;
 use std::fs::{self, File};
@@ -33,13 +34,14 @@ pub struct Spares(Mutex<Vec<(PathBuf, u64)>>);
 
 impl Spares {
     /// Takes the `emptied` ones, and removes those that are too many beside the files `in_use`.
-    pub fn keep(&self, emptied: Vec<PathBuf>, in_use: &ValueFiles) -> Result<()> {
+    pub fn keep(&self, emptied: Vec<PathBuf>, in_use: &ValueFiles, space: &DiskSpace) -> Result<()> {
         // A file with another link is a fork's too, and so counts as too large for any room.
         let bytes = |about: fs::Metadata| if about.nlink() == 1 { about.len() } else { u64::MAX };
         let measure =
             |path: PathBuf| Ok(unless_missing(fs::metadata(&path)).writing(&path)?.map(|it| (bytes(it), path)));
         let emptied = emptied.into_iter().map(measure).collect::<Result<Vec<_>>>()?;
-        let (mut spares, mut room) = (self.0.lock().unwrap(), total_bytes(in_use) / SPARE_SHARE);
+        let mut room = if space.is_low() { 0 } else { total_bytes(in_use) / SPARE_SHARE };
+        let mut spares = self.0.lock().unwrap();
         spares.extend(emptied.into_iter().flatten().map(|(bytes, path)| (path, bytes)));
         let surplus: Vec<_> = spares
             .extract_if(.., |(_, bytes)| room.checked_sub(*bytes).inspect(|left| room = *left).is_none())
@@ -124,7 +126,7 @@ impl ValueWriter {
     }
 
     fn write(&mut self, bytes: usize) -> Result<()> {
-        self.site.pacer.iter().for_each(|pacer| pacer.wait(bytes as u64));
+        self.site.pace(bytes as u64)?;
         let written = self.descriptor.write_all_at(&self.buffer[..bytes], self.offset);
         written.and_then(|()| os::write_back(&self.descriptor)).writing(&self.file.path)?;
         self.offset += self.buffer.drain(..bytes).len() as u64;

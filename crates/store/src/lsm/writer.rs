@@ -7,6 +7,7 @@ use super::table::{Caches, Entry, Residence, TableWriter};
 use super::value_writer::{Spares, Tail, ValueWriter};
 use super::values::{Extent, Pointer, ValueFiles};
 use crate::error::{Result, unless_damaged};
+use crate::space::DiskSpace;
 use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, header};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub struct Site {
     pub table_bytes: u64,
     /// `None` for writes that are paced at their source, or that nothing is served beside.
     pub pacer: Option<Arc<Pacer>>,
+    pub space: Arc<DiskSpace>,
     /// Of the last file begun.
     pub last_number: Arc<AtomicU64>,
     pub spares: Arc<Spares>,
@@ -34,6 +36,13 @@ pub struct Site {
 impl Site {
     pub fn unpaced(&self) -> Site {
         Site { pacer: None, ..self.clone() }
+    }
+
+    /// Waits until a piece of this size may go to the disk.
+    pub fn pace(&self, bytes: u64) -> Result<()> {
+        let Some(pacer) = &self.pacer else { return Ok(()) };
+        pacer.wait(bytes);
+        self.space.wait_to_write(bytes)
     }
 
     pub fn new_number(&self) -> u64 {

@@ -13,6 +13,7 @@ use crate::Options;
 use crate::error::{At, Result, damaged, unknown};
 use crate::lsm::{Pacer, Priority, Workers};
 use crate::report::Reporter;
+use crate::space::DiskSpace;
 use index::{Chunk, Index};
 use leasehold_core::node::disk::{Entry, LogWrite, Recovered, RecoveredReplica};
 use leasehold_core::node::holes::LogScrub;
@@ -60,6 +61,7 @@ impl Wal {
         folder: &Path,
         options: &Options,
         pacer: Arc<Pacer>,
+        space: Arc<DiskSpace>,
         reporter: Arc<Reporter>,
     ) -> Result<(Wal, Recovered)> {
         let segment_bytes = options.segment_bytes.next_multiple_of(segment::BLOCK_BYTES).max(4 * segment::BLOCK_BYTES);
@@ -113,6 +115,7 @@ impl Wal {
             spares: prepared,
             writer: messages.clone(),
             nudges,
+            space,
         };
         let reader = Workers::start("wal-reader", 1, Priority::Normal).writing(folder)?;
         let mut wal = Wal { shared, writer: messages, threads: Vec::new(), reader };

@@ -10,6 +10,7 @@ use super::writer::{Message, Move};
 use super::{Shared, index, read_chunk};
 use crate::error::{At, Result};
 use crate::file;
+use crate::space::{self, DiskSpace};
 use leasehold_core::rows::StoreError;
 use std::fs::File;
 use std::sync::Arc;
@@ -38,6 +39,7 @@ pub struct Recycler {
     pub spares: Sender<Segment>,
     pub writer: Sender<Message>,
     pub nudges: Receiver<()>,
+    pub space: Arc<DiskSpace>,
 }
 
 impl Recycler {
@@ -47,12 +49,14 @@ impl Recycler {
         while self.nudges.try_recv() != Err(TryRecvError::Disconnected) {
             index::release_trimmed(&self.shared.index);
             let movable = self.worth_moving().filter(|&number| Some(number) > moved);
-            if self.files.end <= self.shared.newest.load(SeqCst) + SPARES {
+            let lacks_spare = self.files.end <= self.shared.newest.load(SeqCst) + SPARES;
+            let can_reuse = self.files.start < self.shared.oldest.load(SeqCst);
+            if lacks_spare && (can_reuse || self.space.allows_growth(self.segment_bytes)) {
                 let reuse = self.take_unneeded(0).filter(|&it| segment::path(&self.shared.folder, it).exists());
                 let spare = Segment::prepare(&self.shared.folder, self.files.end, self.segment_bytes, reuse)?;
                 self.files.end += 1;
                 let _ = self.spares.send(spare);
-            } else if let Some(number) = self.take_unneeded(KEPT) {
+            } else if let Some(number) = self.take_unneeded(if self.space.is_low() { 1 } else { KEPT }) {
                 let path = segment::path(&self.shared.folder, number);
                 file::remove(&path)?;
                 file::sync_parent(&path)?;
@@ -62,8 +66,11 @@ impl Recycler {
                     Err(StoreError::Damaged(why)) => self.shared.scrubbing.note_damage(number, &why),
                     moved => moved?,
                 }
+            } else if lacks_spare && self.space.is_closed() {
+                // The writer may be waiting for one.
+                break;
             } else {
-                let _ = self.nudges.recv();
+                let _ = self.nudges.recv_timeout(space::RETRY);
             }
         }
         Ok(())

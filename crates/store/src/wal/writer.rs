@@ -118,7 +118,7 @@ impl Writer {
 
     fn commit(&mut self, writes: &[LogWrite], moves: &[Move], sound_from: u64) -> Result<()> {
         if Segment::is_full(self.tail.segment.bytes, self.tail.block) || self.tail.segment.number < sound_from {
-            // The recycler leaves only after it has reported a failure.
+            // The recycler leaves only after it has reported a failure, or when the node stops on a full disk.
             let Ok(segment) = self.spares.recv() else { return Ok(()) };
             self.tail = Tail { last: self.tail.last, ..Tail::empty(segment) };
             self.shared.newest.store(self.tail.segment.number, SeqCst);

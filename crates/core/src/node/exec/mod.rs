@@ -10,6 +10,7 @@ mod answers;
 mod clock;
 mod forwarded;
 mod front;
+pub(super) mod full_disks;
 mod notes;
 mod queue;
 mod room;
@@ -49,6 +50,7 @@ pub(super) struct Executor {
     forwarded: Forwarded,
     pub front: front::Front,
     pub room: room::PeersRoom,
+    disks: full_disks::FullDisks,
     /// Present while Raft leads.
     leader: Option<Leader>,
 }
@@ -63,6 +65,7 @@ impl Executor {
             forwarded: Forwarded::default(),
             front: Default::default(),
             room: Default::default(),
+            disks: Default::default(),
             leader: None,
         };
         exec.open_store(io, raft);
@@ -89,6 +92,7 @@ impl Executor {
             has_only_committed_rows,
             progress_at,
             starting: self.is_starting(),
+            is_out_of_room: self.disks.is_excused,
             ..Execution::default()
         }
     }
@@ -265,13 +269,18 @@ impl Executor {
     /// Trims only up to a checkpoint that is durable, and keeps what followers that are away or being rebuilt will need.
     pub fn trim_log(&mut self, io: &mut Io, raft: &mut Consensus, snapshots: Needs) {
         let base = raft.log().base().index;
-        let Some(state) = self.state().filter(|state| state.checkpointed() > base) else { return };
+        let Some(state) = self.state.as_mut().ok().filter(|state| state.checkpointed() > base) else { return };
         let live = raft.followers().iter().filter(|follower| follower.is_live(io.now));
+        let live = live.filter(|follower| io.room == Room::Ample || self.disks.room_of(follower.id) < Room::Exhausted);
         let needed = live.map(|follower| raft.matched(follower.id).max(base)).min().unwrap_or(u64::MAX);
         let retained = io.tuning.retained_bytes;
         // Only whole checkpoints, or every heartbeat would bring a write.
         let everyone = state.checkpoint_before(raft.everyone());
-        let wanted = state.behind_by(retained).min(needed).max(everyone).min(snapshots.from);
+        let wanted = state
+            .behind_by(if io.room == Room::Ample { retained } else { 0 })
+            .min(needed)
+            .max(everyone)
+            .min(snapshots.from);
         let most = retained.saturating_mul(CATCH_UP_FACTOR).saturating_add(snapshots.bytes);
         let index = wanted.max(state.behind_by(most)).min(state.checkpointed());
         if let Some(base) = raft.log().at(index).filter(|_| index > base) {

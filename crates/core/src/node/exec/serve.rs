@@ -198,6 +198,7 @@ impl Executor {
         let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
         let (followers_free, collected) = (self.room.least(io.now), self.forwarded.collected(io.now, now));
         let (follows_outage, has_unread_notes) = (self.forwarded.follows_outage(), self.forwarded.has_unread_notes());
+        let fullness = self.disks.fullness;
         let State { machine, store, .. } = self.serving()?;
         let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
         let cx = Context {
@@ -212,6 +213,7 @@ impl Executor {
             shed,
             page_bytes,
             followers_free,
+            fullness,
             issued,
             term,
             risked,

@@ -16,6 +16,7 @@ const SETTLING: u64 = 5_000 * MS;
 pub enum Reason {
     Shutdown,
     Damaged,
+    OutOfRoom,
     Stalled,
     Congested,
     Slow,
@@ -28,6 +29,7 @@ impl Reason {
         match self {
             Reason::Shutdown => "the node is shutting down",
             Reason::Damaged => "its store is damaged",
+            Reason::OutOfRoom => "its disk is full",
             Reason::Stalled => "its disk has stalled",
             Reason::Congested => "its link is congested",
             Reason::Slow => "its node is slow",
@@ -67,6 +69,7 @@ pub struct Candidate {
 pub struct View {
     pub is_leaving: bool,
     pub is_damaged: bool,
+    pub is_out_of_room: bool,
     pub is_stalled: bool,
     pub is_congested: bool,
     pub is_moving: bool,
@@ -100,6 +103,7 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
     let choices = [
         (Reason::Shutdown, best.filter(|_| view.is_leaving)),
         (Reason::Damaged, best.filter(|_| view.is_damaged)),
+        (Reason::OutOfRoom, best.filter(|_| view.is_out_of_room)),
         (Reason::Stalled, best.filter(|it| view.is_stalled && it.readiness >= Readiness::Steady)),
         (Reason::Congested, challenger.filter(|_| view.is_congested)),
         (Reason::Slow, best.filter(is_quicker).filter(is_timely)),

@@ -86,6 +86,8 @@ pub(super) struct Execution {
     /// It leads, and has yet to serve.
     pub starting: bool,
     pub sending_snapshot: bool,
+    /// Its disk is exhausted, and the group can do without it.
+    pub is_out_of_room: bool,
     /// How many have lately called.
     pub coordinators: usize,
     /// A move must not replace the old replica yet.

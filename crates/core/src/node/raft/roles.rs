@@ -210,6 +210,7 @@ impl Consensus {
     pub(super) fn is_fit(&self, io: &Io) -> bool {
         self.may_lead(io)
             && !self.is_behind()
+            && !self.execution.is_out_of_room
             && io.wal.delay(io.now).max(self.store_delay(io)) < STALL / 2
             && self.execution.applied.is_some_and(|applied| self.committed() <= applied + MAX_APPLY_LAG)
     }

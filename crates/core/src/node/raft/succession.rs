@@ -83,6 +83,7 @@ impl Consensus {
         View {
             is_leaving: io.leaving,
             is_damaged: self.execution.applied.is_none(),
+            is_out_of_room: self.execution.is_out_of_room,
             is_stalled: self.is_stalled(io),
             is_congested: self.is_congested(io),
             is_moving: self.is_due_to_change(io),

@@ -259,6 +259,7 @@ pub(in crate::node) enum Body {
         sent_at: u64,
     },
     Abandon(crate::node::abandon::Message),
+    FullDisk(Box<crate::node::exec::full_disks::Message>),
     Chunk {
         transfer: u64,
         number: u64,

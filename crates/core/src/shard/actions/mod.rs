@@ -11,6 +11,7 @@ mod commit;
 mod counter;
 mod detach;
 mod feed;
+mod full_disk;
 pub mod inspect;
 pub mod layout;
 pub mod lock;
@@ -234,6 +235,9 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
         && matches!(verdict::status_of(s, txn.id, slot)?, verdict::TxnStatus::Unknown)
     {
         return Err(Response::TooOld.into());
+    }
+    if full_disk::refuses(s, request, slot) {
+        return Err(Outcome::Advice(Response::DiskFull { shard: s.shard }));
     }
     let needs_no_index = matches!(
         request,

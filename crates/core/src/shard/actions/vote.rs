@@ -26,7 +26,7 @@ pub(super) fn floor<'a>(
 ) -> Timestamp {
     let earlier = holder.map_or(0, |holder| holder.locks.end());
     let may_vote = keys.len() > 0 && earlier + keys.len() <= MAX_VOTES && !keys.any(|key| has_tag(key));
-    s.timestamps.lowest_commit(start_ts).filter(|_| may_vote).unwrap_or_default()
+    s.timestamps.lowest_commit(start_ts).filter(|_| may_vote && s.cx.fullness.room < Room::Full).unwrap_or_default()
 }
 
 /// Those of a commit's carried values that are for its votes. A late copy of a request can lock a key again after the
