@@ -1,12 +1,12 @@
-# Ann's shards fall idle while she pays, and Bob commits on a third. Her receipt needs a prewrite.
+# Ann's shards fall idle while she pays, and Bob commits on a third. Her account needs a prewrite.
 ann: lock seat/A1
 ann: put seat/A1 ann
 ann: put account/ann paid
-advance 1s
+advance 400ms
 bob: lock order/7
 bob: put order/7 authorised
 bob: commit
-advance 1s
+advance 60ms
 ann: commit
 dan: follow
 advance 1s
