@@ -44,6 +44,17 @@ fn keys_are_on_the_curve_with_quick_handshakes() {
 }
 
 #[test]
+fn a_node_chooses_a_quick_key_exchange_whatever_its_client_prefers() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let cluster =
+        Cluster::start(Options { certs: Some(certs.clone()), ..options(&dir.path().join("data"), 3) }).unwrap();
+    let mut client = rustls::ClientConnection::new(load(&certs, "client").client_config(), Tls::server_name()).unwrap();
+    client.complete_io(&mut TcpStream::connect(&cluster.node(0).address).unwrap()).unwrap();
+    assert_eq!(client.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
+}
+
+#[test]
 fn a_cluster_admits_each_certificate_only_in_its_role() {
     let dir = tempfile::tempdir().unwrap();
     let (certs, foreign) = (issue(dir.path().join("certs")), issue(dir.path().join("foreign")));

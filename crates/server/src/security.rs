@@ -41,7 +41,10 @@ impl Args {
 /// For a program, and not a library, to call first. ring runs on every processor.
 pub fn choose_cryptography() {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and quick to build")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A server takes the client's first choice, and rustls's is P-384, which costs far more. TLS 1.3 demands P-256 of everybody.
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    let _ = provider.install_default();
 }
 
 /// From now on SIGHUP does not end the process. The TLS folder is read again at each, and every few seconds.
