@@ -19,10 +19,10 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
             for look in later {
                 let (from, until) = (began.saturating_sub(SECOND), look.answered);
                 let is_stray = look.locks.iter().flatten().any(|lock| lock.key == *key && lock.holder == identity);
-                // A resumer that detaches again leaves its rows to its hold.
+                // A resumer that detaches again leaves its rows, and its shares in counters, to its hold.
                 let is_bequeathed = |heir: &TxnRecord| {
                     let has_detached = heir.hold == Some(identity) && history.detached_again(heir);
-                    has_detached && heir.locks.iter().any(|(held, _)| held == key)
+                    has_detached && heir.locks.iter().chain(&heir.reservations).any(|(held, _)| held == key)
                 };
                 let mut terms = history.terms.range((look.shard, 0)..=(look.shard, u64::MAX));
                 let is_well = |node| {
