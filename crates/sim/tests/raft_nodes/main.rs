@@ -90,6 +90,22 @@ fn a_leader_that_gets_only_its_read_rounds_through_is_replaced() {
 }
 
 #[test]
+fn a_leader_that_hears_only_the_answers_to_its_read_rounds_is_replaced() {
+    let mut cluster = Cluster::new(0);
+    cluster.pass(2_000);
+    let old = cluster.leader(SHARD).unwrap();
+    cluster.wait_for(400, |cluster| {
+        cluster.send(old, SHARD, Request::Activity);
+        cluster.in_flight.retain(|it| {
+            let text = format!("{it:?}");
+            let is_small = text.contains("ReadIndexAck {") && !text.contains("Appended {") && !text.contains("Load {");
+            (it.to != old || is_small) && !text.contains("Congestion {")
+        });
+        cluster.leader(SHARD).is_some_and(|leader| leader != old)
+    });
+}
+
+#[test]
 fn a_leader_that_fails_after_short_pauses_is_replaced_in_time() {
     let failover_ms = |hold_up| {
         let mut cluster = Cluster::new(0);

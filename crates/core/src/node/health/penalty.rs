@@ -48,7 +48,8 @@ impl Penalty {
         self.doubt() > 0
     }
 
-    /// How long the node lets a congested leader be. If it has been one itself again and again, the load may fill any link.
+    /// For how long a new leader's congestion does not make the node stand. If it has been congested itself again and again, the
+    /// load may fill any link.
     pub fn reluctance(self) -> u64 {
         u64::from(self.0.saturating_sub(SLOW + CONGESTION)) * SECOND / 10
     }

@@ -28,7 +28,7 @@ const LASTING_IF_SEEN: u64 = HEARTBEAT / 2;
 /// The follower that was not named waits this much longer. The other may not be hearing the leader at all.
 const SECOND_TURN: u64 = 2 * HEARTBEAT;
 
-/// An election this soon after a leader last said so is taken to be because of that.
+/// An election this soon after a leader last said so is taken to be because of that. And a further complaint continues the run.
 const AFTERMATH: u64 = 2 * ELECTION_TIMEOUT;
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ pub(super) struct Complaints {
 impl Complaints {
     /// Returns for how long they have gone on.
     fn note(&mut self, now: u64) -> u64 {
-        let first = self.run.filter(|&(_, last)| now < last + ELECTION_TIMEOUT).map_or(now, |(first, _)| first);
+        let first = self.run.filter(|&(_, last)| now < last + AFTERMATH).map_or(now, |(first, _)| first);
         self.run = Some((first, now));
         now - first
     }
@@ -128,9 +128,12 @@ impl Consensus {
         let Some(other) = other.filter(|_| self.leader() == Some(from)) else { return };
         let (lasted, turn) = (self.complaints.note(io.now), if successor == io.id { 0 } else { SECOND_TURN });
         let demand = Demand { bytes: load.saturating_mul(MARGIN as u32), round_trip: u64::from(lag) / MARGIN };
-        let turn = turn + io.health.penalty(io.now).reluctance();
+        let has_served = self.log_end().term == self.term();
+        if has_served && io.now < self.leader_since + io.health.penalty(io.now).reluctance() {
+            return;
+        }
         let is_able = self.is_fit(io) && !self.members.is_being_removed(io.id);
-        let is_seen = io.transport.lag_of(io.now, from) >= LINK_TIMEOUT || self.log_end().term < self.term();
+        let is_seen = io.transport.lag_of(io.now, from) >= LINK_TIMEOUT || !has_served;
         let lasting = if is_seen { LASTING_IF_SEEN } else { LASTING };
         if is_able && lasted >= turn && io.transport.passes_trial(io.now, other, demand) && lasted >= turn + lasting {
             self.election.invite(io.now, true);
@@ -141,6 +144,12 @@ impl Consensus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_queue_that_drains_for_a_moment_is_one_congestion() {
+        let mut complaints = Complaints::default();
+        assert_eq!([0, 10, 30].map(|beats| complaints.note(beats * HEARTBEAT) / HEARTBEAT), [0, 10, 0]);
+    }
 
     #[test]
     fn a_leader_that_is_deposed_in_a_lull_gives_way() {

@@ -125,7 +125,10 @@ impl Consensus {
         if !follower.is_live(io.now) {
             follower.probation = Probation::default();
         }
-        follower.heard_at = io.now;
+        // That is so small that it crosses a link which loses entries and padded heartbeats.
+        if !matches!(body, Body::ReadIndexAck { .. }) {
+            follower.heard_at = io.now;
+        }
         let message = Message { from, term, ..Default::default() };
         match body {
             Body::Appended { index } if index <= last => {

@@ -118,7 +118,8 @@ pub(super) struct Consensus {
     incarnations: Incarnations,
     /// The other members, while it leads.
     followers: Vec<Follower>,
-    took_office_at: u64,
+    /// When the last leader took office, here or elsewhere.
+    leader_since: u64,
     /// How much log every member is known to have.
     everyone: u64,
     /// Its leader's log begins after this entry.
@@ -151,7 +152,7 @@ impl Consensus {
             receipts: Receipts::default(),
             incarnations: Incarnations::new(io.id, incarnations),
             followers: Vec::new(),
-            took_office_at: 0,
+            leader_since: 0,
             everyone: 0,
             leaders_base: 0,
             lag: Lag::default(),

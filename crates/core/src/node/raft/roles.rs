@@ -158,13 +158,13 @@ impl Consensus {
         }
         if leader != 0 && self.election.seen() != seen {
             self.complaints.new_leader();
+            self.leader_since = io.now;
         }
         if self.is_leader() {
             // Raft would otherwise send every commit index in a message of its own.
             self.raft.pending_conf_index = 0;
             // After a repair, its log may never reach an earlier leader's.
             self.leaders_base = 0;
-            self.took_office_at = io.now;
             self.track_members(io);
             self.send_heartbeats();
             self.actions.push_back(Action::TookOffice(self.log_end().index));

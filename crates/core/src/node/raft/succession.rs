@@ -87,13 +87,13 @@ impl Consensus {
             is_stalled: self.is_stalled(io),
             is_congested: self.is_congested(io),
             is_moving: self.is_due_to_change(io),
-            is_crowded: self.transfer.should_even_load(io.now, self.took_office_at, self.execution.coordinators),
+            is_crowded: self.transfer.should_even_load(io.now, self.leader_since, self.execution.coordinators),
             is_refusing_work: io.admission.shed([]) > Shed::NONE,
             // A new leader would have to send a snapshot from its beginning.
             is_at_leisure: io.now >= io.next_transfer_at
                 && self.transfer.is_settled(io.now)
                 && !self.execution.sending_snapshot,
-            in_office: io.now - self.took_office_at,
+            in_office: io.now - self.leader_since,
             sickness: if self.transfer.is_hopeless() { Default::default() } else { sickness.total() },
         }
     }
