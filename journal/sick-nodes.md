@@ -1,6 +1,6 @@
 # Working around a sick node
 
-[placement.md](placement.md) has since replaced the back-offs for a node that is slow again and again.
+[placement.md](placement.md) has since replaced the back-offs for a node that is slow again and again, and [one-owner-of-health.md](one-owner-of-health.md) what counts as slow.
 
 ## The problem
 
