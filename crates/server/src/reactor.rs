@@ -244,7 +244,7 @@ impl Reactor {
             node.transfer_leaders();
             now + TRANSFER_MICROS
         });
-        self.shared.leading[self.number].store(!node.leaders_transferred(), SeqCst);
+        self.shared.leading[self.number].store(!node.leaders_transferred() || node.relays_calls(), SeqCst);
         if !self.shared.leading.iter().any(|leading| leading.load(SeqCst)) {
             *exit_at = (now + LINGER_MICROS).min(*exit_at);
         }

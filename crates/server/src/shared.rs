@@ -34,7 +34,7 @@ pub struct Shared {
     pub histograms: Histograms,
     /// The operator has asked the node to stop.
     pub stop: Arc<AtomicBool>,
-    /// Each reactor that still leads a group that another node could take.
+    /// Each reactor that still leads a group that another node could take, or relays calls.
     pub leading: Vec<AtomicBool>,
     /// Its machine is shutting down too.
     pub machine_stops: Arc<AtomicBool>,

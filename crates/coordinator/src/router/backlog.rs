@@ -84,8 +84,10 @@ struct Throttled {
 }
 
 impl Throttled {
-    fn adjust(&mut self, now: Micros, elapsed: Micros, wait: Micros) {
+    fn adjust(&mut self, now: Micros, elapsed: Micros, wait: Micros, crowded: bool) {
         let aim = AIM.start as f64 + (AIM.end - AIM.start) as f64 * (2.0 * self.admits - 1.0).max(0.0);
+        // A busy cluster's usual answers take as long as that, and refusing a few calls makes them no quicker.
+        let aim = if crowded { aim } else { SPAN as f64 };
         let room = (1.0 - (wait as f64 - aim) / SPAN as f64).clamp(0.0, 1.0);
         // A cut that lasts becomes part of the share. But with no room at all, the queue is of the past.
         let error = (aim - wait as f64) / (aim + wait as f64) - 2.0 * (1.0 - room);
@@ -111,7 +113,7 @@ impl Backlog {
             // Where calls are few, most ticks have nothing to go by.
             self.wait = wait.max(self.wait.min(SPAN).saturating_sub(elapsed / 2));
         }
-        self.throttled.iter_mut().for_each(|it| it.adjust(now, elapsed, self.wait));
+        self.throttled.iter_mut().for_each(|it| it.adjust(now, elapsed, self.wait, unanswered.crowded));
         self.throttled.take_if(|it| now - it.refused_at > CALM);
         self.is_throttling() || self.streak.is_some() && owed.count > 0
     }

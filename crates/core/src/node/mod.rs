@@ -210,6 +210,11 @@ impl Node {
             .all(|replica| !replica.raft.voting_followers().any(|follower| follower.is_live(self.io.now)))
     }
 
+    /// Leaders send coordinators away from a node that is about to stop, which takes them a moment.
+    pub fn relays_calls(&self) -> bool {
+        self.relay.is_in_use(self.io.now)
+    }
+
     /// After [`Node::transfer_leaders`], if the machine is about to boot. Its replicas stop, and each leaves a receipt with a peer.
     pub fn give_receipts(&mut self) {
         self.io.leaving = true;

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The least time between two packets of calls to one leader, in microseconds.
 const GAP: u64 = 1_500;
+const QUIET: u64 = 20_000;
 
 #[derive(Default)]
 struct Batch {
@@ -40,6 +41,11 @@ impl Relay {
             self.batches.get_mut(&leader).into_iter().for_each(|batch| batch.send(io, leader));
             io.send(leader, Part::Closed { connection });
         }
+    }
+
+    /// Whether coordinators still send their calls this way.
+    pub fn is_in_use(&self, now: u64) -> bool {
+        self.batches.values().any(|batch| now < batch.next_at + QUIET)
     }
 
     /// At the end of a round. Returns when the next batch is due.

@@ -10,6 +10,7 @@
 //! | `pause WHO`, `suspend WHO`, `stall [stores of] WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
 //! | `overload WHO` | Until `resume`, it refuses all the new work that it may |
 //! | `fill up WHO`, `exhaust WHO` | Until `resume`, its disk has only its reserve left, or has used that up |
+//! | `backlog at WHO` | From then on it finds that calls have waited for 1.5 s |
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
 //! | `move WHO`, `move back WHO` | Each kills it. It restarts on a copy on a new machine, or on what it left on the last |
@@ -93,6 +94,9 @@ impl Story {
             ["advance", time] => self.advance(words::duration(time)),
             [verb @ ("pause" | "suspend"), who] => {
                 self.strike(who, |host| Fault::Pause { host, suspend: verb != "pause" })
+            }
+            ["backlog", "at", who] => {
+                self.hosts(who).into_iter().for_each(|it| self.world.let_calls_wait(node(it), 1_500 * MS))
             }
             ["overload", who] => self.strike(who, |host| Fault::Overload(node(host))),
             ["fill", "up", who] => self.strike(who, |host| Fault::FullDisk(node(host), Room::Full)),

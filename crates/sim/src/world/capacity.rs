@@ -44,6 +44,11 @@ impl World {
         self.links.connections.len()
     }
 
+    /// Only the node's admission control sees this wait.
+    pub fn let_calls_wait(&mut self, node: NodeId, wait: Micros) {
+        self.server(node).call_wait = wait;
+    }
+
     /// Since it was first limited.
     pub fn packets_of(&self, node: NodeId) -> u64 {
         self.links.interfaces.get(&Host::Node(node)).map_or(0, |interface| interface.packets)

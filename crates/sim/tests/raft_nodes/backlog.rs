@@ -6,8 +6,12 @@ use leasehold_proto::*;
 const CROWD: u64 = 10_000;
 
 fn first_lock(cluster: &mut Cluster, node: NodeId, number: u64, key: &str) -> u64 {
+    first_lock_for(cluster, node, number, key, 10_000)
+}
+
+fn first_lock_for(cluster: &mut Cluster, node: NodeId, number: u64, key: &str, lease_ms: u32) -> u64 {
     let lock = Lock {
-        txn: Txn { id: TxnId { coordinator: 2, number }, primary: SHARD, lease_ms: 10_000 },
+        txn: Txn { id: TxnId { coordinator: 2, number }, primary: SHARD, lease_ms },
         seq: 1,
         open: Some(Open { reading: cluster.reading, ..Open::default() }),
         start_ts: Timestamp::NONE,
@@ -70,4 +74,29 @@ fn newcomers_that_are_to_be_refused_leave_their_line_quickly() {
     let (last, _) = rush(&mut cluster, 1);
     lag(&mut cluster, 80, 2 * tolerance::BURST / 1_000);
     assert_eq!(cluster.replies.get(&last), Some(&Response::Overloaded));
+}
+
+#[test]
+fn a_flood_of_reads_waits_behind_a_buyer_and_is_refused_alone() {
+    let mut cluster = with_held_seat();
+    lag(&mut cluster, 50, 5);
+    let read = Request::Get(Get { keys: vec!["map".into()], at: Timestamp::NONE });
+    let last = (0..10 * CROWD).map(|_| cluster.send(1, SHARD, read.clone())).max().unwrap();
+    let buyer = first_lock(&mut cluster, 1, 1, "other");
+    lag(&mut cluster, 20, 5);
+    assert!(matches!(cluster.replies.get(&buyer), Some(Response::Granted(_))));
+    assert_eq!(cluster.replies.get(&last), Some(&Response::Overloaded));
+    let served = cluster.replies.values().filter(|reply| matches!(reply, Response::Values { .. })).count();
+    assert!((5..40).contains(&served), "{served}");
+}
+
+#[test]
+fn a_newcomer_whose_lease_is_too_short_for_the_line_is_refused_and_does_not_ask_again() {
+    let mut cluster = with_held_seat();
+    lag(&mut cluster, 50, 80);
+    (1..=24_500).for_each(|number: u64| _ = first_lock(&mut cluster, 1, number, &number.to_string()));
+    let (brief, usual) =
+        (first_lock_for(&mut cluster, 1, 30_000, "a", 2_000), first_lock(&mut cluster, 1, 30_001, "b"));
+    cluster.wait_for(1_000, |cluster| matches!(cluster.replies.get(&usual), Some(Response::Granted(_))));
+    assert_eq!(cluster.replies.get(&brief), Some(&Response::Overloaded));
 }

@@ -28,6 +28,10 @@ pub struct Follower {
 }
 
 impl Follower {
+    pub fn is_leaving(&self) -> bool {
+        self.last_ack.leaving
+    }
+
     pub(in crate::node) fn sickness(&self) -> Delay {
         self.last_ack.sickness
     }

@@ -74,6 +74,7 @@ impl Consensus {
                 (self.everyone, self.leaders_base) = (everyone, base);
                 let ack = HeartbeatAck {
                     round,
+                    leaving: io.leaving,
                     fit: self.is_fit(io),
                     votes: self.is_ready_to_vote(io),
                     sickness: io.health.vitals.sickness().total(),

@@ -37,10 +37,14 @@ impl Consensus {
         }
     }
 
+    pub fn announced_successor(&self, now: u64) -> Option<NodeId> {
+        self.transfer.announced(now)
+    }
+
     fn begin_transfer(&mut self, io: &mut Io, to: NodeId, why: Reason) {
         if self.execution.applied.is_some() && !self.is_stalled(io) {
             let coordinators = if io.tuning.shuffles_coordinators { SHUFFLED } else { self.execution.coordinators };
-            if let Some(warning) = self.transfer.warn(io.now, coordinators) {
+            if let Some(warning) = self.transfer.warn(io.now, to, coordinators) {
                 io.outputs.broadcasts.push(Notice::Successor {
                     group: self.group,
                     node: to,

@@ -94,6 +94,7 @@ pub(super) struct Transfer {
     wary_until: u64,
     /// When the last warning to coordinators ends.
     warned_until: Option<u64>,
+    warned_of: NodeId,
     /// Its node or zone leads more than its share.
     pub crowded: bool,
     /// The term that the last transferee stood in.
@@ -137,16 +138,21 @@ impl Transfer {
     }
 
     /// For a transfer that can wait a moment. Returns the length of the warning to give now, if it has had none.
-    pub fn warn(&mut self, now: u64, coordinators: usize) -> Option<u64> {
+    pub fn warn(&mut self, now: u64, to: NodeId, coordinators: usize) -> Option<u64> {
         let warning = (coordinators as u64 * WARNING_EACH).min(*WARNING.end());
         (WARNING.contains(&warning) && self.warned_until.is_none_or(|until| now >= until + INTERVAL)).then(|| {
-            self.warned_until = Some(now + warning);
+            (self.warned_until, self.warned_of) = (Some(now + warning), to);
             warning
         })
     }
 
     pub fn is_warning(&self, now: u64) -> bool {
         self.warned_until.is_some_and(|until| now < until)
+    }
+
+    /// Of whom coordinators have just been warned.
+    pub fn announced(&self, now: u64) -> Option<NodeId> {
+        self.warned_until.filter(|until| now < until + DRAIN).and(Some(self.warned_of))
     }
 
     pub fn begin(&mut self, now: u64, to: NodeId, why: Reason) {

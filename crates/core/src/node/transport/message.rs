@@ -307,6 +307,8 @@ pub(in crate::node) struct HeartbeatAck {
     pub votes: bool,
     /// Of its node.
     pub penalty: Penalty,
+    /// Its node is about to stop.
+    pub leaving: bool,
     /// The part of its node's delay that no load explains.
     pub sickness: Delay,
     /// The last entry that it has applied.

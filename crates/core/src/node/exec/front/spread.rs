@@ -1,6 +1,6 @@
 //! Decides how many coordinators a leader sends to each of its followers.
 //!
-//! Invariant: a follower gets more of them only while the leader is busy, and the follower is well and less busy.
+//! Invariant: a follower gets more of them only while it is well and has room, and the leader is busy or has just lost the other.
 //!
 //! Each coordinator's call is a packet of its own, which costs a machine more than the call does. A follower passes many
 //! on in one, at the price of a hop each way. So the leader sheds coordinators quickly while calls wait for it, and takes
@@ -45,7 +45,7 @@ pub struct Spread {
     pub ways: Ways,
     followers: [Follower; 2],
     calm_periods: u32,
-    /// Lots that have fallen to the leader since it last had room.
+    /// Lots that have lately fallen to the leader because their follower has gone.
     orphaned: u8,
 }
 
@@ -96,25 +96,29 @@ impl Spread {
         let reports = self.followers.map(|follower| follower.report.filter(|&(.., at)| now < at + 3 * PERIOD));
         let quickest = reports.iter().flatten().map(|&(_, round_trip, _)| round_trip).min().unwrap_or(0);
         self.calm_periods = if delay < BUSY / 2 || !is_crowded { self.calm_periods + 1 } else { 0 };
-        self.orphaned = if self.calm_periods < CALM_PERIODS { self.orphaned } else { 0 };
-        for (place, follower) in self.followers.iter_mut().enumerate() {
-            let ((node, lots), (_, others)) = (self.ways.followers[place], self.ways.followers[1 - place]);
-            let condition = condition(node);
-            if condition == Condition::Sick {
+        for (follower, (node, lots)) in self.followers.iter_mut().zip(&mut self.ways.followers) {
+            if condition(*node) == Condition::Sick {
                 follower.rests_until = now + REST;
             }
+            if condition(*node) != Condition::Well {
+                self.orphaned = self.orphaned.saturating_add(std::mem::take(lots));
+            }
+        }
+        for (place, follower) in self.followers.iter_mut().enumerate() {
+            let ((node, lots), (_, others)) = (self.ways.followers[place], self.ways.followers[1 - place]);
             // A queue on its link shows as a longer round trip than the other's. One round trip may be a little late by chance.
             let theirs = reports[place].map(|(delay, round_trip, _)| delay.max((round_trip - quickest) / 4));
             self.ways.followers[place].1 = match theirs {
-                _ if condition == Condition::Away || now < follower.rests_until => 0,
+                _ if condition(node) == Condition::Away || now < follower.rests_until => 0,
                 Some(theirs) if theirs > BUSY.max(2 * delay) => lots.saturating_sub(step(theirs - delay)),
-                Some(theirs) if is_crowded && delay > BUSY.max(2 * theirs) => lots
+                Some(theirs) if is_crowded && (self.orphaned > 0 || delay > BUSY.max(2 * theirs)) => lots
                     .saturating_add(step(delay).max(std::mem::take(&mut self.orphaned)))
                     .min(LOTS.saturating_sub(others)),
                 _ if self.calm_periods > 0 && self.calm_periods.is_multiple_of(CALM_PERIODS) => lots.saturating_sub(1),
                 _ => lots,
             };
         }
+        self.orphaned = self.orphaned.saturating_sub(STEP as u8);
     }
 }
 
@@ -146,7 +150,7 @@ mod tests {
     fn a_sick_follower_gets_nobody_although_it_looks_well_when_idle() {
         let (spread, now, busy) = (&mut Spread::default(), &mut 0, [9 * BUSY, 0, 0]);
         after(spread, now, 4, busy, 0);
-        assert_eq!(after(spread, now, 1, busy, 2)[0], 0);
+        assert_eq!(after(spread, now, 1, [0; 3], 2), [0, LOTS], "the leader does not wait until it is busy");
         assert_eq!(after(spread, now, 100, busy, 0), [0, LOTS]);
     }
 
