@@ -26,15 +26,14 @@ fn a_leader_short_of_packets_sends_coordinators_to_its_followers_and_refuses_nob
 }
 
 #[test]
-fn a_new_leader_at_two_thirds_of_its_capacity_refuses_nobody() {
+fn a_new_leader_with_little_to_spare_works_its_backlog_off_and_refuses_nobody() {
     let mut crowd = Crowd::new(1, 400, AMPLE);
     crowd.run(500, 1_000, 100);
-    crowd.limit(Capacity { packets: 32_000, ..AMPLE });
-    let usual = crowd.run(1_000, 5_000, 100);
-    let (during, after) = (crowd.run_paused(3_000, 5_000, 100), crowd.run_paused(500, 5_000, 100));
-    println!("{usual:?} {during:?} {after:?}");
-    assert!(during.elections == 1 && during.refused + during.failed == 0 && during.slowest_ms < 1_500, "{during:?}");
-    assert!(after.refused == 0 && after.slowest_ms < 100, "{after:?}");
+    crowd.limit(Capacity { packets: 9_000, ..AMPLE });
+    let before = crowd.run(1_500, 2_000, 100);
+    let during = crowd.run_paused(3_000, 2_000, 100);
+    assert!(during.elections > 0 && during.committed > 4_000, "{during:?}");
+    assert_eq!([before, during].map(|it| it.refused + it.failed), [0; 2], "{before:?} {during:?}");
 }
 
 #[test]

@@ -29,7 +29,9 @@ impl Router {
             return self.hear_epoch(via, u64::MAX);
         }
         let echo_at = self.peers.get(&wanted).and_then(|peer| peer.echo_at);
-        if echo_at.is_some_and(|at| at <= now) && self.route(group).budget.spend_spare(now, 1) {
+        // Hundreds may have left it at one moment, and their echoes would fill a link that is nearly full.
+        let stagger = ways.window.map_or(0, |_| 10 * LONG * u64::from(self.lot(group)) / u64::from(LOTS));
+        if echo_at.is_some_and(|at| at + stagger <= now) && self.route(group).budget.spend_spare(now, 1) {
             self.echo(group, wanted);
         }
         let to = [wanted, ways.leader].into_iter().find(|&node| !self.is_shunned(node)).unwrap_or(via);
