@@ -109,7 +109,9 @@ superseded, and the child stopped at the next failure. A guard that kept the par
 where they have none. Those are rebuilt, or the operator abandons the child too. Having the meta group end the split instead would deadlock if that is under repair as well, since it waits for the child.
 
 **`--intact` waits for the birth.** A seed vouched for two disks, of which one had not yet replayed the split. The child counted one log, and began a full repair, which ended a consumer.
-It now ignores that word while a replica may be unborn, and the operator repeats it once the parent serves.
+The first fix ignored that word while a replica may be unborn. The child then went on asking for it, and in four of 3,000 seeds the operator never got to the parent. It now keeps the word, and waits.
+
+**A parent that is behind bears at its leader's word.** It used to bear only after its snapshot. An old store with the last copy of a lost row gets none until an operator acts, and beside one bad disk the child stood still for that long.
 
 A replica of a shard that the map has forgotten is now deleted. It used to stay, and would have met the next child of its number.
 

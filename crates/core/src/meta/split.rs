@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | [`Step::Ask`], [`Step::Fit`] | This leader, and each of the parent's replicas | Nothing stands in the way, so the map lists the child. That is never undone. |
 //! | [`Step::Go`] | This leader | Every live node has that map. The parent [logs the split](crate::shard::table::lineage). |
+//! | [`Step::Bear`] | The parent's leader | It has done so. A replica that its log no longer reaches bears the child without a store. |
 //! | [`Step::Born`] | Each of the child's replicas | Its store is durable. After the last of them the map's layout rises. |
 //!
 //! Only the map is replicated. Every step is repeated until the next has followed.
@@ -28,6 +29,7 @@ pub enum Step {
     Ask,
     Fit { shard: GroupId, node: NodeId, leads: bool, obstacle: Option<String> },
     Go { child: GroupId },
+    Bear(crate::shard::Birth),
     Born { child: GroupId, node: NodeId },
 }
 

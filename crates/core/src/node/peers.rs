@@ -98,6 +98,7 @@ impl Node {
                 }
             }
             Part::ForLeader { group, work: Work::Split(Step::Ask), .. } => self.say_whether_fit(group),
+            Part::ForLeader { group, work: Work::Split(Step::Bear(birth)), .. } => self.bear_if_behind(group, &birth),
             Part::ForLeader { group, hops, work } => {
                 if group != META {
                     self.greetings.contacted(self.io.now, from);

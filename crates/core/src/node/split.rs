@@ -93,6 +93,16 @@ impl Node {
         self.io.unrouted.push((shard, META, Work::Split(Step::Fit { shard, node, leads, obstacle })));
     }
 
+    /// The parent's snapshot may take minutes, or wait for an operator, and the child may need this replica's word.
+    pub(super) fn bear_if_behind(&mut self, parent: GroupId, birth: &crate::shard::Birth) {
+        if self.io.map.planned() == Some(birth.child)
+            && let Some((Replica { raft, exec, .. }, io)) = self.wake(parent).filter(|(it, _)| it.raft.is_behind())
+        {
+            // Founders that cannot be read are like a message that was lost.
+            _ = exec.pass_on_child(io, raft, birth, None);
+        }
+    }
+
     /// Gives each child that a replica has borne in this round to its reactor.
     pub(super) fn pass_on_newborns(&mut self) {
         for newborn in std::mem::take(&mut self.io.newborns) {

@@ -9,10 +9,11 @@ use super::{Executor, State};
 use crate::format;
 use crate::meta::split::Step;
 use crate::node::disk::{Store, StoreId};
-use crate::node::io::Io;
+use crate::node::io::{Helpers, Io};
 use crate::node::raft::{Consensus, Founders};
 use crate::node::record::{self, CheckpointHeader, LogEnd};
 use crate::node::split::Newborn;
+use crate::node::transport::message::Work;
 use crate::rows::StoreError;
 use crate::shard::Birth;
 use leasehold_proto::*;
@@ -110,18 +111,27 @@ impl Executor {
         let child = shard.layout() - 1;
         if fork.is_some() || io.map.planned() == Some(child) && ties.offered != Some(child) {
             ties.offered = Some(child);
-            let Some(&Birth { ref founders, at, .. }) = shard.last_birth().filter(|birth| birth.child == child) else {
-                io.newborns.push(Newborn::empty(child));
-                return Ok(());
-            };
-            let (founders, _): (Founders, _) = record::decode(founders)?;
-            // A later term of the parent's would count for more than the child's own.
-            let clock = self.clock.setting().filter(|_| raft.term() == at.term);
-            let (disk, leads) =
-                (raft.disk_since(&founders), fork.is_some() && raft.is_leader() && raft.term() == at.term);
-            let is_orphan = raft.term() != at.term || raft.leader().is_none();
-            io.newborns.push(Newborn { child, at, record: founders.record(at, disk), leads, is_orphan, clock, fork });
+            match shard.last_birth().filter(|birth| birth.child == child).cloned() {
+                Some(birth) => self.pass_on_child(io, raft, &birth, fork)?,
+                None => io.newborns.push(Newborn::empty(child)),
+            }
         }
+        Ok(())
+    }
+
+    pub fn pass_on_child(
+        &self,
+        io: &mut Io,
+        raft: &Consensus,
+        birth: &Birth,
+        fork: Option<Fork>,
+    ) -> Result<(), StoreError> {
+        let (&Birth { child, at, .. }, (founders, _)) = (birth, record::decode::<Founders>(&birth.founders)?);
+        // A later term of the parent's would count for more than the child's own.
+        let clock = self.clock.setting().filter(|_| raft.term() == at.term);
+        let (disk, leads) = (raft.disk_since(&founders), fork.is_some() && raft.is_leader() && raft.term() == at.term);
+        let is_orphan = raft.term() != at.term || raft.leader().is_none();
+        io.newborns.push(Newborn { child, at, record: founders.record(at, disk), leads, is_orphan, clock, fork });
         Ok(())
     }
 
@@ -148,7 +158,12 @@ impl Executor {
         if let Some(meta) = self.serving_meta() {
             return meta.hear_of_split(io.now, step);
         }
-        if let (Step::Go { child }, Some(founders)) = (step, raft.founders(io)) {
+        let Step::Go { child } = step else { return };
+        let birth = self.state().and_then(|state| state.machine.shard()?.last_birth());
+        if let Some(birth) = birth.filter(|birth| birth.child == child) {
+            let bear = Work::Split(Step::Bear(birth.clone()));
+            io.send_to_replicas(Helpers::Replicas(raft.group), raft.group, bear, false);
+        } else if let Some(founders) = raft.founders(io) {
             self.with_shard(io, raft, |shard, cx| shard.split(cx, child, format::encode(&founders).into()));
         }
     }

@@ -71,6 +71,8 @@ pub(super) struct Recovery {
     give_up_at: Option<u64>,
     /// It has done so, and begun a repair.
     gave_up: bool,
+    /// The group is the child of a split that has not ended.
+    is_splitting: bool,
     /// The WAL write that says it has caught up.
     recorded_in: u64,
 }
@@ -107,6 +109,7 @@ impl Recovery {
             consent,
             give_up_at,
             gave_up,
+            is_splitting: false,
             recorded_in,
         }
     }
@@ -235,6 +238,13 @@ impl Recovery {
         members.voters.iter().filter(has_log).count() >= members.majority()
     }
 
+    /// The replicas that may have yet to be born, if the disks that an operator has vouched for are too few without them.
+    fn unborn(&self, own: &Own) -> Option<Vec<NodeId>> {
+        let is_short = self.is_splitting && self.consent?.intact && !self.has_most_disks(own);
+        let unheard = own.listed.iter().copied().filter(|id| *id != own.id && !self.reports.contains_key(id));
+        Some(Vec::from_iter(unheard)).filter(|unheard| is_short && !unheard.is_empty())
+    }
+
     /// Returns the term to rejoin in, once.
     fn try_to_rejoin(&mut self, now: u64, own: &Own, rng: &mut SmallRng) -> Option<u64> {
         let (weighed, members) = (self.weigh(own), self.newest_members(own));
@@ -254,7 +264,7 @@ impl Recovery {
             *floor = if is_sure { best.min(*floor) } else { *floor };
             return None;
         }
-        let may_give_up = weighed.is_ok() || self.consent.is_some();
+        let may_give_up = weighed.is_ok() || self.consent.is_some() && self.unborn(own).is_none();
         if !is_sure && (!may_give_up || now < *self.give_up_at.get_or_insert(now + LAST_CALL)) {
             return None;
         }
@@ -285,7 +295,10 @@ impl Recovery {
             RecoveryState::Bad => "its disk is empty or old",
         };
         let names = |nodes: Vec<NodeId>| nodes.iter().map(|id| format!("node {id}")).collect::<Vec<_>>().join(" and ");
-        match (self.floor, self.weigh(own).err().filter(|_| self.consent.is_none())) {
+        match (
+            self.floor,
+            self.weigh(own).err().filter(|_| self.consent.is_none()).or(self.unborn(own).map(Lack::Answers)),
+        ) {
             (Some(floor), _) if leader.is_some() => format!("{disk}; it is catching up to entry {}", floor.index),
             (Some(floor), _) => format!("{disk}; it needs a leader to catch up to entry {}", floor.index),
             (_, None) => format!("{disk}; it is rejoining"),
@@ -423,6 +436,7 @@ impl Consensus {
     }
 
     fn try_to_rejoin(&mut self, io: &mut Io) {
+        self.recovery.is_splitting = io.map.planned() == Some(self.group);
         let listed = io.map.replicas(self.group);
         let own = Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed };
         if let Some(term) = self.recovery.try_to_rejoin(io.now, &own, &mut io.rng) {
@@ -440,19 +454,11 @@ impl Consensus {
 
     /// Returns whether the replica lacked proof. One that follows a leader needs no help.
     pub fn accept_risk(&mut self, io: &mut Io, risk: Risk) -> bool {
-        if !self.recovery.is_proven() && self.leader().is_none() && !(risk.intact && self.awaits_birth(io)) {
+        if !self.recovery.is_proven() && self.leader().is_none() {
             io.tell(self.group, "an operator has accepted that commits may be lost");
             self.recovery.accept_risk(risk);
         }
         !self.recovery.is_proven()
-    }
-
-    /// Whether the disks that an operator vouches for may be too few only because one has yet to bear this child.
-    fn awaits_birth(&self, io: &Io) -> bool {
-        let listed = io.map.replicas(self.group);
-        let own = Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed };
-        let is_unheard = |id: &NodeId| *id != io.id && !self.recovery.reports.contains_key(id);
-        io.map.planned() == Some(self.group) && listed.iter().any(is_unheard) && !self.recovery.has_most_disks(&own)
     }
 
     /// For the operator: what its recovery waits for, unless that is over.

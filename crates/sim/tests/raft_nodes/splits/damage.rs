@@ -1,7 +1,8 @@
 //! Stores lose ranges while their shard splits.
 
+use super::repairs::{patient, sell};
 use super::*;
-use leasehold_core::rows::{Hole, Space};
+use leasehold_core::rows::{Hole, Part, Space};
 use leasehold_sim::disk::Rot;
 
 /// Each row stays on one node. Files are shared, so a child that exists has the same damage.
@@ -50,4 +51,26 @@ fn holes_are_mended_although_a_fork_hangs_and_its_node_then_crashes() {
         assert_whole(&mut cluster, 1);
         await_mending(&mut cluster);
     }
+}
+
+#[test]
+fn a_parents_old_store_that_is_kept_for_a_lost_row_does_not_hold_up_the_child() {
+    let mut cluster = patient(10);
+    plan(&mut cluster, 2);
+    cluster.pass(100);
+    cluster.kill(3);
+    let planned = map(&mut cluster, 1);
+    let row = rows().find(|key| planned.owner(key, 2) == SHARD).unwrap();
+    (0..300).for_each(|number| _ = sell(&mut cluster, 1, SHARD, &format!("later {number} ")));
+    cluster.pass(5_000);
+    // Without the change log, nothing shows that the old store's row is current.
+    let records = Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 25].into() };
+    for (id, range) in (1..=2).flat_map(|id| [(id, Hole::of_key(Space::Rows, &row)), (id, records.clone())]) {
+        cluster.host(id).disk.medium().damage_range(SHARD, Rot { range, spared: 0, found_at: 0 });
+    }
+    cluster.pass(100);
+    cluster.start(3);
+    cluster.wait_for(15_000, |cluster| cluster.replica(1, SHARD).unwrap().integrity.older_copy == Some(3));
+    cluster.wipe(2);
+    sell(&mut cluster, 1, CHILD, "sold");
 }

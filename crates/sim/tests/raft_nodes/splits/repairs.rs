@@ -3,7 +3,7 @@
 use super::*;
 
 /// A split waits for a node that is away for as long as these tests last.
-fn patient(seed: u64) -> Cluster {
+pub fn patient(seed: u64) -> Cluster {
     let mut cluster = loaded(seed);
     cluster.tuning.dead_after_ms = 300_000;
     restart_all(&mut cluster);
@@ -13,7 +13,7 @@ fn patient(seed: u64) -> Cluster {
 
 /// Returns the new row.
 #[track_caller]
-fn sell(cluster: &mut Cluster, id: NodeId, shard: GroupId, name: &str) -> Key {
+pub fn sell(cluster: &mut Cluster, id: NodeId, shard: GroupId, name: &str) -> Key {
     let map = map(cluster, id);
     let key = (0..).map(|number| format!("{name}{number}")).find(|key| map.owner(key.as_bytes(), 2) == shard).unwrap();
     cluster.layout = 2;
