@@ -109,7 +109,7 @@ superseded, and the child stopped at the next failure. A guard that kept the par
 where they have none. Those are rebuilt, or the operator abandons the child too. Having the meta group end the split instead would deadlock if that is under repair as well, since it waits for the child.
 
 **`--intact` waits for the birth.** A seed vouched for two disks, of which one had not yet replayed the split. The child counted one log, and began a full repair, which ended a consumer.
-The first fix ignored that word while a replica may be unborn. The child then went on asking for it, and in four of 3,000 seeds the operator never got to the parent. It now keeps the word, and waits.
+The first fix ignored that word while a replica may be unborn. The child then went on asking for it, and four of 3,000 seeds never recovered, since their operator attends to the first node that asks. It now keeps the word, and waits.
 
 **A parent that is behind bears at its leader's word.** It used to bear only after its snapshot. An old store with the last copy of a lost row gets none until an operator acts, and beside one bad disk the child stood still for that long.
 
@@ -131,6 +131,10 @@ The splits took 7 s, and the moves 30 to 45 s more. No run refused anybody, lost
 
 So the splits are cheap, and the moves are not. The first guess was the scrubs that guard each move, which read 550 MB a second. But those run throughout, and the bad seconds came late, as moved stores were deleted.
 Early deletions free little, since the other half still links the files.
+
+A store is now deleted a mebibyte at a time. In two more runs of 42 s on that disk, the p99 went from 18 to 30 ms, and from 24 to 94. Their worst seconds were 42 and 133 ms, so the spikes have gone.
+The second rose steadily as the replicas spread, beside a whole test suite, and its cause is not known. The goal of at most twice the usual has yet to be shown on an idle machine.
+The stores took 5.0 GB after one night, and 6.8 after the second with its new rows. The runs were too short to show them shrink.
 
 ## A shard of 10 GB
 
