@@ -57,6 +57,13 @@ Of 10,000 `sick` seeds from 500000, seven failed, and of as many `stormy` ones, 
 | 8000285, and probably 508885 | A link lost all but the smallest packets, and answers to read rounds kept its leader in office | Those no longer count as hearing a follower |
 | 504868 | Two of three nodes were sick, and the answer to a resume took 3 s of a 2 s lease | None. P5 does not cover such a round trip, but the check excuses it only under noise |
 
+## Open: small entries keep a leader
+
+In `sick` seeds 601816 and 602790, a lost large packet jammed the connections that answer a leader's heartbeats. Its small entries still committed now and then, so it stayed, while inspections of its shard went unanswered for 0.3 s. I did not trace what those waited for.
+
+Counting only answers to heartbeats should depose such a leader. I did not make that change: on a full link that drops packets it might depose a sound one, and I had not measured that.
+`a_leader_that_gets_only_small_entries_through_is_replaced` is expected to fail.
+
 ## Left as it is
 
 - [Starved nodes](starved-nodes.md) and [very slow disks](handoff-on-slow-disks.md) are still known issues. Neither is about the choice of a leader, and another system might be on time in both tests.

@@ -105,6 +105,24 @@ fn a_leader_that_hears_only_the_answers_to_its_read_rounds_is_replaced() {
     });
 }
 
+/// An open bug: journal/one-owner-of-health.md. A lost large packet has jammed the connections that answer its heartbeats.
+#[test]
+#[should_panic(expected = "it still leads")]
+fn a_leader_that_gets_only_small_entries_through_is_replaced() {
+    let mut cluster = Cluster::new(0);
+    cluster.pass(2_000);
+    let old = cluster.leader(SHARD).unwrap();
+    for ms in 0..700 {
+        if ms % 100 == 0 {
+            let write = cluster.writing(&format!("row{ms}"));
+            cluster.send(old, SHARD, write);
+        }
+        cluster.step();
+        cluster.in_flight.retain(|it| it.to != old || !format!("{it:?}").contains("HeartbeatAck"));
+    }
+    assert_ne!(cluster.leader(SHARD), Some(old), "it still leads");
+}
+
 #[test]
 fn a_leader_that_fails_after_short_pauses_is_replaced_in_time() {
     let failover_ms = |hold_up| {
