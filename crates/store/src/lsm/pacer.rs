@@ -19,6 +19,9 @@ const LONGEST_FLUSH: Duration = Duration::from_millis(500);
 /// What a flush adds until it begins, to get other work out of its way.
 const QUEUED_BYTES_PER_SEC: u64 = 256 << 20;
 
+/// What a checkpoint adds while it is written.
+const CHECKPOINT_BYTES_PER_SEC: u64 = 64 << 20;
+
 /// What a compaction adds for each run of its store beyond half the most.
 const RUN_BYTES_PER_SEC: u64 = 4 << 20;
 
@@ -62,6 +65,10 @@ impl Pacer {
         let within = (filled_in / SPEED_UP).clamp(Duration::from_millis(1), LONGEST_FLUSH);
         let rate = (bytes as f64 / within.as_secs_f64()) as u64;
         Pressures { until_begun: self.press(QUEUED_BYTES_PER_SEC), _until_done: self.press(rate) }
+    }
+
+    pub fn checkpointing(self: &Arc<Self>) -> Pressure {
+        self.press(CHECKPOINT_BYTES_PER_SEC)
     }
 
     pub fn compacting(self: &Arc<Self>, runs: usize) -> Pressure {

@@ -132,7 +132,7 @@ impl Tree {
         let replaced = number.zip(checkpoint).and_then(|(number, contents)| files.set_checkpoint(number, &contents));
         self.lacks_checkpoint.fetch_and(replaced.is_none(), SeqCst);
         drop(files);
-        replaced.map(|number| self.checkpoint_path(number)).map_or(Ok(()), remove)
+        replaced.map_or(Ok(()), |number| file::remove(&self.checkpoint_path(number)))
     }
 
     pub fn has_manifest(&self) -> bool {
@@ -211,7 +211,9 @@ impl Tree {
 
     fn write_checkpoint(&self, contents: &Bytes) -> Result<u64> {
         let number = self.site.new_number();
-        file::write(&self.checkpoint_path(number), contents).map(|()| number)
+        let _pressure = self.site.pacer.as_ref().map(|pacer| pacer.checkpointing());
+        let pace = |bytes| self.site.pacer.iter().for_each(|pacer| pacer.wait(bytes));
+        file::write_bytes(&self.checkpoint_path(number), contents, pace).map(|()| number)
     }
 
     fn remove_litter(&self, files: &Files) -> Result<()> {
