@@ -36,7 +36,16 @@ Instructions are at `--rate 25000`.
 | Change records without an allocation; `memchr` for tags | 11.1 | 8.8 | 81,100 | 22.8 |
 | Spare transactions, and an `Arc` without a compare-and-swap | 10.8 | 9.1 | 81,200 | **12.8** |
 | Prefetching the entry's bytes, the requests and the overlay | 10.9 | 9.0 | 83,900 | 12.8 |
-LATER
+| The same build, in a second series of five runs, in which "before" took 24.1 and 26.5 | 11.8 | 9.7 | | |
+| No index on followers; prefetching for entering transactions and intents; no copy of an empty slice | 10.8 | **6.8** | 83,000 | 12.8 |
+| A call is boxed only if it waits. Woken calls are prefetched | 9.8 | 6.6 | 82,900 | 10.0 |
+| Carried values are dropped from 2 MiB on, not 16. Twelve shards' checkpoints fall from 92 MiB to 31 | 9.0 | 6.1 | 82,300 | 10.1 |
+
+So **51 µs became 15**, and the floor is missed by a factor of two. With all 12 shards on the one thread, on an idle machine, it is 18-20 µs.
+
+Real nodes gain less than that. Three of them, full at 25,000 a second on seven cores and tmpfs, spent 11% of their samples on the applies and 27% on the leader, of which about 3 were the hot sale.
+No function of those has more than 1.6%. The applies' largest are now the prefetches themselves. The leader's share is spread evenly over its checks, so I suspect misses of the instruction cache, which
+this machine has no counters for. The next steps would be a transaction of four cache lines and not eight, one change for entering and granting, and answering a first lock without serving it a second time.
 
 ## What I got wrong
 
