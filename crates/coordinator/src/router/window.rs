@@ -11,9 +11,10 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(super) struct Window {
     pub granted: Option<u32>,
-    /// The calls that were sent under a window and have had no answer, with their weights.
-    sent: BTreeMap<u64, u32>,
-    sent_bytes: u32,
+    /// The calls that were sent under a window and have had no answer, each with its weight and whether it is a first lock.
+    sent: BTreeMap<u64, (u32, bool)>,
+    /// Of the others, and of first locks.
+    sent_bytes: [u32; 2],
     /// Their weights, by whether each is a first lock.
     waiting: BTreeMap<(bool, u64), u32>,
 }
@@ -21,41 +22,46 @@ pub(super) struct Window {
 impl Window {
     /// Whether calls must pass through [`Window::join`] and [`Window::next`].
     pub fn applies(&self) -> bool {
-        self.granted.is_some() || !self.waiting.is_empty()
+        self.granted.is_some() || self.is_full()
+    }
+
+    pub fn is_full(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     pub fn join(&mut self, call: u64, is_first_lock: bool, bytes: u32) {
-        self.sent_bytes -= self.sent.remove(&call).unwrap_or(0);
+        self.leave(call);
         self.waiting.insert((is_first_lock, call), bytes + CALL_BYTES);
     }
 
     /// The call has been answered or closed.
     pub fn leave(&mut self, call: u64) {
-        self.sent_bytes -= self.sent.remove(&call).unwrap_or(0);
+        if let Some((bytes, is_first_lock)) = self.sent.remove(&call) {
+            self.sent_bytes[usize::from(is_first_lock)] -= bytes;
+        }
         self.waiting.remove(&(false, call)).or_else(|| self.waiting.remove(&(true, call)));
     }
 
     /// The next call that may be sent.
     pub fn next(&mut self) -> Option<u64> {
-        let (&(_, call), &bytes) = self.waiting.first_key_value()?;
-        if self.granted.is_some_and(|granted| self.sent_bytes > 0 && self.sent_bytes + bytes > granted) {
+        let (&(is_first_lock, call), &bytes) = self.waiting.first_key_value()?;
+        // First locks may stand in the leader's line for seconds, and must not keep commits out meanwhile.
+        let on_the_way = self.sent_bytes[0] + if is_first_lock { self.sent_bytes[1] } else { 0 };
+        if self.granted.is_some_and(|granted| on_the_way > 0 && on_the_way + bytes > granted) {
             return None;
         }
         self.waiting.pop_first();
         if self.granted.is_some() {
-            self.sent.insert(call, bytes);
-            self.sent_bytes += bytes;
+            self.sent.insert(call, (bytes, is_first_lock));
+            self.sent_bytes[usize::from(is_first_lock)] += bytes;
         }
         Some(call)
     }
 
     /// The leader has these calls, so they are no longer on the way.
     pub fn arrived_before(&mut self, call: u64) {
-        self.sent = self.sent.split_off(&call);
-        self.sent_bytes = self.sent.values().sum();
-    }
-
-    pub fn is_full(&self) -> bool {
-        !self.waiting.is_empty()
+        while let Some((&first, _)) = self.sent.first_key_value().filter(|&(&first, _)| first < call) {
+            self.leave(first);
+        }
     }
 }

@@ -4,15 +4,19 @@ use crate::machine::Caller;
 use crate::node::admission::excess;
 use crate::node::transport::encoded_size;
 use crate::node::transport::message::Work;
+use crate::timing::MS;
 use std::collections::VecDeque;
 
 const MAX_BYTES: usize = 16 << 20;
+const PACE_SPAN: u64 = 2_000 * MS;
 
 #[derive(Default)]
 pub(super) struct Queue {
     /// With the time at which each came, and its size.
     items: VecDeque<(u64, usize, Work)>,
     bytes: usize,
+    /// Since when it has been served without running empty, and how many have left. Both are halved as they age.
+    pace: Option<(u64, u64)>,
 }
 
 impl Queue {
@@ -38,6 +42,22 @@ impl Queue {
         self.items.front().map_or(0, |(since, ..)| now - since)
     }
 
+    /// The same, or more if the last will wait over twice as long at the line's pace. So a flood need not stand for seconds
+    /// to be known for one.
+    pub fn outlook(&mut self, now: u64) -> u64 {
+        let wait = self.wait(now);
+        if self.is_empty() {
+            self.pace = None;
+            return 0;
+        }
+        let (since, left) = self.pace.get_or_insert((now, 0));
+        if now > *since + PACE_SPAN {
+            (*since, *left) = ((*since + now) / 2, *left / 2);
+        }
+        let took = now - *since;
+        wait.max((self.items.len() as u64 * took / (2 * *left).max(1)).min(3 * wait.min(took)))
+    }
+
     pub fn push(&mut self, now: u64, work: Work) {
         let bytes = size_of::<Work>() + encoded_size(&work);
         self.bytes += bytes;
@@ -47,6 +67,7 @@ impl Queue {
     pub fn pop(&mut self) -> Option<Work> {
         let (_, bytes, work) = self.items.pop_front()?;
         self.bytes -= bytes;
+        self.pace.iter_mut().for_each(|(_, left)| *left += 1);
         Some(work)
     }
 
@@ -64,10 +85,30 @@ impl Queue {
         let items = self.items.split_off(self.items.partition_point(|(.., work)| rank(work) < first));
         let bytes = items.iter().map(|(_, bytes, _)| bytes).sum();
         self.bytes -= bytes;
-        Queue { items, bytes }
+        Queue { items, bytes, pace: None }
     }
 
     pub fn forget(&mut self, caller: Caller) {
         self.extract(|work| matches!(work, Work::Call(from, ..) if from.caller == caller));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After 0.9 s in which one left each millisecond.
+    fn outlook_ms(at_first: u64, each_ms: u64) -> u64 {
+        let mut queue = Queue::default();
+        for ms in 0..900 {
+            (0..each_ms + if ms == 0 { at_first } else { 0 }).for_each(|_| queue.push(ms * MS, Work::DiskNearlyFull));
+            (_, _) = (queue.outlook(ms * MS), queue.pop());
+        }
+        queue.outlook(900 * MS) / MS
+    }
+
+    #[test]
+    fn a_flood_shows_before_anybody_has_waited_long_and_a_backlog_is_none() {
+        assert_eq!([outlook_ms(0, 6), outlook_ms(1_700, 1)], [2_250, 900]);
     }
 }

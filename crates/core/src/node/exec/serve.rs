@@ -365,7 +365,7 @@ impl Executor {
         self.front.serve(io, raft);
         self.take_up_queued(io, raft, |leader| &mut leader.queued, QUEUED_IN_ROUND);
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.phase == Phase::Serving) {
-            let (newcomers, readers) = (leader.newcomers.wait(io.now), leader.readers.wait(io.now));
+            let (newcomers, readers) = (leader.newcomers.outlook(io.now), leader.readers.outlook(io.now));
             io.admission.lines_waited(newcomers, readers);
             self.front.line_waited(io.now, newcomers.max(readers));
             let (reads, is_idle) = (leader.reads_in_round(io), leader.lines().iter().all(|line| line.is_empty()));
