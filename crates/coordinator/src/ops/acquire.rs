@@ -16,7 +16,7 @@ use super::in_order::InOrder;
 use super::read::{Read, Reading};
 use super::refresh::Refresh;
 use super::skip::Skip;
-use super::{Advance, Progress, ended, pending};
+use super::{Advance, Progress, admit, ended, pending};
 use crate::replan::Splits;
 use crate::txn::{Closed, Phase, Transaction};
 use crate::world::World;
@@ -283,6 +283,10 @@ impl Acquire {
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<()> {
         match txn.verdict().map(ended).or(self.reading.failure.take()) {
+            // It has waited for too long to begin a lease, and would do so again.
+            Some(Error::RolledBack(AbortReason::NeverOpened)) if self.first && admit::is_crowded_out(txn, world) => {
+                return Err(Error::Overloaded);
+            }
             Some(error @ Error::RolledBack(_)) if self.first && !error.is_deliberate() => self.start_over(txn, world),
             Some(error) => {
                 if let (&Error::RolledBack(reason), false) = (&error, txn.commit_sent()) {

@@ -33,6 +33,12 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
     Err(Error::Overloaded)
 }
 
+/// Whether a first call that starts over would stand behind others, in its primary's window.
+pub(super) fn is_crowded_out(txn: &Transaction, world: &World) -> bool {
+    let primary = txn.identity.as_ref().filter(|it| !it.opened && txn.phase == Phase::Fresh).map(|it| it.txn.primary);
+    primary.is_some_and(|primary| world.router.is_window_full(primary))
+}
+
 fn is_refused(op: &Op, shards: &[GroupId], txn: &mut Transaction, world: &mut World) -> bool {
     let priority = match op {
         Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_priority(),

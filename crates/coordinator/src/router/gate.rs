@@ -16,7 +16,8 @@ const LONGEST_WAIT: Micros = 2 * BURST;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Turn {
-    Begins,
+    /// With when it began to wait.
+    Begins(Micros),
     IsRefused,
 }
 
@@ -44,8 +45,9 @@ impl Gate {
         self.line.front().map(|first| first.since)
     }
 
-    pub fn join(&mut self, now: Micros, handle: Handle, give_up_at: Micros) {
-        self.line.push_back(Waiter { handle, since: now, give_up_at: give_up_at.min(now + LONGEST_WAIT) });
+    pub fn join(&mut self, since: Micros, handle: Handle, give_up_at: Micros) {
+        let waiter = Waiter { handle, since, give_up_at: give_up_at.min(since + LONGEST_WAIT) };
+        self.line.insert(self.line.partition_point(|other| other.since <= since), waiter);
     }
 
     fn wait(&self, now: Micros, heard_at: Micros) -> Micros {
@@ -67,6 +69,6 @@ impl Gate {
         let is_overdue = now >= self.line.front()?.give_up_at || self.tolerance.refuses_all_at(wait);
         let first = self.line.pop_front_if(|_| has_room || is_overdue)?;
         self.refused_after = if has_room { self.refused_after } else { wait };
-        Some((first.handle, if has_room { Turn::Begins } else { Turn::IsRefused }))
+        Some((first.handle, if has_room { Turn::Begins(first.since) } else { Turn::IsRefused }))
     }
 }

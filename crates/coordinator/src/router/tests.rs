@@ -281,6 +281,17 @@ fn a_coordinator_that_is_cut_from_its_follower_and_the_leader_is_delayed_once_ev
 }
 
 #[test]
+fn the_window_of_a_leader_that_is_gone_holds_nobody_back_for_long() {
+    let mut rig = Rig::with_calls(1);
+    rig.window = Some(CALL_BYTES);
+    rig.run(1);
+    rig.router.disconnected(1, Lane::Work);
+    assert!(rig.router.holds_back(Handle(7), &[SHARD], Micros::MAX));
+    rig.run(1_100);
+    assert!(rig.router.next_turn().is_some() && matches!(rig.router.turn_of(Handle(7)), Some(Turn::Begins(_))));
+}
+
+#[test]
 fn calls_past_the_window_wait_here_in_order_and_new_transactions_are_refused_while_they_wait_long() {
     let mut rig = Rig::with_calls(1);
     rig.window = Some(2 * CALL_BYTES + 100);
@@ -295,7 +306,9 @@ fn calls_past_the_window_wait_here_in_order_and_new_transactions_are_refused_whi
     rig.window = None;
     let Some(Output::Send { node, call, .. }) = rig.router.outputs.pop_front() else { unreachable!() };
     rig.deliver(node, call);
-    assert!(rig.router.next_turn() == Some(Handle(7)) && rig.router.turn_of(Handle(7)) == Some(Turn::Begins));
+    assert!(
+        rig.router.next_turn() == Some(Handle(7)) && matches!(rig.router.turn_of(Handle(7)), Some(Turn::Begins(_)))
+    );
     assert!(rig.router.outputs.len() == 299 && rig.router.shed(SHARD) == shed::Shed::NONE);
     assert!(rig.sent[1..].iter().zip(1..).all(|((_, request), bytes)| *request == get(bytes % 40)));
 }

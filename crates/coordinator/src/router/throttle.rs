@@ -8,7 +8,7 @@
 
 use super::backlog::{Backlog, SLOW, Unanswered};
 use super::gate::{Gate, Turn};
-use super::route::{Route, State};
+use super::route::{LONG, Route, State};
 use super::{OpenCall, Router, Target};
 use crate::{Handle, MS, Micros};
 use leasehold_proto::shed::Shed;
@@ -19,6 +19,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 const FADE: Micros = 600 * MS;
 /// The rest is left to the shard, which spares the first to wait for a held row.
 const MOST_OBEYED: f64 = 0.95;
+/// One that has passed one shard's gate waits at another's only if more calls than this wait for that one's window.
+const OVERFLOW: usize = 4;
 /// A coordinator in which fewer transactions than this wait for an answer is not what makes them slow.
 const CROWD: usize = 8;
 /// Answers are counted in periods of this length.
@@ -57,8 +59,9 @@ pub(super) fn is_timed(target: Target, request: &Request) -> bool {
     work && matches!(target, Target::Leader(_))
 }
 
-fn has_room(route: &Route) -> bool {
-    !route.window.applies() || route.state == State::Open && !route.window.is_full()
+/// A leader that has long been silent may be gone, and only a call finds the next.
+fn has_room(now: Micros, route: &Route) -> bool {
+    !route.window.applies() || now > route.heard_at + LONG || route.state == State::Open && !route.window.is_full()
 }
 
 impl Throttle {
@@ -128,26 +131,34 @@ impl Router {
 
     /// Whether a new transaction must wait before it turns to these shards. It does so at the gate with the longest wait.
     pub fn holds_back(&mut self, handle: Handle, shards: &[GroupId], give_up_at: Micros) -> bool {
-        if self.turn_of(handle).is_some() {
-            return false;
-        }
+        let waits_since = match self.turn_of(handle) {
+            Some(Turn::IsRefused) => return false,
+            Some(Turn::Begins(since)) => Some(since),
+            None => None,
+        };
         let since = |&shard: &GroupId| {
             let (gate, route) = (&self.throttle.shards[shard as usize].gate, &self.routes[shard as usize]);
-            Some((gate.since().or((!has_room(route)).then_some(self.now))?, shard))
+            let is_full = !has_room(self.now, route);
+            let must_wait = waits_since.is_none() || is_full && route.window.waiting() > OVERFLOW;
+            Some((gate.since().or(is_full.then_some(self.now)).filter(|_| must_wait)?, shard))
         };
         let Some((_, shard)) = shards.iter().filter_map(since).min() else { return false };
         if self.throttle.held_back.insert(handle) {
-            self.throttle.shards[shard as usize].gate.join(self.now, handle, give_up_at);
+            self.throttle.shards[shard as usize].gate.join(waits_since.unwrap_or(self.now), handle, give_up_at);
             self.keep_ticking();
         }
         true
+    }
+
+    pub fn is_window_full(&self, shard: GroupId) -> bool {
+        self.routes[shard as usize].window.is_full()
     }
 
     /// The next transaction that has waited enough.
     pub fn next_turn(&mut self) -> Option<Handle> {
         let Throttle { shards, held_back, turn, .. } = &mut self.throttle;
         let mut gates = shards.iter_mut().zip(&self.routes).take_while(|_| !held_back.is_empty());
-        *turn = gates.find_map(|(shard, route)| shard.gate.next(self.now, route.heard_at, has_room(route)));
+        *turn = gates.find_map(|(shard, route)| shard.gate.next(self.now, route.heard_at, has_room(self.now, route)));
         turn.map(|(handle, _)| handle).inspect(|handle| _ = held_back.remove(handle))
     }
 

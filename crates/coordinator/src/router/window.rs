@@ -29,6 +29,10 @@ impl Window {
         !self.waiting.is_empty()
     }
 
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn join(&mut self, call: u64, is_first_lock: bool, bytes: u32) {
         self.leave(call);
         self.waiting.insert((is_first_lock, call), bytes + CALL_BYTES);
