@@ -54,7 +54,14 @@ A coordinator can stop listening to its sockets, and read them at each tick of t
 Doing so always would nearly halve a hot row's rate, since its round is under a millisecond. So a coordinator does it only while it gets 2,000 answers a second, and most take over 3.5 ms.
 The tick rounds each time up, so a lower bound could keep the coordinator batching after the cause had gone. The price is up to a millisecond on a quick read among many slow writes.
 
+The first rule had no upper bound. In `checkout --clients 640` on tmpfs, where each of four coordinators gets over 30,000 answers a second, batching gave 33,400, 34,900 and 29,700 commits a second against 34,300, 36,100 and 32,800.
+It saved at most 6 µs there, so it now ends at 25,000 answers a second. That bound is a guess between this load and the sale night's 15,000.
+
 The engine's epoll must leave the runtime's meanwhile. Otherwise each packet still wakes the thread, though no task waits for it.
+
+## At 75,000 a second
+
+On an idle machine with 32 cores, with a million accounts, the hot sale and no cuts, three nights of 12 s used 107, 111 and 122 µs. A build without these changes had used 127 on another such machine. **So the aim of 100 is missed.**
 
 ## Light loads
 

@@ -4,10 +4,11 @@
 //! wake-ups, and adds half a millisecond to a round trip. So it is done only while that is a small part of most.
 
 use crate::{MS, Micros};
+use std::ops::Range;
 
 const PERIOD: Micros = 50 * MS;
-/// Two for each millisecond.
-const MANY: u64 = 2 * PERIOD / MS;
+/// From two for each millisecond. With more than these a coordinator is so busy that they gather by themselves.
+const MANY: Range<u64> = 2 * PERIOD / MS..25 * PERIOD / MS;
 /// Between two whole milliseconds, to which the batches themselves round an answer's time up.
 const SLOW: Micros = 3_500;
 
@@ -22,7 +23,7 @@ pub(crate) struct Tempo {
 impl Tempo {
     pub fn answered(&mut self, now: Micros, took: Micros) {
         if now >= self.since + PERIOD {
-            let batches = self.answers >= MANY && 2 * self.slow > self.answers;
+            let batches = MANY.contains(&self.answers) && 2 * self.slow > self.answers;
             *self = Tempo {
                 since: now,
                 batch_until: if batches { self.since + 3 * PERIOD } else { 0 },
@@ -53,6 +54,7 @@ mod tests {
             (tempo.batches(now), tempo.batches(now + 2 * PERIOD))
         };
         let (yes, no) = ((true, false), (false, false));
+        assert_eq!(batches(20, 9 * MS), no, "a flood");
         assert_eq!(
             [batches(100, 5 * MS), batches(100, 3 * MS), batches(400, 9 * MS), batches(MS, 9 * MS)],
             [yes, no, yes, no]
