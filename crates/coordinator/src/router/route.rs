@@ -374,8 +374,11 @@ impl Router {
     fn follow(&mut self, from: NodeId, group: GroupId, term: u64, leader: NodeId) {
         let Route { via, leader: old_leader, term: old_term, doubted, via_term, .. } = *self.route(group);
         if old_term == 0 && via == leader {
-            // The first guess was right, so the calls that are on their way will be answered.
-            return self.route(group).term = term;
+            // The first guess was right, so the calls that are on their way will be answered. A split's child may
+            // have taken that node for a relay.
+            let route = self.route(group);
+            (route.leader, route.term) = (leader, term);
+            return;
         }
         let relays = via != old_leader && (via == from || via_term == term || doubted.is_none());
         let is_detour = self.is_shunned(leader) && self.map.replicas(group).contains(&from);

@@ -480,3 +480,23 @@ fn a_follower_that_was_there_for_the_election_goes_on_relaying() {
     rig.router.hint(2, SHARD, 3, Some(2));
     assert_eq!(rig.router.route(SHARD).via, 3);
 }
+
+#[test]
+fn a_child_that_its_parents_relay_leads_is_reached_through_its_parents_leader() {
+    let mut map = ClusterMap::clone(&router(3, 1).map);
+    map.plan_split(SHARD, [0]);
+    let mut rig = Rig::new(Router::new(Arc::new(map), 0, 10_000 * MS));
+    rig.followers = [(2, LOTS), (3, 0)];
+    rig.open(get(1));
+    rig.run(5);
+    assert_eq!(rig.router.route(SHARD).via, 2);
+
+    let child = 1;
+    rig.router.raise_layout(child + 1);
+    (rig.leader, rig.followers) = (2, Default::default());
+    rig.router.hint(2, child, rig.term, Some(2));
+    rig.says = |node, _| (node != 1).then_some(None);
+    rig.router.open(Owner::Txn(Handle(1)), Target::Leader(child), get(1));
+    rig.run(1_000);
+    assert!(rig.router.calls.is_empty(), "{:?}", rig.nodes_sent_to());
+}
