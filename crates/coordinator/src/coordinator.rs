@@ -344,8 +344,9 @@ impl Coordinator {
                 }
             }
             Notice::Awaited { group, txn } if world.router.has_group(group) => {
-                match world.heartbeats.find(txn).and_then(|handle| self.entries.get_mut(&handle)) {
-                    Some(entry) => entry.txn.identity().patient.retain(|shard| *shard != group),
+                match world.heartbeats.find(txn).and_then(|handle| self.entries.get_mut(&handle)?.txn.identity.as_mut())
+                {
+                    Some(identity) => identity.patient.retain(|shard| *shard != group),
                     None => world.router.hurry(group),
                 }
             }
@@ -390,7 +391,8 @@ impl Coordinator {
     fn lease_ended(&mut self, primary: GroupId, txn: TxnId, verdict: Verdict, asked_at: Option<Micros>) {
         let Some(handle) = self.world.heartbeats.member(primary, txn) else { return };
         let Some(Entry { txn, .. }) = self.entries.get_mut(&handle).map(Box::as_mut) else { return };
-        if !txn.identity().believes(verdict) || txn.identity().may_yet_open(verdict, asked_at) {
+        // A resume that has no identity yet goes by its own answer.
+        if txn.identity.as_ref().is_none_or(|it| !it.believes(verdict) || it.may_yet_open(verdict, asked_at)) {
             return;
         }
         let verdict = match verdict {

@@ -173,6 +173,8 @@ impl Detaching {
 pub(crate) struct Resuming {
     handle: HoldHandle,
     id: TxnId,
+    /// If no answer has come by then, the lease that it may have won is renewed meanwhile.
+    renew_from: Micros,
     /// When the request that may have won was first sent, and with which reading.
     sent: Option<(Micros, Reading)>,
     /// As in [`Resumed::start_ts`].
@@ -192,7 +194,19 @@ impl Resuming {
         }
         let (id, give_up_at) = (world.next_txn(&txn.options), world.give_up_at());
         let (start_ts, saved) = (Timestamp::NONE, Vec::new());
-        Ok(Resuming { handle, id, sent: None, start_ts, saved, parts: 0, is_whole: false, failure: None, give_up_at })
+        let renew_from = world.now() + heartbeats::interval(MIN_LEASE_MS);
+        Ok(Resuming {
+            handle,
+            id,
+            renew_from,
+            sent: None,
+            start_ts,
+            saved,
+            parts: 0,
+            is_whole: false,
+            failure: None,
+            give_up_at,
+        })
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
@@ -233,12 +247,20 @@ impl Resuming {
             let resume = Resume { hold, secret, txn: id, nonce, reading, part, address, prefixes };
             txn.call(world, Target::Leader(primary), Request::Resume(resume));
         }
+        if txn.identity.is_none() {
+            if world.now() < self.renew_from {
+                return Ok(Progress::Until(self.renew_from.min(self.give_up_at)));
+            }
+            // Only the answer says how long the lease is.
+            txn.renew_unanswered(world, Txn { id: self.id, primary: self.handle.primary, lease_ms: MIN_LEASE_MS });
+        }
         Ok(progress)
     }
 
     /// The work was another transaction's, so this handle must not go on as a new one.
     pub fn undo(self, txn: &mut Transaction, world: &mut World) {
         txn.start_ending();
+        txn.let_go_unanswered(world);
         txn.abort(world);
         if txn.identity.is_none() && self.sent.is_some() {
             let give_back = Request::Rollback { txn: self.id, start_ts: Timestamp::NONE };

@@ -204,8 +204,24 @@ impl Transaction {
         self.set_identity(world, Txn { id, primary, lease_ms: self.options.lease_ms });
     }
 
+    /// Renews the identity that a resume may have won. Heartbeats have their own lane, so they can pass its answer.
+    pub fn renew_unanswered(&mut self, world: &mut World, txn: Txn) {
+        if self.unanswered_resume.is_none() && !self.frozen {
+            self.unanswered_resume = Some(txn.into());
+            let since = world.now().saturating_sub(heartbeats::interval(txn.lease_ms));
+            world.heartbeats.join(world.router.now, self.handle, txn, since, self.alive_at);
+        }
+    }
+
+    pub fn let_go_unanswered(&mut self, world: &mut World) {
+        if let Some(txn) = self.unanswered_resume.take() {
+            world.heartbeats.leave(*txn);
+        }
+    }
+
     /// Takes the identity that a resume has won, and starts to renew its lease.
     pub fn take_over(&mut self, world: &mut World, txn: Txn, turn: Turn, since: Micros) {
+        self.let_go_unanswered(world);
         self.set_identity(world, txn);
         let identity = self.identity();
         (identity.opened, identity.since) = (true, since);
@@ -314,6 +330,7 @@ impl Transaction {
 
     /// Stops renewing and releasing. Sends nothing.
     pub fn let_go(&mut self, world: &mut World) {
+        self.let_go_unanswered(world);
         if let Some(identity) = &mut self.identity {
             identity.releases.drain(..).for_each(|(id, _)| world.router.close(id));
             world.heartbeats.leave(identity.txn);

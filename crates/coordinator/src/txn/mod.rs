@@ -56,6 +56,8 @@ pub(crate) struct Transaction {
     pub reads: ReadSet,
     pub footprint: Footprint,
     pub identity: Option<Identity>,
+    /// The identity that a slow resume may have won, while that is being renewed.
+    unanswered_resume: Option<Box<Txn>>,
     /// The number under which it passed the gate, for its first identity.
     pub admitted_as: Option<TxnId>,
     /// The committed value of each locked row.
@@ -105,6 +107,7 @@ impl Transaction {
             footprint: if is_snapshot { Footprint::unkept() } else { Footprint::default() },
             options,
             identity: None,
+            unanswered_resume: None,
             admitted_as: None,
             held: FxHashMap::default(),
             has_bare_locks: false,
@@ -253,14 +256,15 @@ impl Transaction {
 
     pub fn vouch(&mut self, world: &mut World, alive_at: Micros) {
         let alive_at = *self.alive_at.insert(self.alive_at.unwrap_or(0).max(alive_at));
-        if let Some(identity) = &self.identity {
-            world.heartbeats.vouch(world.router.now, identity.txn, alive_at);
+        if let Some(&txn) = self.identity.as_ref().map(|it| &it.txn).or(self.unanswered_resume.as_deref()) {
+            world.heartbeats.vouch(world.router.now, txn, alive_at);
         }
     }
 
     pub fn freeze(&mut self, world: &mut World) {
         self.frozen = true;
         world.router.frozen.insert(self.handle);
+        self.let_go_unanswered(world);
         let Some(identity) = &mut self.identity else { return };
         identity.since = world.heartbeats.counts_from(identity.txn).unwrap_or(identity.since);
         world.heartbeats.leave(identity.txn);

@@ -78,6 +78,7 @@ impl Transaction {
             lacks_snapshot: _,
             frozen: _,
             stop_at: _,
+            unanswered_resume: _,
         } = self;
         // Nothing reads the stored value of a row that is written.
         let kept =
