@@ -93,6 +93,10 @@ impl Shed {
         self.each(Shed::of(share), u16::saturating_sub)
     }
 
+    pub fn refuses_most_transactions(self) -> bool {
+        self.transactions > u16::MAX / 2
+    }
+
     pub fn refuses(self, priority: Priority) -> bool {
         priority.place < if priority.is_read { self.reads } else { self.transactions }
     }

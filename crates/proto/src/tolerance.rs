@@ -71,7 +71,7 @@ impl Tolerance {
         self.peak = self.peak.min(2 * self.wait);
         let (share, busy) = (self.share(), elapsed.min(STANDING) as f64);
         let tolerated = if share > 0.0 {
-            self.rises_from = now + CALM;
+            self.rises_from = self.rises_from.max(now + CALM);
             self.tolerated.min(BURST as f64) - busy * share * (1.0 + share) / 2.0
         } else if now < self.grows_until {
             self.tolerated - busy * PACE
@@ -79,6 +79,11 @@ impl Tolerance {
             self.tolerated + elapsed.min(now.saturating_sub(self.rises_from)) as f64 * PACE
         };
         self.tolerated = tolerated.clamp(STANDING as f64, (BURST + RESERVE) as f64);
+    }
+
+    /// The next queue on the way is overloaded, so a backlog in this one would not drain either.
+    pub fn exhaust(&mut self, now: u64) {
+        (self.tolerated, self.rises_from) = (STANDING as f64, now + 5 * CALM);
     }
 
     pub fn refuses_all_at(&self, wait: u64) -> bool {

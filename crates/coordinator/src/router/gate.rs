@@ -30,7 +30,7 @@ struct Waiter {
 #[derive(Default)]
 pub(super) struct Gate {
     line: VecDeque<Waiter>,
-    tolerance: Tolerance,
+    pub tolerance: Tolerance,
     /// How long the last had waited that was refused since the last tick.
     refused_after: Micros,
 }

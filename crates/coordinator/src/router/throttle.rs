@@ -88,6 +88,9 @@ impl Throttle {
     pub fn hear(&mut self, now: Micros, shard: GroupId, Ways { shed, window, has_backlog, .. }: Ways) {
         let Some(shard) = self.shards.get_mut(shard as usize) else { return };
         (shard.told, shard.has_backlog) = ((shed, now), has_backlog);
+        if shed.refuses_most_transactions() {
+            shard.gate.tolerance.exhaust(now);
+        }
         if shed != Shed::NONE || window.is_some() {
             self.all_clear_at = now + FADE;
         }
