@@ -1,6 +1,6 @@
 # Overload, handoffs, and one controller
 
-This replaces the node's controller of [admission.md](admission.md). What starved nodes did after an outage is in [long-rounds.md](long-rounds.md).
+The tolerance has [changed since](backlogs.md). This replaces the node's controller of [admission.md](admission.md). What starved nodes did after an outage is in [long-rounds.md](long-rounds.md).
 
 ## Why handoffs were late
 

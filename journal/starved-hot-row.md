@@ -1,4 +1,6 @@
-# A hot row after a burst, on a starved machine (open)
+# A hot row after a burst, on a starved machine
+
+The first two sections are the first look, with its wrong guesses. [The causes](#the-causes) follow.
 
 **Found by** an independent tester's [burst](waiting-lines.md#a-burst-that-never-drained), run again on a busy machine. While a line stood, the row did 486 commits a second where the test wants 600.
 
@@ -23,7 +25,7 @@ In each run that ended as the burst's transactions gave up. So the moves are not
 
 ## Behind a narrow link
 
-**Test.** `a_hot_row_goes_on_after_a_burst_and_a_change_of_leader` is expected to fail. It shows a collapse on machines that carry 300 kB/s, whose cause may not be that on starved cores.
+**Test.** `a_hot_row_goes_on_after_a_burst_and_a_change_of_leader` showed a collapse on machines that carry 300 kB/s, whose cause may not be that on starved cores.
 
 **Cause.** Work for the paused leader is overdue, so the others pad each small message to it to 9 kB, as a test for a link that loses large packets. That fills their own links, on which work is then overdue too.
 The new leader hears no majority, and thousands of waiters' heartbeats go to every replica. The shard had no leader in the 200 s that followed, although the waiters gave up after 30 s. The simulator's queue has no bound, and this was not tried on real links.
@@ -37,3 +39,31 @@ At 600 kB/s and more the row recovered within 8 s.
 | One in 0.2 s, or in 1 s | Recovers | Down after 8 s |
 
 None is in. Rarer padding only moves the collapse, and lets a small message pass the test on a new connection.
+
+## The causes
+
+Three nodes shared one core with 12 busy loops. I logged each grant of the row, and each message of the coordinators. The holder heard of its grant within 0.2 s, and its commit
+then sat in its own coordinator for 0.2 to over 1 s. Starved nodes have slow round trips, so the leader had granted a window, and the commit stood behind newcomers. Letting it pass had not helped before, because three other loops kept the nodes starved:
+
+| Loop | Evidence | Now |
+|---|---|---|
+| A newcomer that waited for the hot shard's window had already locked its account. Its refusal undid that: two log entries for nothing | 15,000 grants and 18,000 undos in 3 s, for about one commit | It waits at a gate before it sends anything |
+| `run` brought each refused payment back nine times in a second | 27,000 refusals in 3 s | A retry budget |
+| Each retry went through the row's whole line, in search of its earlier attempt | The top of the nodes' profile, about 15% | An index by run |
+
+With the gate alone, and the commit going first, the row made 20-35 commits a second from 12 s after the burst, against about one. Before the burst it made 65. I did not time the other two by themselves.
+
+In the simulator I counted bytes by kind of message. Padding was a fifth of them. Two thirds were heartbeats, which listed 9,000 transactions that had never left their coordinators.
+Each cure uncovered the next loop. The figures are runs that passed the test's check, of ten seeds each at 300 and 400 kB/s:
+
+| Change | Passed |
+|---|---|
+| None | 0 of 20, and none recovered in 8 s |
+| The gate. One padded message in 0.5 s on a connection. A heartbeat gives each proof once. A peer that has just come back gets large appends in pieces | 11 of 20, and 4 stayed down or nearly |
+| Raft's probes carry 4 kB. The old leader woke, answered many heartbeats, and each answer drew up to 500 kB, directly and through a helper | 19 of 20, and all recovered |
+| A first call that has become too old for a lease behind a full window is refused. It used to start over at the back, and be too old again | 19 of 20 seeds at 300 kB/s, against 17 just before. All recovered |
+
+The remaining seed recovers 5 s after the pause, where the test wants commits within 4 s.
+
+**A wrong turn.** I first had the sender pad one message, and the receiver count paddings. While the way back was jammed too, nothing told the sender that a connection was new, and small heartbeats kept a leader in office for 3.6 s.
+One `sick` seed in 1,500 found that. Only the driver knows its connections, so it now drops the needless padding.
