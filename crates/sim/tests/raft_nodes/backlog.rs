@@ -100,3 +100,21 @@ fn a_newcomer_whose_lease_is_too_short_for_the_line_is_refused_and_does_not_ask_
     cluster.wait_for(1_000, |cluster| matches!(cluster.replies.get(&usual), Some(Response::Granted(_))));
     assert_eq!(cluster.replies.get(&brief), Some(&Response::Overloaded));
 }
+
+#[test]
+fn a_line_that_only_such_refusals_keep_from_growing_is_cut_short() {
+    let mut cluster = with_held_seat();
+    lag(&mut cluster, 50, 80);
+    let (mut last, mut number) = (Vec::new(), 0);
+    // Rounds of 10 ms, each with twice as many newcomers as it takes.
+    for round in 0..500 {
+        for _ in 0..if round == 0 { 5_000 } else { 64 } {
+            number += 1;
+            last.push(first_lock_for(&mut cluster, 1, number, &number.to_string(), 4_000));
+        }
+        cluster.now_ms += 9;
+        lag(&mut cluster, 1, 1);
+    }
+    let half_a_second_old = &last[last.len() - 64 * 50];
+    assert!(cluster.replies.contains_key(half_a_second_old));
+}

@@ -308,6 +308,10 @@ impl Executor {
             let Some(work) = queue(leader).pop() else { return };
             let is_late = has_outwaited_its_lease(&work, waited, self.clock.now(io.now));
             cost += if is_late || is_refused(shed, &work) { 1 } else { REFUSALS_FOR_ONE };
+            if is_late && waited > tolerance::BURST / 2 {
+                // Only such refusals keep the line from growing, so it is no backlog.
+                io.admission.lines_waited(2 * tolerance::BURST, 0);
+            }
             let was_refusing = io.refusing;
             io.refusing |= is_late;
             self.take_up(io, raft, work);
