@@ -51,7 +51,8 @@ then sat in its own coordinator for 0.2 to over 1 s. Starved nodes have slow rou
 | `run` brought each refused payment back nine times in a second | 27,000 refusals in 3 s | A retry budget |
 | Each retry went through the row's whole line, in search of its earlier attempt | The top of the nodes' profile, about 15% | An index by run |
 
-With the gate alone, and the commit going first, the row made 20-35 commits a second from 12 s after the burst, against about one. Before the burst it made 65. I did not time the other two by themselves.
+With the gate alone, and the commit going first, the row made 20-35 commits a second from 12 s after the burst, against about one. Before the burst it made 65. With all three it made 53-140, against 185 before the burst. I did not time the last two by themselves.
+On a machine with a load of 160, and no priority, one run still fell to 19 a second for a while. The next, at a like load, kept 370-570 and worked its line off. I did not trace the former.
 
 In the simulator I counted bytes by kind of message. Padding was a fifth of them. Two thirds were heartbeats, which listed 9,000 transactions that had never left their coordinators.
 Each cure uncovered the next loop. The figures are runs that passed the test's check, of ten seeds each at 300 and 400 kB/s:

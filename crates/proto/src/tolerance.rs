@@ -81,9 +81,14 @@ impl Tolerance {
         self.tolerated = tolerated.clamp(STANDING as f64, (BURST + RESERVE) as f64);
     }
 
-    /// The next queue on the way is overloaded, so a backlog in this one would not drain either.
+    /// Another queue on the same way is overloaded, so a backlog in this one would not drain either.
     pub fn exhaust(&mut self, now: u64) {
         (self.tolerated, self.rises_from) = (STANDING as f64, now + 5 * CALM);
+    }
+
+    /// Whether much has been refused for a while.
+    pub fn is_overloaded(&self) -> bool {
+        self.share() > 0.5 && self.limit() < BURST * 7 / 8
     }
 
     pub fn refuses_all_at(&self, wait: u64) -> bool {

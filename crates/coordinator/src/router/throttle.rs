@@ -172,6 +172,11 @@ impl Router {
     pub(super) fn watch_gates(&mut self) {
         let gates = self.throttle.shards.iter_mut().zip(&self.routes);
         gates.for_each(|(shard, route)| shard.gate.tick(self.now, route.heard_at));
+        // A node's shards share its link, and each gate would take seconds to find out for itself.
+        let gates = self.throttle.shards.iter().zip(&self.routes);
+        let full = Vec::from_iter(gates.filter(|(it, _)| it.gate.tolerance.is_overloaded()).map(|(_, it)| it.leader));
+        let gates = self.throttle.shards.iter_mut().zip(&self.routes);
+        gates.filter(|(_, it)| full.contains(&it.leader)).for_each(|(it, _)| it.gate.tolerance.exhaust(self.now));
     }
 
     pub(super) fn watch_backlogs(&mut self) {
