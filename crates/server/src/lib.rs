@@ -17,6 +17,7 @@ pub mod logging;
 mod mailbox;
 mod mailed_calls;
 mod metrics;
+mod parcel;
 mod peers;
 mod polling;
 mod reactor;
