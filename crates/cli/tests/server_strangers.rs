@@ -117,21 +117,6 @@ fn no_bytes_from_a_client_harm_a_node() {
 }
 
 #[test]
-fn a_call_that_only_another_reactor_finds_malformed_closes_its_connection() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut cluster =
-        Cluster::start(Options { node_args: vec!["--cores=32".into()], ..options(dir.path(), 1) }).unwrap();
-    let txn = leasehold_proto::TxnId { coordinator: 1, number: 1 };
-    let mut rollback = frame(&Call::new(1, 0, Request::Rollback { txn, start_ts: Timestamp::NONE }));
-    *rollback.last_mut().unwrap() = 0x80;
-    let mut stream = connect(&cluster.node(0).address);
-    stream.write_all(&rollback).unwrap();
-    until_closed(stream);
-    assert_up(&mut cluster);
-    write_and_read(&cluster, "seat", b"ann");
-}
-
-#[test]
 fn no_bytes_from_a_peer_panic_a_node() {
     let (_dir, mut cluster) = start(3);
     let address = cluster.node(0).address.clone();

@@ -7,7 +7,7 @@
 //! memory. So the *structure*, which is every byte outside keys, values and names, has a lower limit of its own.
 
 use crate::limits::{CHUNK_BYTES, MAX_FRAME_BYTES, MAX_ITEMS};
-use crate::wire::{HEADER, WireError};
+use crate::wire::WireError;
 use postcard::de_flavors::{self, Slice};
 use postcard::ser_flavors;
 use serde::{Serialize, de::DeserializeOwned};
@@ -34,23 +34,17 @@ impl Size {
     }
 }
 
-/// The first frame of `buffer` with its length in front, or `None` until all of it has arrived.
-pub fn first(buffer: &[u8], limit: Size) -> Result<Option<&[u8]>, WireError> {
-    let Some(header) = buffer.first_chunk() else { return Ok(None) };
+/// Like [`crate::wire::decode`], for a stranger's bytes.
+pub fn decode<T: DeserializeOwned>(buffer: &[u8], limit: Size) -> Result<Option<(T, usize)>, WireError> {
+    let Some((header, rest)) = buffer.split_first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes(*header) as usize;
     if length > limit.bytes {
         return Err(WireError::TooLarge(length));
     }
-    Ok(buffer.get(..HEADER + length))
-}
-
-/// Like [`crate::wire::decode`], for a stranger's bytes.
-pub fn decode<T: DeserializeOwned>(buffer: &[u8], limit: Size) -> Result<Option<(T, usize)>, WireError> {
-    let Some(frame) = first(buffer, limit)? else { return Ok(None) };
-    let body = &frame[HEADER..];
+    let Some(body) = rest.get(..length) else { return Ok(None) };
     let mut decoder = postcard::Deserializer::from_flavor(Metered { body: Slice::new(body), left: limit.structure });
     match T::deserialize(&mut decoder) {
-        Ok(message) => Ok(Some((message, frame.len()))),
+        Ok(message) => Ok(Some((message, header.len() + length))),
         Err(OUT_OF_STRUCTURE) => Err(WireError::TooManyItems),
         Err(error) => Err(error.into()),
     }

@@ -9,7 +9,6 @@ pub mod counter;
 mod damage;
 mod feed;
 pub mod frames;
-pub mod heading;
 mod hold;
 mod ids;
 mod inspect;

@@ -13,7 +13,7 @@ pub const VERSION: u16 = 6;
 /// Either side gives up a client's connection on which what it sent has made no progress for this long. After a cut, a
 /// new connection is back sooner than TCP's next retransmission, which can be as far off as the cut was long.
 pub const STALL: Duration = Duration::from_secs(2);
-pub(crate) const HEADER: usize = size_of::<u32>();
+const HEADER: usize = size_of::<u32>();
 const MAX_HELLO_BYTES: usize = 1 << 10;
 
 /// It starts with the magic and the version in every version, so that two builds can tell why they cannot talk.

@@ -17,7 +17,6 @@ pub mod logging;
 mod mailbox;
 mod mailed_calls;
 mod metrics;
-mod parcel;
 mod peers;
 mod polling;
 mod reactor;

@@ -150,27 +150,11 @@ impl Link {
         Ok(Some(message))
     }
 
-    /// Offers `taker` each whole frame that has been read, until it leaves one. Returns whether it took any.
-    pub fn take_frames(&mut self, limit: Limit, mut taker: impl FnMut(&[u8]) -> bool) -> bool {
-        let before = self.inbox.taken;
-        while let Ok(Some(frame)) = frames::first(self.inbox.rest(), limit)
-            && taker(frame)
-        {
-            self.inbox.taken += frame.len();
-        }
-        self.inbox.taken > before
-    }
-
     pub fn push(&mut self, message: &impl Serialize) {
-        wire::encode(message, self.outgoing());
-    }
-
-    pub fn push_frame(&mut self, frame: &[u8]) {
-        self.outgoing().extend_from_slice(frame);
-    }
-
-    fn outgoing(&mut self) -> &mut Vec<u8> {
-        if self.tls.is_some() { &mut self.plain } else { &mut self.outbox.bytes }
+        match self.tls {
+            Some(_) => wire::encode(message, &mut self.plain),
+            None => wire::encode(message, &mut self.outbox.bytes),
+        }
     }
 
     fn encrypt(&mut self) -> io::Result<()> {

@@ -6,9 +6,8 @@
 //! sleeper, so one of them sees the other. A reactor that is awake is thus told without a system call.
 
 use crate::callers::Connection;
-use crate::mailed_calls::Label;
+use crate::mailed_calls::MailedCall;
 use crate::metrics::Probe;
-use crate::parcel::Parcel;
 use leasehold_core::node::Mail;
 use leasehold_proto::frames::Size;
 use leasehold_proto::{NodeId, Notice};
@@ -24,13 +23,12 @@ const MAX_BYTES: usize = 64 << 20;
 const CROWDED_BYTES: usize = 16 << 20;
 
 pub enum Letter {
-    Mail(Box<Mail>),
-    Calls(Parcel<Label>),
-    /// Each for one of the receiver's connections.
-    Notices(Parcel<u64>),
-    /// One of the calls from this connection of the receiver's could not be decoded.
-    Malformed(u64, io::Error),
-    Broadcast(Box<Notice>),
+    /// Anything but a call.
+    Mail(Mail),
+    Call(MailedCall),
+    /// For one of the receiver's connections.
+    Notice(u64, Notice),
+    Broadcast(Notice),
     /// It has said hello, and asked for the receiver.
     Connection(Box<Connection>),
     ClientClosed(u64),
@@ -39,24 +37,22 @@ pub enum Letter {
     Probe(Probe),
 }
 
-impl Letter {
-    fn prefetch(&self) {
-        match self {
-            Letter::Calls(calls) => calls.prefetch(),
-            Letter::Notices(notices) => notices.prefetch(),
-            _ => {}
+impl From<Mail> for Letter {
+    fn from(mail: Mail) -> Letter {
+        match mail {
+            Mail::Call(connection, call) => Letter::Call(MailedCall::new(connection, call)),
+            mail => Letter::Mail(mail),
         }
     }
+}
 
+impl Letter {
     /// The size of a letter that may be dropped.
     fn droppable_bytes(&self) -> Option<usize> {
         let size = match self {
-            Letter::Calls(calls) => calls.weight(),
-            Letter::Mail(mail) => match &**mail {
-                Mail::Call(_, call) => Size::of(call).bytes,
-                Mail::Peer(message) => Size::of(message).bytes,
-                Mail::Sibling(sibling) => sibling.droppable_bytes()?,
-            },
+            Letter::Call(call) => call.bytes(),
+            Letter::Mail(Mail::Peer(message)) => Size::of(message).bytes,
+            Letter::Mail(Mail::Sibling(sibling)) => sibling.droppable_bytes()?,
             Letter::Probe(_) => 0,
             _ => return None,
         };
@@ -70,8 +66,6 @@ struct Queue {
     bytes: usize,
 }
 
-/// Aligned, so that no two share a cache line.
-#[repr(align(128))]
 pub struct Mailbox {
     queue: Mutex<Queue>,
     waker: Waker,
@@ -122,8 +116,6 @@ impl Mailbox {
         let mut queue = self.queue();
         std::mem::swap(&mut queue.letters, empty);
         queue.bytes = 0;
-        drop(queue);
-        empty.iter().for_each(Letter::prefetch);
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -156,24 +148,23 @@ impl Mailbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use leasehold_proto::{Call, Request};
 
     #[test]
     fn a_full_mailbox_drops_calls_and_keeps_the_rest_in_order() {
         let poll = Poll::new().unwrap();
         let mailbox = Mailbox::new(&poll, Token(0)).unwrap();
-        let frame = vec![0; MAX_BYTES / 2];
+        let request = Request::Echo(vec![0; MAX_BYTES / 2].into());
         for id in 1..=3 {
-            let mut calls = Parcel::default();
-            calls.push_frame(Label { connection: id, ..Label::default() }, &frame);
-            let mut letters = vec![Letter::Calls(calls), Letter::ClientClosed(10 * id)];
+            let mut letters =
+                vec![Mail::Call(id, Call::new(id, 0, request.clone())).into(), Letter::ClientClosed(10 * id)];
             mailbox.post(&mut letters);
             assert!(letters.is_empty());
         }
         let mut letters = Vec::new();
         mailbox.take(&mut letters);
         let number = |letter| match letter {
-            Letter::Calls(calls) => calls.frames().map(|(label, _)| label.connection).sum(),
-            Letter::ClientClosed(connection) => connection,
+            Letter::Call(MailedCall { connection, .. }) | Letter::ClientClosed(connection) => connection,
             _ => 0,
         };
         assert_eq!(Vec::from_iter(letters.into_iter().map(number)), [1, 10, 2, 20, 30]);

@@ -8,13 +8,11 @@ use crate::hold_ups::HoldUps;
 use crate::intake::Intake;
 use crate::logging;
 use crate::mailbox::{Letter, Mailbox};
-use crate::mailed_calls::{Label, MailedCall, MailedCalls};
+use crate::mailed_calls::{MailedCall, MailedCalls};
 use crate::metrics::Report;
-use crate::parcel::Parcel;
 use crate::peers::{self, Peers};
 use crate::polling::Polling;
 use crate::shared::{MAILBOX, Shared};
-use crate::stopwatch::Stopwatch;
 use anyhow::Result;
 use leasehold_core::node::{Node, Outputs};
 use leasehold_store::ReadAhead;
@@ -48,9 +46,8 @@ pub struct Reactor {
     inbox: Vec<Letter>,
     mailed: MailedCalls,
     outputs: Outputs,
-    /// This round's letters for each reactor, and the notices for its connections.
+    /// This round's letters, for each reactor.
     letters: Vec<Vec<Letter>>,
-    notices: Vec<Parcel<u64>>,
     busy_micros: u64,
     exit_at: Option<u64>,
 }
@@ -72,13 +69,7 @@ impl Reactor {
             listener,
             callers: Callers::new(number, shared.clone(), poll.registry().try_clone()?),
             peers: Peers::new(settings.routes.clone(), settings.tls.clone(), poll.registry().try_clone()?),
-            intake: Intake {
-                node,
-                ahead,
-                stopwatch: Stopwatch::new(shared.histograms.clone()),
-                onward: shared.mailboxes.iter().map(|_| Parcel::default()).collect(),
-            },
-            notices: shared.mailboxes.iter().map(|_| Parcel::default()).collect(),
+            intake: Intake { node, ahead },
             inbox: Vec::new(),
             mailed: MailedCalls::default(),
             outputs: Outputs::default(),
@@ -135,7 +126,6 @@ impl Reactor {
             if now >= next_sweep {
                 next_sweep = now + SWEEP_MICROS;
                 self.callers.sweep(now)?;
-                self.intake.stopwatch.sweep(now);
                 self.peers.sweep(node, &mut self.callers, now);
                 // After a failure to accept, the listener reports nothing new for those that already wait.
                 accepting = self.listener.is_some();
@@ -165,26 +155,17 @@ impl Reactor {
         let deadline = now + IN_ORDER_MICROS;
         for letter in inbox.drain(..) {
             match letter {
-                Letter::Calls(calls) => {
-                    for (label, frame) in calls.frames() {
-                        if label.is_urgent || self.mailed.is_empty() && now <= deadline {
-                            now = self.serve(now, arrived, label, frame);
-                        } else {
-                            self.mailed.push(MailedCall { label, frame: frame.into(), arrived });
-                        }
-                    }
+                Letter::Call(mailed) if mailed.is_urgent() => self.intake.call(now, mailed.connection, mailed.call),
+                Letter::Call(mailed) if self.mailed.is_empty() && now <= deadline => {
+                    now = self.serve(now, arrived, mailed)
                 }
-                Letter::Mail(mail) => self.intake.mail(now, *mail),
-                Letter::Notices(notices) => {
-                    notices.frames().for_each(|(id, frame)| self.callers.pass_on(id, &self.intake.node, frame));
-                }
-                Letter::Malformed(id, error) => self.callers.close(id, &error),
+                Letter::Call(mailed) => self.mailed.push(arrived, mailed),
+                Letter::Mail(mail) => self.intake.mail(now, mail),
+                Letter::Notice(id, notice) => self.callers.notify(id, now, &self.intake.node, notice),
                 Letter::Broadcast(notice) => self.callers.broadcast(&notice),
                 Letter::Connection(connection) => _ = self.callers.adopt(*connection),
                 Letter::ClientClosed(id) => {
-                    for last in self.mailed.close(id) {
-                        now = self.serve(now, last.arrived, last.label, &last.frame);
-                    }
+                    self.mailed.close(id).into_iter().for_each(|last| self.intake.call(now, id, last.call));
                     self.intake.node.closed(now, id);
                 }
                 // After the sockets, and so after what the peer sent before it died.
@@ -197,16 +178,9 @@ impl Reactor {
     }
 
     /// Returns the time when it is done.
-    fn serve(&mut self, now: u64, arrived: u64, label: Label, frame: &[u8]) -> u64 {
-        if !label.is_urgent {
-            self.callers.note_wait(now - arrived);
-        }
-        match label.decode(frame) {
-            Ok(call) => self.intake.call(now, label.read_at, label.connection, call),
-            Err(error) => {
-                self.letters[self.shared.owner_of(label.connection)].push(Letter::Malformed(label.connection, error))
-            }
-        }
+    fn serve(&mut self, now: u64, arrived: u64, mailed: MailedCall) -> u64 {
+        self.callers.note_wait(now - arrived);
+        self.intake.call(now, mailed.connection, mailed.call);
         self.shared.clock.now()
     }
 
@@ -214,33 +188,28 @@ impl Reactor {
         let mut now = self.shared.clock.now();
         let deadline = now + BACKLOG_MICROS;
         while now <= deadline
-            && let Some(MailedCall { label, frame, arrived }) = self.mailed.pop()
+            && let Some((arrived, mailed)) = self.mailed.pop()
         {
-            now = self.serve(now, arrived, label, &frame);
+            now = self.serve(now, arrived, mailed);
         }
         mailbox.unserved_bytes.store(self.mailed.bytes(), SeqCst);
     }
 
     fn send(&mut self) {
-        let (now, outputs) = (self.shared.clock.now(), &mut self.outputs);
+        let (now, outputs, reactors) = (self.shared.clock.now(), &mut self.outputs, self.letters.len() as u64);
         for (lane, message) in outputs.peers.drain(..) {
             self.peers.send(&self.intake.node, &mut self.callers, now, lane, &message);
         }
         self.peers.flush(&mut self.callers, now);
-        outputs.mail.drain(..).for_each(|(to, mail)| self.letters[to].push(Letter::Mail(mail.into())));
-        for (id, mut notice) in outputs.notices.drain(..) {
-            self.intake.stopwatch.note(id, &mut notice, now);
-            match self.shared.owner_of(id) {
-                owner if owner == self.number => self.callers.notify(id, &self.intake.node, notice),
-                owner => self.notices[owner].push(id, &notice),
+        outputs.mail.drain(..).for_each(|(to, mail)| self.letters[to].push(mail.into()));
+        for (id, notice) in outputs.notices.drain(..) {
+            match (id % reactors) as usize {
+                owner if owner == self.number => self.callers.notify(id, now, &self.intake.node, notice),
+                owner => self.letters[owner].push(Letter::Notice(id, notice)),
             }
         }
-        for ((letters, calls), notices) in self.letters.iter_mut().zip(&mut self.intake.onward).zip(&mut self.notices) {
-            letters.extend(calls.take().map(Letter::Calls));
-            letters.extend(notices.take().map(Letter::Notices));
-        }
         for notice in outputs.broadcasts.drain(..) {
-            self.letters.iter_mut().for_each(|letters| letters.push(Letter::Broadcast(notice.clone().into())));
+            self.letters.iter_mut().for_each(|letters| letters.push(Letter::Broadcast(notice.clone())));
         }
         self.callers.letters.drain(..).for_each(|(to, letter)| self.letters[to].push(letter));
         self.shared.mailboxes.iter().zip(&mut self.letters).for_each(|(to, letters)| to.post(letters));
@@ -256,7 +225,7 @@ impl Reactor {
             let (ms, working) = ((now - began) / 1_000, hold_ups.worked() / 1_000);
             logging::limited!(warn, ms, working, "the node was held up");
         }
-        let Intake { node, ahead, .. } = &mut self.intake;
+        let Intake { node, ahead } = &mut self.intake;
         let wait = self.callers.take_wait();
         if self.number == 0 {
             self.shared.front_wait.store(wait, Relaxed);

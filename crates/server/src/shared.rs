@@ -69,11 +69,6 @@ impl Shared {
         Ok((Arc::new(shared), polls))
     }
 
-    /// The reactor that has this connection.
-    pub fn owner_of(&self, connection: u64) -> usize {
-        (connection % self.settings.reactors as u64) as usize
-    }
-
     pub fn room(&self) -> MutexGuard<'_, Room> {
         self.room.lock().expect("nothing panics under this lock")
     }

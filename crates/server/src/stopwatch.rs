@@ -1,6 +1,6 @@
 //! Times commits and lock waits, from a call's arrival to its last reply.
 
-use leasehold_proto::{Call, Notice, Reply, Request, Response, Verdict};
+use leasehold_proto::{Call, Request, Response, Verdict};
 use prometheus::core::Metric;
 use prometheus::{Histogram, HistogramOpts, exponential_buckets};
 use rustc_hash::FxHashMap;
@@ -54,24 +54,12 @@ impl Stopwatch {
             Request::Lock(_) => Stage::Lock,
             _ => return,
         };
-        if self.running.len() >= MAX_TIMED {
-            self.running.clear();
-        }
-        self.running.entry((connection, call.id)).or_insert((stage, now));
-    }
-
-    /// Every notice passes here on its way out.
-    pub fn note(&mut self, connection: u64, notice: &mut Notice, now: u64) {
-        match notice {
-            Notice::Reply(Reply { response: Response::Status(status), .. }) => {
-                status.commit_latency = self.commit_latency()
-            }
-            Notice::Reply(Reply { id, response, .. }) => self.stop(connection, *id, response, now),
-            _ => {}
+        if self.running.len() < MAX_TIMED {
+            self.running.entry((connection, call.id)).or_insert((stage, now));
         }
     }
 
-    fn stop(&mut self, connection: u64, call: u64, response: &Response, now: u64) {
+    pub fn stop(&mut self, connection: u64, call: u64, response: &Response, now: u64) {
         let Some((stage, since)) = self.running.remove(&(connection, call)) else { return };
         let seconds = now.saturating_sub(since) as f64 / 1e6;
         match (stage, response) {
@@ -84,7 +72,7 @@ impl Stopwatch {
     }
 
     /// Each bucket's upper bound in microseconds, and the commits that were answered within it.
-    fn commit_latency(&self) -> Vec<(u64, u64)> {
+    pub fn commit_latency(&self) -> Vec<(u64, u64)> {
         let metric = self.histograms.commits.metric();
         let histogram = metric.get_histogram();
         let buckets = histogram.get_bucket().iter();

@@ -10,6 +10,7 @@ use crate::frames::Limit;
 use crate::intake::Intake;
 use crate::link::Link;
 use crate::mailbox::Mailbox;
+use crate::stopwatch::Stopwatch;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Call, Issued, NodeId, Notice, Reply, Request, Response};
 use std::collections::VecDeque;
@@ -97,7 +98,14 @@ impl Connection {
     }
 
     /// Hands the node the next frame that has been read, if there is a whole one.
-    pub fn deliver(&mut self, id: u64, now: u64, intake: &mut Intake, pairs: &mut Pairs) -> io::Result<bool> {
+    pub fn deliver(
+        &mut self,
+        id: u64,
+        now: u64,
+        intake: &mut Intake,
+        stopwatch: &mut Stopwatch,
+        pairs: &mut Pairs,
+    ) -> io::Result<bool> {
         match self.kind {
             Kind::Stranger { .. } => return Ok(false),
             Kind::Peer(_) => {
@@ -105,9 +113,6 @@ impl Connection {
                 intake.peer(now, message);
             }
             Kind::Client => {
-                if self.pass_on(id, now, intake) {
-                    return Ok(true);
-                }
                 let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
                 if call.issued != self.link.sealed(call.issued) {
                     // It may be made up. The node asks the oracle instead.
@@ -126,21 +131,12 @@ impl Connection {
                     return Ok(true);
                 }
                 call.request.sent_from(self.from);
+                stopwatch.start(id, &call, now);
                 self.mailed_to = intake.node.other_reactor_for(&call).or(self.mailed_to);
-                intake.call(now, now, id, call);
+                intake.call(now, id, call);
             }
         }
         Ok(true)
-    }
-
-    /// Mails the next frames, as far as they need no check here. Returns whether there were any.
-    fn pass_on(&mut self, id: u64, now: u64, intake: &mut Intake) -> bool {
-        !self.link.access().permissions.is_limited()
-            && self.link.take_frames(Limit::CALL, |frame| {
-                let owner = intake.pass_on(now, id, self.from, frame);
-                self.mailed_to = owner.or(self.mailed_to);
-                owner.is_some()
-            })
     }
 
     fn open_envelope(&self, call: &Call, now: u64, intake: &Intake, pairs: &mut Pairs) -> Option<Opened> {

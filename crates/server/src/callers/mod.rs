@@ -14,12 +14,13 @@ mod peer_links;
 mod room;
 
 use crate::clock::Clock;
-use crate::frames::{self, Limit, invalid};
+use crate::frames::invalid;
 use crate::intake::Intake;
 use crate::link::Link;
 use crate::logging::limited;
 use crate::mailbox::Letter;
 use crate::shared::Shared;
+use crate::stopwatch::Stopwatch;
 use connection::{Class, Kind};
 use greeting::{Greeter, Seat};
 use leasehold_core::node::Node;
@@ -75,6 +76,7 @@ pub struct Callers {
     scratch: Vec<u8>,
     /// For reactors, this one too. Its reactor posts them at the end of the round.
     pub letters: Vec<(usize, Letter)>,
+    stopwatch: Stopwatch,
     pairs: pairs::Pairs,
 }
 
@@ -94,6 +96,7 @@ impl Callers {
             waits: Default::default(),
             scratch: vec![0; READ_BYTES],
             letters: Vec::new(),
+            stopwatch: Stopwatch::new(shared.histograms.clone()),
             pairs: Default::default(),
             shared,
         }
@@ -190,12 +193,16 @@ impl Callers {
         }
     }
 
-    pub fn notify(&mut self, id: u64, node: &Node, mut notice: Notice) {
+    pub fn notify(&mut self, id: u64, now: u64, node: &Node, mut notice: Notice) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if let Notice::Reply(Reply { issued, response, .. }) = &mut notice {
+        if let Notice::Reply(Reply { id: call, issued, response, .. }) = &mut notice {
+            self.stopwatch.stop(id, *call, response, now);
             connection.link.access().redact(response);
             connection.issued = connection.issued.max(*issued);
             *issued = connection.link.sealed(*issued);
+            if let Response::Status(status) = response {
+                status.commit_latency = self.stopwatch.commit_latency();
+            }
             let crowded = connection.link.unsent() > REFUSE_BYTES || self.buffered > self.buffer_bytes / 2;
             if crowded
                 && connection.link.unsent() > PAUSE_BYTES
@@ -208,24 +215,7 @@ impl Callers {
             let cluster = node.map().map_or(0, |map| map.cluster);
             envelopes::seal(tls, cluster, &connection.link.access().permissions, &mut notice);
         }
-        self.send(id, |link| link.push(&notice));
-    }
-
-    /// The same for a notice that another reactor has encoded. It is decoded only if it may have to be changed.
-    pub fn pass_on(&mut self, id: u64, node: &Node, frame: &[u8]) {
-        let Some(Connection { link, .. }) = self.connections.get(&id) else { return };
-        if !link.access().permissions.is_limited() && link.unsent() <= PAUSE_BYTES {
-            return self.send(id, |link| link.push_frame(frame));
-        }
-        match frames::decode(frame, Limit::PEER) {
-            Ok(decoded) => self.notify(id, node, decoded.expect("only whole frames are mailed").0),
-            Err(error) => self.close(id, &error),
-        }
-    }
-
-    fn send(&mut self, id: u64, push: impl FnOnce(&mut Link)) {
-        let connection = self.connections.get_mut(&id).expect("it was there a moment ago");
-        push(&mut connection.link);
+        connection.link.push(&notice);
         connection.mark_dirty(id, &mut self.dirty);
         connection.recount(&mut self.buffered);
         if connection.link.unsent() > CLOSE_BYTES {
@@ -289,6 +279,7 @@ impl Callers {
             connection.recount(&mut self.buffered);
         }
         unwanted.into_iter().for_each(|(id, error)| self.close(id, &error));
+        self.stopwatch.sweep(now);
         Ok(())
     }
 
@@ -367,7 +358,7 @@ impl Callers {
         let (start, mut filled, mut served) = (self.clock.now(), false, false);
         let mut now = start;
         let unfinished = loop {
-            if connection.deliver(id, now, intake, &mut self.pairs)? {
+            if connection.deliver(id, now, intake, &mut self.stopwatch, &mut self.pairs)? {
                 (served, now) = (true, self.clock.now());
                 if now > start + TURN_MICROS {
                     break true;
@@ -401,7 +392,7 @@ impl Callers {
         }
     }
 
-    pub fn close(&mut self, id: u64, error: &io::Error) {
+    fn close(&mut self, id: u64, error: &io::Error) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
         self.buffered -= connection.counted;
         if !connection.dialled {
