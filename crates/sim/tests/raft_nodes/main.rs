@@ -1,6 +1,7 @@
 //! What nodes promise each other, apart from any coordinator.
 
 mod abandon;
+mod applying;
 mod backlog;
 mod balance;
 mod cluster;
