@@ -1,7 +1,6 @@
 //! What nodes promise each other, apart from any coordinator.
 
 mod abandon;
-mod applying;
 mod backlog;
 mod balance;
 mod cluster;

@@ -17,7 +17,6 @@ mod room;
 mod serve;
 mod split;
 mod state;
-mod turns;
 
 pub(super) use clock::Reading;
 pub(super) use serve::OVERLOAD_BYTES;
@@ -45,7 +44,6 @@ pub(super) struct Executor {
     /// The machine and its rows, or why there are none, in words for the operator.
     state: Result<State, String>,
     replay: Reader,
-    turns: turns::Turns,
     /// Replaced stores, and the WAL writes after which they may go.
     retired: Vec<(u64, StoreId)>,
     clock: LeaseClock,
@@ -62,7 +60,6 @@ impl Executor {
         let mut exec = Executor {
             state: Err("it has no copy of the data yet".into()),
             replay: Reader::default(),
-            turns: Default::default(),
             retired: Vec::new(),
             clock: LeaseClock::resume(io.disk.lease_clock((io.map.cluster, io.id), raft.group)),
             forwarded: Forwarded::default(),
@@ -236,7 +233,7 @@ impl Executor {
     fn try_apply(&mut self, io: &mut Io, raft: &mut Consensus) -> Result<(), StoreError> {
         let (log, committed, Ok(state)) = (raft.log(), raft.committed(), &mut self.state) else { return Ok(()) };
         let next = state.applied() + 1;
-        if next > committed || state.is_full() || !self.turns.take(io, raft, next) {
+        if next > committed || state.is_full() {
             return Ok(());
         }
         let mut old = Vec::new();
