@@ -116,7 +116,6 @@ impl Reactor {
             }
             accepting = accepting && self.listener.as_ref().is_some_and(|listener| self.callers.accept(listener));
             self.callers.serve(&mut self.intake);
-            self.intake.node.write_early();
             self.read_letters(mailbox);
             self.serve_backlog(mailbox);
             let node = &mut self.intake.node;

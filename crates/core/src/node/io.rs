@@ -176,13 +176,9 @@ impl Io {
         self.outputs.events.push(Event::Replica { group, what: what.into() });
     }
 
-    pub fn write_wal(&mut self) {
-        self.traffic.log_writes += u64::from(self.wal.write(&self.disk, self.now));
-    }
-
     /// Hands the round's WAL write to the disk, and its output to the driver.
     pub fn finish_round(&mut self, outputs: &mut Outputs) {
-        self.write_wal();
+        self.traffic.log_writes += u64::from(self.wal.write(&self.disk, self.now));
         let before = outputs.peers.len();
         self.transport.flush(self.now, self.id, &self.map, self.issued.proof(), &mut outputs.peers);
         self.traffic.peer_messages_sent += (outputs.peers.len() - before) as u64;

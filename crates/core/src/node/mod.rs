@@ -2,7 +2,7 @@
 //!
 //! A driver works in rounds: it gives the node all the input that has arrived, calls [`Node::poll`]
 //! once, and sends the outputs. A round costs one WAL write and one message for each peer and lane,
-//! however many groups took part, and it visits only those groups. [`Node::write_early`] may add a write.
+//! however many groups took part, and it visits only those groups.
 //!
 //! | Part | Owns |
 //! |---|---|
@@ -134,19 +134,6 @@ impl Node {
     /// The sequence that [`Node::synced`] must reach before it has anything to do.
     pub fn awaited_sync(&self) -> Option<u64> {
         self.io.wal.awaited()
-    }
-
-    /// Hands the entries that have come so far to the disk, so that their sync need not wait for the rest of the round.
-    ///
-    /// Every replica that has had input persists, since each counts on its changes being in the next write.
-    pub fn write_early(&mut self) {
-        for group in &self.woken {
-            if let Some(replica) = self.replicas.get_mut(group) {
-                replica.raft.persist(&mut self.io);
-                replica.react(&mut self.io);
-            }
-        }
-        self.io.write_wal();
     }
 
     /// Ends a round. Returns when to call it again if no input arrives, which may be at once.

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the synced-position marker is at least as far as anything that the node has acknowledged.
 //!
-//! All the changes since the last write go in the next. Whatever depends on a write waits for
+//! All the changes of a round go in one write. Whatever depends on a write waits for
 //! [`Wal::is_synced`], which becomes true only after the marker has been moved.
 
 use super::disk::Change;

@@ -188,7 +188,6 @@ impl World {
                 Message::Notice(..) => unreachable!("only nodes send notices"),
             }
         }
-        node.each(|reactor| reactor.write_early());
         let mut outputs = Outputs::default();
         let deadline = node.poll(micros, &mut outputs);
         node.each(|reactor| reactor.waited(micros, server.call_wait.max(self.sick.hold_up(id))));

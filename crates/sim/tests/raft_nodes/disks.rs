@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use leasehold_core::node::Tuning;
-use leasehold_proto::{Command, META, NodeId, Response, Verdict};
+use leasehold_proto::{Command, META, NodeId, Response};
 
 /// Node 1 leads.
 fn tuned(seed: u64, change: impl FnOnce(&mut Tuning)) -> Cluster {
@@ -267,22 +267,4 @@ fn a_congested_node_that_is_handed_a_shard_is_replaced_on_time() {
     assert!((1..=300).contains(&gap_of_a_handover_ms(false)));
     let gap = gap_of_a_handover_ms(true);
     assert!(gap <= 300, "a shard had a majority but no leader for {gap} ms");
-}
-
-#[test]
-fn an_entry_can_reach_the_disk_before_its_round_ends() {
-    let mut cluster = Cluster::new(1);
-    assert!(cluster.put(1, "seat"));
-    cluster.pass(5);
-    let commit = cluster.writing("order");
-    let call = cluster.send(1, SHARD, commit);
-    cluster.step();
-    let micros = cluster.now_ms * 1_000;
-    for message in std::mem::take(&mut cluster.in_flight) {
-        cluster.node(message.to).peer(micros, message);
-    }
-    cluster.node(2).write_early();
-    assert_eq!([2, 3].map(|id| cluster.host(id).disk.medium().unsynced().is_some()), [true, false]);
-    cluster.kill(3);
-    cluster.wait_for(5, |cluster| matches!(cluster.replies.get(&call), Some(Response::Decided(Verdict::Committed(_)))));
 }
