@@ -54,6 +54,9 @@ The cores' speed varied much with the rest of the machine, so these are no close
 An earlier run of the new rule carried them all at 93 ms. With whole cores at 6,000 a second, the old build refused 8,795 transactions beside 15,902 seat maps.
 Planned restarts miss their 250 ms here.
 
+Two later runs, with two more small changes, met cores that were a quarter to a third slower. They refused 19,184 and 7,011 transactions at the restarts, and the first also 6,195 beside the seat maps. Losing a zone still refused nobody.
+The old build ran beside the second, and refused 3,373 at the isolation, 3,847 at the power loss, 5,831 at the restarts and 11,915 beside the seat maps. So restarts 6 s apart are no better than before when a shard has so little to spare. I did not trace them.
+
 ## What it costs
 
 A real overload starts worse, since it cannot at first be told from a backlog. With three nodes on one core and `scripts/overload` at 50,000, the refusals' p99 was 1.5-3.5 s for the first 6 s and then 0.2 s, with a median of 1 ms in most seconds.
