@@ -8,7 +8,7 @@ use crate::history::History;
 use crate::time::{MS, Micros, NEVER, SECOND};
 use crate::world::{Damage, Fault};
 use leasehold_coordinator::{Answer, Op, Options};
-use leasehold_proto::{Command, Expect, GroupId, Key, NodeId, ReplicaStatus, Request, Room, Value};
+use leasehold_proto::{Command, Expect, GroupId, Key, LockInfo, NodeId, ReplicaStatus, Request, Room, Value};
 use std::collections::BTreeMap;
 
 type Step<T = ()> = Result<T, String>;
@@ -42,11 +42,9 @@ impl Run {
         // An old store with the last copy of a range neither catches up nor leaves.
         self.await_whole().or_else(|evidence| if self.lost_ranges().is_empty() { Err(evidence) } else { Ok(()) })?;
         self.await_that("every transaction ends", 60 * SECOND, |run| run.is_idle())?;
-        // A request that the network has delayed for 6 s may yet take a lock.
-        let lease = Micros::from(self.mix.lease_ms.max(2_500)) * MS;
-        self.await_that("no lock is left", 6 * SECOND + lease + HANDOFF, Run::is_unlocked)?;
+        self.await_that("no lock is left", self.time_to_unlock(), Run::is_unlocked)?;
         // One whose keys have all been unlocked may be left. If it is late, that is for the checks to say.
-        _ = self.await_that("every hold ends", 6 * SECOND + lease + HANDOFF, |run| {
+        _ = self.await_that("every hold ends", self.time_to_unlock(), |run| {
             let History { txns, verdicts, .. } = &run.world.history;
             txns.iter()
                 .filter(|txn| txn.is_handed_on())
@@ -55,11 +53,20 @@ impl Run {
         });
         let audit = self.audit()?;
         self.await_feeds()?;
+        self.await_mended()?;
+        Ok(audit)
+    }
+
+    fn await_mended(&mut self) -> Step {
         self.await_that("all damage is mended, or lost", 15 * SECOND, |run| {
             let lost = run.lost_ranges();
             run.rotten_shards().iter().all(|shard| lost.iter().any(|(of, _)| of == shard))
-        })?;
-        Ok(audit)
+        })
+    }
+
+    /// A request that the network has delayed for 6 s may yet take a lock.
+    fn time_to_unlock(&self) -> Micros {
+        6 * SECOND + Micros::from(self.mix.lease_ms.max(2_500)) * MS + HANDOFF
     }
 
     fn await_feeds(&mut self) -> Step {
@@ -83,6 +90,9 @@ impl Run {
                 run.rotten_shards().is_empty()
             })?;
             self.await_whole()?;
+            self.await_that("no lock is left in doubt", self.time_to_unlock(), |run| {
+                run.locks().is_some_and(|locks| locks.is_empty())
+            })?;
             let Audit { rows, .. } = self.audit()?;
             if let Some(key) = before.written.iter().find(|&key| rows.get(key).is_none_or(|value| value != "audited")) {
                 return Err(format!("{key:?} was sound, and has changed since other rows were given up"));
@@ -168,11 +178,26 @@ impl Run {
         Ok(())
     }
 
-    fn is_unlocked(&mut self) -> bool {
-        let (first, was_idle) = (self.world.history.inspections.len(), self.has_nothing_open());
+    /// Those of all shards, if each answers.
+    fn locks(&mut self) -> Option<Vec<(GroupId, LockInfo)>> {
+        let first = self.world.history.inspections.len();
         self.world.inspect();
         self.run_until(self.world.now + (50 * MS).max(3 * self.mix.setup.latency.1));
-        self.world.history.inspections[first..].iter().all(|it| it.locks.as_ref().is_some_and(Vec::is_empty))
+        let mut locks = Vec::new();
+        for look in &self.world.history.inspections[first..] {
+            locks.extend(look.locks.as_ref()?.iter().map(|lock| (look.shard, lock.clone())));
+        }
+        Some(locks)
+    }
+
+    /// Its holder's verdict may be in a lost range of another shard, so it must stay until that is given up.
+    fn is_in_doubt(&self, (shard, lock): &(GroupId, LockInfo)) -> bool {
+        *shard != lock.primary && self.is_lost(lock.primary, None)
+    }
+
+    fn is_unlocked(&mut self) -> bool {
+        let was_idle = self.has_nothing_open();
+        self.locks().is_some_and(|locks| locks.iter().all(|it| self.is_in_doubt(it)))
             && was_idle
             && self.has_nothing_open()
     }
@@ -184,16 +209,27 @@ impl Run {
             && self.world.newest_map().groups().all(|group| self.world.leader(group).is_some())
     }
 
-    /// A new coordinator locks, reads and rewrites every row that is not lost. The checks judge what it read.
+    /// A new coordinator locks, reads and rewrites every row that is not lost or in doubt. The checks judge what it read.
     fn audit(&mut self) -> Step<Audit> {
+        let mut locks = None;
+        if !self.world.history.stranded.is_empty() {
+            locks = self.locks();
+            // A leader does not list a lost range while it asks a peer for it again, as after a snapshot.
+            self.await_mended()?;
+        }
+        let in_doubt = Vec::from_iter(locks.into_iter().flatten().filter(|it| self.is_in_doubt(it)).map(|it| it.1.key));
         let app = self.world.add_app(SECOND, true);
         let txn = self.world.begin(app, Options::default());
-        let is_sound = |key: &&Key| !self.is_lost(self.world.newest_map().shard_of(key), Some(key));
+        let is_sound =
+            |key: &&Key| !in_doubt.contains(key) && !self.is_lost(self.world.newest_map().shard_of(key), Some(key));
         let sound = Vec::from_iter(self.mix.keys.iter().filter(is_sound).cloned());
         let keys = sound.iter().map(|key| (key.clone(), Expect::Any)).collect();
         let wait = 20 * SECOND;
-        let scans =
-            self.sound_ranges().into_iter().map(|(start, end)| Op::Scan { start, end, limit: self.mix.keys.len() + 1 });
+        let scans = self.sound_ranges(&in_doubt).into_iter().map(|(start, end)| Op::Scan {
+            start,
+            end,
+            limit: self.mix.keys.len() + 1,
+        });
         let ops = Vec::from_iter([Op::Lock { keys, wait }].into_iter().chain(scans).chain([Op::Commit { wait }]));
         let mut rows = BTreeMap::new();
         for op in ops {
@@ -209,5 +245,98 @@ impl Run {
         }
         self.world.end(txn);
         Ok(Audit { rows, written: sound })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Rot;
+    use crate::swarm::mix::{Mix, Shape};
+    use crate::world::{Setup, World};
+    use leasehold_core::node::Tuning;
+    use leasehold_core::rows::{Hole, Part, Space};
+    use leasehold_proto::{Lock, Pinned, Terms, Timestamp, Txn, TxnId, Wait};
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    /// Node 3 is down and too old for any log, and the others have damage in shard 0.
+    fn with_an_old_store(range: impl Fn(&Run) -> Hole) -> Run {
+        let tuning = Tuning { checkpoint_bytes: 200, retained_bytes: 0, ..Tuning::default() };
+        let setup = Setup { tuning, ..Setup::default() };
+        let (world, keys) = (World::new(1, setup.clone(), setup.map(), false), (0..12).map(|n| format!("k{n}").into()));
+        let mix = Mix { setup, keys: keys.collect(), ..Mix::draw(&mut SmallRng::seed_from_u64(1), Shape::Small) };
+        let (cues, parked, workers, owners, gateways, gossip, faults, pending, mislaid, ambush, calm, audit_answer) =
+            Default::default();
+        let mut run = Run {
+            world,
+            mix,
+            cues,
+            parked,
+            workers,
+            owners,
+            gateways,
+            gossip,
+            faults,
+            pending,
+            mislaid,
+            ambush,
+            calm,
+            audit_answer,
+        };
+        run.await_whole().unwrap();
+        run.audit().unwrap();
+        run.run_until(run.world.now + SECOND);
+        run.strike(Fault::Crash { node: 3, power: false, damage: None }, 15 * SECOND);
+        for _ in 0..10 {
+            run.audit().unwrap();
+            run.run_until(run.world.now + SECOND);
+        }
+        for node in [1, 2] {
+            let range = range(&run);
+            run.world.medium(node).damage_range(0, Rot { range, spared: 0, found_at: run.world.now });
+        }
+        run
+    }
+
+    fn key_of(run: &Run, shard: GroupId) -> Key {
+        run.mix.keys.iter().find(|key| run.world.map.shard_of(key) == shard).unwrap().clone()
+    }
+
+    #[test]
+    fn the_audit_leaves_out_a_row_that_has_yet_to_be_called_lost() {
+        let mut run = with_an_old_store(|run| Hole::of_key(Space::Rows, &key_of(run, 0)));
+        run.recover().unwrap();
+        // After a restart nothing is listed until the peers have been asked again.
+        (1..=3).for_each(|node| run.strike(Fault::Crash { node, power: false, damage: None }, 0));
+        run.run_until(run.world.now + MS);
+        assert_eq!(run.audit().unwrap().written.len(), 11);
+    }
+
+    #[test]
+    fn a_lock_whose_verdict_may_be_lost_stays_until_the_range_is_given_up() {
+        let mut run =
+            with_an_old_store(|_| Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 15].into() });
+        let key = key_of(&run, 1);
+        let lock = Lock {
+            txn: Txn {
+                id: TxnId { number: 0, ..run.world.history.txns[0].identities[0].0 },
+                primary: 0,
+                lease_ms: 2_000,
+            },
+            seq: 1,
+            open: None,
+            start_ts: Timestamp::NONE,
+            pinned: Pinned::No,
+            keys: vec![(key, Expect::Any)],
+            wait: Wait::No,
+            yielding: false,
+            terms: Terms::default(),
+        };
+        run.world.ask(run.world.leader(1).unwrap(), 1, 1, Request::Lock(lock));
+
+        let audit = run.recover().unwrap();
+        assert_eq!((run.locks().unwrap().len(), audit.written.len()), (1, 11));
+        run.give_up_lost_ranges(audit).unwrap();
+        assert_eq!(run.audit().unwrap().written.len(), 12);
     }
 }

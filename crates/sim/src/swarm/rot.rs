@@ -76,11 +76,13 @@ impl Run {
         BTreeSet::from_iter(stranded.iter().map(|it| it.0)).into_iter().filter_map(of).flatten().collect()
     }
 
-    /// All the keys between the lost rows.
-    pub(super) fn sound_ranges(&self) -> Vec<(Key, Option<Key>)> {
+    /// All the keys between the lost rows and those in doubt.
+    pub(super) fn sound_ranges(&self, in_doubt: &[Key]) -> Vec<(Key, Option<Key>)> {
         let rows = self.lost_ranges().into_iter().filter(|(_, range)| range.contents == Contents::Rows);
         let lost = rows.filter_map(|(_, it)| Some(Hole { part: Part::Plain, start: it.start, end: it.end? }));
-        let lost = RangeSet::from_iter(lost);
+        let lost = RangeSet::from_iter(
+            lost.chain(in_doubt.iter().map(|key| Hole { part: Part::Plain, ..Hole::of_key(Space::Rows, key) })),
+        );
         let starts = [Key::new()].into_iter().chain(lost.iter().map(|hole| hole.end.clone()));
         let ranges = starts.zip(lost.iter().map(|hole| Some(hole.start.clone())).chain([None]));
         ranges.filter(|(start, end)| end.as_ref() != Some(start)).collect()

@@ -1,0 +1,20 @@
+# The simulator's finale beside a lost range
+
+The finale failed two runs in which the store did what docs/damage.md says.
+
+- It waited for all locks to go before it gave a lost range of verdicts up, but such a holder's locks on other shards stay until
+  then. It now lets only those stay, leaves their rows out of the first audit, and demands that no lock is left afterwards.
+  Giving the range up first would have been simpler, but erases what the checks read.
+- Its audit chose its rows in a moment in which the leader was asking a rebuilt peer again, and so listed nothing as lost. Where a
+  store has been stranded, the audit now first waits until damage is mended or listed. Waiting before the look at the locks
+  was not enough, since the list went away during that.
+
+## Open: a lender that is cut off
+
+One of 10,000 `stormy` seeds lost a range of a child's verdicts. The leader had just been rebuilt from a replica with a hole. The third
+was born late with a sound copy, and only the replica with the hole had the log that it lacked. That one was cut off. A shard with no majority
+does not wait for a log that is away, so the leader took what the old store had and replaced it.
+
+`an_old_store_gives_its_verdicts_and_the_shard_serves_while_the_only_log_that_reaches_it_is_away` demands this when the lender is dead.
+But `witness_stranded` counts the log of any running node, so the seed fails. We left both as they are: either the witness should
+treat a cut as a death, or the old store should be kept beside the snapshot until the lender is back.
