@@ -19,3 +19,28 @@ fn a_commit_through_a_follower_is_on_time_beside_a_congested_leader() {
         }
     }
 }
+
+/// An open bug: journal/congested-in-turn.md.
+#[test]
+#[should_panic(expected = "the congested leader stays")]
+fn a_congested_leader_is_replaced_although_its_followers_were_congested_earlier() {
+    let turn = "congest seat.leader to 16000 behind 300ms\nadvance 1s\nheal seat.leader\nadvance 1500ms\n";
+    let changes = |turns| {
+        let script = format!("own machines\n{}leaders seat\n---\n", turn.repeat(turns));
+        leasehold_sim::story::tell(&script, false).script.matches("then").count()
+    };
+    assert_eq!(changes(3), 3);
+    assert_eq!(changes(8), 8, "the congested leader stays");
+}
+
+/// An open bug: journal/congested-in-turn.md. The split's entry reaches `seat3` as late as all that follows it.
+#[test]
+#[should_panic(expected = "the election is late")]
+fn a_childs_congested_leader_is_replaced_on_time_although_a_follower_is_born_late() {
+    let script = "own machines\nplan box\nhold entries to seat3\nawait seat1 born &\nadvance 3ms\n\
+        congest seat1 to 2000 behind 275ms &\nadvance 300ms\ndeliver &\nadvance 400ms\nleaders box\n---\n\n\
+        advance 500ms\nleaders box\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    let replaced = told.find("then seat").expect("the leader stays");
+    assert!(replaced < told.find("advance 500ms").unwrap(), "the election is late");
+}
