@@ -1,4 +1,4 @@
-//! The system calls and instructions that the standard library lacks.
+//! The system calls that the standard library lacks.
 #![allow(unsafe_code)]
 
 use leasehold_core::rows::StoreError;
@@ -59,19 +59,6 @@ pub fn write_back(file: &File) -> io::Result<()> {
 #[cfg(not(target_os = "linux"))]
 pub fn write_back(_: &File) -> io::Result<()> {
     Ok(())
-}
-
-/// Begins to bring all of `value` into the processor's cache, so that those waits overlap.
-pub fn prefetch<T: ?Sized>(value: &T) {
-    const LINE_BYTES: usize = 64;
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    for _offset in (0..start.addr() % LINE_BYTES + size_of_val(value)).step_by(LINE_BYTES) {
-        // SAFETY: it is only a hint, which any address may be given.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(start.wrapping_add(_offset), std::arch::x86_64::_MM_HINT_T0)
-        };
-    }
 }
 
 /// How many files this process may have open.

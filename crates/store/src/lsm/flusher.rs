@@ -12,9 +12,9 @@ use super::tree::Tree;
 use super::value_writer::Tail;
 use super::writer::RunWriter;
 use crate::error::Result;
-use crate::os;
 use bytes::Bytes;
 use leasehold_core::node::disk::LogEnd;
+use leasehold_core::prefetch::prefetch;
 use leasehold_core::rows::{NEWEST, Space, expired};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,7 +24,6 @@ const MAX_HOLES: usize = 1_024;
 
 /// Values lie in the order of their writes, so a flush asks memory for the start of each well ahead.
 const PREFETCHED_VALUES: usize = 6;
-const PREFETCHED_BYTES: usize = 1 << 10;
 
 /// The memtables of one flush.
 pub struct Sealed {
@@ -72,7 +71,7 @@ impl Flusher {
             let (mut run, mut last) = (Run { stamp, ..Run::default() }, None);
             for (place, &(key, value)) in sorted.iter().enumerate() {
                 if let Some((_, later)) = sorted.get(place + PREFETCHED_VALUES) {
-                    os::prefetch(&later[..later.len().min(PREFETCHED_BYTES)]);
+                    prefetch(*later);
                 }
                 let mut entry = Entry::new(key, part.space().version(value));
                 entry.replaced = last.replace((key, entry.version)).filter(|&(last, _)| last == key).map(|(_, at)| at);
