@@ -189,6 +189,11 @@ impl Medium {
         self.folder.stores.iter().filter(|(id, _)| id.group == group).flat_map(|(_, files)| files.lasting()).collect()
     }
 
+    /// With the change records.
+    pub fn verdicts(&self, group: GroupId) -> usize {
+        self.folder.stores.iter().filter(|(id, _)| id.group == group).map(|(_, files)| files.verdicts()).sum()
+    }
+
     pub fn has_damaged_store(&self) -> bool {
         self.folder.stores.values().any(|files| files.damaged)
     }

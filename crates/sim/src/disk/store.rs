@@ -109,6 +109,10 @@ impl Files {
         self.checkpoint = self.checkpoint.take().map(|bytes| [&[u8::MAX], &bytes[1..]].concat().into());
     }
 
+    pub(super) fn verdicts(&self) -> usize {
+        self.open.rows.0[Space::Verdicts as usize].len()
+    }
+
     pub(super) fn lasting(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
         let newest = |(key, versions): (&Bytes, _)| Some((key.clone(), value_at(versions, NEWEST)?));
         self.open.rows.0.iter().flatten().filter_map(newest).filter(|(_, value)| !expired(value, NEWEST))
