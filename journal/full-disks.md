@@ -49,6 +49,16 @@ A twentieth of the disk was my first reserve. A laptop with 20 GB free of 500 wo
 Leaving the level at first took an eighth of the reserve more than reaching it, and a follower's word counted for a second. The test on real processes was then refused twice in two runs, just after `status` had said that all was well.
 I took the cause to be the next compaction's copy, and did not trace it. It now takes half a reserve, and the word counts for 0.3 s.
 
+## On real disks
+
+Three nodes, each on its own ext4, under checked transactions, live holders and silent ones. No node exited, and no answer was wrong.
+
+| | |
+|---|---|
+| History fills 500 MB in 9 s, with a window of 30 s | Writes were refused and resumed by turns, as history expired. Reads went on. |
+| Another program fills one disk for 25 s | No call was refused or stalled. The node had caught up 1.3 s after it got room. |
+| It fills all three | Reads and open holders went on. Writes resumed 0.4 s after they got room. |
+
 ## Cost
 
 No message, entry or allocation while disks have room. A request costs one comparison, and each reactor one `statvfs` every 10 ms.
