@@ -34,19 +34,24 @@ fn scrub_succeeds_only_once_it_has_seen_every_replica() {
 }
 
 /// Each round damages rows on the replicas that were sound in the one before, so it needs that one's mending.
+/// A block that has a row's last copy is damaged once the other copies are mended.
 #[test]
 fn three_replicas_that_are_damaged_in_different_places_mend_each_other() {
     let (mut site, mut rows) = (Site::with_orders(), scattered(1));
     let mut mended = [const { BTreeSet::new() }; 3];
     for reads_first in [false, true, false] {
         let harmed = sparing_last_copies(&rows, &mended);
-        site.damage(&harmed);
-        mended.iter_mut().zip(harmed).for_each(|(mended, rows)| mended.extend(rows));
-        if reads_first {
+        let mut spared = rows.clone();
+        spared.iter_mut().zip(&harmed).for_each(|(rows, harmed)| rows.retain(|row| !harmed.contains(row)));
+        for turn in [harmed, spared].into_iter().filter(|turn| turn.iter().any(|rows| !rows.is_empty())) {
+            site.damage(&turn);
+            mended.iter_mut().zip(turn).for_each(|(mended, rows)| mended.extend(rows));
+            if reads_first {
+                site.assert_has_all_orders();
+            }
+            assert!(site.scrub() > 0 || reads_first);
             site.assert_has_all_orders();
         }
-        assert!(site.scrub() > 0 || reads_first);
-        site.assert_has_all_orders();
         rows.rotate_left(1);
     }
     eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
