@@ -7,6 +7,7 @@
 //! [`Batch`] until its entry commits. If leadership is lost first they are dropped, with the
 //! leader's state, and callers ask again.
 
+use crate::meta::receipts;
 use crate::retention::Retention;
 use crate::rows::{Rows, StoreError};
 use crate::timing::{MS, TICK};
@@ -156,6 +157,8 @@ pub enum Output {
     Dropped(ReplyTo),
     Notice(Caller, Notice),
     Group(GroupId, Route, GroupMessage),
+    /// For that node's replica.
+    Witnessed(NodeId, Box<receipts::Answer>),
     /// For the operator's log: the primary has rolled back a transaction that did not ask for it.
     Ended {
         reason: AbortReason,
@@ -249,6 +252,11 @@ pub trait Machine: Send {
     -> Result<(), StoreError>;
 
     fn message(&mut self, cx: &Context, message: GroupMessage) -> Result<(), StoreError>;
+
+    /// Only the meta group answers.
+    fn witness(&mut self, _: &Context, _: receipts::Question) -> Result<(), StoreError> {
+        Ok(())
+    }
 
     fn oracle_answered(&mut self, cx: &Context, ticket: u64, at: Timestamp) -> Result<(), StoreError>;
 

@@ -1,7 +1,7 @@
 //! The meta group: timestamps, the cluster map and the GC safe point.
 //!
-//! Only the map, the oracle's bound, the timeline, the coordinators' pins, the shards' absences and the consumers' bookmarks are replicated.
-//! The rest is rebuilt by each leader from what the shards keep telling it.
+//! Only the map, the oracle's bound, the timeline, the coordinators' pins, the shards' absences, the consumers' bookmarks and
+//! the fate of receipts are replicated. The rest is rebuilt by each leader from what the shards keep telling it.
 
 mod consumers;
 mod leaders;
@@ -9,6 +9,7 @@ mod oracle;
 mod pins;
 pub(crate) mod placement;
 mod planner;
+pub(crate) mod receipts;
 mod repair;
 mod safe_point;
 pub(crate) mod split;
@@ -27,6 +28,7 @@ use consumers::{Bookmarks, Consumers};
 use leasehold_proto::*;
 use oracle::Oracle;
 use pins::AllPinned;
+use receipts::Witness;
 use repair::Repair;
 use safe_point::{Absences, SafePoint};
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,7 @@ struct MetaState {
     marks: Marks,
     pinned: AllPinned,
     absences: Absences,
+    witness: Witness,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +66,7 @@ enum Effect<Map = ClusterMap> {
     Mark(Mark),
     Pins(pins::Update),
     Absences(Absences),
+    Receipts(receipts::Update),
 }
 
 impl MetaState {
@@ -80,6 +84,7 @@ impl MetaState {
                 Effect::Mark(mark) => self.marks.add(mark),
                 Effect::Pins(update) => self.pinned.apply(update),
                 Effect::Absences(absences) => self.absences = absences,
+                Effect::Receipts(update) => self.witness.apply(update),
             }
         }
         Ok(())
@@ -102,6 +107,7 @@ struct Leader {
     safe_point: SafePoint,
     consumers: Consumers,
     splits: Splits,
+    witness: Witness,
     effects: Vec<Effect>,
     batch: Batch,
 }
@@ -113,9 +119,9 @@ pub struct Meta {
 
 impl Meta {
     pub fn new(map: ClusterMap) -> Meta {
-        let (bookmarks, marks, pinned, absences) = Default::default();
+        let (bookmarks, marks, pinned, absences, witness) = Default::default();
         Meta {
-            applied: MetaState { map, bound: 1, clock: 0, repaired: 0, bookmarks, marks, pinned, absences },
+            applied: MetaState { map, bound: 1, clock: 0, repaired: 0, bookmarks, marks, pinned, absences, witness },
             leader: None,
         }
     }
@@ -222,21 +228,24 @@ impl Machine for Meta {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        let MetaState { map, bound, clock, repaired, bookmarks, marks, pinned, absences } = &self.applied;
-        format::encode(&(map, bound, clock, repaired, bookmarks, marks, pinned, absences)).into()
+        let MetaState { map, bound, clock, repaired, bookmarks, marks, pinned, absences, witness } = &self.applied;
+        format::encode(&(map, bound, clock, repaired, bookmarks, marks, pinned, absences, witness)).into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
         let (map, mut rest) = format::upgraded::<MapV2, _>(checkpoint)?;
         *self = Meta::new(map);
         (self.applied.bound, self.applied.clock) = format::take(&mut rest)?;
-        // One from disk format 1 or 2 ends here, and one from format 3 after the next field.
+        // One from disk format 1 or 2 ends here, one from format 3 after the next field, and one from format 4 before the last.
         if !rest.is_empty() {
             self.applied.repaired = format::take(&mut rest)?;
         }
         if !rest.is_empty() {
             let MetaState { bookmarks, marks, pinned, absences, .. } = &mut self.applied;
             (*bookmarks, *marks, *pinned, *absences) = format::take(&mut rest)?;
+        }
+        if !rest.is_empty() {
+            self.applied.witness = format::take(&mut rest)?;
         }
         Ok(())
     }
@@ -274,6 +283,7 @@ impl Machine for Meta {
             timeline,
             consumers: Consumers::new(self.applied.bookmarks.clone(), self.applied.map.history_ms, cx.now),
             splits: Splits::default(),
+            witness: self.applied.witness.clone(),
             effects: Vec::new(),
             batch: Batch::default(),
         });
@@ -363,11 +373,28 @@ impl Machine for Meta {
                     if cx.risked > leader.repaired {
                         leader.consumers.repaired(past);
                     }
+                    let void = receipts::Update::VoidBefore(leader.map.epoch);
+                    leader.witness.apply(void);
+                    leader.effects.push(Effect::Receipts(void));
                     leader.effects.push(Effect::Repaired(repair));
                     (leader.repair, leader.repaired) = (None, repair);
                 }
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// A repair waits for every shard's leader, so it must take cancellations meanwhile.
+    fn witness(&mut self, cx: &Context, question: receipts::Question) -> Result {
+        let Some(leader) = &mut self.leader else { return Ok(()) };
+        leader.notice_repair(cx);
+        // Otherwise the asker may know of a repair that has given this leader up.
+        if question.epoch <= leader.map.epoch {
+            let giver = question.giver;
+            let (answer, updates) = leader.witness.answer(question, leader.repair.is_some());
+            leader.effects.extend(updates.into_iter().map(Effect::Receipts));
+            leader.batch.after_commit.push(Output::Witnessed(giver, Box::new(answer)));
         }
         Ok(())
     }

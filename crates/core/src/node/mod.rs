@@ -54,6 +54,7 @@ mod wal;
 pub use config::{Config, Tuning};
 pub use disk::Disk;
 pub use output::{Event, Outputs};
+pub(crate) use raft::{BondId, Incarnation, Known};
 pub use reactors::Mail;
 pub use transport::message::PeerMessage;
 pub use upgrade::recorded_peers;

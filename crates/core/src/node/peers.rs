@@ -87,6 +87,12 @@ impl Node {
             Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),
             Part::Usage(report) => self.greetings.usage.hear(self.io.now, from, *report),
             Part::GiveWay { group } => self.wake(group).into_iter().for_each(|(it, _)| it.raft.set_crowded(true)),
+            Part::Witnessed(answer) => {
+                if let Some((replica, io)) = self.wake(answer.group) {
+                    replica.raft.hear_witness(io, *answer);
+                    replica.react(io);
+                }
+            }
             Part::Map { map, .. } => self.adopt_map(*map),
             Part::LeaderExceptions(exceptions) => {
                 let news = self.leaders.hear_exceptions(self.io.now, exceptions);

@@ -1,8 +1,8 @@
 //! The bytes that a node keeps on its disk. Each kind starts with the format's version.
 
-use super::raft::Known;
+use super::raft::{Bond, Known};
 use super::transport::message::MAX_NUMBER;
-use crate::format;
+use crate::format::{self, Stored};
 use crate::migrate::NodeRecordV2;
 use crate::rows::StoreError;
 use leasehold_proto::*;
@@ -106,6 +106,9 @@ pub(super) struct ReplicaRecord {
     pub members: Members,
     /// Later ones in the log.
     pub proposed: Vec<Members>,
+    /// It follows the fields above, since version 3.
+    #[serde(skip)]
+    pub bond: Option<Bond>,
     /// Its own and its peers'. They follow the rest, to the end of the bytes.
     #[serde(skip)]
     pub incarnations: Known,
@@ -114,13 +117,18 @@ pub(super) struct ReplicaRecord {
 impl ReplicaRecord {
     pub fn encode(&self) -> Bytes {
         let mut bytes = encode(self);
+        format::append(&self.bond, &mut bytes);
         self.incarnations.iter().for_each(|known| format::append(known, &mut bytes));
         bytes.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<ReplicaRecord, StoreError> {
-        let (record, rest) = decode(bytes)?;
-        Ok(ReplicaRecord { incarnations: format::sequence(rest).collect::<Result<_, _>>()?, ..record })
+        let (record, mut rest) = decode(bytes)?;
+        let bond = match format::stored(bytes)? {
+            Stored::V1(_) | Stored::V2(_) => None,
+            Stored::Current(_) => format::take(&mut rest)?,
+        };
+        Ok(ReplicaRecord { bond, incarnations: format::sequence(rest).collect::<Result<_, _>>()?, ..record })
     }
 
     pub fn founding(voters: &[NodeId]) -> ReplicaRecord {
@@ -144,6 +152,7 @@ impl ReplicaRecord {
             terms: vec![LogEnd::default()],
             members: Members::default(),
             proposed: Vec::new(),
+            bond: None,
             incarnations: Vec::new(),
         }
     }

@@ -20,7 +20,7 @@ use crate::node::Event;
 use crate::node::io::{Helpers, Io};
 use crate::node::oracle_client::{Asker, Waiter};
 use crate::node::raft::Consensus;
-use crate::node::transport::message::{Leadership, Work};
+use crate::node::transport::message::{Leadership, Part, Work};
 use crate::rows::StoreError;
 use crate::shard::Shard;
 use crate::timing::MS;
@@ -332,6 +332,7 @@ impl Executor {
                 _ = self.with_machine(io, raft, |machine, cx| machine.request(cx, from, request, layout))
             }
             Work::Message(_, message) => _ = self.with_machine(io, raft, |machine, cx| machine.message(cx, message)),
+            Work::Receipt(question) => _ = self.with_machine(io, raft, |machine, cx| machine.witness(cx, *question)),
             Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
             Work::Split(step) => self.take_step_of_split(io, raft, step),
             Work::DiskNearlyFull => _ = self.serving_meta().map(|meta| meta.disk_nearly_full(io.now)),
@@ -461,6 +462,7 @@ impl Executor {
                     }
                     self.front.reply(io, to, (group, term_and_clock), response)
                 }
+                Output::Witnessed(to, answer) => io.send_for(answer.group, to, Part::Witnessed(answer)),
                 Output::Dropped(call) => self.front.turned_away(call),
                 Output::Notice(caller, notice) => io.notify(group, caller, notice),
                 Output::Group(to, Route::Leader, message) => {

@@ -197,6 +197,7 @@ impl Consensus {
         self.tick_succession(io);
         if heartbeat && self.is_leader() {
             self.send_heartbeats();
+            self.give_receipt_if_one_is_silent(io);
         }
     }
 }

@@ -42,14 +42,19 @@ impl Serial {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(in crate::node) struct Incarnation {
+pub struct Incarnation {
     /// Of the last start without proof. No number of starts with proof makes up for one of these.
     recovery: Serial,
     start: Serial,
 }
 
 impl Incarnation {
-    fn merge(self, other: Incarnation) -> Incarnation {
+    /// Of its starts without proof, and of all.
+    pub(super) fn counts(self) -> (u64, u64) {
+        (self.recovery.count, self.start.count)
+    }
+
+    pub fn merge(self, other: Incarnation) -> Incarnation {
         Incarnation { recovery: self.recovery.merge(other.recovery), start: self.start.merge(other.start) }
     }
 
@@ -60,7 +65,7 @@ impl Incarnation {
 }
 
 /// The latest that are known of some replicas.
-pub(in crate::node) type Known = Vec<(NodeId, Incarnation)>;
+pub type Known = Vec<(NodeId, Incarnation)>;
 
 fn find(known: &Known, id: NodeId) -> Incarnation {
     known.iter().find(|(of, _)| *of == id).map(|(_, it)| *it).unwrap_or_default()

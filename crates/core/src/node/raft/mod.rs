@@ -11,6 +11,7 @@
 //! [`Consensus`] does it, and tells the rest of the replica by an [`Action`].
 
 mod birth;
+mod bond;
 mod catch_up;
 mod congestion;
 mod election;
@@ -30,15 +31,18 @@ mod succession;
 mod transfer;
 
 pub(super) use birth::Founders;
+pub(super) use bond::Bond;
+pub(crate) use bond::BondId;
 pub(super) use catch_up::{MESSAGE_BYTES, Reader};
-pub(super) use incarnation::Known;
+pub(crate) use incarnation::{Incarnation, Known};
 pub(super) use log::{Log, size};
 pub(super) use receipt::Receipt;
 
 use super::disk::{Change, Entry, StoreId};
 use super::io::Io;
-use super::record::{LogEnd, Members, ReplicaRecord};
+use super::record::{LogEnd, Members, RecoveryState, ReplicaRecord};
 use super::transport::message::Body;
+use bond::Bonds;
 use congestion::Complaints;
 use election::Election;
 use followers::Follower;
@@ -115,6 +119,7 @@ pub(super) struct Consensus {
     read_index: ReadIndex,
     recovery: Recovery,
     receipts: Receipts,
+    bonds: Bonds,
     incarnations: Incarnations,
     /// The other members, while it leads.
     followers: Vec<Follower>,
@@ -133,7 +138,8 @@ pub(super) struct Consensus {
 
 impl Consensus {
     pub fn new(io: &mut Io, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) -> Consensus {
-        let ReplicaRecord { term, vote, recovery, risked, generation, terms, members, proposed, incarnations } = record;
+        let ReplicaRecord { term, vote, recovery, risked, generation, terms, members, proposed, bond, incarnations } =
+            record;
         let base = terms[0].index;
         let log = Log::new(terms, last_index.map_or(base, |last| last.max(base)));
         let mut consensus = Consensus {
@@ -150,6 +156,7 @@ impl Consensus {
             read_index: ReadIndex::default(),
             recovery: Recovery::new(recovery, risked, &mut io.rng),
             receipts: Receipts::default(),
+            bonds: Bonds::new(bond.filter(|_| recovery == RecoveryState::Proven)),
             incarnations: Incarnations::new(io.id, incarnations),
             followers: Vec::new(),
             leader_since: 0,
@@ -269,6 +276,7 @@ impl Consensus {
     pub fn tick(&mut self, io: &mut Io, heartbeat: bool) {
         self.tick_recovery(io);
         self.tick_receipt(io);
+        self.tick_bond(io);
         self.tick_election(io);
         if self.is_leader() {
             self.tick_leader(io, heartbeat);
@@ -309,6 +317,7 @@ impl Consensus {
                 terms: self.log().terms().to_vec(),
                 members: self.members.current.clone(),
                 proposed: self.members.proposed.clone(),
+                bond: self.bonds.current,
                 incarnations: self.incarnations.record(),
             };
             self.stable.recorded(io.wal.add(Change::Replica(self.group, record.encode())), (term, vote));

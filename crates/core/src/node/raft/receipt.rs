@@ -1,6 +1,6 @@
-//! Lets a replica come back from an orderly reboot with the help of one peer, where it would otherwise need both.
+//! Lets a replica come back from a reboot with the help of one peer, where it would otherwise need both.
 //!
-//! Invariant: a receipt is shown only to a replica that has acknowledged nothing, and given no vote, since it gave it.
+//! Invariant: a receipt is shown only to its giver's next start, and only by the start of the holder that it names.
 //!
 //! A boot takes the marker, which proves a disk current. So before its machine shuts down, a replica stops taking part for good,
 //! and leaves its term and the end of its log with one peer. If its disk has just that after the boot, it has lost nothing.
@@ -8,9 +8,13 @@
 //! The node first voids its marker. So its next start lacks proof, and takes part only after the holder has heard of it. The
 //! holder shows the receipt to that one start, and drops it at the next. A second holder could miss a start, so there is none.
 //! The holder keeps it in memory, where an old disk cannot bring it back.
+//!
+//! A power cut gives no such warning. For that, replicas also give receipts while they run, under a [bond](super::bond).
 
 use super::Consensus;
+use super::bond::BondId;
 use super::incarnation::Incarnation;
+use crate::machine::is_leap;
 use crate::node::io::Io;
 use crate::node::record::LogEnd;
 use crate::node::transport::message::Body;
@@ -27,9 +31,13 @@ pub(in crate::node) struct Receipt {
     pub(super) term: u64,
     pub(super) log: LogEnd,
     /// The index of the giver's members. Under others, it might have rejoined without the holder.
-    members: u64,
+    pub(super) members: u64,
     /// As the giver has recorded it.
     holder: Incarnation,
+    /// `None` if the giver has stopped for good.
+    pub(super) bond: Option<BondId>,
+    /// Of the giver's map.
+    pub(super) epoch: u64,
 }
 
 struct Held {
@@ -66,10 +74,15 @@ impl Receipts {
 
 impl Consensus {
     /// Whether it has proof, and the same two other voters for as far as its log goes.
-    fn is_settled_with(&self, peer: NodeId) -> bool {
+    pub(super) fn is_settled_with(&self, peer: NodeId) -> bool {
         let voters = &self.members().voters;
         let are_voters = voters.len() == 3 && voters.contains(&self.raft.id) && voters.contains(&peer);
         self.recovery.is_proven() && are_voters && self.members.proposed.is_empty()
+    }
+
+    pub(super) fn receipt(&self, io: &Io, holder: NodeId, bond: Option<BondId>) -> Receipt {
+        let (members, holder) = (self.members().index, self.incarnations.of(holder));
+        Receipt { term: self.term(), log: self.log_end(), members, holder, bond, epoch: io.map.epoch }
     }
 
     /// Its machine is shutting down. If it can give a receipt, it takes no further part.
@@ -87,8 +100,7 @@ impl Consensus {
 
     /// The holder is the first proven peer that answers. The last known leader may have just died.
     pub(super) fn offer_receipt(&mut self, io: &Io, peer: NodeId) {
-        let holder = self.incarnations.of(peer);
-        let receipt = Receipt { term: self.term(), log: self.log_end(), members: self.members().index, holder };
+        let receipt = self.receipt(io, peer, None);
         let is_settled = self.is_settled_with(peer);
         if let Some(given) = self.receipts.given.as_mut().filter(|given| is_settled && given.to.is_none()) {
             given.to = Some((peer, receipt));
@@ -117,11 +129,17 @@ impl Consensus {
     }
 
     /// It answers even if it has no use for the receipt, so that the giver need not wait.
-    pub(super) fn hear_receipt(&mut self, giver: NodeId, receipt: Receipt) {
-        if self.recovery.is_proven() {
+    pub(super) fn hear_receipt(&mut self, io: &mut Io, giver: NodeId, receipt: Receipt) {
+        let order = |it: &Receipt| (it.bond.is_none(), it.bond.map(BondId::rank), it.term, it.log);
+        let is_late = |held: &Held| held.starts == 0 && order(&held.receipt) > order(&receipt);
+        if self.recovery.is_proven() && !self.receipts.held.get(&giver).is_some_and(is_late) {
             self.receipts.held.insert(giver, Held { receipt, starts: 0 });
         }
-        self.send(giver, Body::ReceiptKept);
+        if receipt.bond.is_none() {
+            self.send(giver, Body::ReceiptKept);
+        } else if self.leader() == Some(giver) {
+            self.give_running_receipt(io, giver);
+        }
     }
 
     pub(super) fn hear_receipt_kept(&mut self) {
@@ -133,6 +151,8 @@ impl Consensus {
         let Held { receipt, .. } = self.receipts.held.get(&giver).filter(|held| held.starts == 1)?;
         let is_unchanged =
             (receipt.members, receipt.holder) == (self.members().index, self.incarnations.of(self.raft.id));
-        (is_unchanged && self.is_settled_with(giver)).then_some(*receipt)
+        let is_repaired = receipt.log.term < self.risked() || is_leap(receipt.term, self.term());
+        let is_void = receipt.bond.is_some() && is_repaired;
+        (is_unchanged && !is_void && self.is_settled_with(giver)).then_some(*receipt)
     }
 }

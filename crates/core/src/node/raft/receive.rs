@@ -15,10 +15,12 @@ use raft::eraftpb::{Message, MessageType};
 impl Consensus {
     /// Returns a snapshot's message, if it comes from this term's leader or from one of this leader's followers.
     pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, in_doubt: bool, body: Body) -> Option<Body> {
+        let is_ignored = self.is_bound_to_ignore(io, from);
         match body {
             Body::AskReport { nonce } => self.report(io, from, nonce),
+            _ if is_ignored => {}
             Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
-            Body::Receipt(receipt) => self.hear_receipt(from, *receipt),
+            Body::Receipt(receipt) => self.hear_receipt(io, from, *receipt),
             Body::ReceiptKept => self.hear_receipt_kept(),
             Body::Superseded => {}
             _ if !self.takes_part() || term == 0 => {}

@@ -7,7 +7,7 @@
 //! acknowledged is in one of those logs, and whoever it voted for has one of those terms. So it rejoins
 //! in the highest, with its vote spent, and later votes only for a log as new as the best. Its record says "unproven"
 //! until its own log is that new, so a restart in between makes it ask again. One report is enough if it has a
-//! [receipt](super::receipt) that matches the disk.
+//! [receipt](super::receipt) that matches the disk, or one under a [bond](super::bond) that the meta group lets it use.
 //!
 //! A report misses the entries that reach its sender afterwards, so none of those may commit by an acknowledgement from
 //! before the restart. Whoever has reported tells of the restart in every later message, its acknowledgements too. The leader
@@ -21,10 +21,13 @@
 //! none of its entries passes for one of the new history. The group's machine then makes up for what may be lost, unless
 //! a majority of the disks are there, none of those is known to be bad, and the operator vouches for them.
 
+use super::bond::BondId;
 use super::incarnation::{Known, News};
 use super::members::Membership;
+use super::receipt::Receipt;
 use super::{Consensus, Outgoing};
 use crate::machine::{LEAP, is_leap};
+use crate::meta::receipts::Wish;
 use crate::node::Event;
 use crate::node::io::Io;
 use crate::node::record::{LogEnd, Members, RecoveryState};
@@ -61,6 +64,8 @@ pub(super) struct Recovery {
     /// Reports must echo it, so they were made after the replica started.
     nonce: u64,
     reports: BTreeMap<NodeId, Report>,
+    /// Whether the meta group lets this start use the receipts of that bond.
+    witnessed: Option<(BondId, bool)>,
     ask_at: u64,
     asked: u64,
     /// How often it has asked since each replica last answered.
@@ -103,6 +108,7 @@ impl Recovery {
             floor,
             nonce,
             reports,
+            witnessed: None,
             ask_at,
             asked,
             unanswered,
@@ -187,10 +193,35 @@ impl Recovery {
     }
 
     /// Only once the third voter has had time to answer, since that one too should record this start.
+    fn receipt(&self, own: &Own) -> Option<Receipt> {
+        let fits = |receipt: &Receipt, report: &Report| match receipt.bond {
+            None => receipt.log == own.log && receipt.term <= own.term,
+            // It stands for the third voter's report. If that sets a floor which neither log reaches, only the third can help.
+            Some(_) => {
+                let is_reached = receipt.log <= own.log.max(report.log) && receipt.term <= own.term.max(report.term);
+                let mut known = self.memberships(own).flat_map(|(members, proposed)| proposed.iter().chain([members]));
+                let is_repaired = receipt.log.term < self.risked || is_leap(receipt.term, self.highest_term(own.term));
+                is_reached && !is_repaired && known.all(|members| members.index <= receipt.members)
+            }
+        };
+        let receipt = self.reports.values().find_map(|report| report.receipt.filter(|it| fits(it, report)));
+        receipt.filter(|_| self.state == RecoveryState::Unproven && self.asked > LAST_CALL / HEARTBEAT)
+    }
+
     fn has_receipt(&self, own: &Own) -> bool {
-        let mut receipts = self.reports.values().filter_map(|report| report.receipt);
-        let matches = receipts.any(|receipt| receipt.log == own.log && receipt.term <= own.term);
-        matches && self.state == RecoveryState::Unproven && self.asked > LAST_CALL / HEARTBEAT
+        self.receipt(own).is_some_and(|it| it.bond.is_none_or(|bond| self.witnessed == Some((bond, true))))
+    }
+
+    /// The bond and the epoch of a receipt that it needs, and that the meta group has yet to rule on.
+    fn awaits_witness(&self, own: &Own) -> Option<(BondId, u64)> {
+        let Receipt { bond, epoch, .. } = self.receipt(own).filter(|_| self.weigh(own).is_err())?;
+        Some((bond.filter(|&bond| self.witnessed.is_none_or(|(ruled, _)| ruled != bond))?, epoch))
+    }
+
+    pub fn hear_witness(&mut self, nonce: u64, bond: BondId, granted: bool) {
+        if nonce == self.nonce {
+            self.witnessed = Some((bond, granted));
+        }
     }
 
     /// Whether the reports cover all that it can have acknowledged as a voter.
@@ -302,6 +333,9 @@ impl Recovery {
             (Some(floor), _) if leader.is_some() => format!("{disk}; it is catching up to entry {}", floor.index),
             (Some(floor), _) => format!("{disk}; it needs a leader to catch up to entry {}", floor.index),
             (_, None) => format!("{disk}; it is rejoining"),
+            (_, Some(Lack::Answers(nodes))) if self.awaits_witness(own).is_some() => {
+                format!("{disk}; it waits to hear from {}, or from the meta group", names(nodes))
+            }
             (_, Some(Lack::Answers(nodes))) if nodes.iter().any(|id| !own.listed.contains(id)) => {
                 format!("{disk}; it needs {}, whose replica has moved away, so it waits for an operator", names(nodes))
             }
@@ -339,15 +373,21 @@ impl Consensus {
 
     /// Returns whether to act on the message.
     pub fn hear_incarnations(&mut self, io: &mut Io, from: NodeId, gossip: &Known, body: &Body) -> bool {
+        let fenced = self.learn_incarnations(io, from, gossip);
+        if fenced && *body != Body::Superseded {
+            self.send(from, Body::Superseded);
+        }
+        !fenced
+    }
+
+    /// Returns whether they come from a disk that is superseded. `from` is zero for the meta group, which is no replica.
+    pub(super) fn learn_incarnations(&mut self, io: &mut Io, from: NodeId, gossip: &Known) -> bool {
         let News { restarted, superseded, fenced } = self.incarnations.hear(&io.wal, from, gossip);
         restarted.into_iter().for_each(|id| self.forget_peer(io, id));
         if superseded {
             self.start_over(io);
         }
-        if fenced && *body != Body::Superseded {
-            self.send(from, Body::Superseded);
-        }
-        !fenced
+        fenced
     }
 
     /// The peer has started again, perhaps on an older disk. Or what it said came from a disk that was superseded even then.
@@ -371,6 +411,7 @@ impl Consensus {
         self.raft.msgs.clear();
         self.outbox.clear();
         self.stable.drop_held();
+        self.bonds = Default::default();
         self.begin_incarnation(io);
     }
 
@@ -429,10 +470,19 @@ impl Consensus {
         }
         self.try_to_rejoin(io);
         let Some(mut asked) = self.recovery.ask(io.now) else { return };
+        if let Some((bond, epoch)) = self.recovery.awaits_witness(&self.own(io)) {
+            let incarnations = self.incarnations_for(io, io.id);
+            self.ask_witness(io, bond, epoch, Wish::Use { nonce: self.recovery.nonce, incarnations });
+        }
         asked.extend(self.others(io));
         for to in asked.into_iter().filter(|&to| to != io.id) {
             self.send(to, Body::AskReport { nonce: self.recovery.nonce });
         }
+    }
+
+    fn own<'a>(&'a self, io: &'a Io) -> Own<'a> {
+        let listed = io.map.replicas(self.group);
+        Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed }
     }
 
     fn try_to_rejoin(&mut self, io: &mut Io) {
@@ -444,6 +494,9 @@ impl Consensus {
                 io.tell(self.group, "it goes on without the missing disks, so commits may be lost");
             }
             self.incarnations.pass(self.risked(), &io.wal, &mut io.rng);
+            if self.recovery.gave_up {
+                self.cancel_earlier_bonds();
+            }
             self.stable.changed = true;
             self.become_follower(io, term, 0);
             // It may have voted in this term.
@@ -463,10 +516,8 @@ impl Consensus {
 
     /// For the operator: what its recovery waits for, unless that is over.
     pub fn recovery_awaits(&self, io: &Io) -> Option<String> {
-        let listed = io.map.replicas(self.group);
-        let own = Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed };
         let over = self.recovery.is_proven() && io.wal.is_synced(self.recovery.recorded_in);
-        (!over).then(|| self.recovery.describe(&own, self.leader()))
+        (!over).then(|| self.recovery.describe(&self.own(io), self.leader()))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::links::Stamps;
 use crate::machine::{GroupMessage, ReplyTo};
+use crate::meta::receipts;
 use crate::node::disk::Entry;
 use crate::node::exec::Reading;
 use crate::node::health::{Delay, Penalty};
@@ -97,6 +98,8 @@ pub(in crate::node) enum Part {
         hops: u8,
         work: Work,
     },
+    /// From the meta leader, for a replica that has asked about its receipts.
+    Witnessed(Box<receipts::Answer>),
     /// To the witness of a request to the oracle, and back with its meta replica's term.
     AskTerm {
         id: u64,
@@ -187,6 +190,8 @@ pub(in crate::node) enum Work {
     DiskNearlyFull,
     /// Between the meta group and the shards of a split.
     Split(crate::meta::split::Step),
+    /// For the meta group: a replica would cancel its receipts, or use one.
+    Receipt(Box<receipts::Question>),
     /// Asks the oracle.
     Timestamp {
         asker: NodeId,
@@ -242,7 +247,7 @@ pub(in crate::node) enum Body {
         nonce: u64,
         report: Box<Report>,
     },
-    /// The sender's machine is shutting down.
+    /// The sender's machine is shutting down, or the third voter is silent.
     Receipt(Box<Receipt>),
     ReceiptKept,
     LeaseHeartbeat(Box<LeaseHeartbeat>),
@@ -391,7 +396,7 @@ impl Part {
                 _ => Lane::Pulse,
             },
             Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Padding(_) | Part::Ping => Lane::Pulse,
-            Part::Usage(_) | Part::GiveWay { .. } => Lane::Pulse,
+            Part::Usage(_) | Part::GiveWay { .. } | Part::Witnessed(_) => Lane::Pulse,
             Part::Map { .. } | Part::MapDeltas(_) | Part::PieceAck { .. } => Lane::Pulse,
             Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
             Part::AskTerm { .. } | Part::Term { .. } | Part::AskTimestamp { .. } | Part::Timestamp { .. } => Lane::Work,

@@ -1,0 +1,141 @@
+//! Receipts that a shard's replicas give while they run, so that one of them can lose power while the third voter is dead.
+//!
+//! Invariant: from a replica's first receipt under a bond until the meta group has logged the bond's cancellation, the replica
+//! acknowledges nothing to the third voter, gives it no vote, and counts nothing that it says.
+//!
+//! So all that the replica may have forgotten is either in the [receipt](super::receipt), or was done with the holder. The
+//! receipt and the holder's report then tell as much as both reports would. An old disk cannot know whether its bond has been
+//! cancelled, so it asks the meta group, which is the [witness](crate::meta::receipts).
+//!
+//! The leader enters a bond once a voter has been silent for a second, and the follower answers each of its receipts with one
+//! of its own. Either cancels when the third voter speaks, or when it has stopped giving receipts. That does not need the
+//! holder, so either can go on with the third.
+
+use super::incarnation::Incarnation;
+use super::{Consensus, Outgoing};
+use crate::meta::receipts::{Answer, Outcome, Question, Wish};
+use crate::node::io::{Helpers, Io};
+use crate::node::transport::message::{Body, Work};
+use crate::timing::{HEARTBEAT, MS};
+use leasehold_proto::{META, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const SILENCE: u64 = 1_000 * MS;
+
+/// A bond is cancelled this long after its last receipt.
+const LAPSE: u64 = 4 * HEARTBEAT;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BondId {
+    giver: Incarnation,
+    count: u64,
+}
+
+impl BondId {
+    /// A replica's later bonds rank higher.
+    pub fn rank(self) -> [u64; 3] {
+        let (recoveries, starts) = self.giver.counts();
+        [recoveries, starts, self.count]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) struct Bond {
+    id: BondId,
+    ignored: Option<NodeId>,
+}
+
+#[derive(Default)]
+pub(super) struct Bonds {
+    /// As in the replica's record.
+    pub current: Option<Bond>,
+    count: u64,
+    /// When it next asks the meta group to cancel it.
+    cancel_at: u64,
+    /// It has not asked yet, so it may give more receipts.
+    is_open: bool,
+    heard_at: BTreeMap<NodeId, u64>,
+}
+
+impl Bonds {
+    /// A bond from an earlier start is cancelled at once, since that start may have asked already.
+    pub fn new(recorded: Option<Bond>) -> Bonds {
+        Bonds { current: recorded, ..Bonds::default() }
+    }
+}
+
+impl Consensus {
+    /// Notes that the peer has spoken.
+    pub(super) fn is_bound_to_ignore(&mut self, io: &mut Io, peer: NodeId) -> bool {
+        self.bonds.heard_at.insert(peer, io.now);
+        let is_ignored = self.bonds.current.is_some_and(|bond| bond.ignored == Some(peer));
+        if is_ignored && self.bonds.is_open {
+            self.bonds.cancel_at = io.now;
+            self.tick_bond(io);
+        }
+        is_ignored
+    }
+
+    pub(super) fn tick_bond(&mut self, io: &mut Io) {
+        if let Some(bond) = self.bonds.current.filter(|_| io.now >= self.bonds.cancel_at) {
+            (self.bonds.is_open, self.bonds.cancel_at) = (false, io.now + HEARTBEAT);
+            self.ask_witness(io, bond.id, io.map.epoch, Wish::Cancel);
+        }
+    }
+
+    /// For a leader, with each heartbeat.
+    pub(super) fn give_receipt_if_one_is_silent(&mut self, io: &mut Io) {
+        let holder = self.voting_followers().find(|it| it.is_live(io.now)).map(|it| it.id);
+        let is_due = self.bonds.is_open || self.voting_followers().any(|it| io.now >= it.heard_at + SILENCE);
+        if let Some(holder) = holder.filter(|_| is_due) {
+            self.give_running_receipt(io, holder);
+        }
+    }
+
+    pub(super) fn give_running_receipt(&mut self, io: &mut Io, holder: NodeId) {
+        if self.group == META || !self.takes_part() || !self.is_settled_with(holder) {
+            return;
+        }
+        let third = self.members().voters.iter().copied().find(|&id| id != io.id && id != holder);
+        let is_silent = third.and_then(|id| self.bonds.heard_at.get(&id)).is_none_or(|at| io.now >= at + SILENCE);
+        let bond = match self.bonds.current {
+            Some(bond) if self.bonds.is_open && bond.ignored == third => bond.id,
+            None if is_silent => self.enter_bond(third),
+            _ => return,
+        };
+        self.bonds.cancel_at = io.now + LAPSE;
+        let body = Body::Receipt(Box::new(self.receipt(io, holder, Some(bond))));
+        let (recorded, term) = (self.persist(io), self.term());
+        self.outbox.extend(self.stable.hold(&io.wal, recorded, Outgoing { to: holder, term, body }));
+    }
+
+    fn enter_bond(&mut self, ignored: Option<NodeId>) -> BondId {
+        self.bonds.count += 1;
+        let id = BondId { giver: self.incarnations.of(self.raft.id), count: self.bonds.count };
+        (self.bonds.current, self.bonds.is_open) = (Some(Bond { id, ignored }), ignored.is_some());
+        (self.bonds.cancel_at, self.stable.changed) = (0, true);
+        id
+    }
+
+    /// An operator has let it rejoin unheard by some voter, which may still hold a receipt from an earlier start.
+    pub(super) fn cancel_earlier_bonds(&mut self) {
+        if self.group != META {
+            self.enter_bond(None);
+        }
+    }
+
+    pub(super) fn ask_witness(&self, io: &mut Io, bond: BondId, epoch: u64, wish: Wish) {
+        let question = Question { group: self.group, giver: io.id, bond, epoch, wish };
+        io.send_to_replicas(Helpers::Replicas(self.group), META, Work::Receipt(Box::new(question)), false);
+    }
+
+    pub fn hear_witness(&mut self, io: &mut Io, Answer { bond, outcome, mut incarnations, .. }: Answer) {
+        incarnations.retain(|&(id, _)| id == io.id || self.members.names(id));
+        self.learn_incarnations(io, 0, &incarnations);
+        match outcome {
+            Outcome::Cancelled => self.stable.changed |= self.bonds.current.take_if(|it| it.id == bond).is_some(),
+            Outcome::Use { nonce, granted } => self.recovery.hear_witness(nonce, bond, granted),
+        }
+    }
+}
