@@ -3,7 +3,7 @@
 mod cli_support;
 
 use cli_support::{Site, eventually};
-use leasehold_check::chaos::machines::take_markers;
+use leasehold_check::chaos::machines::{serves, take_markers};
 
 fn put(site: &Site, key: &str) {
     eventually(|| site.run(&["put", key, "sold"]), |ran| ran.code == 0);
@@ -32,4 +32,28 @@ fn an_orderly_reboot_needs_no_operator_and_a_power_cut_does() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     let status = site.run(&["status"]);
     assert!(status.code == 1 && status.out.contains("waits to hear from"), "{status:?}");
+}
+
+#[test]
+fn a_power_cut_needs_no_operator_while_the_meta_group_has_a_majority() {
+    let mut site = Site::start(5, 4);
+    let status = |site: &Site| serde_json::from_str::<serde_json::Value>(&site.run(&["status", "--json"]).out).unwrap();
+    let before = eventually(|| status(&site), |status| status["healthy"] == true);
+    let nodes = |group: &serde_json::Value| {
+        let replicas = group["replicas"].as_array().unwrap();
+        Vec::from_iter(
+            (0..5).filter(|&node| replicas.iter().any(|it| it["address"] == site.cluster.node(node).address)),
+        )
+    };
+    let meta = nodes(&before["meta"]);
+    let mut shard = before["shards"].as_array().unwrap().iter().map(nodes).find(|nodes| *nodes != meta).unwrap();
+    shard.sort_by_key(|node| meta.contains(node));
+    site.cluster.kill(shard[0]);
+    (0..12).for_each(|seat| put(&site, &format!("seat/{seat}")));
+    eventually(|| status(&site), serves);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    site.cluster.kill(shard[1]);
+    boot(&mut site, shard[1]);
+    assert_eq!(eventually(|| site.run(&["scan"]), |ran| ran.code == 0).out.lines().count(), 12);
 }

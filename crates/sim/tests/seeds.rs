@@ -67,6 +67,11 @@ fn counters_keep_every_promise() {
 }
 
 #[test]
+fn power_cuts_beside_a_dead_replica_break_no_promise() {
+    assert!(run_all(Shape::Rebooting, 0..40).get("judged: power cuts beside a dead replica") > 0);
+}
+
+#[test]
 fn full_disks_break_no_promise() {
     let tally = run_all(Shape::Filling, 0..24);
     for what in ["fault: disk full", "disk_full", "judged: handoffs", "judged: resumes"] {

@@ -55,6 +55,11 @@ fn costs() {
 }
 
 #[test]
+fn power_cuts() {
+    tell_all("power_cuts");
+}
+
+#[test]
 fn disks() {
     tell_all("disks");
 }

@@ -10,11 +10,14 @@ use anyhow::{Context, Result};
 use serde_json::Value;
 
 use super::disks;
-use super::node_faults::Nemesis;
+use super::node_faults::{Nemesis, NodeFault};
 use crate::history::FaultKind;
 
 /// For the cluster to heal before and after a fault that needs every other disk to be good.
 const PATIENCE: Duration = Duration::from_secs(30);
+
+/// For an election, and for the survivors to exchange receipts.
+const RECEIPTS: Duration = Duration::from_secs(3);
 
 /// What a node that is down has on its machine.
 pub struct Machine {
@@ -58,22 +61,46 @@ pub fn asks_for_an_operator(status: &Value, address: &str) -> bool {
     groups.all(|group| group["replicas"].as_array().is_some_and(|all| all.iter().any(asks) && all.iter().any(is_ready)))
 }
 
+/// Whether every group has a leader.
+pub fn serves(status: &Value) -> bool {
+    status["shards"].as_array().into_iter().flatten().chain([&status["meta"]]).all(|group| group["leader"].is_string())
+}
+
 impl Nemesis<'_> {
     /// The shards that both nodes have go on by `rebooted`'s receipts, and `dead` then finds what they have committed.
-    pub(super) fn reboot(&mut self, dead: usize, rebooted: usize) -> Result<()> {
+    pub(super) fn reboot(&mut self, dead: usize, rebooted: usize, how: NodeFault) -> Result<()> {
         // Beside a disk that is still bad, a boot rightly needs an operator.
         if self.operator.wait_until_healthy(PATIENCE)?.is_some() {
             return Ok(());
         }
+        let before = self.operator.status()?;
         let dead_from = self.announce("kill", &[dead]);
         self.cluster.kill(dead);
         self.sleep(1_000..2_000);
-        let from = self.announce("reboot in order", &[rebooted]);
-        self.cluster.shut_down(rebooted)?;
+        let from;
+        if how == NodeFault::Reboot {
+            from = self.announce("reboot in order", &[rebooted]);
+            self.cluster.shut_down(rebooted)?;
+        } else {
+            std::thread::sleep(RECEIPTS);
+            from = self.announce("lose power, and boot", &[rebooted]);
+            self.cluster.kill(rebooted);
+        }
         take_markers(&self.cluster.node(rebooted).dir)?;
         self.sleep(0..2_000);
         self.cluster.restart(rebooted)?;
         self.record(FaultKind::Disk, rebooted, from, "rebooted")?;
+        let has_meta = |node: usize| {
+            let mut replicas = before["meta"]["replicas"].as_array().into_iter().flatten();
+            replicas.any(|it| it["address"] == self.cluster.node(node).address)
+        };
+        if how == NodeFault::PowerCut && self.change.is_none() && !(has_meta(dead) && has_meta(rebooted)) {
+            // A change of members voids receipts.
+            let is_over = |status: &Value| serves(status) || status["moves"].get(0).is_some();
+            if let Some(problems) = self.operator.wait_until(PATIENCE, is_over)? {
+                self.stage.incident(format!("a power cut beside a dead node has stopped a shard: {problems}"));
+            }
+        }
         self.sleep(2_000..4_000);
         self.cluster.restart(dead)?;
         self.record(FaultKind::Kill, dead, dead_from, "")

@@ -57,6 +57,8 @@ pub enum NodeFault {
     MoveBack,
     /// One node is dead while another's machine reboots in order
     Reboot,
+    /// One node is dead while another's machine loses power and boots
+    PowerCut,
     /// One node comes back empty and another from an old image, until an operator steps in. Only with 3 nodes
     TwoBadDisks,
     /// A node is drained, removed, wiped and added again, while other faults go on. Needs 4 nodes
@@ -161,7 +163,7 @@ impl Nemesis<'_> {
                 self.move_back(nodes[0], bad_disk, nodes[1])
             }
             NodeFault::Split => self.split(nodes[0]),
-            NodeFault::Reboot => self.reboot(nodes[0], nodes[1]),
+            NodeFault::Reboot | NodeFault::PowerCut => self.reboot(nodes[0], nodes[1], fault),
             NodeFault::TwoBadDisks if nodes.len() == 3 => self.two_bad_disks(nodes[0], nodes[1], nodes[2]),
             NodeFault::TwoBadDisks => Ok(()),
         }

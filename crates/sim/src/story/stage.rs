@@ -25,6 +25,7 @@
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
 //! | `hold snapshots to NODE`, `copy ..`, `hold entries to NODE` | |
 //! | `hold messages of SHARD`, `hold replication of SHARD` | Those to other groups, or those between its replicas |
+//! | `hold receipts of WHO`, `copy ..`, `hold cancellations of WHO` | |
 //! | `stall fork of SHARD`, `finish fork of SHARD` | A planned child's stores never become durable, unless they are forked after the second |
 //! | `let through`, `deliver [first]`, `lose` | Each stops holding. The last two dispose of what was kept |
 //! | `locks`, `rows SHARD`, `status GROUP` | |
@@ -161,6 +162,19 @@ impl Story {
             [verb @ ("hold" | "copy"), what @ ("snapshots" | "entries"), "to", who] => {
                 let (to, lane) = (Host::Node(self.node(who)), if what == "entries" { Lane::Work } else { Lane::Bulk });
                 let picks = Box::new(move |packet: &Packet| (packet.to, packet.lane) == (to, lane));
+                self.world.catch(Filter { picks, copies: verb == "copy" });
+            }
+            [verb @ ("hold" | "copy"), what @ ("receipts" | "cancellations"), "of", who] => {
+                let (givers, cancels) = (self.hosts(who), what == "cancellations");
+                let picks = Box::new(move |packet: &Packet| {
+                    let text = format!("{:?}", packet.message);
+                    // A peer may be relaying it.
+                    let is_named = |&giver: &Host| text.contains(&format!("giver: {},", node(giver)));
+                    match cancels {
+                        true => text.contains("wish: Cancel") && givers.iter().any(is_named),
+                        false => text.contains("body: Receipt(") && givers.contains(&packet.from),
+                    }
+                });
                 self.world.catch(Filter { picks, copies: verb == "copy" });
             }
             [verb @ ("hold" | "copy"), whose, kind, "to", shard] => self.catch(verb == "copy", whose, kind, shard),

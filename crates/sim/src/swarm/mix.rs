@@ -30,6 +30,8 @@ pub enum Shape {
     Splitting,
     /// Disks fill during a small, stormy, counting or splitting run.
     Filling,
+    /// Machines lose power while a peer is away. In half of the runs, no other fault strikes the nodes.
+    Rebooting,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -124,6 +126,11 @@ impl Mix {
             Shape::Filling => {
                 let base = pick(rng, &[Shape::Small, Shape::Small, Shape::Stormy, Shape::Counting, Shape::Splitting]);
                 Mix::draw(rng, base)
+            }
+            Shape::Rebooting => {
+                let base = pick(rng, &[Shape::Small, Shape::Small, Shape::Stormy, Shape::Splitting]);
+                let base = Mix { overlapping: true, ..Mix::draw(rng, base) };
+                if rng.random() { base } else { Mix { node_faults: Vec::new(), noisy: false, ..base } }
             }
             Shape::Counting => {
                 let base = pick(rng, &[Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Echoing]);

@@ -1,5 +1,6 @@
 //! One seed's run: a drawn load under drawn faults, then calm, then the checks.
 
+mod absences;
 mod finale;
 mod full_disks;
 mod gateway;
@@ -49,6 +50,8 @@ enum Cue {
     NodeFault,
     Rot,
     FillDisks,
+    Absence(Option<GroupId>),
+    Rejoined(absences::PowerCut),
     AppFault,
     Noise,
     Operate,
@@ -140,6 +143,7 @@ impl Run {
             (node_faults.contains(&nemesis::NodeFault::Rot), Cue::Rot),
             (self.mix.split_gap.is_some(), Cue::Split),
             (shape == Shape::Filling, Cue::FillDisks),
+            (shape == Shape::Rebooting, Cue::Absence(None)),
         ];
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
             self.cues.push(self.world.now + self.world.rng.random_range(0..2 * SECOND), cue);
@@ -223,7 +227,9 @@ impl Run {
             Cue::Inspect => self.world.inspect(),
             Cue::Strike(fault, lasting) => self.strike_if_possible(fault, lasting),
             Cue::ShutDown(node, lasting) => self.shut_down(node, lasting),
+            Cue::Rejoined(cut) => self.check_rejoined(cut),
             _ if self.calm => {}
+            Cue::Absence(last) => self.absence(last),
             Cue::NodeFault => self.node_fault(),
             Cue::Rot => self.rot(),
             Cue::FillDisks => self.fill_disks(),

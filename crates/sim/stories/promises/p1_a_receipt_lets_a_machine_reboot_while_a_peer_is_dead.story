@@ -29,8 +29,10 @@ ann: committed
 bob: committed
 cat: reads seat/A1=ann seat/A2=bob
 
-# Without one it waits.
+# After a power cut that also stops the meta group, it waits.
 power off seat2
+power off meta2
+restart meta2
 restart seat2
 advance 2s
 status seat

@@ -1,7 +1,8 @@
 //! Nothing that a replica said before it restarted counts afterwards, since its disk may have gone back.
 
-use crate::cluster::{Cluster, SHARD};
+use crate::cluster::{Cluster, Host, SHARD};
 use leasehold_proto::NodeId;
+use leasehold_sim::disk::MemoryDisk;
 
 /// Node 1 leads.
 fn settled(seed: u64) -> Cluster {
@@ -117,4 +118,33 @@ fn a_replica_gives_no_vote_in_the_term_that_it_rejoins_in() {
         cluster.leader(SHARD) == Some(2)
     };
     assert_eq!([false, true].map(is_granted), [true, false]);
+}
+
+/// The folder that `moved` has left runs on unheard, and still holds a receipt of `old`. Only the meta group can tell `old`'s
+/// earlier disk not to trust it.
+#[test]
+fn a_receipt_at_a_folder_that_was_left_is_of_no_use() {
+    let mut cluster = Cluster::with_nodes(1, 6, 1);
+    let map = cluster.node(1).map().unwrap().clone();
+    let &[old, moved, dead] = map.replicas(SHARD) else { unreachable!() };
+    assert!(map.meta.iter().all(|node| !map.replicas(SHARD).contains(node)));
+    cluster.pass(500);
+    cluster.kill(dead);
+    cluster.pass(1_300);
+    let [earlier, copy] = [old, moved].map(|id| cluster.host(id).disk.medium().folder.clone());
+    let elsewhere = Host { node: None, disk: MemoryDisk::new(1, 0), log_stalled: false, booted_at: 0 };
+    elsewhere.disk.medium().folder = copy;
+    let left = std::mem::replace(cluster.host(moved), elsewhere);
+    cluster.start(moved);
+    cluster.pass(1_200);
+    assert!(cluster.put(old, "seat"));
+
+    cluster.kill(old);
+    cluster.host(old).disk.medium().folder = earlier;
+    cluster.kill(moved);
+    cluster.pass(10);
+    *cluster.host(moved) = left;
+    reboot(&mut cluster, old);
+    cluster.pass(2_000);
+    assert_eq!(cluster.leader(SHARD), None, "neither disk has the commit");
 }

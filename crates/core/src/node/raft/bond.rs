@@ -84,10 +84,10 @@ impl Consensus {
         }
     }
 
-    /// For a leader, with each heartbeat.
+    /// For a leader, with each heartbeat. Followers do not talk to each other, so a new one first gives each time to answer.
     pub(super) fn give_receipt_if_one_is_silent(&mut self, io: &mut Io) {
         let holder = self.voting_followers().find(|it| it.is_live(io.now)).map(|it| it.id);
-        let is_due = self.bonds.is_open || self.voting_followers().any(|it| io.now >= it.heard_at + SILENCE);
+        let is_due = self.bonds.is_open || self.voting_followers().any(|it| !it.is_live(io.now));
         if let Some(holder) = holder.filter(|_| is_due) {
             self.give_running_receipt(io, holder);
         }

@@ -1,0 +1,98 @@
+//! One replica of a shard after another is away, long enough for the others to exchange receipts, while those lose power.
+
+use super::mix::pick;
+use super::{Cue, Run};
+use crate::check::Promise;
+use crate::net::{Cut, Host};
+use crate::time::{At, MS, Micros, SECOND};
+use crate::trouble::Trouble;
+use crate::world::{Damage, Fault, Way};
+use leasehold_proto::{GroupId, NodeId};
+use rand::Rng;
+use rand::seq::{IteratorRandom, SliceRandom};
+
+/// An election, and a second of silence.
+const RECEIPTS: Micros = 2 * SECOND;
+
+/// From a boot until every shard serves again.
+const REJOIN: Micros = 2 * SECOND;
+
+/// A power cut beside a node that stays away, which must need no operator if nothing else happens.
+pub(super) struct PowerCut {
+    away: NodeId,
+    booted: NodeId,
+    from: Micros,
+    epoch: u64,
+}
+
+impl Run {
+    /// It mostly stays with the `last` shard, since a receipt does harm only after several changes.
+    pub(super) fn absence(&mut self, last: Option<GroupId>) {
+        let (map, now) = (self.world.newest_map().clone(), self.world.now);
+        let rng = &mut self.world.rng;
+        let shard = last.filter(|_| rng.random_ratio(7, 8)).or(map.born().choose(rng)).expect("there are shards");
+        let mut replicas = map.replicas(shard).to_vec();
+        replicas.shuffle(rng);
+        let [away, booted, other, ..] = replicas[..] else { return };
+        let is_calm = self.world.nodes().all(|node| !self.world.timeline.has(Trouble::Node(node), now));
+        let crash = |node, power, damage| Fault::Crash { node, power, damage };
+        let mut steps = Vec::new();
+        let lasting = if is_calm && self.world.rng.random() {
+            let (after, down) = (RECEIPTS + self.within(500 * MS), self.within(SECOND));
+            steps.push((after, crash(booted, true, None), down));
+            let cut = PowerCut { away, booted, from: now, epoch: map.epoch };
+            self.cues.push(now + after + down + REJOIN, Cue::Rejoined(cut));
+            after + down + REJOIN + 1
+        } else {
+            use Damage::*;
+            let lasting = pick(&mut self.world.rng, &[200 * MS, SECOND, SECOND]) + self.within(1_500 * MS);
+            self.mislaid.take_if(|_| !self.world.has_bad_disk());
+            for (node, chance) in [(booted, 0.5), (other, 0.1)] {
+                let (after, down) = (self.within(1) * self.within(lasting), self.within(300 * MS));
+                let moves = if self.world.has_moved(node) { MovedBack } else { Moved };
+                let rng = &mut self.world.rng;
+                let (power, damage) = pick(
+                    rng,
+                    &[(true, None), (true, Some(Old)), (true, Some(Old)), (false, None), (false, Some(moves))],
+                );
+                if rng.random_bool(chance) {
+                    steps.push((after, crash(node, power, damage), down));
+                } else if rng.random_ratio(3, 4) {
+                    self.world.back_up(node);
+                }
+            }
+            lasting
+        };
+        let others = self.world.nodes().filter(|&node| node != away).map(Host::Node).collect();
+        let (host, rng) = (Host::Node(away), &mut self.world.rng);
+        let cut = Fault::Cut { host, others, way: Way::Both, cut: pick(rng, &[Cut::Drop, Cut::Hold]) };
+        let ways = [cut.clone(), cut, Fault::Pause { host, suspend: false }, crash(away, rng.random(), None)];
+        steps.push((0, pick(rng, &ways), lasting));
+        let rest = pick(rng, &[0, 0, 0, 0, 20 * MS, 3 * SECOND]);
+        self.pending += steps.len();
+        for (after, fault, lasting) in steps {
+            self.cues.push(now + after, Cue::Strike(fault, lasting));
+        }
+        self.cues.push(now + lasting + rest, Cue::Absence(Some(shard)));
+    }
+
+    pub(super) fn check_rejoined(&mut self, PowerCut { away, booted, from, epoch }: PowerCut) {
+        let (map, timeline, now) = (self.world.newest_map().clone(), &self.world.timeline, self.world.now);
+        let is_as_planned = |node| match [away, booted].contains(&node) {
+            true => timeline.began(Trouble::Node(node), from, now).count() == 1,
+            false => timeline.never(Trouble::Node(node), from, now),
+        };
+        let is_promised = self.world.nodes().all(is_as_planned)
+            && [Trouble::Noise, Trouble::Leap].into_iter().all(|trouble| timeline.never(trouble, from, now))
+            && (map.epoch == epoch && map.moves.is_empty() && map.planned().is_none())
+            && !(map.meta.contains(&away) && map.meta.contains(&booted));
+        let has_both = |&shard: &GroupId| [away, booted].iter().all(|node| map.replicas(shard).contains(node));
+        for shard in map.born().filter(has_both).filter(|_| is_promised) {
+            self.world.findings.tally.count("judged: power cuts beside a dead replica");
+            if self.world.leader(shard).is_none() {
+                let evidence = format!("shard {shard} does not serve at {}, after n{booted} has booted", At(now));
+                self.world.findings.broken(Promise::Service, evidence);
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# seat2 goes on with seat3, while seat1 is cut off and still holds its receipt.
+cut seat3
+advance 2s
+back up seat2
+cut seat1
+heal seat3
+advance 1s
+ann: put seat/A1 ann
+ann: commit
+advance 1s
+power off seat3
+reimage seat2
+heal seat1
+restart seat2
+advance 2s
+status seat
+bob: get seat/A1
+restart seat3
+advance 3s
+---
+ann: committed
+seat1 is a member, seat2 is not yet a member, seat3 is down
+bob: reads seat/A1=ann
