@@ -13,7 +13,7 @@ An exhaustive model of one group compared them, with kills, boots, old disks and
 | A *receipt* with one peer, given as the machine shuts down | Chosen. It is a marker that a peer keeps. It needs no third party, and a running cluster does nothing for it |
 | The same at every SIGTERM, keeping the marker | Loses a commit: the node restarts by its marker, commits with the third replica while the holder is cut off, goes back, and uses the old receipt |
 | The same at every SIGTERM, voiding the marker | Safe, but with one node dead, restarting the other two for an upgrade would then need an operator. Today it does not |
-| Receipts while running, whenever a voter is silent, and cancelled through the meta group | Safe in the model, and also covers a power cut if the meta group keeps a majority. Not built: a replica would have to ignore a returning peer until a meta commit, which changes every ordinary failure |
+| Receipts while running, whenever a voter is silent, and cancelled through the meta group | Safe in the model, and also covers a power cut if the meta group keeps a majority. [Built later](receipts-while-running.md), since a replica has to ignore a returning peer until a meta commit |
 
 So the node must be told that its machine is going down. SIGUSR1 does that, and the systemd unit sends it only if the system is stopping.
 
@@ -42,8 +42,8 @@ Each stopped within 0.16 s, and every shard served 0.76 to 1.02 s after its star
 
 ## What still waits
 
-- **A power cut while a peer is dead.** With no third party it cannot be decided. The two survivors see the same as if one had been cut off while the other committed with the third, and then went back.
-- A reboot after SIGTERM alone, as under another service manager.
+- **A power cut while a peer is dead, if it stops the meta group too.** With no third party it cannot be decided. The two survivors see the same as if one had been cut off while the other committed with the third, and then went back.
+- A reboot after SIGTERM alone, as under another service manager, counts as a power cut.
 - A holder that restarts while the machine is down, and a second boot before the replica has caught up.
 
 **Cost.** Nothing while running. A report is a few bytes longer.

@@ -27,6 +27,8 @@ use crate::checker::{self, Report};
 use crate::command::exit_code;
 use crate::history::{Event, Fault, FaultKind, Micros, Recorder, now};
 
+pub(super) const DEAD_AFTER_SECS: u64 = 4;
+
 const AUDITOR: &str = "auditor";
 /// A disk that takes this long to sync has stalled, and with it every node.
 const DISK_STALL: Micros = 400_000;
@@ -168,8 +170,11 @@ fn node_args(run: &Args, seed: u64) -> Vec<String> {
     // Or a short run may have no file to damage.
     let rots = run.local.faults.iter().flatten().any(|fault| matches!(fault, NodeFault::Rot | NodeFault::RotTwo));
     let checkpoint = if rots { 32 } else { checkpoint };
-    let mut args =
-        vec![format!("--checkpoint-kib={checkpoint}"), format!("--memory-mib={memory}"), "--dead-after=4s".into()];
+    let mut args = vec![
+        format!("--checkpoint-kib={checkpoint}"),
+        format!("--memory-mib={memory}"),
+        format!("--dead-after={DEAD_AFTER_SECS}s"),
+    ];
     args.extend(rng.random_ratio(2, 3).then(|| "--shuffle-coordinators".into()));
     args
 }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use serde_json::Value;
 
 use super::disks;
+use super::local::DEAD_AFTER_SECS;
 use super::node_faults::{Nemesis, NodeFault};
 use crate::history::FaultKind;
 
@@ -17,7 +18,7 @@ use crate::history::FaultKind;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// For an election, and for the survivors to exchange receipts.
-const RECEIPTS: Duration = Duration::from_secs(3);
+const RECEIPTS: Duration = Duration::from_millis(2_500);
 
 /// What a node that is down has on its machine.
 pub struct Machine {
@@ -76,9 +77,9 @@ impl Nemesis<'_> {
         let before = self.operator.status()?;
         let dead_from = self.announce("kill", &[dead]);
         self.cluster.kill(dead);
-        self.sleep(1_000..2_000);
         let from;
         if how == NodeFault::Reboot {
+            self.sleep(1_000..2_000);
             from = self.announce("reboot in order", &[rebooted]);
             self.cluster.shut_down(rebooted)?;
         } else {
@@ -94,12 +95,17 @@ impl Nemesis<'_> {
             let mut replicas = before["meta"]["replicas"].as_array().into_iter().flatten();
             replicas.any(|it| it["address"] == self.cluster.node(node).address)
         };
-        if how == NodeFault::PowerCut && self.change.is_none() && !(has_meta(dead) && has_meta(rebooted)) {
-            // A change of members voids receipts.
-            let is_over = |status: &Value| serves(status) || status["moves"].get(0).is_some();
-            if let Some(problems) = self.operator.wait_until(PATIENCE, is_over)? {
-                self.stage.incident(format!("a power cut beside a dead node has stopped a shard: {problems}"));
-            }
+        // A change of members voids receipts.
+        let is_settled = self.change.is_none()
+            && before["moves"].get(0).is_none()
+            && before["split"].is_null()
+            && from - dead_from < DEAD_AFTER_SECS * 1_000_000;
+        if how == NodeFault::PowerCut
+            && is_settled
+            && !(has_meta(dead) && has_meta(rebooted))
+            && let Some(problems) = self.operator.wait_until(PATIENCE, serves)?
+        {
+            self.stage.incident(format!("a power cut beside a dead node has stopped a shard: {problems}"));
         }
         self.sleep(2_000..4_000);
         self.cluster.restart(dead)?;
