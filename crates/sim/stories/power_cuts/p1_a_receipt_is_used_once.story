@@ -1,13 +1,12 @@
-# seat2 rejoins by its receipt, and gives no other. So it has nothing to cancel before it commits with seat3.
+# seat2 rejoins by both reports. The boot has ended its bond, so it cancels nothing before it commits with seat3.
 cut seat3
 advance 2s
 power off seat2
-hold receipts of seat
+heal seat3
 restart seat2
 advance 1200ms
 back up seat2
 cut seat1
-heal seat3
 advance 1s
 ann: put seat/A1 ann
 ann: commit

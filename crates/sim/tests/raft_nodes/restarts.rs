@@ -136,15 +136,24 @@ fn a_receipt_at_a_folder_that_was_left_is_of_no_use() {
     elsewhere.disk.medium().folder = copy;
     let left = std::mem::replace(cluster.host(moved), elsewhere);
     cluster.start(moved);
-    cluster.pass(1_200);
-    assert!(cluster.put(old, "seat"));
+    let pass_without_cancellations = |cluster: &mut Cluster| {
+        for _ in 0..1_500 {
+            cluster.in_flight.retain(|it| !format!("{it:?}").contains("wish: Cancel"));
+            cluster.step();
+        }
+    };
+    pass_without_cancellations(&mut cluster);
+    let write = cluster.writing("seat");
+    let call = cluster.send(old, SHARD, write);
+    pass_without_cancellations(&mut cluster);
+    assert!(format!("{:?}", cluster.replies.get(&call)).contains("Committed"));
 
     cluster.kill(old);
     cluster.host(old).disk.medium().folder = earlier;
     cluster.kill(moved);
-    cluster.pass(10);
+    cluster.in_flight.clear();
     *cluster.host(moved) = left;
     reboot(&mut cluster, old);
-    cluster.pass(2_000);
+    pass_without_cancellations(&mut cluster);
     assert_eq!(cluster.leader(SHARD), None, "neither disk has the commit");
 }
