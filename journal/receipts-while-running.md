@@ -21,7 +21,7 @@ An exhaustive model of one group compared the ways.
 - **A returning replica counts only once the meta group has committed one entry.** If that has no majority, and the shard then loses one of the other two, the shard has a majority and no leader.
   So no lease expires there until the meta group or that replica is back. No design with such receipts can avoid this: the giver cannot tell it from a holder and a meta group that are
   alive behind a partition, and will honour the receipt. It takes three faults at once, and none if the groups are spread over the same three zones, since two zones then always have both majorities.
-  About one seed in 2,000 draws it, and fails as "had a majority but no leader". `without_oracle.rs` keeps it as a test.
+  Three of 13,200 seeds drew it, and failed as "had a majority but no leader". `without_oracle.rs` keeps it as a test.
 - Letting the holder release a bond too would narrow that to a holder which fails before the third has spoken. It is not modelled with folders that were left, so it is not built.
 - A checkout has no further message, entry or allocation. Each Raft message notes the time in a map of two or three entries.
 - While a voter is silent, each heartbeat and its answer carry a receipt. The meta group keeps a few dozen bytes for each replica that has ever had a bond.
@@ -59,6 +59,27 @@ The model raises an old disk's floor to the receipt. Here a receipt is used only
 
 At first each leader timed its own second of silence. When a node dies the planner evens out the leaders, so a transfer often came just before that second was up, and began it anew.
 A `rebooting` seed cut the power 2.1 s after the death and found no receipt. Now every replica notes when it last heard each peer, and a new leader adds only the 0.3 s that a follower gets to answer.
+
+## Measured
+
+Twelve shards, 48 callers, and machines with their own networks and disks, in a debug build on a busy host. One run each. The second machine was stopped with SIGTERM, and booted 3 s later.
+
+| Dead meanwhile | The last caller was served again | Healthy after the return of the dead |
+|---|---|---|
+| One machine of 6 | 1.2 s after the start | 0.8 s |
+| One zone of 6 machines | 1.1 s | 1.0 s |
+| One zone of 9 | 0.7 s | 1.1 s |
+| One machine of 3 | After `accept-risk` | 1.4 s |
+
+Of 6,000 `rebooting` seeds and 7,200 of six other shapes, 12 failed, none by a receipt that lost a commit. The last 4,000 `rebooting` seeds judged 404 plain power cuts, and each shard served within 2 s of the boot.
+
+| Seeds | Failure |
+|---|---|
+| 3 | The cost above |
+| 1 | The wrong guess above |
+| 5 | A split's child waits for an operator. In one a node had missed the whole split. In the others `--intact` seems to be ignored while the child is only planned |
+| 2 | A row ends up damaged on every replica, after a snapshot with that hole went to a replica that had reported none. Not traced further |
+| 2 | A late election and a slow call, before any receipt had been given |
 
 ## What still waits
 
