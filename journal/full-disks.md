@@ -66,7 +66,7 @@ No message, entry or allocation while disks have room. A request costs one compa
 ## Left
 
 - **A node can stay full for good.** On disks of 400 MB with three shards, half of the rows were deleted, and one node never got its room back, in four runs of four. In three, the shards' collections copied their victims at the same time,
-  ran out of room and gave up half done. They need a shared claim on the room, and should begin only if they fit. In the fourth the node had stopped taking entries before the deletions came.
+  ran out of room and gave up half done. They now take turns, after which two runs of two ended healthy, though one had not yet collected the rows. One that does not fit still begins. In the fourth the node had stopped taking entries before the deletions came.
 - Compaction needs room for one value file's live part, or a table for each run. On a disk of a few hundred megabytes that can be more than the reserve.
 - A follower that needs a snapshot receives it beside its old store. If both do not fit, it tries again and again until it is given room or is moved.
 - A checkout whose seats are on a shard with room, and whose order is on a full one, is refused only at its commit.

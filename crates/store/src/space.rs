@@ -15,6 +15,7 @@ use leasehold_core::rows::StoreError;
 use leasehold_proto::Room;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 /// On a large disk, what a busy node writes while compactions make room.
@@ -70,12 +71,13 @@ pub struct DiskSpace {
     is_low: AtomicBool,
     is_spent: AtomicBool,
     is_closed: AtomicBool,
+    compacting: Mutex<()>,
 }
 
 impl DiskSpace {
     pub fn new(folder: PathBuf) -> DiskSpace {
-        let (stored, is_low, is_spent, is_closed) = Default::default();
-        DiskSpace { folder, stored, is_low, is_spent, is_closed }
+        let (stored, is_low, is_spent, is_closed, compacting) = Default::default();
+        DiskSpace { folder, stored, is_low, is_spent, is_closed, compacting }
     }
 
     /// A file system that gives no size has no limit.
@@ -107,6 +109,11 @@ impl DiskSpace {
 
     pub fn is_low(&self) -> bool {
         self.is_low.load(Relaxed)
+    }
+
+    /// On a low disk compactions take turns, since each counts on all that is free.
+    pub fn turn_to_compact(&self) -> Option<MutexGuard<'_, ()>> {
+        self.is_low().then(|| self.compacting.lock().unwrap())
     }
 
     /// What a compaction may take.

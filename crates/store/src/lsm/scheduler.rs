@@ -264,7 +264,7 @@ impl Scheduler {
             // A peer's earlier put of the same key may be on its way.
             retention.verdicts = Timestamp::NONE;
         }
-        let runs = self.runs.load(SeqCst);
+        let (runs, _turn) = (self.runs.load(SeqCst), self.tree.site.space.turn_to_compact());
         let _pressure = self.tree.site.pacer.as_ref().map(|pacer| pacer.compacting(runs));
         for (compactor, earned) in compactors.iter_mut().zip(&self.earned) {
             compactor.earned += earned.swap(0, SeqCst);
