@@ -105,6 +105,8 @@ impl Prewrites {
         }
         self.blocked = self.blocked.drain(..).flat_map(divide).collect();
         self.carried = self.carried.drain(..).flat_map(divide).collect();
+        // The primary takes them only in order, and a child's number is above every older shard's.
+        self.carried.sort_unstable_by_key(|&(shard, _)| shard);
         let lacks_keys = |writes: &[Mutation]| writes.iter().any(|write| !is_held(txn, write));
         let lacking =
             chunks.iter().map(|(_, writes)| writes).chain([&self.last]).filter(|writes| lacks_keys(writes)).count();
