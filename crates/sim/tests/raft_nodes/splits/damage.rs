@@ -74,3 +74,38 @@ fn a_parents_old_store_that_is_kept_for_a_lost_row_does_not_hold_up_the_child() 
     cluster.wipe(2);
     sell(&mut cluster, 1, CHILD, "sold");
 }
+
+/// Node 3 has missed the split, and the logs no longer reach it. Returns a row of the child that only its store can read.
+fn strand_the_last_copy_in_a_parent(cluster: &mut Cluster) -> Key {
+    plan(cluster, 2);
+    cluster.pass(100);
+    cluster.kill(3);
+    let planned = map(cluster, 1);
+    let row = rows().find(|key| planned.owner(key, 2) == CHILD).unwrap();
+    await_birth(cluster);
+    cluster.layout = 2;
+    (0..300).for_each(|number| _ = sell(cluster, 1, SHARD, &format!("later {number} ")));
+    cluster.pass(5_000);
+    for id in 1..=2 {
+        let rot = Rot { range: Hole::of_key(Space::Rows, &row), spared: 0, found_at: 0 };
+        cluster.host(id).disk.medium().damage_range(CHILD, rot);
+    }
+    cluster.pass(100);
+    assert_eq!(stores_with(cluster, &row), [(3, SHARD)]);
+    row
+}
+
+fn stores_with(cluster: &mut Cluster, row: &Key) -> Vec<(NodeId, GroupId)> {
+    let stores = (1..=3).flat_map(|id| [(id, SHARD), (id, CHILD)]);
+    stores.filter(|&(id, shard)| stored(cluster, id, shard).contains(row)).collect()
+}
+
+#[test]
+#[should_panic(expected = "the last copy has been deleted")]
+fn a_parents_snapshot_spares_the_last_copy_of_a_childs_row() {
+    let mut cluster = patient(11);
+    let row = strand_the_last_copy_in_a_parent(&mut cluster);
+    cluster.start(3);
+    cluster.pass(10_000);
+    assert!(!stores_with(&mut cluster, &row).is_empty(), "the last copy has been deleted");
+}
