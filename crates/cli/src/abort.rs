@@ -38,6 +38,9 @@ pub fn run(Args { holder, key, common }: Args) -> Result<ExitCode> {
             None => holder_of(db, spelling::parse(&holder)?).await.map(|(txn, primary)| (txn, primary..primary + 1))?,
         };
         let verdict = abort(db, txn, primaries).await?;
+        if let Verdict::RolledBack { reason: AbortReason::Detached, .. } = verdict {
+            bail!("{txn} was not aborted: it has detached, so its hold has its locks. Abort that by one of its keys");
+        }
         let silent = deliver(db, txn, verdict).await;
         match verdict {
             Verdict::Committed(at) => Err(Error::Committed { at }).context(format!("{txn} was not aborted")),

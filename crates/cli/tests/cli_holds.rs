@@ -138,3 +138,16 @@ fn a_shell_takes_the_first_free_seats_and_gives_one_up() {
     ann.ok(&["commit"]);
     assert_eq!((&ann.ok(&["get b"])["value"], &ann.ok(&["get c"])["value"]), (&json!("ann"), &Value::Null));
 }
+
+#[test]
+fn abort_does_not_call_locks_free_that_a_resumer_has_left_to_its_hold() {
+    let site = Site::start(1, 4);
+    let mut ann = site.shell(&[]);
+    let detached = ann.ok(&["begin", "lock a", "detach 5m"]);
+    ann.ok(&[&format!("resume {}", detached["handle"].as_str().unwrap()), "lock b c d e"]);
+    let resumer = site.report(&["locks", "b"])["locks"][0]["holder"].clone();
+    ann.ok(&["detach 5m"]);
+    assert!(site.refused(&["abort", resumer.as_str().unwrap()]).contains("its hold has its locks"));
+    site.ok(&["abort", "a"]);
+    eventually(|| site.report(&["locks"]), |report| report["locks"] == json!([]));
+}
