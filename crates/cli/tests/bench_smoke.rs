@@ -1,20 +1,15 @@
 //! Small runs of `leasehold bench` on real processes. They check answers and cleaning up, not speed.
 
+mod turns;
+
 use leasehold_local::{Cluster, Options, Process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_leasehold");
-
-/// Each run has a cluster to itself, and two cores do not carry several.
-fn alone() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    TURN.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
-}
 
 fn bench(args: &str) -> Command {
     let mut command = Command::new(BINARY);
@@ -35,7 +30,7 @@ fn report(command: &mut Command) -> Value {
 }
 
 fn run_locally(args: &str) -> Value {
-    let (_turn, folder) = (alone(), tempfile::tempdir().unwrap());
+    let (_turn, folder) = (turns::wait(), tempfile::tempdir().unwrap());
     let report = report(bench(args).arg("--dir").arg(folder.path()));
     assert!(is_empty(folder.path()));
     report
@@ -73,7 +68,7 @@ fn a_sale_night_on_two_workers_outlives_a_killed_coordinator_and_a_killed_node()
 
 #[test]
 fn the_comparisons_share_a_cluster_and_the_audit_notices_a_strangers_write() {
-    let (_turn, folder) = (alone(), tempfile::tempdir().unwrap());
+    let (_turn, folder) = (turns::wait(), tempfile::tempdir().unwrap());
     let options = Options { binary: Some(BINARY.into()), shards: 4, ..Options::new(folder.path()) };
     let cluster = Cluster::start(options).unwrap();
     let endpoints = cluster.endpoints().join(",");
@@ -104,7 +99,7 @@ fn the_comparisons_share_a_cluster_and_the_audit_notices_a_strangers_write() {
 /// Its proxies are fixed when it starts, so cutting them would leave it the new node.
 #[test]
 fn a_coordinator_that_knows_a_newer_node_than_its_proxies_is_killed_instead_of_cut_off() {
-    let (_turn, folder) = (alone(), tempfile::tempdir().unwrap());
+    let (_turn, folder) = (turns::wait(), tempfile::tempdir().unwrap());
     let options =
         Options { binary: Some(BINARY.into()), nodes: 1, replicas: 1, shards: 1, ..Options::new(folder.path()) };
     let cluster = Cluster::start(options).unwrap();
@@ -146,7 +141,7 @@ fn a_small_storm_costs_one_verdict_for_each_transaction() {
 
 #[test]
 fn an_interrupted_run_leaves_nothing_behind() {
-    let (_turn, folder) = (alone(), tempfile::tempdir().unwrap());
+    let (_turn, folder) = (turns::wait(), tempfile::tempdir().unwrap());
     let mut command = bench("hot-row --secs 600 --warm-up 0 --clients 4 --shards 2");
     command.arg("--dir").arg(folder.path()).stderr(Stdio::piped());
     let mut run = Process::spawn(command).unwrap();

@@ -1,8 +1,9 @@
 //! Short chaos runs on real processes, judged by the checker.
 
+mod turns;
+
 use std::path::Path;
 use std::process::Command;
-use std::sync::{Mutex, PoisonError};
 
 use leasehold_check::history::{Event, Failure, Outcome, files_in};
 use leasehold_local::{Cluster, Options};
@@ -10,15 +11,14 @@ use serde_json::Value;
 
 const LEASEHOLD: &str = env!("CARGO_BIN_EXE_leasehold");
 
-/// Runs the command, which must succeed, and returns its last line. One runs at a time, and under a
-/// light load, so that two cores are enough for every process to keep its leases.
+/// Runs the command, which must succeed, and returns its last line. The loads are light,
+/// so that two cores are enough for every process to keep its leases.
 fn leasehold(args: &str, dir: &Path) -> Value {
     leasehold_with_log(args, dir).0
 }
 
 fn leasehold_with_log(args: &str, dir: &Path) -> (Value, String) {
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    let _turn = turns::wait();
     let output = Command::new(LEASEHOLD).args(args.split(' ')).arg(dir).output().unwrap();
     let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{args}\n{stderr}\n{stdout}");
