@@ -63,7 +63,7 @@ impl Coordinator {
     /// The map must be valid.
     pub fn new(config: Config, map: Arc<ClusterMap>, now: Micros) -> Coordinator {
         let world = World {
-            heartbeats: Heartbeats::new(config.id, map.shards.len()),
+            heartbeats: Heartbeats::new(config.id),
             router: Router::new(map, config.id, EPOCH),
             contention: Contention::default(),
             last_number: 0,
@@ -98,7 +98,6 @@ impl Coordinator {
     /// See [`crate::replan`].
     fn replan(&mut self) {
         let world = &mut self.world;
-        world.heartbeats.grow(world.router.map.shards.len());
         let splits = Splits::since(world, std::mem::replace(&mut self.layout, world.router.map.layout));
         if splits.parents().next().is_none() {
             return;

@@ -227,9 +227,31 @@ fn messages(
     beats
 }
 
+/// By shard. It grows as they are used, so it need not follow the map.
+#[derive(Default)]
+struct Table(Vec<Shard>);
+
+impl Table {
+    fn get(&self, group: GroupId) -> Option<&Shard> {
+        self.0.get(group as usize)
+    }
+
+    fn entry(&mut self, shard: GroupId) -> &mut Shard {
+        if self.get(shard).is_none() {
+            assert!(shard < MAX_SHARDS, "only a shard has leases");
+            self.0.resize_with(shard as usize + 1, Shard::default);
+        }
+        &mut self.0[shard as usize]
+    }
+
+    fn groups(&self) -> std::ops::Range<GroupId> {
+        0..self.0.len() as GroupId
+    }
+}
+
 pub(crate) struct Heartbeats {
     coordinator: u64,
-    shards: Vec<Shard>,
+    shards: Table,
     /// No shard is due before this.
     due: Option<Micros>,
     /// The application's last sign of life.
@@ -239,19 +261,14 @@ pub(crate) struct Heartbeats {
 }
 
 impl Heartbeats {
-    pub fn new(coordinator: u64, shards: usize) -> Heartbeats {
-        let shards = (0..shards).map(|_| Shard::default()).collect();
-        Heartbeats { coordinator, shards, due: None, alive_at: None, pressed_until: 0 }
-    }
-
-    pub fn grow(&mut self, shards: usize) {
-        self.shards.resize_with(shards, Shard::default);
+    pub fn new(coordinator: u64) -> Heartbeats {
+        Heartbeats { coordinator, shards: Table::default(), due: None, alive_at: None, pressed_until: 0 }
     }
 
     /// Starts to renew a lease that counts from `since`. `alive_at` is as for [`Heartbeats::vouch`].
     pub fn join(&mut self, now: Micros, handle: Handle, txn: Txn, since: Micros, alive_at: Option<Micros>) {
         let interval = interval(txn.lease_ms);
-        let shard = &mut self.shards[txn.primary as usize];
+        let shard = self.shards.entry(txn.primary);
         let listed_from = now.max(since + interval / 2);
         let owner = alive_at.map(|alive_at| Owner { alive_at, told: since, steady_since: alive_at, in_full: None });
         // Its shards ask a second before the lease ends, and naming begins with the next heartbeat but one.
@@ -277,21 +294,21 @@ impl Heartbeats {
 
     /// The transaction may have something on that shard too.
     pub fn visit(&mut self, txn: Txn, shard: GroupId) {
-        if let Some(member) = self.shards[txn.primary as usize].members.get_mut(&txn.id) {
+        if let Some(member) = self.shards.entry(txn.primary).members.get_mut(&txn.id) {
             member.unnamed_at.push(shard);
         }
     }
 
     /// Has the shard's old members named at their other shards.
     fn start_naming(&mut self, primary: GroupId, now: Micros) {
-        let members = self.shards[primary as usize].members.iter_mut().filter(|(_, member)| member.named_from <= now);
+        let members = self.shards.entry(primary).members.iter_mut().filter(|(_, member)| member.named_from <= now);
         let guests = members.flat_map(|(&id, Member { unnamed_at, lease_ms, .. })| {
             let txn = Txn { id, primary, lease_ms: *lease_ms };
             std::mem::take(unnamed_at).into_iter().map(move |shard| (shard, txn))
         });
         for (shard, txn) in Vec::from_iter(guests) {
-            self.shards[shard as usize].guests.push(txn);
-            if self.shards[shard as usize].due.is_none() {
+            self.shards.entry(shard).guests.push(txn);
+            if self.shards.entry(shard).due.is_none() {
                 self.beat_by(shard, now + interval(txn.lease_ms));
             }
         }
@@ -299,7 +316,7 @@ impl Heartbeats {
 
     /// The shard's guests whose leases are being renewed, each with the time from which that counts, and their interval.
     fn live_guests(&mut self, group: GroupId, now: Micros) -> (Vec<(TxnId, Micros)>, Option<Micros>) {
-        let (mut guests, mut live) = (std::mem::take(&mut self.shards[group as usize].guests), Vec::new());
+        let (mut guests, mut live) = (std::mem::take(&mut self.shards.entry(group).guests), Vec::new());
         guests.retain(|&txn| {
             let Some(from) = self.counts_from(txn) else { return false };
             // A clock that is slow must not make much of a renewal that is long ago.
@@ -307,19 +324,19 @@ impl Heartbeats {
             true
         });
         let interval = guests.iter().map(|txn| interval(txn.lease_ms)).min();
-        self.shards[group as usize].guests = guests;
+        self.shards.entry(group).guests = guests;
         (live, interval)
     }
 
     fn beat_by(&mut self, group: GroupId, due: Micros) {
-        for next in [&mut self.shards[group as usize].due, &mut self.due] {
+        for next in [&mut self.shards.entry(group).due, &mut self.due] {
             *next = Some(next.map_or(due, |next| next.min(due)));
         }
     }
 
     /// Renews the lease from no later than `alive_at`. After a long silence that cannot wait for its turn.
     pub fn vouch(&mut self, now: Micros, txn: Txn, alive_at: Micros) {
-        let shard = &mut self.shards[txn.primary as usize];
+        let shard = self.shards.entry(txn.primary);
         let Some(Member { interval, since, owner, .. }) = shard.members.get_mut(&txn.id) else { return };
         let told = owner.map_or(*since, |owner| owner.told);
         let steady = owner.filter(|owner| alive_at <= owner.alive_at + 2 * *interval);
@@ -338,10 +355,10 @@ impl Heartbeats {
         let silent_since = self.silent_since(now);
         self.alive_at = self.alive_at.max(Some(now.saturating_sub(ago)));
         let Some(since) = silent_since else { return };
-        for group in 0..self.shards.len() {
-            let shard = &self.shards[group];
+        for group in self.shards.groups() {
+            let shard = self.shards.entry(group);
             if shard.due.is_some() && shard.listed_at > since + SILENCE && now > since + shard.interval * 3 / 2 {
-                self.beat_by(group as GroupId, now);
+                self.beat_by(group, now);
             }
         }
     }
@@ -349,14 +366,14 @@ impl Heartbeats {
     /// A heartbeat that no replica can have got waits in no socket. For a lease that is running out it is soon repeated, so
     /// that one comes as soon as a replica is back.
     pub fn disconnected(&mut self, now: Micros, node: NodeId) {
-        for group in 0..self.shards.len() {
-            let Shard { unanswered, members, interval, .. } = &mut self.shards[group];
+        for group in self.shards.groups() {
+            let Shard { unanswered, members, interval, .. } = self.shards.entry(group);
             let Some(Unanswered { beat, nodes, .. }) = unanswered.back_mut() else { continue };
             let is_lost = nodes.extract_if(.., |it| *it == node).count() > 0 && nodes.is_empty();
             let is_running_out = |member: &Member| member.is_running_out(beat.reading.heard_at, now, *interval);
             if is_lost && members.values().any(is_running_out) {
                 let soon = now + *interval / 20;
-                self.beat_by(group as GroupId, soon);
+                self.beat_by(group, soon);
             }
         }
     }
@@ -366,25 +383,25 @@ impl Heartbeats {
     }
 
     pub fn leave(&mut self, txn: Txn) {
-        self.shards[txn.primary as usize].members.remove(&txn.id);
+        self.shards.entry(txn.primary).members.remove(&txn.id);
     }
 
     pub fn member(&self, primary: GroupId, txn: TxnId) -> Option<Handle> {
-        Some(self.shards.get(primary as usize)?.members.get(&txn)?.handle)
+        Some(self.shards.get(primary)?.members.get(&txn)?.handle)
     }
 
     pub fn find(&self, txn: TxnId) -> Option<Handle> {
-        (0..self.shards.len() as GroupId).find_map(|primary| self.member(primary, txn))
+        self.shards.groups().find_map(|primary| self.member(primary, txn))
     }
 
     /// The time from which the lease is known to count, if it is being renewed.
     pub fn counts_from(&self, txn: Txn) -> Option<Micros> {
-        self.shards[txn.primary as usize].members.get(&txn.id).map(|member| member.since.max(member.renewed_from))
+        self.shards.get(txn.primary)?.members.get(&txn.id).map(|member| member.since.max(member.renewed_from))
     }
 
     /// When the heartbeat was sent that this answers, unless another answer has come first.
     pub fn sent_at(&self, reply: &Reply) -> Option<Micros> {
-        let unanswered = &self.shards.get(reply.group as usize)?.unanswered;
+        let unanswered = &self.shards.get(reply.group)?.unanswered;
         unanswered.iter().find(|it| it.ids.contains(&reply.id)).map(|it| it.beat.sent_at)
     }
 
@@ -398,36 +415,36 @@ impl Heartbeats {
             return;
         }
         // Shards that would soon be due go along. They all end up in step, and share packets.
-        let any_due = self.shards.iter().any(|shard| shard.due.is_some_and(|due| due <= now));
-        for group in 0..self.shards.len() {
-            let shard = &mut self.shards[group];
+        let any_due = self.shards.0.iter().any(|shard| shard.due.is_some_and(|due| due <= now));
+        for group in self.shards.groups() {
+            let shard = self.shards.entry(group);
             // Most have ended by now.
             if shard.young_due.is_some_and(|due| due <= now) {
                 shard.plan_for_the_young();
             }
             let early = if any_due && shard.unanswered.is_empty() { shard.interval / 2 } else { 0 };
             if shard.due.is_some_and(|due| due <= now + early) || shard.young_due.is_some_and(|due| due <= now) {
-                self.beat(router, group as GroupId);
+                self.beat(router, group);
             } else if shard.repeat_at.is_some_and(|at| at <= now) {
-                let (due, shard) = (shard.due, &mut self.shards[group]);
+                let (due, shard) = (shard.due, self.shards.entry(group));
                 (shard.silent, shard.own_lane_until) = (false, now + OWN_LANE);
-                self.beat(router, group as GroupId);
+                self.beat(router, group);
                 // The other replicas get their turn as if this had not been sent.
-                self.shards[group].due = self.shards[group].due.min(due);
+                self.shards.entry(group).due = self.shards.entry(group).due.min(due);
             }
         }
         self.plan();
     }
 
     fn plan(&mut self) {
-        self.due = self.shards.iter().flat_map(|shard| [shard.due, shard.repeat_at, shard.young_due]).flatten().min();
+        self.due = self.shards.0.iter().flat_map(|shard| [shard.due, shard.repeat_at, shard.young_due]).flatten().min();
     }
 
     fn beat(&mut self, router: &mut Router, group: GroupId) {
         self.start_naming(group, router.now);
         let (guests, interval) = self.live_guests(group, router.now);
         let silent_since = self.silent_since(router.now);
-        let (now, shard) = (router.now, &mut self.shards[group as usize]);
+        let (now, shard) = (router.now, self.shards.entry(group));
         (shard.repeat_at, shard.listed_at) = (None, now);
         shard.plan_for_the_young();
         let Some(interval) = shard.members.values().map(|member| member.interval).chain(interval).min() else {
@@ -492,7 +509,7 @@ impl Heartbeats {
 
     /// Takes a `Noted` or a `Renewed`, after the router has seen its reading.
     pub fn reply(&mut self, router: &mut Router, reply: &Reply) {
-        let Some(shard) = self.shards.get_mut(reply.group as usize) else { return };
+        let Some(shard) = self.shards.0.get_mut(reply.group as usize) else { return };
         let Some(index) = shard.unanswered.iter().position(|it| it.ids.contains(&reply.id)) else { return };
         let latest = index + 1 == shard.unanswered.len();
         let Unanswered { beat, ref mut ids, ref mut members, .. } = shard.unanswered[index];
@@ -545,7 +562,7 @@ mod tests {
     #[test]
     fn a_node_takes_the_heartbeats_of_any_number_of_transactions() {
         let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 600_000).unwrap();
-        let (mut router, mut heartbeats) = (Router::new(Arc::new(map), 1, 1_000 * MS), Heartbeats::new(1, 1));
+        let (mut router, mut heartbeats) = (Router::new(Arc::new(map), 1, 1_000 * MS), Heartbeats::new(1));
         for number in 0..100_000 {
             let id = TxnId { coordinator: 1, number: u64::MAX - number };
             heartbeats.join(
