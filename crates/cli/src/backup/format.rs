@@ -6,6 +6,7 @@
 
 use super::blocks::Blocks;
 use anyhow::Result;
+pub use leasehold_backup::Summary;
 use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::{Key, Timestamp, Value};
 use serde::{Deserialize, Serialize};
@@ -20,15 +21,6 @@ type Row<'a> = (&'a [u8], &'a [u8]);
 enum Block<B> {
     Rows(Vec<(B, B)>),
     End(Summary),
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Summary {
-    /// The snapshot's timestamp in the cluster that it came from.
-    pub timestamp: Timestamp,
-    pub rows: u64,
-    /// Of keys and values.
-    pub bytes: u64,
 }
 
 pub struct Writer<W> {

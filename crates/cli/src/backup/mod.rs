@@ -1,7 +1,6 @@
 //! `leasehold backup` and `restore`.
 
 mod blocks;
-mod clock;
 mod contents;
 mod folder;
 mod follow;
@@ -14,7 +13,7 @@ mod wanted;
 mod write_behind;
 
 use crate::output;
-use format::Summary;
+use leasehold_backup::{Summary, clock};
 use std::time::{Duration, Instant};
 
 /// A line on standard error every few seconds.

@@ -7,7 +7,7 @@
 //! steadily all the while. If not, only a time close to one of the two readings has a timestamp: that reading's.
 
 use anyhow::{Result, bail, ensure};
-use leasehold::Timestamp;
+use leasehold_proto::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// In microseconds, like the rest. A reading is dated to the middle of its call, so it is off by half of this at most.

@@ -1,0 +1,226 @@
+//! Object storage: S3, or a folder that every node has mounted.
+//!
+//! Invariant: no error from here holds a credential, and a node uses only what its caller has sent.
+//!
+//! The command finds its settings and credentials as AWS's tools do. A node never looks at its own environment for them.
+
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    BackoffConfig, GetOptions, ObjectStore, PutMode, PutPayload, RetryConfig, StaticCredentialProvider,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// The storage failed in a way that may pass.
+#[derive(Debug)]
+pub struct Unreachable(pub String);
+
+impl fmt::Display for Unreachable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Unreachable {}
+
+/// All that it takes to open a bucket.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    url: String,
+    settings: Vec<(AmazonS3ConfigKey, String)>,
+    /// The key's id, its secret, and a session's token.
+    credential: Option<(String, String, Option<String>)>,
+}
+
+pub struct Bucket {
+    objects: Box<dyn ObjectStore>,
+    access: Access,
+    credentials: Option<AwsCredentialProvider>,
+}
+
+impl Bucket {
+    pub fn from_env(url: &str) -> Result<Bucket> {
+        let setting = |(name, value): (std::ffi::OsString, std::ffi::OsString)| {
+            let name = name.to_str().filter(|name| name.starts_with("AWS_"))?.to_ascii_lowercase();
+            Some((name.parse().ok()?, value.into_string().ok().filter(|value| !value.is_empty())?))
+        };
+        Bucket::open(Access {
+            url: url.into(),
+            settings: std::env::vars_os().filter_map(setting).collect(),
+            credential: None,
+        })
+    }
+
+    /// The last one is kept, and with it its connections.
+    pub fn granted(access: Access) -> Result<Arc<Bucket>> {
+        static LAST: Mutex<Option<Arc<Bucket>>> = Mutex::new(None);
+        ensure!(access.credential.is_some() || access.url.starts_with("file://"), "no credentials were sent");
+        let mut last = LAST.lock().expect("nothing panics under this lock");
+        match &*last {
+            Some(bucket) if bucket.access == access => Ok(bucket.clone()),
+            _ => Ok(last.insert(Bucket::open(access)?.into()).clone()),
+        }
+    }
+
+    fn open(access: Access) -> Result<Bucket> {
+        if let Some(folder) = access.url.strip_prefix("file://") {
+            let objects = PrefixStore::new(LocalFileSystem::new().with_fsync(true), Path::parse(folder)?);
+            return Ok(Bucket { objects: Box::new(objects), access, credentials: None });
+        }
+        let place = access.url.strip_prefix("s3://").context("it is no s3:// address")?;
+        let (name, prefix) = place.split_once('/').unwrap_or((place, ""));
+        // Callers try again for longer, and say what they wait for.
+        let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
+        let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: Duration::from_secs(60) };
+        // Only an endpoint that says http:// is reached without TLS.
+        let mut builder = AmazonS3Builder::new().with_allow_http(true).with_retry(retry);
+        for (key, value) in &access.settings {
+            check_setting(key, value)?;
+            builder = builder.with_config(*key, value);
+        }
+        if let Some((key_id, secret_key, token)) = access.credential.clone() {
+            let fixed = StaticCredentialProvider::new(AwsCredential { key_id, secret_key, token });
+            builder = builder.with_credentials(Arc::new(fixed));
+        }
+        let s3 = builder.with_bucket_name(name).build().context("check the AWS_* settings")?;
+        let credentials = Some(s3.credentials().clone());
+        Ok(Bucket { objects: Box::new(PrefixStore::new(s3, Path::parse(prefix)?)), access, credentials })
+    }
+
+    /// With the credentials of the moment, since a role's expire.
+    pub async fn access(&self) -> Result<Access> {
+        let Some(credentials) = &self.credentials else { return Ok(self.access.clone()) };
+        let none = "found no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or run it under a role";
+        let now = credentials.get_credential().await.map_err(|_| Unreachable(none.into()))?;
+        let credential = Some((now.key_id.clone(), now.secret_key.clone(), now.token.clone()));
+        Ok(Access { credential, ..self.access.clone() })
+    }
+
+    /// `None` if it is missing.
+    pub async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
+        let (path, start) = (Path::from(name), range.as_ref().map(|range| range.start));
+        let get = async { self.objects.get_opts(&path, GetOptions::new().with_range(range)).await?.bytes().await };
+        let error = match get.await {
+            Ok(bytes) => return Ok(Some(bytes)),
+            Err(error @ object_store::Error::NotFound { .. }) if !error.to_string().contains("NoSuchBucket") => {
+                return Ok(None);
+            }
+            Err(error) => error,
+        };
+        // A range past an object's end is refused like any other request.
+        if let Some(start) = start
+            && let Ok(found) = self.objects.get_opts(&path, GetOptions::new().with_head(true)).await
+            && found.meta.size <= start
+        {
+            return Ok(Some(Bytes::new()));
+        }
+        Err(self.explain(error).await)
+    }
+
+    pub async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<()> {
+        let put = self.objects.put_opts(&name.into(), PutPayload::from_iter(pieces), Default::default()).await;
+        self.explained(put).await.map(drop)
+    }
+
+    /// Says whether the object is now this one. It may be from an attempt whose answer was lost.
+    pub async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        match self.objects.put_opts(&name.into(), bytes.clone().into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                let busy = || Unreachable(format!("{name}: another request is writing it"));
+                Ok(self.get(name, None).await?.ok_or_else(busy)? == bytes)
+            }
+            put => self.explained(put).await.map(|_| true),
+        }
+    }
+
+    /// The names and sizes under `folder` that come after `after`.
+    pub async fn list(&self, folder: &str, after: &str) -> Result<BTreeMap<String, u64>> {
+        let found = self.objects.list_with_offset(Some(&folder.into()), &after.into());
+        self.explained(found.map_ok(|it| (it.location.into(), it.size)).try_collect().await).await
+    }
+
+    /// The objects and folders at its top.
+    pub async fn names(&self) -> Result<Vec<String>> {
+        let top = self.explained(self.objects.list_with_delimiter(None).await).await?;
+        Ok(top.objects.into_iter().map(|it| it.location).chain(top.common_prefixes).map(String::from).collect())
+    }
+
+    pub async fn delete(&self, names: Vec<String>) -> Result<()> {
+        let mut deleted = self.objects.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
+        while let Some(outcome) = deleted.next().await {
+            if !matches!(outcome, Err(object_store::Error::NotFound { .. })) {
+                self.explained(outcome).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn explained<T>(&self, outcome: object_store::Result<T>) -> Result<T> {
+        match outcome {
+            Ok(value) => Ok(value),
+            Err(error) => Err(self.explain(error).await),
+        }
+    }
+
+    async fn explain(&self, error: object_store::Error) -> Error {
+        let may_pass = matches!(error, object_store::Error::Generic { .. }) && self.credentials.is_some();
+        let error = Error::from(error);
+        let (text, cause) = (error.to_string(), error.root_cause().to_string());
+        let text = if text.contains(&cause) { text } else { format!("{text}: {cause}") };
+        match self.access().await {
+            Ok(access) if may_pass => Unreachable(access.redact(&text)).into(),
+            Ok(access) => anyhow!(access.redact(&text)),
+            Err(error) => error,
+        }
+    }
+}
+
+/// `object_store` panics at a value that cannot stand in a header or an address.
+fn check_setting(key: &AmazonS3ConfigKey, value: &str) -> Result<()> {
+    use AmazonS3ConfigKey::*;
+    let name = key.as_ref().to_ascii_uppercase();
+    if matches!(key, AccessKeyId | Token | Region | DefaultRegion | Endpoint | S3Endpoint) {
+        ensure!(value.bytes().all(|byte| byte.is_ascii_graphic()), "{name} has a space or a strange character");
+    }
+    if matches!(key, Endpoint | S3Endpoint) {
+        let is_plain = |url: reqwest::Url| matches!(url.scheme(), "http" | "https") && !url.authority().contains('@');
+        ensure!(value.parse().is_ok_and(is_plain), "{name} must be like https://host:port, with no user or password");
+    }
+    Ok(())
+}
+
+impl Access {
+    /// S3 quotes a request that it refuses, token and all. So only the code and the message of its answer are kept.
+    fn redact(&self, text: &str) -> String {
+        let element = |name| Some(text.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
+        let kept = text.split('<').take(1).chain(element("Code")).chain(element("Message"));
+        let text = Vec::from_iter(kept.map(|it| it.trim_end_matches([' ', ':', '\n']))).join(": ");
+        let secrets = self.credential.iter().flat_map(|(id, secret, token)| token.iter().chain([secret, id]));
+        secrets.fold(text, |text, secret| text.replace(secret, "***"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_keeps_its_reason_and_no_credential() {
+        let credential = Some(("AKIAMADEUP".into(), "made-up-secret".into(), Some("made-up-token".into())));
+        let access = Access { url: "s3://bucket".into(), settings: Vec::new(), credential };
+        let answer = "403 Forbidden: <?xml?><Error><Code>SignatureDoesNotMatch</Code><Message>No key AKIAMADEUP</Message>\
+                      <CanonicalRequest>made-up-token</CanonicalRequest><Bytes>6d 61 64 65</Bytes></Error>";
+        assert_eq!(access.redact(answer), "403 Forbidden: SignatureDoesNotMatch: No key ***");
+        assert_eq!(access.redact("a proxy echoes made-up-token"), "a proxy echoes ***");
+    }
+}

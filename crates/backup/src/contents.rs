@@ -1,0 +1,274 @@
+//! What can be restored from a backup.
+//!
+//! Invariant: a plan lists a whole base and every commit from there to its moment, and nothing that is known to be damaged.
+//!
+//! Damage to the commits costs only the moments from there to the next base, and damage to the manifest none.
+
+use crate::archive::MISSING;
+use crate::clock::{Reading, Readings};
+use crate::frame::ENDS_EARLY;
+use crate::*;
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use futures_util::{StreamExt, stream};
+use leasehold_proto::Timestamp;
+use std::ops::RangeInclusive;
+
+/// The journals of a backup. Its parts are not read until [`Contents::check`].
+pub struct Contents {
+    pub archive: Archive,
+    pub is_continuous: bool,
+    pub readings: Readings,
+    /// As far as the backup is known to have come, even beyond any damage.
+    pub followed_to: Timestamp,
+    /// At least one has a base.
+    generations: Vec<Listed>,
+    /// The first that was found.
+    pub damage: Option<Error>,
+}
+
+struct Listed {
+    generation: Generation,
+    base: Option<Base>,
+    changes: Vec<ChangePart>,
+    through: Timestamp,
+    /// The next generation's commits follow without a gap.
+    goes_on: bool,
+}
+
+impl Listed {
+    fn row_parts(&self) -> impl Iterator<Item = &Part> {
+        self.base.iter().flat_map(|base| &base.parts).map(|it| &it.part)
+    }
+
+    fn change_parts(&self) -> impl Iterator<Item = &Part> {
+        self.changes.iter().map(|it| &it.part)
+    }
+}
+
+/// What it takes to restore one moment.
+pub struct Plan<'a> {
+    pub base: &'a Base,
+    /// In order. Only their writes above the base's timestamp, and up to `until`, count.
+    pub changes: Vec<&'a ChangePart>,
+    pub until: Timestamp,
+}
+
+impl Contents {
+    pub async fn read(store: Store, secret: Option<&Secret>) -> Result<Contents> {
+        let nothing = if let Store::File(_) = store { ENDS_EARLY } else { "it has no manifest, so it is no backup" };
+        Contents::of(Archive::find(store, secret).await?.context(nothing)?).await
+    }
+
+    pub async fn of(archive: Archive) -> Result<Contents> {
+        let mut contents = Contents {
+            archive,
+            is_continuous: false,
+            readings: Readings::default(),
+            followed_to: Timestamp::NONE,
+            generations: Vec::new(),
+            damage: None,
+        };
+        let manifest = contents.read_manifest().await?;
+        let mut generation = match &manifest {
+            Some(manifest) => manifest.bases.first().context("its first copy of the rows is not whole yet")?.generation,
+            None => Generation::oldest(&contents.archive.store).await?,
+        };
+        let (followed, mut readings) = (manifest.as_ref().and_then(|it| it.followed), Vec::new());
+        loop {
+            let base = contents.read_base(generation, manifest.as_ref()).await?;
+            let mut listed = Listed { generation, base, changes: Vec::new(), through: Timestamp::NONE, goes_on: false };
+            if contents.is_continuous {
+                contents.read_changes(&mut listed, followed, &mut readings).await?;
+            }
+            let has_next = listed.goes_on || followed.is_some_and(|it| generation < it.generation);
+            contents.generations.push(listed);
+            generation = generation.next();
+            if !has_next {
+                break;
+            }
+        }
+        contents.expect_a_base()?;
+        contents.readings = Readings::new(readings);
+        contents.followed_to =
+            contents.through().max(followed.map_or(Timestamp::NONE, |it| it.cursor.complete_through()));
+        Ok(contents)
+    }
+
+    async fn read_manifest(&mut self) -> Result<Option<Manifest>> {
+        if let Store::File(_) = self.archive.store {
+            return Ok(None);
+        }
+        let damage = match Manifest::read(&self.archive).await {
+            Ok(Some(manifest)) => {
+                self.is_continuous = manifest.followed.is_some();
+                return Ok(Some(manifest));
+            }
+            Ok(None) => None,
+            Err(error) if error.is::<Unreachable>() => return Err(error),
+            Err(error) => Some(error),
+        };
+        self.is_continuous = self.archive.store.names().await?.iter().any(|name| name.starts_with("changes"));
+        if !self.is_continuous {
+            return Err(damage.unwrap_or_else(|| anyhow!("it has no manifest: its backup has not finished")));
+        }
+        self.damage = damage.or_else(|| Some(anyhow!("{MANIFEST}: {MISSING}")));
+        Ok(None)
+    }
+
+    async fn read_base(&mut self, generation: Generation, manifest: Option<&Manifest>) -> Result<Option<Base>> {
+        let kept = manifest.map(|it| it.bases.iter().find(|kept| kept.generation == generation));
+        if let Some(None) = kept {
+            return Ok(None);
+        }
+        let name = generation.base();
+        let entries = Entries::after(&self.archive, &name, Position::default()).await?;
+        let is_described = kept.flatten().is_none_or(|kept| kept.end == entries.end);
+        let damage = match Base::of(&name, entries) {
+            Ok(base) if is_described => return Ok(Some(base)),
+            Ok(_) => anyhow!("{name}: it is not the one that the manifest describes"),
+            Err(damage) => damage,
+        };
+        self.note(generation, damage).await.map(|()| None)
+    }
+
+    async fn read_changes(
+        &mut self,
+        listed: &mut Listed,
+        followed: Option<Followed>,
+        readings: &mut Vec<Reading>,
+    ) -> Result<()> {
+        let name = listed.generation.changes();
+        let Entries::<Synced> { read, rest, .. } = Entries::after(&self.archive, &name, Position::default()).await?;
+        let is_promised = |end| followed.is_some_and(|it| (it.generation, it.end) == (listed.generation, end));
+        let mut is_whole =
+            followed.is_none_or(|it| it.generation < listed.generation) || is_promised(Position::default());
+        for (synced, end) in read {
+            is_whole |=
+                is_promised(end) || synced.is_last && followed.is_some_and(|it| it.generation > listed.generation);
+            (listed.through, listed.goes_on) = (synced.cursor.complete_through(), synced.is_last);
+            listed.changes.extend(synced.parts);
+            readings.extend(synced.readings);
+        }
+        if !is_whole {
+            listed.goes_on = false;
+            self.note(listed.generation, rest.unwrap_or_else(|| anyhow!("{name}: {ENDS_EARLY}"))).await?;
+        }
+        Ok(())
+    }
+
+    /// A generation that has been dropped since the manifest was read is not damaged.
+    async fn note(&mut self, generation: Generation, damage: Error) -> Result<()> {
+        if damage.is::<Unreachable>() {
+            return Err(damage);
+        }
+        let is_dropped = |now: Manifest| now.bases.first().is_some_and(|oldest| generation < oldest.generation);
+        if self.damage.is_none()
+            && !(self.is_continuous && Manifest::read(&self.archive).await?.is_some_and(is_dropped))
+        {
+            self.damage = Some(damage);
+        }
+        Ok(())
+    }
+
+    fn expect_a_base(&mut self) -> Result<()> {
+        if self.spans().next().is_none() {
+            bail!(self.damage.take().unwrap_or_else(|| anyhow!("its base was dropped while it was read: try again")));
+        }
+        Ok(())
+    }
+
+    /// For each base, oldest first: its generation's index, and the timestamps that can be restored from it.
+    fn spans(&self) -> impl Iterator<Item = (usize, &Base, RangeInclusive<Timestamp>)> {
+        self.generations.iter().enumerate().filter_map(|(index, listed)| {
+            let base = listed.base.as_ref()?;
+            let last = self.chain(index).iter().map(|it| it.through).fold(base.summary.timestamp, Timestamp::max);
+            Some((index, base, base.summary.timestamp..=last))
+        })
+    }
+
+    /// The generations from this one on, up to the first gap.
+    fn chain(&self, index: usize) -> &[Listed] {
+        self.generations[index..].split_inclusive(|it| !it.goes_on).next().unwrap_or_default()
+    }
+
+    /// The first timestamp that can be restored.
+    pub fn first(&self) -> Timestamp {
+        self.spans().map(|(.., span)| *span.start()).min().expect("it has a base")
+    }
+
+    /// The last timestamp that can be restored.
+    pub fn through(&self) -> Timestamp {
+        self.spans().map(|(.., span)| *span.end()).max().expect("it has a base")
+    }
+
+    /// From the newest base that reaches `until`.
+    pub fn plan(&self, until: Timestamp) -> Result<Plan<'_>> {
+        let Some((index, base, _)) = self.spans().filter(|(.., span)| span.contains(&until)).last() else {
+            let mut spans = Vec::from_iter(self.spans().map(|(.., span)| span.into_inner()));
+            spans.dedup_by_key(|&mut (_, last)| last);
+            let spans = Vec::from_iter(spans.iter().map(|(first, last)| format!("from {first} to {last}")));
+            bail!("it covers the timestamps {}, and not {until}", spans.join(" and "));
+        };
+        let is_needed =
+            |it: &&ChangePart| it.last > base.summary.timestamp && it.after.max(base.summary.timestamp) < until;
+        Ok(Plan {
+            base,
+            changes: self.chain(index).iter().flat_map(|it| &it.changes).filter(is_needed).collect(),
+            until,
+        })
+    }
+
+    /// Every part.
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.generations.iter().flat_map(|it| it.row_parts().chain(it.change_parts()))
+    }
+
+    /// Reads every part in this process, so many `at_once`. `progress` hears how many stored bytes that has been.
+    pub async fn check(&mut self, at_once: usize, mut progress: impl FnMut(u64)) -> Result<()> {
+        let (archive, mut done) = (&self.archive.clone(), 0);
+        let read = |part: Part| async move { (archive.read(&part).await.err(), part) };
+        let mut outcomes = stream::iter(Vec::from_iter(self.parts().cloned())).map(read).buffered(at_once);
+        while let Some((damage, part)) = outcomes.next().await {
+            if let Some(damage) = damage {
+                self.give_up(&part, damage).await?;
+            }
+            done += part.length;
+            progress(done);
+        }
+        Ok(())
+    }
+
+    /// Fails unless a bucket lists every part. It reads none.
+    pub async fn take_stock(&self) -> Result<()> {
+        for listed in &self.generations {
+            self.archive.take_stock(&listed.generation.base(), listed.row_parts().collect()).await?;
+            self.archive.take_stock(&listed.generation.changes(), listed.change_parts().collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// Plans without a part that cannot be read. Fails if nothing is left then, or if it was the storage that failed.
+    pub async fn give_up(&mut self, part: &Part, damage: Error) -> Result<()> {
+        let has_it = |it: &&mut Listed| it.row_parts().chain(it.change_parts()).any(|listed| listed == part);
+        let Some(listed) = self.generations.iter_mut().find(has_it) else { return Ok(()) };
+        match listed.changes.iter().position(|it| it.part == *part) {
+            Some(index) => {
+                (listed.through, listed.goes_on) = (listed.changes[index].after, false);
+                listed.changes.truncate(index);
+            }
+            None => listed.base = None,
+        }
+        let generation = listed.generation;
+        self.note(generation, damage).await?;
+        self.expect_a_base()
+    }
+
+    /// Fails if it is damaged, and says how much is left.
+    pub fn expect_whole(&self) -> Result<()> {
+        let Some(damage) = &self.damage else { return Ok(()) };
+        ensure!(self.is_continuous, "{damage:#}");
+        let through = self.through();
+        let time = self.readings.time_of(through).map(|time| format!(" (about {time})")).unwrap_or_default();
+        bail!("{damage:#}. It can still be restored, with --until {through}{time}")
+    }
+}

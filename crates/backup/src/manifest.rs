@@ -1,0 +1,85 @@
+//! What a folder or a bucket is known to hold.
+//!
+//! Invariant: the manifest names only what is durable. So a journal that ends sooner than it says is damaged.
+
+use crate::frame::Kind;
+use crate::{Archive, Position, Store, Summary};
+use anyhow::{Context, Result};
+use leasehold_coordinator::Cursor;
+use serde::{Deserialize, Serialize};
+
+pub const MANIFEST: &str = "manifest";
+
+/// A base, and the commits from just before it until just before the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u32);
+
+impl Generation {
+    pub const FIRST: Generation = Generation(1);
+
+    pub fn next(self) -> Generation {
+        Generation(self.0 + 1)
+    }
+
+    pub fn base(self) -> String {
+        self.name("base")
+    }
+
+    pub fn changes(self) -> String {
+        self.name("changes")
+    }
+
+    fn name(self, stem: &str) -> String {
+        if self == Generation::FIRST { stem.into() } else { format!("{stem}.{}", self.0) }
+    }
+
+    /// The one that a journal of this name belongs to.
+    pub fn of(name: &str) -> Option<Generation> {
+        let found = Generation(name.split_once('.').map_or(Some(1), |(_, number)| number.parse().ok())?);
+        (name == found.base() || name == found.changes()).then_some(found)
+    }
+
+    /// For want of a manifest.
+    pub(crate) async fn oldest(store: &Store) -> Result<Generation> {
+        let of_base = |name: String| Generation::of(&name).filter(|it| it.base() == name);
+        Ok(store.names().await?.into_iter().filter_map(of_base).min().unwrap_or(Generation::FIRST))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Those that are whole, oldest first.
+    pub bases: Vec<Kept>,
+    /// Of a continuous backup.
+    pub followed: Option<Followed>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Kept {
+    pub generation: Generation,
+    pub summary: Summary,
+    pub end: Position,
+    /// When it was whole, since the Unix epoch.
+    pub micros: i64,
+}
+
+/// How far the commits go.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Followed {
+    pub generation: Generation,
+    pub end: Position,
+    pub cursor: Cursor,
+}
+
+impl Manifest {
+    /// `None` if there is none.
+    pub async fn read(archive: &Archive) -> Result<Option<Manifest>> {
+        let Some(frame) = archive.store.get(MANIFEST, None).await.context(MANIFEST)? else { return Ok(None) };
+        let (_, body) = archive.seal.open(Kind::Manifest, &frame).context(MANIFEST)?;
+        postcard::from_bytes(&body).map(Some).context(MANIFEST)
+    }
+
+    pub async fn publish(&self, archive: &Archive) -> Result<()> {
+        archive.store.replace(MANIFEST, archive.seal.close(Kind::Manifest, &postcard::to_stdvec(self)?)?.bytes).await
+    }
+}

@@ -1,0 +1,201 @@
+use crate::*;
+use anyhow::Result;
+use leasehold_coordinator::Cursor;
+use leasehold_proto::{Key, Timestamp, slot};
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use tempfile::{TempDir, tempdir};
+
+fn secret(text: &str) -> Result<Secret> {
+    let file = tempfile::NamedTempFile::new()?;
+    fs::write(&file, text)?;
+    Secret::read(file.path())
+}
+
+fn stores() -> [(TempDir, Store); 2] {
+    let [folder, shared] = [(); 2].map(|()| tempdir().unwrap());
+    let stores = (Store::Folder(folder.path().into()), Store::bucket(&format!("file://{}", shared.path().display())));
+    [(folder, stores.0), (shared, stores.1.unwrap())]
+}
+
+fn files(path: &Path) -> Vec<PathBuf> {
+    path.read_dir().map_or(vec![path.into()], |entries| entries.flat_map(|it| files(&it.unwrap().path())).collect())
+}
+
+fn number(at: u64) -> Key {
+    format!("secret {at}").into()
+}
+
+/// Two rows, which both hold the timestamp.
+async fn write_base(archive: &Archive, generation: Generation, at: u64) -> Result<Kept> {
+    let (mut end, at, value) = (Position::default(), Timestamp(at), number(at));
+    let journal = Journal::open(archive, &generation.base(), end)?;
+    let begun = Begun { cluster: 1, at, skipped: vec![], parts: vec![], unread: vec![], slots: None };
+    end = journal.append(end, journal.entry(end, &BaseEntry::Begin(begun))?).await?;
+    for key in ["a", "b"] {
+        let mut rows = Rows::default();
+        rows.push(&key.into(), &value, None);
+        let part = journal.put(vec![archive.seal(rows.body.clone()).await?]).await?.remove(0);
+        let saved = BaseEntry::Saved { parts: vec![rows.stored(part, (0, 1))], unread: vec![] };
+        end = journal.append(end, journal.entry(end, &saved)?).await?;
+    }
+    end = journal.append(end, journal.entry(end, &BaseEntry::End { slots: BTreeMap::new() })?).await?;
+    Ok(Kept { generation, summary: Summary { timestamp: at, rows: 2, bytes: 0 }, end, micros: 0 })
+}
+
+/// Bases at 10 and 13, and a commit at each of 11 to 14. The second generation begins after 12.
+async fn follow(archive: &Archive) -> Result<()> {
+    let mut manifest = Manifest::default();
+    for (generation, base, commits) in [(Generation(1), 10, 11..=12), (Generation(2), 13, 13..=14)] {
+        manifest.bases.push(write_base(archive, generation, base).await?);
+        let mut end = Position::default();
+        let journal = Journal::open(archive, &generation.changes(), end)?;
+        for at in commits {
+            let (mut segment, cursor) = (Segment::after(Timestamp(at - 1)), Cursor::after(1, Timestamp(at)));
+            ["a", "b"].into_iter().for_each(|key| segment.push(Timestamp(at), &key.into(), Some(&number(at)), None));
+            let stored = journal.put(segment.seal(archive).await?).await?;
+            let synced = Synced { parts: segment.stored(stored), readings: vec![], cursor, is_last: at == 12 };
+            end = journal.append(end, journal.entry(end, &synced)?).await?;
+            manifest.followed = Some(Followed { generation, end, cursor });
+        }
+    }
+    manifest.publish(archive).await
+}
+
+async fn checked(store: &Store, secret: Option<&Secret>) -> Result<Contents> {
+    let mut contents = Contents::read(store.clone(), secret).await?;
+    contents.check(2, drop).await.map(|()| contents)
+}
+
+async fn refusal(store: &Store, secret: Option<&Secret>) -> String {
+    format!("{:#}", checked(store, secret).await.and_then(|it| it.expect_whole()).unwrap_err())
+}
+
+/// The moments that it offers, each of which must come out right.
+async fn moments(contents: &Contents) -> Vec<u64> {
+    let mut moments = Vec::new();
+    for plan in (9..=15).filter_map(|at| contents.plan(Timestamp(at)).ok()) {
+        let mut found = BTreeMap::new();
+        for part in &plan.base.parts {
+            let body = contents.archive.read(&part.part).await.unwrap();
+            found.extend(rows(&body).map(Result::unwrap).map(|(key, value, _)| (key.to_vec(), value.to_vec())));
+        }
+        for part in &plan.changes {
+            let body = contents.archive.read(&part.part).await.unwrap();
+            let wanted = writes(&body).map(Result::unwrap).filter(|(at, ..)| *at <= plan.until);
+            found.extend(wanted.map(|(_, key, value, _)| (key.to_vec(), value.unwrap().to_vec())));
+        }
+        assert_eq!(Vec::from_iter(found.into_values()), vec![number(plan.until.0); 2]);
+        moments.push(plan.until.0);
+    }
+    moments
+}
+
+#[tokio::test]
+async fn every_flipped_byte_and_every_cut_of_a_file_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let store = Store::file(file.reopen().unwrap());
+    write_base(&Archive::new(store.clone(), None), Generation::FIRST, 10).await.unwrap();
+    assert_eq!(moments(&checked(&store, None).await.unwrap()).await, [10]);
+    let whole = fs::read(&file).unwrap();
+    for index in 0..whole.len() {
+        let mut flipped = whole.clone();
+        flipped[index] ^= 1 << (index % 8);
+        for bytes in [flipped, whole[..index].into(), whole[index + 1..].into(), [&whole, &whole[..=index]].concat()] {
+            std::os::unix::fs::FileExt::write_all_at(file.as_file(), &bytes, 0).unwrap();
+            file.as_file().set_len(bytes.len() as u64).unwrap();
+            assert!(checked(&store, None).await.is_err(), "byte {index}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_missing_damaged_or_foreign_file_is_named_and_costs_only_the_moments_that_need_it() {
+    for ((folder, store), (other_folder, other)) in stores().into_iter().zip(stores()) {
+        follow(&Archive::new(store.clone(), None)).await.unwrap();
+        follow(&Archive::new(other, None)).await.unwrap();
+        assert_eq!(moments(&checked(&store, None).await.unwrap()).await, [10, 11, 12, 13, 14]);
+        let all = files(folder.path());
+        for (path, sibling) in all.iter().zip(all.iter().cycle().skip(1)) {
+            let name = path.strip_prefix(&folder).unwrap().to_str().unwrap();
+            let (whole, journal) = (fs::read(path).unwrap(), name.split('/').next().unwrap());
+            let mut flipped = whole.clone();
+            flipped[whole.len() / 2] ^= 1;
+            let foreign = fs::read(&files(&other_folder.path().join(journal))[0]).ok();
+            for bytes in [None, Some(vec![]), Some(whole[..60].into()), Some(flipped), foreign, fs::read(sibling).ok()]
+            {
+                let is_foreign_manifest = name == MANIFEST && bytes.as_ref().is_some_and(|it| it.len() > 60);
+                bytes.map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
+                let refusal = refusal(&store, None).await;
+                if is_foreign_manifest && refusal.contains("another backup") {
+                    continue;
+                }
+                assert!(refusal.contains(if name.contains("parts") { name } else { journal }), "{name}: {refusal}");
+                let left = moments(&checked(&store, None).await.unwrap()).await;
+                let kept: &[u64] = match journal {
+                    "base" => &[13, 14],
+                    "changes" => &[10, 13, 14],
+                    "changes.2" => &[10, 11, 12, 13],
+                    _ => &[10, 11, 12, 13, 14],
+                };
+                assert!(kept.iter().all(|at| left.contains(at)), "{name}: {left:?}");
+            }
+            fs::write(path, whole).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_encrypted_backup_shows_no_row_and_opens_only_with_its_key() {
+    let [key, same, other] = ["k".repeat(32), "k".repeat(32) + "\r\n", "o".repeat(32)].map(|it| secret(&it).unwrap());
+    assert!(secret("short").is_err());
+    for ((folder, store), (plain_folder, plain)) in stores().into_iter().zip(stores()) {
+        follow(&Archive::new(store.clone(), Some(&key))).await.unwrap();
+        follow(&Archive::new(plain.clone(), None)).await.unwrap();
+        let shows = |file: &PathBuf| fs::read(file).unwrap().windows(6).any(|it| it == b"secret");
+        assert_eq!([&folder, &plain_folder].map(|it| files(it.path()).iter().any(shows)), [false, true]);
+        assert_eq!(moments(&checked(&store, Some(&same)).await.unwrap()).await.len(), 5);
+        assert!(refusal(&store, None).await.contains("give its --key-file"));
+        assert!(refusal(&store, Some(&other)).await.contains("another key"));
+        assert!(refusal(&plain, Some(&key)).await.contains("not encrypted"));
+    }
+}
+
+#[tokio::test]
+async fn only_one_writer_gets_a_buckets_next_entry_and_may_repeat_it() {
+    let [_, (_folder, store)] = stores();
+    let (start, archive) = (Position::default(), Archive::new(store, None));
+    let journal = Journal::open(&archive, "changes", start).unwrap();
+    let [ours, theirs] = [(); 2].map(|()| journal.entry(start, &7).unwrap());
+    assert_eq!(journal.append(start, ours.clone()).await.unwrap(), journal.append(start, ours).await.unwrap());
+    assert!(journal.append(start, theirs).await.unwrap_err().to_string().contains("another backup"));
+}
+
+#[tokio::test]
+async fn a_segment_has_more_parts_the_larger_it_is_and_each_write_is_in_that_of_its_slot() {
+    let archive = Archive::new(Store::file(tempfile::tempfile().unwrap()), None);
+    let (journal, value) = (Journal::open(&archive, "changes", Position::default()).unwrap(), vec![0; 2_000].into());
+    for (count, expected) in [(0, 0), (3, 1), (1_200, 4), (20_000, LANES)] {
+        let mut segment = Segment::after(Timestamp(0));
+        (1..=count).for_each(|at| segment.push(Timestamp(at), &number(at), (at % 2 == 0).then_some(&value), None));
+        let stored = journal.put(segment.seal(&archive).await.unwrap()).await.unwrap();
+        let parts = segment.stored(stored);
+        assert_eq!((parts.len(), parts.iter().map(|it| it.writes).sum()), (expected, count));
+        for part in parts {
+            let body = archive.read(&part.part).await.unwrap();
+            let writes = Vec::from_iter(writes(&body).map(Result::unwrap));
+            assert!(writes.is_sorted() && writes.iter().all(|(_, key, ..)| part.slots.contains(&slot(key))));
+            let deletes = writes.iter().filter(|(.., value, _)| value.is_none()).count();
+            assert_eq!((writes.len() as u64, deletes as u64), (part.writes, part.deletes));
+        }
+    }
+}
+
+#[test]
+fn a_location_is_a_path_unless_it_has_a_scheme() {
+    let parse = |text: &str| Location::parse(text.into()).ok();
+    assert_eq!(parse("S3://bucket/a/b/"), Some(Location::Url("s3://bucket/a/b".into())));
+    assert_eq!(parse("./s3://bucket"), Some(Location::Path("./s3://bucket".into())));
+    assert_eq!(["s3://", "s3://id:secret@bucket/a", "file://relative", "gs://bucket"].map(parse), [const { None }; 4]);
+}
