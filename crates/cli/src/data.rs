@@ -162,21 +162,19 @@ pub async fn one_write(db: &Client, key: &Key, value: Option<&Value>) -> leaseho
 
 async fn scan(db: &Client, range: Range, mut left: usize, json: bool) -> Result<()> {
     let mut pages = db.snapshot().await?.pages(range, left.min(PAGE_ROWS));
-    let mut out = io::BufWriter::new(io::stdout());
+    let mut text = Vec::new();
     while left > 0
         && let Some(page) = pages.next().await?
     {
+        text.clear();
         for (key, value) in page.into_iter().take(left) {
-            let (key, value) = (spell(key), spell(value));
-            if json {
-                writeln!(out, "{}", json!({ "key": key, "value": value }))?
-            } else {
-                writeln!(out, "{key}\t{value}")?
-            }
+            output::row(&mut text, &key, Some(&value), json);
+            text.push(b'\n');
             left -= 1;
         }
+        io::stdout().write_all(&text)?;
     }
-    Ok(out.flush()?)
+    Ok(())
 }
 
 fn read_value(file: &FileArg) -> Result<Value> {

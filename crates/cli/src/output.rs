@@ -1,6 +1,6 @@
 //! Tables and JSON lines on standard output. A closed pipe is an error to return, not a panic.
 
-use crate::spelling::{printable, spell};
+use crate::spelling::{printable, spell, spell_into, spell_json_into};
 use serde::Serialize;
 use std::io::{self, Write};
 
@@ -19,6 +19,26 @@ pub fn json(report: &impl Serialize) -> io::Result<()> {
 
 pub fn json_text(report: &impl Serialize) -> String {
     leasehold_flags::json::to_string(report).expect("a report is plain data")
+}
+
+/// Appends a row as `scan` and `watch` print it. A deleted one has no value.
+pub fn row(out: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>, json: bool) {
+    if json {
+        out.extend_from_slice(br#"{"key":"#);
+        spell_json_into(out, key);
+        out.extend_from_slice(br#","value":"#);
+        match value {
+            Some(value) => spell_json_into(out, value),
+            None => out.extend_from_slice(b"null"),
+        }
+        out.push(b'}');
+    } else {
+        spell_into(out, key);
+        if let Some(value) = value {
+            out.push(b'\t');
+            spell_into(out, value);
+        }
+    }
 }
 
 /// Whoever read the output has had enough, as after `| head`.

@@ -4,7 +4,7 @@
 
 use crate::data::Common;
 use crate::output;
-use crate::spelling::{self, spell};
+use crate::spelling;
 use crate::target::{patiently, runtime};
 use anyhow::{Context, Result, ensure};
 use leasehold::{Client, Committed, Cursor, Error, Key, Range, Since, Timestamp, WatchOptions};
@@ -16,6 +16,7 @@ use std::mem::ManuallyDrop;
 use std::os::fd::AsFd;
 use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::{Duration, Instant};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
@@ -28,6 +29,10 @@ const STALLED: Duration = Duration::from_secs(5);
 
 /// How long a signal waits for lines that are being written.
 const LAST_WRITE: Duration = Duration::from_millis(250);
+
+/// How many threads spell one batch, and the fewest commits that are worth a thread.
+const SPELLERS: usize = 4;
+const LEAST_SHARE: usize = 512;
 
 const LOST: &str =
     "this name is lost, or after a repair may be: pass --from, or have it begin now with `leasehold drop-consumer`";
@@ -127,7 +132,7 @@ async fn print(args: &Args, printing: &Printing) -> Result<ExitCode> {
     };
     // A reader that has left may not have handled its last lines, so only a signal acknowledges those.
     let mut watch = ManuallyDrop::new(watch);
-    let (mut text, mut due, mut is_stalled) = (Vec::new(), Instant::now(), false);
+    let (mut texts, mut due, mut is_stalled) = (Default::default(), Instant::now(), false);
     loop {
         if args.progress && Instant::now() >= due {
             let cursor = watch.cursor();
@@ -146,28 +151,45 @@ async fn print(args: &Args, printing: &Printing) -> Result<ExitCode> {
         is_stalled = false;
         let batch = batch?;
         let Some(last) = batch.last().map(|committed| committed.cursor) else { continue };
-        for committed in batch {
-            describe(&mut text, committed, args.common.json)?;
-            due = Instant::now() + BETWEEN_PROGRESS;
-        }
+        due = Instant::now() + BETWEEN_PROGRESS;
         let _turn = printing.turn.lock().await;
-        io::stdout().write_all(&std::mem::take(&mut text))?;
+        print_batch(&batch, &mut texts, args.common.json)?;
         watch.consumer().acknowledge_later(last)?;
     }
 }
 
-fn describe(out: &mut Vec<u8>, Committed { commit_ts, cursor, writes }: Committed, json: bool) -> io::Result<()> {
-    let writes = writes.into_iter().map(|(key, value)| (spell(key), value.map(spell)));
+/// While the first share of a large batch is spelled and written, other threads spell the rest.
+fn print_batch(batch: &[Committed], texts: &mut [Vec<u8>; SPELLERS], json: bool) -> io::Result<()> {
+    let shares = batch.chunks(batch.len().div_ceil(SPELLERS).max(LEAST_SHARE));
+    let mut jobs = shares.zip(texts).map(|(share, text)| {
+        move || {
+            text.clear();
+            share.iter().try_for_each(|committed| describe(text, committed, json)).map(move |()| text)
+        }
+    });
+    thread::scope(|scope| {
+        let first = jobs.next();
+        let others = jobs.map(|job| thread::Builder::new().spawn_scoped(scope, job)).collect::<io::Result<Vec<_>>>()?;
+        let others = others.into_iter().map(|thread| thread.join().expect("spelling does not panic"));
+        first.map(|job| job()).into_iter().chain(others).try_for_each(|text| io::stdout().write_all(text?))
+    })
+}
+
+fn describe(out: &mut Vec<u8>, Committed { commit_ts, cursor, writes }: &Committed, json: bool) -> io::Result<()> {
     if json {
-        let writes: Vec<_> = writes.map(|(key, value)| json!({ "key": key, "value": value })).collect();
-        return writeln!(out, "{}", json!({ "commit_ts": commit_ts, "cursor": cursor, "writes": writes }));
+        write!(out, r#"{{"commit_ts":"{commit_ts}","cursor":"{cursor}","writes":["#)?;
+        for (key, value) in writes {
+            output::row(out, key, value.as_deref(), json);
+            out.push(b',');
+        }
+        out.pop_if(|last| *last == b',');
+        return writeln!(out, "]}}");
     }
     writeln!(out, "commit {commit_ts}, cursor {cursor}")?;
     for (key, value) in writes {
-        match value {
-            Some(value) => writeln!(out, "  put {key}\t{value}")?,
-            None => writeln!(out, "  delete {key}")?,
-        }
+        out.extend_from_slice(if value.is_some() { b"  put " } else { b"  delete " });
+        output::row(out, key, value.as_deref(), json);
+        out.push(b'\n');
     }
     Ok(())
 }
