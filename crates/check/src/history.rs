@@ -120,6 +120,9 @@ pub enum Event {
         to: String,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         limit: Option<u32>,
+        /// From the highest key down.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        reverse: bool,
     },
     /// A request for locks.
     Lock {

@@ -54,6 +54,12 @@ async fn scans_merge_shards_and_own_writes_in_pages_of_any_size() {
         paged.extend(page);
     }
     assert_eq!(paged, Vec::from_iter(model.clone()));
+    let mut pages = store.db.snapshot().await.unwrap().pages_reverse("row/".., 7);
+    paged.push(("rox".into(), "outside".into()));
+    while let Some(page) = pages.next().await.unwrap() {
+        page.into_iter().for_each(|row| assert_eq!(Some(row), paged.pop()));
+    }
+    assert_eq!(paged, []);
 
     let mut txn = store.db.begin().await.unwrap();
     for (key, value) in (0..1000).step_by(7).map(|n| row(n, "own")) {
@@ -67,6 +73,8 @@ async fn scans_merge_shards_and_own_writes_in_pages_of_any_size() {
     for (from, to, limit) in [(0, 9999, usize::MAX), (0, 9999, 1), (95, 700, 10), (100, 500, 5), (7, 8, 3), (5, 5, 1)] {
         let (start, end) = (row(from, "").0, row(to, "").0);
         let expected: Vec<_> = model.range(start.clone()..end.clone()).map(|(k, v)| (k.clone(), v.clone())).collect();
+        let backward = txn.scan_reverse(&start..&end, limit).await.unwrap();
+        assert!(backward.iter().eq(expected.iter().rev().take(limit)), "{from}..{to}");
         assert_eq!(txn.scan(start..end, limit).await.unwrap(), expected[..limit.min(expected.len())]);
     }
 }

@@ -73,7 +73,7 @@ fn reads(key: &'static str) -> Vec<Request> {
     let (at, start) = (Timestamp::NONE, Key::from(key));
     vec![
         Request::Get(Get { at, keys: vec![SEAT.into(), start.clone()] }),
-        Request::Scan(Scan { at, start: start.clone(), end: prefix_end(&start), limit: 1 }),
+        Request::Scan(Scan { at, start: start.clone(), end: prefix_end(&start), limit: 1, order: Order::Ascending }),
         Request::Held { start: start.clone(), end: prefix_end(&start), limit: 1 },
         Request::Locks { prefix: start, limit: 1 },
     ]
@@ -179,7 +179,13 @@ async fn a_node_refuses_every_call_beyond_a_certificates_limits() {
     let (theirs, ours) = (checkout.identity().unwrap(), own.identity().unwrap());
 
     let beyond_seats = |end: Option<&'static str>| {
-        Request::Scan(Scan { at: Timestamp::NONE, start: SEAT.into(), end: end.map(Key::from), limit: 1 })
+        Request::Scan(Scan {
+            at: Timestamp::NONE,
+            start: SEAT.into(),
+            end: end.map(Key::from),
+            limit: 1,
+            order: Order::Ascending,
+        })
     };
     let ticket = Ticket { shard: 0, leader: (1, 1), number: 1 };
     let unlimited = vec![

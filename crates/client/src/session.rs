@@ -5,6 +5,7 @@
 
 use crate::{Client, Key, Page, Range, Result, Value};
 use leasehold_coordinator::{Answer, Handle, Op, Options, PAGE_BYTES, Status};
+use leasehold_proto::Order;
 use tokio::sync::oneshot;
 
 pub(crate) struct Session {
@@ -54,15 +55,16 @@ impl Session {
         ask!(self, Op::Get(keys), Values)
     }
 
-    pub async fn scan(&mut self, range: Range, limit: usize) -> Result<Vec<(Key, Value)>> {
-        ask!(self, Op::Scan { start: range.start, end: range.end, limit }, Rows)
+    pub async fn scan(&mut self, range: Range, limit: usize, order: Order) -> Result<Vec<(Key, Value)>> {
+        ask!(self, Op::Scan { start: range.start, end: range.end, limit, order }, Rows)
     }
 
-    pub async fn scan_page(&mut self, range: Range, limit: usize) -> Result<Page> {
-        let rows = ask!(self, Op::Page { start: range.start.clone(), end: range.end.clone(), limit }, Rows)?;
+    pub async fn scan_page(&mut self, range: Range, limit: usize, order: Order) -> Result<Page> {
+        let rows = ask!(self, Op::Page { start: range.start.clone(), end: range.end.clone(), limit, order }, Rows)?;
         let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         let full = rows.len() >= limit || bytes >= PAGE_BYTES;
-        let rest = full.then(|| rows.last().map_or(range.clone(), |(last, _)| range.after(last)));
+        let past = if order == Order::Ascending { Range::after } else { Range::before };
+        let rest = full.then(|| rows.last().map_or(range.clone(), |(last, _)| past(&range, last)));
         Ok(Page { rows, rest })
     }
 }

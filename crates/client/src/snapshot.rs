@@ -3,6 +3,7 @@
 use crate::session::{Session, ask, owned, owned_keys};
 use crate::{Client, Key, Result, Timestamp, Value};
 use leasehold_coordinator::{Op, Options};
+use leasehold_proto::Order;
 use std::sync::Arc;
 
 /// The keys from `start` up to, but not including, `end`. Also made from `a..b`, `a..` and `..`.
@@ -22,6 +23,11 @@ impl Range {
     /// What is left of this range after `key`: the next page of a scan.
     pub fn after(&self, key: &[u8]) -> Range {
         Range { start: [key, &[0]].concat().into(), end: self.end.clone() }
+    }
+
+    /// What is left of this range before `key`: the next page of a reverse scan.
+    pub fn before(&self, key: &[u8]) -> Range {
+        Range { start: self.start.clone(), end: Some(owned(key)) }
     }
 }
 
@@ -72,17 +78,32 @@ impl Snapshot {
 
     /// The first `limit` rows of the range, in key order.
     pub async fn scan(&self, range: impl Into<Range>, limit: usize) -> Result<Vec<(Key, Value)>> {
-        self.reader()?.scan(range.into(), limit).await
+        self.reader()?.scan(range.into(), limit, Order::Ascending).await
     }
 
     /// Like [`Snapshot::scan`], but it also stops at about 4 MiB, and says where to go on.
     pub async fn scan_page(&self, range: impl Into<Range>, limit: usize) -> Result<Page> {
-        self.reader()?.scan_page(range.into(), limit).await
+        self.reader()?.scan_page(range.into(), limit, Order::Ascending).await
     }
 
     /// The whole range, in pages of at most `rows` rows and about 4 MiB.
     pub fn pages(&self, range: impl Into<Range>, rows: usize) -> Pages {
-        Pages { snapshot: self.clone(), rest: Some(range.into()), rows: rows.max(1) }
+        Pages { snapshot: self.clone(), rest: Some(range.into()), rows: rows.max(1), order: Order::Ascending }
+    }
+
+    /// The last `limit` rows of the range, highest key first.
+    pub async fn scan_reverse(&self, range: impl Into<Range>, limit: usize) -> Result<Vec<(Key, Value)>> {
+        self.reader()?.scan(range.into(), limit, Order::Descending).await
+    }
+
+    /// Like [`Snapshot::scan_page`], highest key first.
+    pub async fn scan_page_reverse(&self, range: impl Into<Range>, limit: usize) -> Result<Page> {
+        self.reader()?.scan_page(range.into(), limit, Order::Descending).await
+    }
+
+    /// Like [`Snapshot::pages`], highest key first.
+    pub fn pages_reverse(&self, range: impl Into<Range>, rows: usize) -> Pages {
+        Pages { order: Order::Descending, ..self.pages(range, rows) }
     }
 
     fn reader(&self) -> Result<Session> {
@@ -102,13 +123,14 @@ pub struct Pages {
     snapshot: Snapshot,
     rest: Option<Range>,
     rows: usize,
+    order: Order,
 }
 
 impl Pages {
     /// The next rows, or `None` at the end. After an error it can be called again.
     pub async fn next(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
         let Some(rest) = &self.rest else { return Ok(None) };
-        let page = self.snapshot.scan_page(rest.clone(), self.rows).await?;
+        let page = self.snapshot.reader()?.scan_page(rest.clone(), self.rows, self.order).await?;
         self.rest = page.rest;
         Ok(Some(page.rows).filter(|rows| !rows.is_empty()))
     }

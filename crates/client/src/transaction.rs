@@ -7,7 +7,7 @@ use crate::failures::Failures;
 use crate::session::{Session, ask, owned, owned_keys};
 use crate::{Client, ClientBuilder, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value};
 use leasehold_coordinator::{Op, Options};
-use leasehold_proto::{Nonce, Txn};
+use leasehold_proto::{Nonce, Order, Txn};
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
@@ -125,13 +125,25 @@ impl Transaction {
 
     /// The first `limit` rows of the range, in key order.
     pub async fn scan(&mut self, range: impl Into<Range>, limit: usize) -> Result<Vec<(Key, Value)>> {
-        let result = self.session.scan(range.into(), limit).await;
+        let result = self.session.scan(range.into(), limit, Order::Ascending).await;
         self.note(result)
     }
 
     /// Like [`Transaction::scan`], but it also stops at about 4 MiB, and says where to go on.
     pub async fn scan_page(&mut self, range: impl Into<Range>, limit: usize) -> Result<Page> {
-        let result = self.session.scan_page(range.into(), limit).await;
+        let result = self.session.scan_page(range.into(), limit, Order::Ascending).await;
+        self.note(result)
+    }
+
+    /// The last `limit` rows of the range, highest key first.
+    pub async fn scan_reverse(&mut self, range: impl Into<Range>, limit: usize) -> Result<Vec<(Key, Value)>> {
+        let result = self.session.scan(range.into(), limit, Order::Descending).await;
+        self.note(result)
+    }
+
+    /// Like [`Transaction::scan_page`], highest key first.
+    pub async fn scan_page_reverse(&mut self, range: impl Into<Range>, limit: usize) -> Result<Page> {
+        let result = self.session.scan_page(range.into(), limit, Order::Descending).await;
         self.note(result)
     }
 

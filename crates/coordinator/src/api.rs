@@ -115,10 +115,10 @@ pub enum Op {
     StartTs,
     /// [`Answer::Values`].
     Get(Vec<Key>),
-    /// The first `limit` rows of `start..end`: [`Answer::Rows`].
-    Scan { start: Key, end: Option<Key>, limit: usize },
+    /// The first `limit` rows of `start..end`, in that order: [`Answer::Rows`].
+    Scan { start: Key, end: Option<Key>, limit: usize, order: Order },
     /// Like [`Op::Scan`], but it also stops once it has [`PAGE_BYTES`] of keys and values.
-    Page { start: Key, end: Option<Key>, limit: usize },
+    Page { start: Key, end: Option<Key>, limit: usize, order: Order },
     /// All the keys or none: [`Answer::Values`]. A `wait` of zero never queues.
     Lock { keys: Vec<(Key, Expect)>, wait: Micros },
     /// The first `limit` keys that are free and as expected: [`Answer::Taken`].

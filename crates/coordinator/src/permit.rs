@@ -11,7 +11,7 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
         // Each write was judged as it was buffered.
         Op::StartTs | Op::Commit { wait: _ } | Op::Rollback | Op::GiveBack => Ok(()),
         Op::Get(keys) => keys.iter().try_for_each(|key| permissions.read(key)),
-        Op::Scan { start, end, limit: _ } | Op::Page { start, end, limit: _ } => {
+        Op::Scan { start, end, limit: _, order: _ } | Op::Page { start, end, limit: _, order: _ } => {
             permissions.read_range(start, end.as_deref())
         }
         Op::Lock { keys, wait: _ } | Op::SkipLocked { keys, limit: _ } => {

@@ -115,7 +115,8 @@ pub fn expired(value: &[u8], safe_point: Timestamp) -> bool {
 /// Why stored data cannot be used. The replica must not answer from it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
-    /// This read has met damage, and the rest of the store is still of use. A scan has visited every key before `key`.
+    /// This read has met damage, and the rest of the store is still of use. An ascending scan has visited every key
+    /// before `key`.
     #[error("{why}")]
     Hole { part: Part, key: Bytes, why: String },
     /// What was read is not what was written. It is fetched again from the peers.
@@ -150,6 +151,23 @@ pub trait Rows {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), StoreError> {
         self.scan(Space::Rows, start, end, visit)
+    }
+
+    /// The same from the highest key down. This default reads the whole range first.
+    fn scan_back(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        at: Timestamp,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        let mut rows = Vec::new();
+        self.scan_at(start, end, at, &mut |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            true
+        })?;
+        _ = rows.iter().rev().all(|(key, value)| visit(key, value));
+        Ok(())
     }
 
     /// After a read of this verdict has met a hole: whether it can have been one of `since` or later. Those of the snapshot

@@ -419,7 +419,7 @@ pub enum Response {
         at: Timestamp,
         values: Vec<Option<Value>>,
     },
-    /// Rows in order. `resume` is where to go on, if the range has not been covered.
+    /// Rows in the order asked for. `resume` is the [edge](Order) to go on from, if the range has not been covered.
     Rows {
         at: Timestamp,
         rows: Vec<(Key, Value)>,

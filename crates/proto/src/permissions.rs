@@ -120,7 +120,7 @@ impl Permissions {
             // `confine` deals with the first, and `redact` with the replies to the others.
             Request::Pin(_) | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
             Request::Get(Get { at: _, keys }) => keys.iter().try_for_each(|key| self.read(key)),
-            Request::Scan(Scan { at: _, start, end, limit: _ }) => self.read_range(start, end.as_deref()),
+            Request::Scan(Scan { at: _, start, end, limit: _, order: _ }) => self.read_range(start, end.as_deref()),
             Request::ListCommits(ListCommits { ranges, after: _, page: _ })
             | Request::ListWrites(ListWrites { ranges, txns: _, page: _, resume: _ }) => {
                 ranges.0.iter().try_for_each(|(start, end)| self.read_range(start, end.as_deref()))

@@ -422,4 +422,5 @@ pub struct Scan {
     pub start: Key,
     pub end: Option<Key>,
     pub limit: u32,
+    pub order: crate::Order,
 }

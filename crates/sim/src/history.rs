@@ -204,8 +204,26 @@ pub enum Seen {
         start: Key,
         end: Option<Key>,
         limit: usize,
+        order: Order,
         rows: Vec<(Key, Value)>,
     },
+}
+
+impl Seen {
+    /// What it shows of this row, if it covers it. A scan that is full has seen nothing past its last row.
+    pub fn shows(&self, key: &Key) -> Option<Option<&Value>> {
+        match self {
+            Seen::Value(read, value) if read == key => Some(value.as_ref()),
+            Seen::Range { start, end, limit, order, rows }
+                if start <= key && end.as_ref().is_none_or(|end| key < end) =>
+            {
+                let reaches = |(last, _): &(Key, _)| if *order == Order::Ascending { key <= last } else { key >= last };
+                let row = rows.iter().find(|(read, _)| read == key).map(|(_, value)| value);
+                (rows.len() < *limit || rows.last().is_some_and(reaches)).then_some(row)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A lock that was refused because the row was not as expected.

@@ -25,13 +25,8 @@ pub struct Sighting {
 impl Read {
     fn sighting(&self, key: &Key) -> Option<Sighting> {
         let is_shown = match &self.seen {
-            Seen::Value(read, value) if read == key => value.is_some(),
             Seen::Unlocked(unlocked) if unlocked == key => false,
-            Seen::Range { start, end, limit, rows } if start <= key && end.as_ref().is_none_or(|end| key < end) => {
-                let is_reached = rows.len() < *limit || rows.last().is_some_and(|(last, _)| key <= last);
-                is_reached.then(|| rows.iter().any(|(row, _)| row == key))?
-            }
-            _ => return None,
+            seen => seen.shows(key)?.is_some(),
         };
         let was_present = is_shown && !self.own_deltas.contains_key(key);
         (!self.own.contains_key(key)).then_some(Sighting { at: self.at, was_present })

@@ -140,7 +140,12 @@ fn every_call_sees_the_transactions_own_deltas_alike() {
                 }
                 5..9 => Op::Take { key, amount: rng.random_range(0..7), wait: WAIT },
                 9 | 10 => Op::Get(KEYS.map(Key::from).into()),
-                11 => Op::Scan { start: Key::new(), end: None, limit: rng.random_range(1..4) },
+                11 => Op::Scan {
+                    start: Key::new(),
+                    end: None,
+                    limit: rng.random_range(1..4),
+                    order: leasehold_proto::Order::Ascending,
+                },
                 12..15 => Op::Lock { keys: vec![model.expectation(&committed, name, rng)], wait: WAIT },
                 _ => Op::SkipLocked { keys: KEYS.map(|key| model.expectation(&committed, key, rng)).into(), limit: 2 },
             };

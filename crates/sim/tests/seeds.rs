@@ -67,6 +67,14 @@ fn counters_keep_every_promise() {
 }
 
 #[test]
+fn the_calls_for_lists_keep_every_promise() {
+    let tally = run_all(Shape::Listing, 0..30);
+    for what in ["judged: reverse scans", "splits"] {
+        assert!(tally.get(what) > 0, "no seed has any of: {what}");
+    }
+}
+
+#[test]
 fn power_cuts_beside_a_dead_replica_break_no_promise() {
     assert!(run_all(Shape::Rebooting, 0..40).get("judged: power cuts beside a dead replica") > 0);
 }

@@ -55,6 +55,11 @@ fn costs() {
 }
 
 #[test]
+fn lists() {
+    tell_all("lists");
+}
+
+#[test]
 fn power_cuts() {
     tell_all("power_cuts");
 }

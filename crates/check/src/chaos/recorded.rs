@@ -238,8 +238,14 @@ impl Recorded<'_> {
     }
 
     pub async fn scan(&mut self, from: &str, to: &str, limit: u32) -> Result<Option<Rows>> {
-        self.record(|t, txn| Event::Scan { t, txn, from: from.into(), to: to.into(), limit: Some(limit) })?;
+        self.scan_either_way(from, to, limit, false).await
+    }
+
+    pub async fn scan_either_way(&mut self, from: &str, to: &str, limit: u32, reverse: bool) -> Result<Option<Rows>> {
+        self.record(|t, txn| Event::Scan { t, txn, from: from.into(), to: to.into(), limit: Some(limit), reverse })?;
         let rows = match &mut self.view {
+            View::Txn(txn) if reverse => txn.scan_reverse(from..to, limit as usize).await,
+            View::Snapshot(snapshot) if reverse => snapshot.scan_reverse(from..to, limit as usize).await,
             View::Txn(txn) => txn.scan(from..to, limit as usize).await,
             View::Snapshot(snapshot) => snapshot.scan(from..to, limit as usize).await,
         };

@@ -390,7 +390,8 @@ impl<'a> Workload<'a> {
             txn.get(&keys).await?;
         } else {
             let from = self.pick(&[0, 0, table.1 / 3]);
-            txn.scan(&self.key(table, from), &self.key(table, table.1), self.pick(&[3, 100, 100])).await?;
+            let (from, to) = (self.key(table, from), self.key(table, table.1));
+            txn.scan_either_way(&from, &to, self.pick(&[3, 100, 100]), self.chance(0.3)).await?;
         }
         Ok(())
     }

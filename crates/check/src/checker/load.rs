@@ -165,8 +165,8 @@ impl Loader {
                 let keys = self.number_keys(keys);
                 self.call(&txn, at(t)?, Request::Get { keys })?;
             }
-            Event::Scan { t, txn, from, to, limit } => {
-                self.call(&txn, at(t)?, Request::Scan { from: from.into(), to: to.into(), limit })?;
+            Event::Scan { t, txn, from, to, limit, reverse } => {
+                self.call(&txn, at(t)?, Request::Scan { from: from.into(), to: to.into(), limit, reverse })?;
             }
             Event::Lock { t, txn, keys, wait_ms, expect, take, groups } => {
                 let (keys, expect) = (self.number_keys(keys), self.number_rows(expect));
@@ -247,7 +247,11 @@ impl Loader {
                 let name = format!("restore {}", self.history.restores);
                 // As a snapshot that began before anything else, it may have any timestamp.
                 self.begin(name.clone(), name.clone(), Txn { start_now: true, began: at(0)?, ..Txn::default() })?;
-                self.call(&name, at(t)?, Request::Scan { from: from.into(), to: to.into(), limit: None })?;
+                self.call(
+                    &name,
+                    at(t)?,
+                    Request::Scan { from: from.into(), to: to.into(), limit: None, reverse: false },
+                )?;
                 let rows = self.number_rows(rows.into_iter().map(|(key, value)| (key, Some(value))));
                 self.reply(&name, at(t)?, Reply::Rows { ts, rows })?;
             }

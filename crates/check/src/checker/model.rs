@@ -243,7 +243,7 @@ pub struct Call {
 #[derive(Clone)]
 pub enum Request {
     Get { keys: Box<[Key]> },
-    Scan { from: Box<str>, to: Box<str>, limit: Option<u32> },
+    Scan { from: Box<str>, to: Box<str>, limit: Option<u32>, reverse: bool },
     Lock { keys: Box<[Key]>, wait: Micros, expect: Box<[(Key, Value)]>, take: Option<u32>, groups: Box<[Box<[Key]>]> },
     Take { key: Key, amount: u64 },
 }
@@ -273,10 +273,17 @@ impl Read<'_> {
     /// What it shows of this row, if it covers it.
     pub fn shows(&self, history: &History, key: Key) -> Option<Value> {
         let listed = self.rows.iter().find(|row| row.0 == key).map(|row| row.1);
-        let Request::Scan { from, to, limit } = &self.call.request else { return listed };
-        let full = limit.is_some_and(|limit| self.rows.len() >= limit as usize);
-        let to = if full { self.rows.last().map_or(&**from, |row| history.key(row.0)) } else { to };
-        listed.or((&**from..to).contains(&history.key(key)).then_some(None))
+        listed.or(self.scanned(history).is_some_and(|range| range.contains(&history.key(key))).then_some(None))
+    }
+
+    /// The range in which a scan lists every row. One that is full has seen nothing past its last.
+    pub fn scanned<'a>(&'a self, history: &'a History) -> Option<std::ops::Range<&'a str>> {
+        let Request::Scan { from, to, limit, reverse } = &self.call.request else { return None };
+        Some(match self.rows.last().map(|row| history.key(row.0)) {
+            _ if limit.is_none_or(|limit| self.rows.len() < limit as usize) => from..to,
+            Some(last) if *reverse => last..to,
+            last => from..last.unwrap_or(from),
+        })
     }
 }
 

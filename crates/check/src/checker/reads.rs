@@ -89,8 +89,8 @@ impl Judge<'_> {
         let same_keys = |keys: &[Key]| keys.iter().eq(read.rows.iter().map(|row| &row.0)) || got() == as_set(keys);
         let fits = match &read.call.request {
             Request::Get { keys } => same_keys(keys),
-            Request::Scan { from, to, limit } => {
-                read.rows.is_sorted_by(|a, b| name(a) < name(b))
+            Request::Scan { from, to, limit, reverse } => {
+                read.rows.is_sorted_by(|a, b| if *reverse { name(a) > name(b) } else { name(a) < name(b) })
                     && read.rows.iter().all(|row| row.1.is_some() && (&**from..&**to).contains(&name(row)))
                     && limit.is_none_or(|limit| read.rows.len() <= limit as usize)
             }
@@ -116,15 +116,13 @@ impl Judge<'_> {
         let txn = history.txn(reader);
         let own = txn.last_writes(read.call.writes_before);
         let mut left_out = Vec::new();
-        if let Request::Scan { from, to, limit } = &read.call.request {
-            let full = limit.is_some_and(|limit| read.rows.len() >= limit as usize);
-            let to = if full { read.rows.last().map_or(&**from, |row| history.key(row.0)) } else { to };
+        if let Some(std::ops::Range { start: from, end: to }) = read.scanned(history) {
             let got: FxHashSet<Key> = read.rows.iter().map(|row| row.0).collect();
             let written = own
                 .iter()
                 .map(|write| write.key)
                 .chain(self.counters.keys())
-                .filter(|&key| (&**from..to).contains(&history.key(key)));
+                .filter(|&key| (from..to).contains(&history.key(key)));
             left_out.extend(versions.keys_in(history, from, to).iter().copied().chain(written));
             left_out.retain(|key| !got.contains(key));
         }

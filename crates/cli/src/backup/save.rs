@@ -172,7 +172,7 @@ pub async fn each_page(
         {
             let (start, end) = next_stretch(origin, start, skipped);
             reading.push(async move {
-                let scan = Scan { at, start, end, limit: PAGE_ROWS };
+                let scan = Scan { at, start, end, limit: PAGE_ROWS, order: leasehold::proto::Order::Ascending };
                 let place = || format!("shard {}, from the key \"{}\" on", portion.shard, spell(&scan.start));
                 repeat(outage, place, || page(db, portion, origin, &scan)).await
             });

@@ -8,6 +8,7 @@
 use super::syntax::{HELP, Statement};
 use crate::data::{PAGE_ROWS, one_write};
 use anyhow::{Result, bail, ensure};
+use leasehold::proto::Order;
 use leasehold::{Client, Error, Expect, HoldHandle, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
 use std::collections::BTreeSet;
 
@@ -129,7 +130,10 @@ impl Session {
                 Ok(Answer::Value(self.db.begin().await?.get(key).await?))
             }
             (Statement::Scan(start, end), State::Idle | State::BeginFailed) => {
-                scan(&mut self.db.begin().await?, Range { start, end }).await
+                scan(&mut self.db.begin().await?, Range { start, end }, Order::Ascending).await
+            }
+            (Statement::ReverseScan(start, end), State::Idle | State::BeginFailed) => {
+                scan(&mut self.db.begin().await?, Range { start, end }, Order::Descending).await
             }
             (_, State::BeginFailed) => bail!("the transaction did not begin or resume: try again, or roll back"),
 
@@ -145,7 +149,10 @@ impl Session {
             (Statement::Put(key, value), State::Open(txn)) => Ok(txn.try_put(key, value).map(|()| Answer::Done)?),
             (Statement::Delete(key), State::Open(txn)) => Ok(txn.try_delete(key).map(|()| Answer::Done)?),
             (Statement::Get(key), State::Open(txn)) => Ok(Answer::Value(txn.get(key).await?)),
-            (Statement::Scan(start, end), State::Open(txn)) => scan(txn, Range { start, end }).await,
+            (Statement::Scan(start, end), State::Open(txn)) => scan(txn, Range { start, end }, Order::Ascending).await,
+            (Statement::ReverseScan(start, end), State::Open(txn)) => {
+                scan(txn, Range { start, end }, Order::Descending).await
+            }
             (Statement::Detach(ttl), State::Open(txn)) => {
                 let is_whole = !self.incomplete && self.unlocked.is_empty();
                 ensure!(is_whole, "the transaction was not detached, because one of its lines was refused");
@@ -243,10 +250,13 @@ async fn held(db: &Client, range: Range) -> Result<Answer> {
     Ok(Answer::Keys(keys))
 }
 
-async fn scan(txn: &mut Transaction, mut range: Range) -> Result<Answer> {
+async fn scan(txn: &mut Transaction, mut range: Range, order: Order) -> Result<Answer> {
     let (mut rows, mut bytes) = (Vec::new(), 0);
     loop {
-        let Page { rows: page, rest } = txn.scan_page(range, PAGE_ROWS).await?;
+        let Page { rows: page, rest } = match order {
+            Order::Ascending => txn.scan_page(range, PAGE_ROWS).await?,
+            Order::Descending => txn.scan_page_reverse(range, PAGE_ROWS).await?,
+        };
         bytes += page.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
         ensure!(
             bytes <= MAX_SCAN_BYTES,

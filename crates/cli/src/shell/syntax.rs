@@ -16,6 +16,7 @@ delete KEY         delete a row
 add KEY N          add N to a number at the commit, without a lock; an absent row is 0
 take KEY N         reserve N of a number now, unless it could fall below 0; the commit subtracts it
 scan START [END]   show the rows from START up to, but not including, END
+rscan START [END]  the same rows, highest key first
 held START [END]   show which keys of that range are locked, by anybody
 detach TIME        keep the transaction for TIME without this shell, and show its handle
 resume HANDLE      take over a detached transaction
@@ -32,7 +33,7 @@ Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslas
 
 /// `start` is none of the shell's, but SQL's.
 const OPENING_VERBS: [&str; 3] = ["begin", "start", "resume"];
-const OTHER_VERBS: [&str; 15] = [
+const OTHER_VERBS: [&str; 16] = [
     "lock",
     "lock-first",
     "unlock",
@@ -42,6 +43,7 @@ const OTHER_VERBS: [&str; 15] = [
     "add",
     "take",
     "scan",
+    "rscan",
     "held",
     "detach",
     "extend",
@@ -66,6 +68,7 @@ pub enum Statement {
     Add(Bytes, i64),
     Take(Bytes, u64),
     Scan(Bytes, Option<Bytes>),
+    ReverseScan(Bytes, Option<Bytes>),
     Held(Bytes, Option<Bytes>),
     Detach(Duration),
     /// Whatever follows the verb. A bad handle must fail as a resume, or the lines after it would commit one by one.
@@ -144,6 +147,8 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("take", [key, amount]) => Statement::Take(key.clone(), number(amount, "a whole number from 0 up")?),
         ("scan", [start]) => Statement::Scan(start.clone(), None),
         ("scan", [start, end]) => Statement::Scan(start.clone(), Some(end.clone())),
+        ("rscan", [start]) => Statement::ReverseScan(start.clone(), None),
+        ("rscan", [start, end]) => Statement::ReverseScan(start.clone(), Some(end.clone())),
         ("held", [start]) => Statement::Held(start.clone(), None),
         ("held", [start, end]) => Statement::Held(start.clone(), Some(end.clone())),
         ("detach", [_, ..]) => Statement::Detach(leasehold_flags::duration(&rest()).map_err(anyhow::Error::msg)?),
@@ -165,7 +170,7 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("get" | "delete", _) => bail!("usage: {verb} KEY"),
         ("put", _) => bail!("usage: put KEY VALUE (quote a value that has spaces)"),
         ("add" | "take", _) => bail!("usage: {verb} KEY N"),
-        ("scan" | "held", _) => bail!("usage: {verb} START [END]"),
+        ("scan" | "rscan" | "held", _) => bail!("usage: {verb} START [END]"),
         ("extend", _) => bail!("usage: extend HANDLE TIME"),
         ("detach", _) => bail!("usage: detach TIME, such as detach 30s"),
         _ => bail!("unknown statement \"{verb:.40}\": try help"),

@@ -159,8 +159,12 @@ impl Running {
         Ok(match op {
             Op::StartTs => Running::Ask(Ask::start_ts(txn, world)),
             Op::Get(keys) => Running::Read(Read::new(txn, world, keys)?),
-            Op::Scan { start, end, limit } => Running::Scan(Merge::new(world, start, end, limit, usize::MAX)?),
-            Op::Page { start, end, limit } => Running::Scan(Merge::new(world, start, end, limit, PAGE_BYTES)?),
+            Op::Scan { start, end, limit, order } => {
+                Running::Scan(Merge::new(world, (start, end), order, limit, usize::MAX)?)
+            }
+            Op::Page { start, end, limit, order } => {
+                Running::Scan(Merge::new(world, (start, end), order, limit, PAGE_BYTES)?)
+            }
             Op::Lock { keys, wait } => {
                 let asked = keys.iter().map(|(key, _)| key.clone()).collect();
                 Running::Lock(Acquire::lock(txn, world, keys, wait)?, asked)

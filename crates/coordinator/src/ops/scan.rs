@@ -11,14 +11,17 @@ use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::MAX_KEY_BYTES;
 use leasehold_proto::*;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound;
+
+type Range = (Key, Option<Key>);
 
 struct Cursor {
     shard: GroupId,
     rows: Vec<(Key, Value)>,
-    /// Where to go on, unless the shard has been read to the end.
-    resume: Option<Key>,
+    /// What is left to read, if anything.
+    rest: Option<Range>,
     /// The open call.
     asking: Option<u64>,
 }
@@ -29,9 +32,10 @@ pub(crate) struct Merge {
     /// The transaction's own writes take the place of committed rows.
     own_writes: bool,
     start: Key,
-    /// `rows` has all of the range below this.
-    merged_to: Key,
     end: Option<Key>,
+    order: Order,
+    /// `rows` has all of the range but this.
+    unmerged: Range,
     limit: usize,
     /// Bytes that `rows` may still grow by. The last row may take it past that.
     room: usize,
@@ -44,10 +48,10 @@ pub(crate) struct Merge {
 
 impl Merge {
     /// Scans what the transaction sees.
-    pub fn new(world: &World, start: Key, end: Option<Key>, limit: usize, room: usize) -> Result<Merge, Error> {
+    pub fn new(world: &World, (start, end): Range, order: Order, limit: usize, room: usize) -> Result<Merge, Error> {
         // One byte more than a key, so that a page can start after the longest.
         [&start].into_iter().chain(&end).try_for_each(|key| within("a scan's bound", key.len(), MAX_KEY_BYTES + 1))?;
-        Ok(Merge { own_writes: true, ..Merge::committed(world, start, end, limit, room, Timestamp::NONE) })
+        Ok(Merge { own_writes: true, order, ..Merge::committed(world, start, end, limit, room, Timestamp::NONE) })
     }
 
     pub fn committed(world: &World, start: Key, end: Option<Key>, limit: usize, room: usize, at: Timestamp) -> Merge {
@@ -57,16 +61,19 @@ impl Merge {
             Some(shard) => shard..shard + 1,
             None => map.born(),
         };
-        let cursors = shards.map(|shard| Cursor { shard, rows: Vec::new(), resume: Some(start.clone()), asking: None });
+        let unmerged = (start.clone(), end.clone());
+        let cursors =
+            shards.map(|shard| Cursor { shard, rows: Vec::new(), rest: Some(unmerged.clone()), asking: None });
         let (reading, cursors) = (Reading::new(world, at), cursors.collect());
-        let (merged_to, rows, under_deltas) = (start.clone(), Vec::new(), BTreeMap::new());
+        let (rows, under_deltas) = (Vec::new(), BTreeMap::new());
         Merge {
             reading,
             cursors,
             own_writes: false,
             start,
-            merged_to,
             end,
+            order: Order::Ascending,
+            unmerged,
             limit,
             room,
             rows,
@@ -80,7 +87,7 @@ impl Merge {
         let (only, mut heirs) = (world.router.map.shard_of_range(&self.start, self.end.as_deref()), Vec::new());
         for cursor in self.cursors.iter_mut().filter(|cursor| splits.divide(cursor.shard)) {
             cursor.asking = None;
-            let heir = |shard| Cursor { shard, rows: Vec::new(), resume: cursor.resume.clone(), asking: None };
+            let heir = |shard| Cursor { shard, rows: Vec::new(), rest: cursor.rest.clone(), asking: None };
             match only {
                 Some(shard) => cursor.shard = shard,
                 None => heirs.extend(splits.heirs_of(|parent| parent == cursor.shard).into_iter().map(heir)),
@@ -99,14 +106,14 @@ impl Merge {
 
     /// Adds its result to the read set. A scan that stopped early has seen nothing past its last row.
     pub fn remember(&self, txn: &mut Transaction, world: &mut World, rows: &[(Key, Value)]) {
-        let past_last = rows.last().filter(|_| self.full).map(|(last, _)| [last, &[0][..]].concat().into());
+        let past_last = rows.last().filter(|_| self.full).map(|(last, _)| self.order.edge_after(last));
         let committed = |(key, seen): &(Key, Value)| {
             Some((key.clone(), self.under_deltas.get(key).map_or(Some(seen), Option::as_ref)?.clone()))
         };
         let without_deltas = (!self.under_deltas.is_empty()).then(|| Vec::from_iter(rows.iter().filter_map(committed)));
         if !self.cursors.is_empty() {
-            let end = past_last.or(self.end.clone());
-            txn.remember_range(world, self.start.clone(), end, without_deltas.as_deref().unwrap_or(rows));
+            let (start, end) = self.order.passed((self.start.clone(), self.end.clone()), past_last);
+            txn.remember_range(world, start, end, without_deltas.as_deref().unwrap_or(rows));
         }
     }
 
@@ -115,7 +122,8 @@ impl Merge {
             (Response::Rows { at, mut rows, resume }, Some(cursor)) => {
                 self.reading.answered(txn, world, at);
                 cursor.rows.append(&mut rows);
-                (cursor.resume, cursor.asking) = (resume, None);
+                cursor.rest = cursor.rest.take().zip(resume).map(|(asked, edge)| self.order.rest(asked, edge));
+                cursor.asking = None;
             }
             (response, _) => self.reading.other(txn, world, response),
         }
@@ -129,10 +137,19 @@ impl Merge {
             return Ok(Progress::Done(Vec::new()));
         }
         if self.cursors.iter().all(|cursor| cursor.asking.is_none()) {
-            let bound = self.cursors.iter().filter_map(|cursor| cursor.resume.clone()).min();
-            self.merge_below(txn, bound.as_ref());
+            let rests = self.cursors.iter().filter_map(|cursor| cursor.rest.as_ref());
+            let widest = rests.max_by_key(|(start, end)| (Reverse(start), end.is_none(), end)).cloned();
+            let is_done = widest.is_none();
+            match widest {
+                Some(rest) if rest == self.unmerged => {}
+                Some(rest) => {
+                    self.merge_to(txn, if self.order == Order::Ascending { Some(&rest.0) } else { rest.1.as_ref() });
+                    self.unmerged = rest;
+                }
+                None => self.merge_to(txn, None),
+            }
             self.full = self.rows.len() >= self.limit || self.room == 0;
-            if bound.is_none() || self.full {
+            if is_done || self.full {
                 self.rows.truncate(self.limit);
                 return Ok(Progress::Done(std::mem::take(&mut self.rows)));
             }
@@ -141,21 +158,25 @@ impl Merge {
         pending(world, self.reading.give_up_at)
     }
 
-    fn merge_below(&mut self, txn: &Transaction, bound: Option<&Key>) {
-        let (merged, none) = (self.rows.len(), BTreeMap::new());
+    /// With no edge, to the end.
+    fn merge_to(&mut self, txn: &Transaction, edge: Option<&Key>) {
+        let (merged, order, none) = (self.rows.len(), self.order, BTreeMap::new());
         let writes = if self.own_writes { &txn.writes } else { &none };
         for cursor in &mut self.cursors {
-            let ready = cursor.rows.partition_point(|(key, _)| bound.is_none_or(|bound| key < bound));
+            let ready = cursor.rows.partition_point(|(key, _)| edge.is_none_or(|edge| order.has_passed(key, edge)));
             self.rows.extend(cursor.rows.drain(..ready).filter(|(key, _)| !writes.contains_key(key)));
         }
-        let end = bound.into_iter().chain(&self.end).min().map(|end| end.max(&self.merged_to).clone());
-        let span = (Bound::Included(&self.merged_to), end.as_ref().map_or(Bound::Unbounded, Bound::Excluded));
+        let (start, end) = order.passed((&self.unmerged.0, self.unmerged.1.as_ref()), edge);
+        let span = (Bound::Included(start), end.map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(start))));
         let own = writes.range::<Key, _>(span).filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
-        self.rows.extend(own.take(self.limit));
-        self.rows[merged..].sort_by(|a, b| a.0.cmp(&b.0));
+        match order {
+            Order::Ascending => self.rows.extend(own.take(self.limit)),
+            Order::Descending => self.rows.extend(own.rev().take(self.limit)),
+        }
+        self.rows[merged..].sort_by(|a, b| order.compare(&a.0, &b.0));
         let counters = txn.counters.range::<Key, _>(span).filter(|(_, counter)| counter.delta.is_some());
         for (key, _) in counters.filter(|_| self.own_writes) {
-            let at = self.rows.partition_point(|(other, _)| other < key);
+            let at = self.rows.partition_point(|(other, _)| order.compare(other, key).is_lt());
             let committed = self.rows.get(at).is_some_and(|(other, _)| other == key).then(|| self.rows.remove(at).1);
             self.under_deltas.insert(key.clone(), committed.clone());
             self.rows.splice(at..at, txn.with_delta(key, committed).map(|value| (key.clone(), value)));
@@ -167,21 +188,20 @@ impl Merge {
         });
         let kept = merged + fitting.count();
         self.rows.truncate(kept);
-        self.merged_to = end.unwrap_or_default();
     }
 
     /// Asks the shards that have run low for a little more than their share of the missing rows.
     fn ask(&mut self, txn: &mut Transaction, world: &mut World) {
         let Some(at) = self.reading.at(txn, world, self.cursors.len()) else { return };
         let missing = self.limit - self.rows.len();
-        let share = missing / self.cursors.iter().filter(|cursor| cursor.resume.is_some()).count();
+        let share = missing / self.cursors.iter().filter(|cursor| cursor.rest.is_some()).count();
         // Rows that the transaction has deleted do not count, and would otherwise be fetched one by one.
         let limit = missing.min(share.saturating_add(share / 4 + 16)).saturating_add(txn.writes.len().min(64));
         for cursor in &mut self.cursors {
             let buffered: usize = cursor.rows.iter().map(|(key, value)| key.len() + value.len()).sum();
             let low = cursor.rows.len() <= limit / 2 && buffered < limits::CHUNK_BYTES / 2;
-            if let (Some(start), true) = (cursor.resume.clone(), low) {
-                let scan = Scan { at, start, end: self.end.clone(), limit: limit.try_into().unwrap_or(u32::MAX) };
+            if let (Some((start, end)), true) = (cursor.rest.clone(), low) {
+                let scan = Scan { at, start, end, limit: limit.try_into().unwrap_or(u32::MAX), order: self.order };
                 cursor.asking = Some(txn.call(world, Target::Leader(cursor.shard), Request::Scan(scan)));
             }
         }

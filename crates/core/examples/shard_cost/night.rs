@@ -86,7 +86,11 @@ impl Night {
                 let block = &seat[..seat.len() - 2];
                 let (start, end) = (Key::from(block.to_owned()), Some(format!("{block}~").into()));
                 let shard = self.map.shard_of(&start);
-                self.call(shard, number, Request::Scan(Scan { at: Timestamp::NONE, start, end, limit: 1_000 }));
+                self.call(
+                    shard,
+                    number,
+                    Request::Scan(Scan { at: Timestamp::NONE, start, end, limit: 1_000, order: Order::Ascending }),
+                );
             }
         }
     }

@@ -324,7 +324,7 @@ fn every_snapshot_sees_its_own_version_after_a_restore() {
     rig.restart();
     for (at, value) in expected {
         rig.send(1, Request::Get(Get { at, keys: vec![SEAT] }));
-        rig.send(2, Request::Scan(Scan { at, start: Key::new(), end: None, limit: 1 }));
+        rig.send(2, Request::Scan(Scan { at, start: Key::new(), end: None, limit: 1, order: Order::Ascending }));
         let rows = Response::Rows { at, rows: value.iter().map(|value| (SEAT, value.clone())).collect(), resume: None };
         assert_eq!(replies(&rig.settle()), [(1, &Response::Values { at, values: vec![value] }), (2, &rows)]);
     }

@@ -5,7 +5,7 @@ use super::versions::{Version, Versions};
 use super::{Findings, Promise, name};
 use crate::history::{History, Read, Refusal, Seen, TxnRecord, plus};
 use crate::time::{At, Micros};
-use leasehold_proto::{Key, Timestamp, Value};
+use leasehold_proto::{Key, Order, Timestamp, Value};
 use std::collections::BTreeSet;
 use std::ops::{Bound, RangeBounds};
 
@@ -64,14 +64,20 @@ fn read_rightly(versions: &Versions, txn: &TxnRecord, read: &Read, at: Timestamp
             let expected = expected(versions, key, at, read);
             (expected != *value).then(|| format!("{key:?} as {value:?}, not {expected:?}"))
         }
-        Seen::Range { start, end, limit, rows } => {
+        Seen::Range { start, end, limit, order, rows } => {
             let range = (Bound::Included(start), end.as_ref().map_or(Bound::Unbounded, Bound::Excluded));
             let committed = versions.0.range::<&Key, _>(range).map(|(&key, _)| key);
             let own =
                 read.own.keys().chain(read.own_deltas.keys()).filter(|key| RangeBounds::<Key>::contains(&range, *key));
             let keys: BTreeSet<_> = committed.chain(own).collect();
             let present = keys.into_iter().filter_map(|key| Some((key.clone(), expected(versions, key, at, read)?)));
-            let expected: Vec<_> = present.take(*limit).collect();
+            let expected: Vec<_> = match order {
+                Order::Ascending => present.take(*limit).collect(),
+                Order::Descending => {
+                    findings.tally.count("judged: reverse scans");
+                    present.rev().take(*limit).collect()
+                }
+            };
             (expected != *rows).then(|| {
                 let same = expected.iter().zip(rows).take_while(|(expected, row)| expected == row).count();
                 format!("row {same} from {start:?} as {:?}, not {:?}", rows.get(same), expected.get(same))

@@ -215,6 +215,34 @@ impl Rows for MemoryStore {
         }
     }
 
+    fn scan_back(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        _: Timestamp,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        let mut end = end.map(Bytes::copy_from_slice);
+        loop {
+            let next = self.with(|files, _| {
+                files.sound()?;
+                let last = |files: &Files| {
+                    let below = (Bound::Unbounded, end.as_deref().map_or(Bound::Unbounded, Bound::Excluded));
+                    let mut rest = files.open.rows.0[Space::Rows as usize].range::<[u8], _>(below).rev();
+                    let row = rest.find_map(|(key, versions)| Some((key.clone(), value_at(versions, NEWEST)?)));
+                    row.filter(|(key, _)| **key >= *start)
+                };
+                let reached = last(files).map(|(key, _)| key);
+                files.scan_step(Space::Rows, reached.as_deref().unwrap_or(start), end.as_deref())?;
+                Ok(last(files))
+            })?;
+            match next {
+                Some((key, value)) if visit(&key, &value) => end = Some(key),
+                _ => return Ok(()),
+            }
+        }
+    }
+
     fn visible(&self) -> u64 {
         self.with(|files, _| files.open.visible)
     }

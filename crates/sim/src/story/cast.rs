@@ -9,6 +9,7 @@
 //! | `first of KEY.. or KEY..`, `unlock KEY..` | The first locks the first free group |
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes, and `N bytes` so many |
+//! | `reverse [SHARD] [limit:2]` | Scans from the highest key down |
 //! | `commit`, `rollback`, `give back`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
@@ -23,7 +24,7 @@ use super::words::{self, Words, key, plain};
 use crate::time::{MS, SECOND};
 use crate::world::{Habits, TxnIndex, World};
 use leasehold_coordinator::{Answer, Committed, Error, FEED_PAUSE, HoldHandle, Op, Options, Outcome, Step, Token};
-use leasehold_proto::{AbortReason, Expect, Key, Nonce, Request, Response, Timestamp, TxnId, Value, Verdict};
+use leasehold_proto::{AbortReason, Expect, Key, Nonce, Order, Request, Response, Timestamp, TxnId, Value, Verdict};
 use rustc_hash::FxHashMap;
 
 pub(super) struct Character {
@@ -90,9 +91,10 @@ impl Story {
             }
             ["add", amount, "to", name] => return self.world.add(txn, key(name), amount.parse().expect("a number")),
             ["get", ref keys @ ..] => Op::Get(keys.iter().map(|word| key(word)).collect()),
-            ["scan"] => Op::Scan { start: Key::new(), end: None, limit: 100 },
-            ["scan", shard] => {
-                Op::Scan { start: key(&format!("{shard}/")), end: Some(key(&format!("{shard}/~"))), limit: 100 }
+            [verb @ ("scan" | "reverse"), ref shard @ ..] => {
+                let bound = |rest| shard.first().map(|shard| key(&format!("{shard}/{rest}")));
+                let (limit, order) = (words.number("limit").unwrap_or(100), Order::reversed_if(verb == "reverse"));
+                Op::Scan { start: bound("").unwrap_or_default(), end: bound("~"), limit: limit as usize, order }
             }
             ["put", name, length, "bytes"] => {
                 return self.world.write(txn, key(name), Some(vec![b'.'; length.parse().expect("a number")].into()));

@@ -229,6 +229,7 @@ impl Run {
             start,
             end,
             limit: self.mix.keys.len() + 1,
+            order: leasehold_proto::Order::Ascending,
         });
         let ops = Vec::from_iter([Op::Lock { keys, wait }].into_iter().chain(scans).chain([Op::Commit { wait }]));
         let mut rows = BTreeMap::new();

@@ -32,6 +32,8 @@ pub enum Shape {
     Filling,
     /// Machines lose power while a peer is away. In half of the runs, no other fault strikes the nodes.
     Rebooting,
+    /// A small, stormy, echoing, counting or splitting run that also has reverse scans.
+    Listing,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -46,6 +48,7 @@ pub struct Mix {
     pub keys: Vec<Key>,
     pub kinds: Vec<Kind>,
     pub counting: bool,
+    pub listing: bool,
     pub lease_ms: u32,
     /// The longest pause between a worker's transactions.
     pub think: Micros,
@@ -145,6 +148,13 @@ impl Mix {
                 let setup = Setup { shards: pick(rng, &[1, 1, 2, 3]), ..base.setup };
                 Mix { setup, split_gap: Some(pick(rng, &[500 * MS, 2 * SECOND])), ..base }
             }
+            Shape::Listing => {
+                let base = pick(rng, &[Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Counting, Shape::Splitting]);
+                let base = Mix::draw(rng, base);
+                let kinds =
+                    [&base.kinds[..], &[Kind::Reader, Kind::Erratic, Kind::Optimistic, Kind::Historian]].concat();
+                Mix { kinds, listing: true, ..base }
+            }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,
@@ -206,6 +216,7 @@ impl Mix {
             keys: keys(pick(rng, &[2, 4, 6, 10, 24]), pick(rng, &[1, 2])),
             kinds: some(rng, &Kind::ALL),
             counting: false,
+            listing: false,
             lease_ms: pick(rng, &[2_000, 2_000, 2_000, 3_000, 5_000]),
             think: pick(rng, &[15, 60, 150]) * stretch * MS * (apps * workers_per_app) as u64,
             long_hold: pick(rng, &[0.0, 0.02, 0.15]),

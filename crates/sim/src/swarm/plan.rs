@@ -3,7 +3,7 @@
 use super::mix::{Mix, pick};
 use crate::time::{MS, Micros, SECOND};
 use leasehold_coordinator::{HoldHandle, Op, Options, Token};
-use leasehold_proto::{Expect, Key, Nonce, Request, Timestamp, Value};
+use leasehold_proto::{Expect, Key, Nonce, Order, Request, Timestamp, Value};
 use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -286,13 +286,14 @@ impl Planner<'_> {
 
     fn read(&mut self) -> Action {
         let (key, limit) = (pick(self.rng, &self.mix.keys), pick(self.rng, &[1, 3, 100]));
+        let order = Order::reversed_if(self.mix.listing && self.rng.random_ratio(2, 3));
         let op = match (self.rng.random_range(0..4), key.iter().position(|&byte| byte == b'}')) {
             (0, Some(tag)) => {
-                Op::Scan { start: key.slice(..=tag), end: Some([&key[..tag], b"~"].concat().into()), limit }
+                Op::Scan { start: key.slice(..=tag), end: Some([&key[..tag], b"~"].concat().into()), limit, order }
             }
             // A scan of every shard is too dear to be common on sixty of them.
             (1, _) if self.rng.random_ratio(1, self.mix.setup.shards.div_ceil(4)) => {
-                Op::Page { start: if self.rng.random() { key } else { Key::new() }, end: None, limit }
+                Op::Page { start: if self.rng.random() { key } else { Key::new() }, end: None, limit, order }
             }
             _ => Op::Get(self.keys()),
         };

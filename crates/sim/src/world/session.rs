@@ -315,12 +315,18 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
             assert_eq!(keys.len(), values.len(), "one value for each key");
             seen.extend(keys.into_iter().zip(values).map(|(key, value)| Seen::Value(key, value.clone())));
         }
-        (Op::Scan { start, end, limit }, Ok(Answer::Rows(rows))) => {
-            seen.push(Seen::Range { start, end, limit, rows: rows.clone() });
+        (Op::Scan { start, end, limit, order }, Ok(Answer::Rows(rows))) => {
+            seen.push(Seen::Range { start, end, order, limit, rows: rows.clone() });
         }
-        (Op::Page { start, end, limit }, Ok(Answer::Rows(rows))) => {
+        (Op::Page { start, end, limit, order }, Ok(Answer::Rows(rows))) => {
             let full = rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() >= PAGE_BYTES;
-            seen.push(Seen::Range { start, end, limit: if full { rows.len() } else { limit }, rows: rows.clone() });
+            seen.push(Seen::Range {
+                start,
+                end,
+                order,
+                limit: if full { rows.len() } else { limit },
+                rows: rows.clone(),
+            });
         }
         (Op::Lock { keys, .. }, Ok(Answer::Values(values))) => {
             assert_eq!(keys.len(), values.len(), "one value for each key");

@@ -31,7 +31,7 @@ impl World {
 
     /// Asks each of the shard's replicas for all its rows.
     pub fn scan(&mut self, shard: GroupId) {
-        let scan = Scan { at: Timestamp::NONE, start: Key::new(), end: None, limit: 1_000 };
+        let scan = Scan { at: Timestamp::NONE, start: Key::new(), end: None, limit: 1_000, order: Order::Ascending };
         for node in self.newest_map().replicas(shard).to_vec() {
             self.ask(node, SCAN, shard, Request::Scan(scan.clone()));
         }

@@ -249,7 +249,11 @@ fn cut_rebuild_short(cluster: &mut Cluster) {
 fn after_a_rebuild_was_cut_short(ms: u64) -> Cluster {
     let mut cluster = with_damaged_leader();
     let Some(Response::Timestamp(at)) = ask(&mut cluster, META, Request::Timestamp) else { panic!() };
-    cluster.send(1, SHARD, Request::Scan(Scan { at, start: key(7).into(), end: None, limit: 1 }));
+    cluster.send(
+        1,
+        SHARD,
+        Request::Scan(Scan { at, start: key(7).into(), end: None, limit: 1, order: Order::Ascending }),
+    );
     cut_rebuild_short(&mut cluster);
     cluster.pass(ms);
     cluster

@@ -183,7 +183,11 @@ fn scan_all(cluster: &mut Cluster) -> (Vec<Key>, Option<Key>) {
     while let Some(start) = next.clone() {
         let page = (0..200).find_map(|_| {
             cluster.pass(u64::from(cluster.leader(SHARD).is_none()) * 100);
-            ask(cluster, SHARD, Request::Scan(Scan { at, start: start.clone(), end: None, limit: 250 }))
+            ask(
+                cluster,
+                SHARD,
+                Request::Scan(Scan { at, start: start.clone(), end: None, limit: 250, order: Order::Ascending }),
+            )
         });
         let Some(Response::Rows { rows, resume, .. }) = page else { break };
         keys.extend(rows.into_iter().map(|(key, _)| key));

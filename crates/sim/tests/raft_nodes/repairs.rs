@@ -42,7 +42,7 @@ fn sell_many(cluster: &mut Cluster, prefix: &str, count: usize) {
 
 fn count(cluster: &mut Cluster, prefix: &str) -> usize {
     let (start, end) = (Key::from(format!("{prefix} ")), Some(Key::from(format!("{prefix}!"))));
-    let scan = Request::Scan(Scan { at: Timestamp::NONE, start, end, limit: 1_000 });
+    let scan = Request::Scan(Scan { at: Timestamp::NONE, start, end, limit: 1_000, order: Order::Ascending });
     let rows = (0..100).find_map(|_| {
         let leader = await_leader(cluster);
         let Response::Rows { rows, resume: None, .. } = cluster.call(leader, SHARD, scan.clone())? else { return None };

@@ -41,7 +41,7 @@ fn await_end(cluster: &mut Cluster, id: NodeId, layout: Layout) {
 }
 
 fn scan_all() -> Request {
-    Request::Scan(Scan { at: Timestamp::NONE, start: Key::new(), end: None, limit: 1_000 })
+    Request::Scan(Scan { at: Timestamp::NONE, start: Key::new(), end: None, limit: 1_000, order: Order::Ascending })
 }
 
 /// Each row is read through the node `id`, from the shard that owns it and from no other.

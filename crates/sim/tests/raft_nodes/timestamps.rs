@@ -128,7 +128,7 @@ fn no_request_from_the_future_hides_a_later_commit() {
             let keys = Vec::new();
             let requests = [
                 Request::Get(Get { at, keys: vec![key.clone()] }),
-                Request::Scan(Scan { at, start: Key::new(), end: None, limit: 1 }),
+                Request::Scan(Scan { at, start: Key::new(), end: None, limit: 1, order: Order::Ascending }),
                 Request::Lock(Lock {
                     txn: txn(2, SHARD),
                     seq: 1,
@@ -233,7 +233,7 @@ fn a_successor_commits_without_waiting_for_the_ceiling_to_pass() {
 }
 
 fn seat_map(at: Timestamp) -> Request {
-    Request::Scan(Scan { at, start: Key::new(), end: None, limit: 100 })
+    Request::Scan(Scan { at, start: Key::new(), end: None, limit: 100, order: Order::Ascending })
 }
 
 #[test]

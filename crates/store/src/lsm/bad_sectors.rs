@@ -20,6 +20,7 @@ pub enum Read {
     /// Of a key, at a timestamp.
     Get(Vec<u8>, u64),
     Seek(Vec<u8>),
+    SeekBack(Option<Vec<u8>>),
     Bytes(u64, usize),
 }
 

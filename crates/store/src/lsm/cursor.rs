@@ -6,7 +6,7 @@ use super::salvage::{Found, Salvage};
 use super::table::{Entries, Entry, Lineage, Table};
 use crate::error::Result;
 use bytes::Bytes;
-use leasehold_proto::Timestamp;
+use leasehold_proto::{Order, Timestamp};
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -23,6 +23,8 @@ pub struct Loss {
 
 pub enum Mode {
     Cached,
+    /// Through the cache too, in tables that have each key once.
+    Backward,
     Streamed,
     Salvaging(Box<Salvaging>),
 }
@@ -90,6 +92,14 @@ impl Cursor {
         Ok(cursor)
     }
 
+    /// From the last key below `end` downwards.
+    pub fn backward(tables: &[Arc<Table>], end: Option<&[u8]>, cuts: Ranges) -> Result<Cursor> {
+        let mut cursor = Cursor { tables: tables.to_vec(), entries: None, head: None, cuts, mode: Mode::Backward };
+        end.map_or(Ok(()), |end| cursor.jump_back(end))?;
+        cursor.advance()?;
+        Ok(cursor)
+    }
+
     pub fn key(&self) -> Option<&[u8]> {
         self.head.as_ref().map(Entry::key)
     }
@@ -105,7 +115,11 @@ impl Cursor {
                 (Mode::Salvaging(salvaging), _) => salvaging.next(table, &self.cuts)?,
                 (_, Some(entries)) => entries.next().map(|read| table.check(read)).transpose()?.map(Entry::from),
                 (mode, none) => {
-                    *none = Some(if matches!(mode, Mode::Cached) { table.seek(&[])? } else { table.stream()? });
+                    *none = Some(match mode {
+                        Mode::Cached => table.seek(&[])?,
+                        Mode::Backward => table.seek_back(None)?,
+                        _ => table.stream()?,
+                    });
                     continue;
                 }
             };
@@ -116,6 +130,7 @@ impl Cursor {
             match self.cuts.holding(entry.key()) {
                 None => return Ok(self.head.replace(entry)),
                 Some(cut) if matches!(self.mode, Mode::Cached) => self.jump(&cut.end.clone())?,
+                Some(cut) if matches!(self.mode, Mode::Backward) => self.jump_back(&cut.start.clone())?,
                 Some(_) => {}
             }
         }
@@ -125,6 +140,12 @@ impl Cursor {
     fn jump(&mut self, key: &[u8]) -> Result<()> {
         while self.tables.pop_if(|table| table.last_key() < key).is_some() {}
         self.entries = self.tables.last().map(|table| table.seek(key)).transpose()?;
+        Ok(())
+    }
+
+    fn jump_back(&mut self, end: &[u8]) -> Result<()> {
+        while self.tables.pop_if(|table| table.first_key() >= end).is_some() {}
+        self.entries = self.tables.last().map(|table| table.seek_back(Some(end))).transpose()?;
         Ok(())
     }
 
@@ -144,6 +165,7 @@ impl Cursor {
 pub struct Merge {
     /// Each with its age. Sorted by place and then age, and none is at its end.
     cursors: Vec<(usize, Box<Cursor>)>,
+    order: Order,
     lineage: Lineage,
     /// Each is here by the time that the first entry which it may hide is returned.
     pub losses: Vec<Loss>,
@@ -152,7 +174,12 @@ pub struct Merge {
 impl Merge {
     /// Takes the newest run first.
     pub fn new(cursors: impl Iterator<Item = Result<Cursor>>) -> Result<Merge> {
-        let mut merge = Merge::default();
+        Merge::in_order(Order::Ascending, cursors)
+    }
+
+    /// For cursors that all go that way.
+    pub fn in_order(order: Order, cursors: impl Iterator<Item = Result<Cursor>>) -> Result<Merge> {
+        let mut merge = Merge { order, ..Merge::default() };
         for (age, cursor) in cursors.enumerate() {
             merge.cursors.insert(0, (age, Box::new(cursor?)));
             merge.settle_first();
@@ -217,11 +244,14 @@ impl Merge {
             self.losses.extend(salvaging.losses.drain(..).map(|loss| Loss { age, ..loss }));
         }
         let (age, cursor) = &self.cursors[0];
-        let Some(place) = cursor.place() else {
+        let Some((key, version)) = cursor.place() else {
             self.cursors.remove(0);
             return;
         };
-        let is_ahead = |(other_age, other): &(usize, Box<Cursor>)| (other.place(), other_age) < (Some(place), age);
+        let is_ahead = |(its_age, other): &(usize, Box<Cursor>)| {
+            let (its_key, its_version) = other.place().expect("none is at its end");
+            self.order.compare(its_key, key).then_with(|| (its_version, its_age).cmp(&(version, age))).is_lt()
+        };
         // Keys often come from one run for a while.
         let ahead =
             if self.cursors.get(1).is_some_and(is_ahead) { self.cursors[1..].partition_point(is_ahead) } else { 0 };

@@ -53,6 +53,17 @@ impl Gaps {
         key
     }
 
+    /// The edge to which a descending scan at `at` can jump, once it has passed `key`.
+    pub fn skip_back<'a>(&'a self, mut key: &'a [u8], at: Timestamp) -> &'a [u8] {
+        for gap in self.0[..self.0.partition_point(|gap| *gap.start < *key)].iter().rev() {
+            if *gap.end < *key || gap.at > at {
+                break;
+            }
+            key = &gap.start;
+        }
+        key
+    }
+
     /// It must overlap no other.
     pub fn insert(&mut self, gap: Gap) {
         let settled = |other: &Gap| other.at.tick() + SETTLED_TICKS < gap.at.tick();

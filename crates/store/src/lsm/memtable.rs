@@ -8,7 +8,7 @@ use super::part::{shared_prefix, tagged_prefix};
 use super::sort;
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 use leasehold_core::rows::Space;
-use leasehold_proto::Timestamp;
+use leasehold_proto::{Order, Timestamp};
 use lsm_tree::Slice;
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
@@ -195,9 +195,21 @@ pub struct OrderedWrites<'a> {
 }
 
 impl OrderedWrites<'_> {
-    /// `start` must lie in the range that was asked for.
-    pub fn from(&self, start: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + use<'_> {
-        let slots = self.index.range::<[u8], _>((Bound::Included(&start[self.skipped..]), Bound::Unbounded));
+    /// The bounds must lie in the range that was asked for. It may run past the far one.
+    pub fn walk(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        order: Order,
+    ) -> impl Iterator<Item = (&[u8], &[u8])> + use<'_> {
+        let mut slots = self.index.range::<[u8], _>(match order {
+            Order::Ascending => (Bound::Included(&start[self.skipped..]), Bound::Unbounded),
+            Order::Descending => {
+                (Bound::Unbounded, end.map_or(Bound::Unbounded, |end| Bound::Excluded(&end[self.skipped..])))
+            }
+        });
+        let slots =
+            std::iter::from_fn(move || if order == Order::Ascending { slots.next() } else { slots.next_back() });
         slots.map(|(_, &slot)| self.writes.entry(slot))
     }
 }

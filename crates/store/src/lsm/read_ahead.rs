@@ -242,12 +242,12 @@ fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::er
         version.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
     }
     if let Request::Scan(scan) = request {
-        let stretch = version.stretch(Space::Rows, &scan.start, scan.end.as_deref());
-        let (mut rows, end) = (version.scan(&stretch, &scan.start, NEWEST)?, stretch.end);
+        let stretch = version.stretch(Space::Rows, &scan.start, scan.end.as_deref(), scan.order);
+        let mut rows = version.scan(&stretch, NEWEST)?;
         // A page, and the row that the next one starts at.
         let (mut values, mut bytes) = (ValueReader::new(version.values.clone()), 0);
         for _ in 0..=ROWS_PER_STEP.min(scan.limit as usize) {
-            let Some(row) = rows.advance()?.filter(|row| end.is_none_or(|end| row.key() < end)) else { break };
+            let Some(row) = rows.advance()?.filter(|row| !stretch.is_past(row.key())) else { break };
             if bytes >= CHUNK_BYTES {
                 break;
             }

@@ -136,6 +136,14 @@ impl Run {
         bad_sectors::guard(first.path(), true, || Read::Seek(start.into()), seek)
     }
 
+    /// The same from `end` downwards.
+    pub fn seek_back(&self, start: &[u8], end: Option<&[u8]>) -> Result<Cursor> {
+        let tables = tables_in(&self.newest, start.max(&self.from), end);
+        let seek = || Cursor::backward(tables, end, self.cuts.with(&(Bytes::new()..self.from.clone().into()).into()));
+        let Some(last) = tables.last().filter(|table| table.is_suspect()) else { return seek() };
+        bad_sectors::guard(last.path(), true, || Read::SeekBack(end.map(Vec::from)), seek)
+    }
+
     /// For reading all that is left of it, or of one range. Damage is a [`super::cursor::Loss`], and no error.
     pub fn salvage(&self, part: Part, range: Option<&Range>) -> [Result<Cursor>; 2] {
         let (start, end) = range.map_or((&[][..], None), |range| (&range.start, Some(&*range.end)));

@@ -27,7 +27,7 @@ use leasehold_core::range_set::RangeSet;
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{EXPIRES, Hole, NEWEST, Put, REPLACES, Rows, Space, StoreError, header};
 use leasehold_core::write_batch::WriteBatch;
-use leasehold_proto::{Slots, Timestamp};
+use leasehold_proto::{Order, Slots, Timestamp};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -185,21 +185,48 @@ impl TableStore {
     fn try_scan(
         &self,
         space: Space,
-        start: &[u8],
-        end: Option<&[u8]>,
+        (start, end): (&[u8], Option<&[u8]>),
+        order: Order,
         at: Timestamp,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
         let version = self.scheduler.tree.version();
-        let mut start = start;
+        let mut range = (start, end);
         loop {
-            let stretch = version.stretch(space, start, end);
-            let wants_more = self.scan_stretch(&version, &stretch, start, at, visit)?;
-            match stretch.end.filter(|_| wants_more && stretch.end != end) {
-                Some(next) => start = next,
+            let stretch = version.stretch(space, range.0, range.1, order);
+            let wants_more = self.scan_stretch(&version, &stretch, at, visit)?;
+            let edge = if order == Order::Ascending { stretch.end } else { Some(stretch.start) };
+            match edge.filter(|_| wants_more && (stretch.start, stretch.end) != range) {
+                Some(edge) => range = order.rest(range, edge),
                 None => return Ok(()),
             }
         }
+    }
+
+    /// Notes where it steps over many deleted rows.
+    fn scan_rows(
+        &self,
+        range: (&[u8], Option<&[u8]>),
+        order: Order,
+        at: Timestamp,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<()> {
+        // The deleted rows that it has come to since the last live one.
+        let (mut lowest, mut steps) = (Vec::new(), 0);
+        let mut count = |key: &[u8], value: &[u8]| {
+            if header(value).is_some_and(|(flags, deleted)| flags & EXPIRES != 0 && deleted <= at) {
+                if steps == 0 || order == Order::Descending {
+                    key.clone_into(&mut lowest);
+                }
+                steps += 1;
+            } else if steps > 0 {
+                self.deletions.borrow_mut().stepped_over(&lowest, std::mem::take(&mut steps));
+            }
+            visit(key, value)
+        };
+        let scanned = disk_waits::timed(|| self.try_scan(Space::Rows, range, order, at, &mut count));
+        self.deletions.borrow_mut().stepped_over(&lowest, steps);
+        self.scheduler.reporter.check(scanned)
     }
 
     /// Returns whether `visit` wants more.
@@ -207,28 +234,31 @@ impl TableStore {
         &self,
         version: &Version,
         stretch: &Stretch,
-        start: &[u8],
         at: Timestamp,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<bool> {
-        let (parts, end) = (stretch.parts.iter(), stretch.end);
+        let (parts, &Stretch { start, end, order, .. }) = (stretch.parts.iter(), stretch);
         let mut earned = self.earned.get();
         parts.clone().for_each(|&part| earned[part as usize] += version.runs[part as usize].len() as u64 * SEEK_BYTES);
         self.earned.set(earned);
         let memtables: Vec<_> = parts.map(|&part| self.memtables[part as usize].borrow()).collect();
         let ordered: Vec<_> =
             memtables.iter().flat_map(|it| it.iter()).filter_map(|memtable| memtable.ordered(start, end)).collect();
-        let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.from(start).peekable()).collect();
+        let mut fresh: Vec<_> = ordered.iter().map(|writes| writes.walk(start, end, order).peekable()).collect();
         let mut values = ValueReader::new(version.values.clone());
-        let is_past = |key: &[u8]| end.is_some_and(|end| key >= end);
+        let is_past = |key: &[u8]| stretch.is_past(key);
         // The last rows visited.
         let (mut last_fresh, mut last_stored) = (None, None::<Entry>);
         let mut scan = || {
-            let mut stored = version.scan(stretch, start, at)?;
+            let mut stored = version.scan(stretch, at)?;
             loop {
                 // Of equal keys this takes the first, which is the newest.
-                let newest = fresh.iter_mut().filter_map(|entries| entries.peek().copied()).min_by_key(|&(key, _)| key);
-                let wants_more = match newest.filter(|&(key, _)| stored.key().is_none_or(|other| key <= other)) {
+                let newest = fresh
+                    .iter_mut()
+                    .filter_map(|entries| entries.peek().copied())
+                    .min_by(|one, other| order.compare(one.0, other.0));
+                let is_next = |key| stored.key().is_none_or(|other| order.compare(key, other).is_le());
+                let wants_more = match newest.filter(|&(key, _)| is_next(key)) {
                     Some((key, _)) if is_past(key) => return Ok(true),
                     Some((key, value)) => {
                         for entries in &mut fresh {
@@ -253,7 +283,7 @@ impl TableStore {
             }
         };
         scan().map_err(|error| {
-            let last = last_fresh.max(last_stored.as_ref().map(Entry::key));
+            let last = last_fresh.max(last_stored.as_ref().map(Entry::key)).filter(|_| order == Order::Ascending);
             let part = stretch.holes.first().map_or(stretch.parts[0], |&(part, _)| part);
             self.in_hole(part, &last.map_or(Bytes::copy_from_slice(start), just_after), error)
         })
@@ -273,7 +303,9 @@ impl Rows for TableStore {
         end: Option<&[u8]>,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        self.scheduler.reporter.check(disk_waits::timed(|| self.try_scan(space, start, end, Timestamp::NONE, visit)))
+        self.scheduler
+            .reporter
+            .check(disk_waits::timed(|| self.try_scan(space, (start, end), Order::Ascending, Timestamp::NONE, visit)))
     }
 
     fn scan_at(
@@ -283,22 +315,17 @@ impl Rows for TableStore {
         at: Timestamp,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        // The deleted rows that it has come to since the last live one.
-        let (mut first, mut steps) = (Vec::new(), 0);
-        let mut count = |key: &[u8], value: &[u8]| {
-            if header(value).is_some_and(|(flags, deleted)| flags & EXPIRES != 0 && deleted <= at) {
-                if steps == 0 {
-                    key.clone_into(&mut first);
-                }
-                steps += 1;
-            } else if steps > 0 {
-                self.deletions.borrow_mut().stepped_over(&first, std::mem::take(&mut steps));
-            }
-            visit(key, value)
-        };
-        let scanned = disk_waits::timed(|| self.try_scan(Space::Rows, start, end, at, &mut count));
-        self.deletions.borrow_mut().stepped_over(&first, steps);
-        self.scheduler.reporter.check(scanned)
+        self.scan_rows((start, end), Order::Ascending, at, visit)
+    }
+
+    fn scan_back(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        at: Timestamp,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<()> {
+        self.scan_rows((start, end), Order::Descending, at, visit)
     }
 
     fn may_have_lost_verdict(&self, key: &[u8], since: Timestamp, received: Timestamp) -> bool {
@@ -334,7 +361,10 @@ impl Holes for TableStore {
             let mut keys = BTreeSet::new();
             for memtable in self.memtables[range.part as usize].borrow().iter() {
                 let writes = memtable.ordered(&range.start, Some(&range.end));
-                let fresh = writes.iter().flat_map(|writes| writes.from(&range.start)).map(|(key, _)| key);
+                let fresh = writes
+                    .iter()
+                    .flat_map(|writes| writes.walk(&range.start, None, Order::Ascending))
+                    .map(|(key, _)| key);
                 keys.extend(fresh.take_while(|key| **key < *range.end).map(Bytes::copy_from_slice));
             }
             let mut stored = export::Rows::new(&self.scheduler.tree.version(), Some(range), Retention::default())?;

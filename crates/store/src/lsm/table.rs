@@ -18,6 +18,7 @@ use lsm_tree::{Cache, Checksum, CompressionType, DescriptorTable, InternalValue,
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::ops::Bound;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -311,6 +312,12 @@ impl Table {
     /// Reads through the block cache.
     pub fn seek(&self, start: &[u8]) -> Result<Entries> {
         Ok(Box::new(self.open()?.range(stored_key(start)..)))
+    }
+
+    /// The same from the last key below `end` downwards.
+    pub fn seek_back(&self, end: Option<&[u8]>) -> Result<Entries> {
+        let end = end.map_or(Bound::Unbounded, |end| Bound::Excluded(stored_key(end)));
+        Ok(Box::new(self.open()?.range((Bound::Unbounded, end)).rev()))
     }
 
     /// Reads past the block cache, in large pieces.

@@ -16,7 +16,7 @@ use crate::error::{At, Result, unless_missing};
 use bytes::Bytes;
 use leasehold_core::node::disk::LogEnd;
 use leasehold_core::rows::{NEWEST, Space, StoreError, expired};
-use leasehold_proto::{Slots, Timestamp};
+use leasehold_proto::{Order, Slots, Timestamp};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -140,29 +140,35 @@ impl Version {
         entry.map(|entry| values::read(&self.values, &entry)).transpose()
     }
 
-    /// The beginning of `start..end`, up to where a hole begins or ends.
-    pub fn stretch<'a>(&'a self, space: Space, start: &[u8], end: Option<&'a [u8]>) -> Stretch<'a> {
-        let mut stretch = Stretch { parts: part::of_range(space, start, end), end, holes: Vec::new() };
+    /// The first part of `start..end` in this order, as far as where a hole begins or ends.
+    pub fn stretch<'a>(&'a self, space: Space, start: &'a [u8], end: Option<&'a [u8]>, order: Order) -> Stretch<'a> {
+        let mut stretch = Stretch { parts: part::of_range(space, start, end), start, end, order, holes: Vec::new() };
         for &part in stretch.parts {
-            let Some(hole) = self.holes[part as usize].from(start).first() else { continue };
-            let is_inside = *hole.range.start <= *start;
-            let edge = if is_inside { &*hole.range.end } else { &*hole.range.start };
-            stretch.end = Some(stretch.end.map_or(edge, |end| end.min(edge)));
+            let holes = self.holes[part as usize].from(start);
+            let holes = &holes[..holes.partition_point(|hole| end.is_none_or(|end| *hole.range.start < *end))];
+            let Some(hole) = (if order == Order::Ascending { holes.first() } else { holes.last() }) else { continue };
+            let (low, high) = (&*hole.range.start, &*hole.range.end);
+            let is_inside = if order == Order::Ascending { low <= start } else { end.is_some_and(|end| end <= high) };
+            if order == Order::Ascending {
+                let edge = if is_inside { high } else { low };
+                stretch.end = Some(stretch.end.map_or(edge, |end| end.min(edge)));
+            } else {
+                stretch.start = stretch.start.max(if is_inside { low } else { high });
+            }
             stretch.holes.extend(is_inside.then_some((part, &**hole)));
         }
         stretch
     }
 
-    /// The newest version of each key from `start`. It may run past the stretch's end, and may leave out rows that were deleted
-    /// by `at`.
-    pub fn scan<'a>(&'a self, stretch: &'a Stretch<'a>, start: &[u8], at: Timestamp) -> Result<Scan<'a>> {
+    /// The newest version of each key. It may run past the stretch, and may leave out rows that were deleted by `at`.
+    pub fn scan<'a>(&'a self, stretch: &'a Stretch<'a>, at: Timestamp) -> Result<Scan<'a>> {
         if stretch.holes.iter().any(|(_, hole)| hole.is_bottomless) {
             return Err(not_received());
         }
         let has_gaps = stretch.parts != [Part::Verdicts] && stretch.holes.is_empty() && !self.gaps.is_empty();
         let gaps = has_gaps.then_some(&*self.gaps);
         let mut scan = Scan { version: self, stretch, at, gaps, merge: Merge::default() };
-        scan.seek(gaps.map_or(start, |gaps| gaps.skip(start, at)))?;
+        scan.seek(gaps.map_or(stretch.start, |gaps| gaps.skip(stretch.start, at)), stretch.end)?;
         Ok(scan)
     }
 
@@ -172,8 +178,9 @@ impl Version {
             start = Bytes::copy_from_slice(self.gaps.skip(&start, NEWEST));
             let next = self.gaps.from(&start).first().map(|gap| gap.start.clone());
             // Gaps are of the runs alone, and no scan uses them in a hole.
-            let runs = Stretch { parts: &[Part::Plain, Part::Tagged], end: None, holes: Vec::new() };
-            let mut rows = self.scan(&runs, &start, Timestamp::NONE)?;
+            let (parts, order) = (&[Part::Plain, Part::Tagged], Order::Ascending);
+            let runs = Stretch { parts, start: &start, end: None, order, holes: Vec::new() };
+            let mut rows = self.scan(&runs, Timestamp::NONE)?;
             let (mut last, mut at, mut count) = (None, Timestamp::NONE, 0);
             let end = loop {
                 let Some(row) = rows.advance()? else {
@@ -205,8 +212,17 @@ fn not_received() -> StoreError {
 /// Keys that all lie in the same holes, or in none.
 pub struct Stretch<'a> {
     pub parts: &'static [Part],
+    pub start: &'a [u8],
     pub end: Option<&'a [u8]>,
+    pub order: Order,
     pub holes: Vec<(Part, &'a Quarantine)>,
+}
+
+impl Stretch<'_> {
+    /// Whether a scan that comes to this key has left it.
+    pub fn is_past(&self, key: &[u8]) -> bool {
+        if self.order == Order::Ascending { self.end.is_some_and(|end| key >= end) } else { key < self.start }
+    }
 }
 
 pub struct Scan<'a> {
@@ -226,19 +242,23 @@ impl Scan<'_> {
         let entry = self.merge.advance_key()?;
         // Only a deleted row can be the first of a gap.
         if let (Some(gaps), Some(deleted)) = (self.gaps, entry.as_ref().filter(|entry| expired(&entry.value, NEWEST))) {
-            let past = gaps.skip(deleted.key(), self.at);
-            if self.key().is_some_and(|key| key < past) {
-                self.seek(past)?;
+            let &Stretch { start, end, order, .. } = self.stretch;
+            let skip = if order == Order::Ascending { Gaps::skip } else { Gaps::skip_back };
+            let edge = skip(gaps, deleted.key(), self.at);
+            if self.key().is_some_and(|key| order.has_passed(key, edge)) {
+                let (start, end) = order.rest((start, end), edge);
+                self.seek(start, end)?;
             }
         }
         Ok(entry)
     }
 
-    fn seek(&mut self, start: &[u8]) -> Result<()> {
-        let Stretch { parts, end, holes } = self.stretch;
+    fn seek(&mut self, start: &[u8], end: Option<&[u8]>) -> Result<()> {
+        let Stretch { parts, order, holes, .. } = self.stretch;
         let runs = parts.iter().flat_map(|&part| &self.version.runs[part as usize]);
         let remains = holes.iter().flat_map(|(_, hole)| &hole.remains);
-        self.merge = Merge::new(runs.chain(remains).map(|run| run.seek(start, *end)))?;
+        let seek = if *order == Order::Ascending { Run::seek } else { Run::seek_back };
+        self.merge = Merge::in_order(*order, runs.chain(remains).map(|run| seek(run, start, end)))?;
         Ok(())
     }
 }

@@ -4,8 +4,8 @@ use crate::harness::*;
 use leasehold_core::node::disk::Store;
 use leasehold_core::node::holes::Batch;
 use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Put, Space, expired};
-use leasehold_proto::Timestamp;
+use leasehold_core::rows::{NEWEST, Put, Rows, Space, expired};
+use leasehold_proto::{Order, Timestamp};
 use rand::prelude::*;
 use std::collections::BTreeMap;
 
@@ -20,6 +20,10 @@ fn put(row: u64, deleted: bool, at: u64) -> Put {
 
 /// The first `limit` keys from a row on that are live at `at`, and how many the scan was shown.
 fn live(store: &dyn Store, from: u64, at: u64, limit: usize) -> (Vec<String>, usize) {
+    live_in(Order::Ascending, store, from, at, limit)
+}
+
+fn live_in(order: Order, store: &dyn Store, from: u64, at: u64, limit: usize) -> (Vec<String>, usize) {
     let (mut keys, mut shown) = (Vec::new(), 0);
     let mut visit = |key: &[u8], _: &[u8]| {
         shown += 1;
@@ -28,7 +32,8 @@ fn live(store: &dyn Store, from: u64, at: u64, limit: usize) -> (Vec<String>, us
         }
         keys.len() < limit
     };
-    store.scan_at(key(from).as_bytes(), None, Timestamp(at), &mut visit).unwrap();
+    let scan = if order == Order::Ascending { Rows::scan_at } else { Rows::scan_back };
+    scan(store, key(from).as_bytes(), None, Timestamp(at), &mut visit).unwrap();
     (keys, shown)
 }
 
@@ -60,7 +65,7 @@ fn scans_match_a_model_while_ranges_are_deleted_and_filled_again() {
     let root = tempfile::tempdir().unwrap();
     let (mut node, mut rng) = (Node::open(root.path()), SmallRng::seed_from_u64(2));
     let (mut store, _) = node.open_store().unwrap();
-    let (mut states, mut jumped) = (vec![BTreeMap::new()], 0);
+    let (mut states, mut jumped, mut jumped_back) = (vec![BTreeMap::new()], 0, 0);
     // Steps are 4 s apart, so that gaps settle and join.
     let time = |step: usize| Timestamp::from_tick(step as u64 * 4_000_000).0;
     for step in 1..=120 {
@@ -76,10 +81,13 @@ fn scans_match_a_model_while_ranges_are_deleted_and_filled_again() {
             let wanted = states[then].range(from..).filter(|(_, deleted)| !**deleted).map(|(&row, _)| key(row));
             assert_eq!(keys, Vec::from_iter(wanted), "step {step}, as of {then}");
             jumped += u32::from(shown < states[step].range(from..).count());
+            let (backward, shown) = live_in(Order::Descending, &*store, from, time(then), usize::MAX);
+            assert!(backward.iter().rev().eq(&keys), "step {step}, as of {then}");
+            jumped_back += u32::from(shown < states[step].range(from..).count());
             store.set_retention(&Retention::default());
         }
     }
-    assert!(jumped > 50, "only {jumped} scans jumped");
+    assert!(jumped > 50 && jumped_back > 50, "only {jumped} and {jumped_back} scans jumped");
 }
 
 #[test]

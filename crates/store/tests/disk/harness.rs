@@ -150,6 +150,17 @@ pub fn scan(
     Ok(found)
 }
 
+/// The rows that a descending scan has come to, in ascending order.
+pub fn scan_back(store: &dyn Store, start: &[u8], end: Option<&[u8]>) -> (Vec<(Bytes, Bytes)>, Result<(), StoreError>) {
+    let mut found = Vec::new();
+    let scanned = store.scan_back(start, end, leasehold_proto::Timestamp::NONE, &mut |key, value| {
+        found.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+        true
+    });
+    found.reverse();
+    (found, scanned)
+}
+
 /// Every file under `folder` with its length, sorted. Files may come and go meanwhile.
 pub fn files(folder: &Path) -> Vec<(PathBuf, u64)> {
     let mut found = Vec::new();

@@ -111,6 +111,11 @@ fn a_bad_block_costs_only_its_own_rows_and_a_peer_gives_them_back() {
     let error = replica.store.scan(Space::Rows, b"", None, &mut |_, _| (visited += 1, true).1).unwrap_err();
     assert!(visited == first && matches!(error, StoreError::Hole { key, .. } if key == hole.start));
     assert_eq!(scan(&*replica.store, Space::Rows, &hole.end, None).unwrap().len() as u64, 999 - last);
+    let (above, error) = scan_back(&*replica.store, b"", None);
+    assert_eq!(above.len() as u64, 999 - last);
+    assert!(matches!(error, Err(StoreError::Hole { part, key, .. }) if hole.contains(part, &key)));
+    let (below, scanned) = scan_back(&*replica.store, b"", Some(&hole.start));
+    assert_eq!((below.len() as u64, scanned), (first, Ok(())));
 
     mend_from(&mut *replica.store, &mut *peer.store);
     assert!(replica.store.holes().is_empty() && replica.failing(1_000, 50).is_empty());

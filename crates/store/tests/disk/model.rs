@@ -65,6 +65,14 @@ impl StoreModel {
     /// An expired value may be absent. Panics at a wrong answer, and returns `false` at a refusal.
     pub fn check_range(&self, store: &dyn Store, space: Space, start: &[u8], end: Option<&[u8]>) -> bool {
         let Ok(found) = scan(store, space, start, end) else { return false };
+        if space == Space::Rows {
+            let (backward, Ok(())) = scan_back(store, start, end) else { return false };
+            let stays = |(_, value): &&(Bytes, Bytes)| !expired(value, self.retention.expiry(space));
+            assert!(
+                backward.iter().filter(stays).eq(found.iter().filter(stays)),
+                "{start:?}..{end:?} differs backwards"
+            );
+        }
         let mut found = found.into_iter().peekable();
         let wanted = self.spaces[space as usize].range(Bytes::copy_from_slice(start)..);
         for (key, versions) in wanted.take_while(|(key, _)| end.is_none_or(|end| ***key < *end)) {

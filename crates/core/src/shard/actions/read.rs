@@ -68,24 +68,28 @@ pub fn scan(s: &Snapshot, call: &Call, scan: &Scan, waited: Option<Until>, fx: &
     }
     let mut page = match Unfinished::of(waited) {
         Ok(Unfinished::Scan(page)) => page,
-        _ => ScanPage { rows: Vec::new(), next: Some(scan.start.clone()), looked_at: 0, bytes: 0 },
+        _ => ScanPage::default(),
     };
-    let (first, start) = (page.rows.len(), page.next.take().unwrap_or_default());
-    match page.read_slice(s, &start, scan, at) {
-        Err(StoreError::Hole { key, .. }) if key > scan.start => {
-            (page.next, page.looked_at) = (Some(key), ROWS_PER_STEP);
-        }
-        read => read?,
+    let (first, edge, whole) = (page.rows.len(), page.next.take(), (&scan.start[..], scan.end.as_deref()));
+    let rest = edge.as_deref().map_or(whole, |edge| scan.order.rest(whole, edge));
+    let read = page.read_slice(s, rest, scan, at);
+    if let Err(StoreError::Hole { .. }) = read
+        && let Some(reached) = page.next.take().or(edge.clone()).filter(|it| scan.order.rest(whole, it) != whole)
+    {
+        (page.next, page.looked_at) = (Some(reached), ROWS_PER_STEP);
+    } else {
+        read?;
     }
-    let covered = bounds(&start, page.next.as_deref().or(scan.end.as_deref()));
+    let (start, end) = scan.order.passed(rest, page.next.as_deref());
+    let covered = bounds(start, end);
     let adders = s.state.counters.range(covered).flat_map(|(_, counter)| counter.in_doubt(at));
     match await_writers(s, s.state.table.holders(in_doubt, covered), adders, at) {
         Ok(()) if page.next.is_some() && page.has_room(s, scan, 0, 0) && s.parked.has_room_for_unfinished() => {
             return Err(Unfinished::Scan(page).into());
         }
-        Err(_) if start != scan.start => {
+        Err(_) if edge.is_some() => {
             page.rows.truncate(first);
-            page.next = Some(start);
+            page.next = edge;
         }
         awaited => awaited?,
     }
@@ -125,9 +129,10 @@ pub fn await_writers(
     if writers.is_empty() { Ok(()) } else { Err(Until::Resolved { at, writers }.into()) }
 }
 
+#[derive(Default)]
 pub struct ScanPage {
     rows: Vec<(Key, Value)>,
-    /// The key to go on from.
+    /// The [edge](Order) to go on from.
     next: Option<Key>,
     /// Rows, also those that the snapshot does not show.
     looked_at: usize,
@@ -142,13 +147,13 @@ impl ScanPage {
             && self.bytes + bytes < s.cx.page_bytes
     }
 
-    /// After a hole it has every row before that.
-    fn read_slice(&mut self, s: &Snapshot, start: &[u8], scan: &Scan, at: Timestamp) -> Result {
+    /// After a hole it has every row as far as `next`, if it has come anywhere.
+    fn read_slice(&mut self, s: &Snapshot, range: (&[u8], Option<&[u8]>), scan: &Scan, at: Timestamp) -> Result {
         // One buffer for the whole slice, cut up afterwards.
         let (mut buffer, mut lengths, mut live, before) = (Vec::new(), Vec::new(), 0, self.looked_at);
-        let mut scanned = s.rows.scan(start, scan.end.as_deref(), at, &mut |key, stored| {
+        let scanned = s.rows.scan(scan.order, range, at, &mut |key, stored| {
             if !self.has_room(s, scan, live, buffer.len()) || s.is_slice_spent() && self.looked_at > before {
-                self.next = Some(Key::copy_from_slice(key));
+                self.next = Some(scan.order.edge_before(key));
                 return false;
             }
             self.looked_at += 1;
@@ -164,10 +169,11 @@ impl ScanPage {
             lengths.push((key.len(), stored.len()));
             true
         });
-        // No row may come twice, even if the store cannot yet tell where the hole begins.
-        if let (Err(StoreError::Hole { key, .. }), Some((key_length, stored_length))) = (&mut scanned, lengths.last()) {
-            let last = &buffer[buffer.len() - stored_length - key_length..][..*key_length];
-            *key = key.clone().max([last, &[0]].concat().into());
+        if let Err(StoreError::Hole { key, .. }) = &scanned {
+            // No row may come twice, even if the store cannot yet tell where the hole begins.
+            let last = lengths.last().map(|(key, stored)| &buffer[buffer.len() - stored - key..][..*key]);
+            let hole = (scan.order == Order::Ascending).then(|| key.clone());
+            self.next = hole.max(last.map(|last| scan.order.edge_after(last)));
         }
         let mut buffer = Bytes::from(buffer);
         self.rows.reserve(live);
@@ -175,11 +181,11 @@ impl ScanPage {
             let key = buffer.split_to(key_length);
             // Replaced values can be far larger than the rows that were counted above.
             if self.bytes >= s.cx.page_bytes {
-                self.next = Some(key);
+                self.next = Some(scan.order.edge_before(&key));
                 return Ok(());
             }
             let value = s.rows.value_at(&key, &Row::parse(buffer.split_to(stored_length))?, at);
-            if let Some(value) = value? {
+            if let Some(value) = value.inspect_err(|_| self.next = Some(scan.order.edge_before(&key)))? {
                 self.bytes += key.len() + value.len();
                 self.rows.push((key, value));
             }

@@ -11,7 +11,7 @@ use crate::shard::flat_table::{FlatTable, Hash};
 use crate::shard::table::Blob;
 use crate::write_batch::{PutRef, WriteBatch};
 use bytes::Bytes;
-use leasehold_proto::Timestamp;
+use leasehold_proto::{Order, Timestamp};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -127,7 +127,7 @@ impl Overlay {
         &self,
         start: &[u8],
         end: Option<&[u8]>,
-        read: impl FnOnce(&mut dyn Iterator<Item = &[u8]>) -> T,
+        read: impl FnOnce(&mut dyn DoubleEndedIterator<Item = &[u8]>) -> T,
     ) -> T {
         if self.writes.len() <= FEW_WRITES {
             // All the keys of a range begin alike. The last of those bytes rule out nearly every other key.
@@ -228,23 +228,25 @@ impl<'a> View<'a> {
         Ok(value)
     }
 
-    /// As [`Rows::scan_at`].
+    /// As [`Rows::scan_at`] or [`Rows::scan_back`].
     pub fn scan(
         &self,
-        start: &[u8],
-        end: Option<&[u8]>,
+        order: Order,
+        (start, end): (&[u8], Option<&[u8]>),
         at: Timestamp,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result {
         self.overlay.with_rows(start, end, |keys| {
+            let keys = std::iter::from_fn(|| if order == Order::Ascending { keys.next() } else { keys.next_back() });
             let newer = keys.filter_map(|key| Some((key, self.overlay.put(self.look_at(Space::Rows, key)?).value)));
-            self.scan_under(newer, (start, end), at, visit)
+            self.scan_under(newer, order, (start, end), at, visit)
         })
     }
 
     fn scan_under<'k>(
         &self,
         newer: impl Iterator<Item = (&'k [u8], &'a [u8])>,
+        order: Order,
         (start, end): (&[u8], Option<&[u8]>),
         at: Timestamp,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
@@ -252,9 +254,10 @@ impl<'a> View<'a> {
         let mut newer = newer.peekable();
         let mut going = true;
         self.add_work(LOOKUP_ROWS);
-        let scanned = self.rows.scan_at(start, end, at, &mut |key, stored| {
+        let scan = if order == Order::Ascending { Rows::scan_at } else { Rows::scan_back };
+        let scanned = scan(self.rows, start, end, at, &mut |key, stored| {
             self.add_work(1 + stored.len() / ROW_BYTES);
-            while let Some((newer_key, value)) = newer.next_if(|(newer_key, _)| *newer_key <= key) {
+            while let Some((newer_key, value)) = newer.next_if(|(newer_key, _)| order.compare(newer_key, key).is_le()) {
                 going = visit(newer_key, value);
                 if !going || newer_key == key {
                     return going;
@@ -264,7 +267,7 @@ impl<'a> View<'a> {
             going
         });
         let is_reached = |(next, _): &(&[u8], _)| match &scanned {
-            Err(StoreError::Hole { key, .. }) => **next < **key,
+            Err(StoreError::Hole { key, .. }) => order == Order::Ascending && **next < **key,
             scanned => scanned.is_ok(),
         };
         if going && newer.take_while(is_reached).all(|(key, value)| visit(key, value)) { scanned } else { Ok(()) }
@@ -316,7 +319,11 @@ mod tests {
                 true
             };
             let [start, end] = range;
-            overlay.over(&store).scan(start.as_bytes(), Some(end.as_bytes()), Timestamp(entry), &mut visit).unwrap();
+            let (order, bounds) = (Order::reversed_if(entry % 2 == 0), (start.as_bytes(), Some(end.as_bytes())));
+            overlay.over(&store).scan(order, bounds, Timestamp(entry), &mut visit).unwrap();
+            if order == Order::Descending {
+                seen.reverse();
+            }
             let unshown = last.range(start..end).filter(|(_, entry)| **entry > store.0);
             assert_eq!(seen, Vec::from_iter(unshown.map(|(key, &entry)| (key.clone(), entry))));
         }

@@ -298,7 +298,7 @@ fn carry_until_answered(rig: &mut Rig, connection: u64, fate: impl Fn(&Rig, u64)
 #[test]
 fn a_scan_gets_past_thousands_of_dead_holders_whose_primary_is_cut_off() {
     let (mut rig, bob) = (with_silent_holders(9_000), 99);
-    let scan = Scan { at: rig.timestamp(), start: Key::new(), end: None, limit: 100 };
+    let scan = Scan { at: rig.timestamp(), start: Key::new(), end: None, limit: 100, order: Order::Ascending };
     call(&mut rig, bob, Request::Scan(scan));
     let (response, took) = carry_until_answered(&mut rig, bob, |rig, _| Fate::Decided(rig.rollback(), vec![]));
     assert!(matches!(response, Response::Rows { resume: None, .. }) && took < 2_000, "after {took} ms: {response:?}");
