@@ -105,6 +105,7 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
             patience_ms: 0,
             others: Vec::new(),
             one_shot: true,
+            packed: None,
         }),
     ]
 }
@@ -126,6 +127,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             patience_ms: 0,
             others: Vec::new(),
             one_shot: false,
+            packed: None,
         }),
         Request::Heartbeat(Heartbeat { numbers: vec![number], ..heartbeat.clone() }),
         Request::Abort { txn: txn.id },

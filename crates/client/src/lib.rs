@@ -24,6 +24,7 @@ mod engine;
 mod failures;
 mod holds;
 mod link;
+mod load;
 mod pool;
 mod portions;
 mod run;
@@ -45,6 +46,7 @@ pub use leasehold_coordinator::Retry;
 pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Outcome, Stats, Token};
 pub use leasehold_proto as proto;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, Timestamp, Value, limits};
+pub use load::Loader;
 #[doc(hidden)]
 pub use portions::{Called, Portion};
 pub use run::Attempt;

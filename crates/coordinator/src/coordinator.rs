@@ -185,6 +185,11 @@ impl Coordinator {
         self.buffer_or_fail_commit(handle, |txn| txn.write(key, value));
     }
 
+    /// Buffers many writes at once. The transaction's next operation must be its commit.
+    pub fn pack_or_fail_commit(&mut self, handle: Handle, rows: PackedRows) {
+        self.buffer_or_fail_commit(handle, |txn| txn.pack(rows));
+    }
+
     pub fn add_or_fail_commit(&mut self, handle: Handle, key: Key, amount: i64) {
         self.buffer_or_fail_commit(handle, |txn| txn.add(key, amount));
     }

@@ -102,6 +102,9 @@ pub const EXPIRES: u8 = 1;
 /// The flag of a row that came after another version of its key.
 pub const REPLACES: u8 = 2;
 
+/// Beside [`REPLACES`]: the row was loaded without a look at its key, so it may well replace nothing.
+pub const BLIND: u8 = 8;
+
 pub fn header(value: &[u8]) -> Option<(u8, Timestamp)> {
     let (&flags, rest) = value.split_first()?;
     Some((flags, Timestamp(u64::from_be_bytes(*rest.first_chunk()?))))

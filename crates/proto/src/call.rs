@@ -152,7 +152,8 @@ pub fn longer_bound(start: &Key, end: &Option<Key>) -> usize {
 impl Request {
     /// Whether only an operator may send it. The server checks this, since it knows who is connected.
     pub fn needs_operator(&self) -> bool {
-        matches!(self, Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_))
+        matches!(self, Request::Commit(Commit { packed: Some(_), .. }))
+            || matches!(self, Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_))
     }
 
     /// Whether it is about a shard's rows or its feed, so that a split changes what it means. Records never move.

@@ -140,6 +140,7 @@ impl Permissions {
             | Request::Prepare(Prepare { txn, terms, rows: writes, writes: _, write_bytes: _, ttl_ms: _ }) => {
                 self.act_on(txn, terms, writes.iter().map(|write| &write.key))
             }
+            Request::Commit(Commit { packed: Some(_), .. }) => Err(Forbidden("may not load rows in bulk".to_owned())),
             Request::Commit(Commit {
                 txn,
                 writes,
@@ -149,6 +150,7 @@ impl Permissions {
                 patience_ms: _,
                 others: _,
                 one_shot: _,
+                packed: None,
             }) => {
                 let carried = carried.iter().flat_map(|(_, writes)| writes);
                 self.act(txn.id, writes.iter().chain(carried).map(|write| &write.key))

@@ -63,6 +63,9 @@ fn shards_to_enter(op: &Op, txn: &Transaction, World { router, .. }: &World) -> 
         Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).collect(),
         Op::LockFirst(offers) => offers.group(0).map(|(key, _)| at(key)).collect(),
         Op::Take { key, .. } => vec![at(key)],
+        Op::Commit { .. } if let Some(rows) = &txn.packed => {
+            Vec::from_iter(rows.keys().next().map(|key| router.map.shard_of(key)))
+        }
         Op::Token | Op::Commit { .. } => txn.written().map(at).collect(),
         Op::StartTs
         | Op::Unlock(_)

@@ -222,6 +222,7 @@ impl Committing {
         }
         txn.met_holder |= cause == Error::RolledBack(AbortReason::Blocked);
         txn.discard_identity(world);
+        txn.unpack()?;
         (self.one_shot, self.reading.failure, self.prewrites) = (false, None, Prewrites::default());
         self.lock(txn, world, txn.written().cloned().collect());
         Ok(())
@@ -254,6 +255,10 @@ impl Committing {
                 return Ok(None);
             }
             Stage::Starting if self.reading.at(txn, world, usize::MAX).is_none() => {}
+            Stage::Starting if txn.packed.is_some() => {
+                self.start_packed(txn, world)?;
+                return Ok(None);
+            }
             Stage::Starting if txn.written().next().is_none() && txn.identity.is_none() => {
                 txn.phase = Phase::CommittedEmpty;
                 return Ok(Some(Progress::Done(txn.start_ts)));
@@ -335,6 +340,15 @@ impl Committing {
         true
     }
 
+    fn start_packed(&mut self, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
+        let Some(shard) = txn.packed_shard(world).filter(|_| !txn.is_old(world, world.now())) else {
+            return txn.unpack();
+        };
+        txn.identify(world, shard);
+        (self.one_shot, self.prewrites, self.stage) = (true, Prewrites::new(txn, world, Vec::new()), Stage::Prewriting);
+        Ok(())
+    }
+
     /// Not while a commit request is open, whose answer is about the writes that it had.
     fn replan(&mut self, txn: &mut Transaction, world: &mut World) {
         let splits = Splits::since(world, self.prewrites.layout);
@@ -365,6 +379,7 @@ impl Committing {
             patience_ms: if self.is_dated { 0 } else { half_the_timeout },
             others: self.prewrites.others.clone(),
             one_shot: self.one_shot,
+            packed: txn.packed.clone(),
         };
         txn.call_shard(world, commit.txn.primary, Request::Commit(commit));
         self.reading.give_up_at = world.give_up_at();

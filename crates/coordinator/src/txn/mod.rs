@@ -3,6 +3,7 @@
 mod counters;
 mod footprint;
 mod identity;
+mod packed;
 mod read_set;
 mod replan;
 mod saved;
@@ -67,6 +68,8 @@ pub(crate) struct Transaction {
     /// The size of those values, and of those that a running lock call has got.
     pub locked_bytes: usize,
     pub writes: BTreeMap<Key, Option<Value>>,
+    /// In place of those, and just before its commit.
+    pub packed: Option<Box<PackedRows>>,
     write_bytes: usize,
     /// Keys that are written and not held.
     unheld_writes: usize,
@@ -113,6 +116,7 @@ impl Transaction {
             has_bare_locks: false,
             locked_bytes: 0,
             writes: BTreeMap::new(),
+            packed: None,
             write_bytes: 0,
             unheld_writes: 0,
             counters: BTreeMap::new(),
@@ -130,6 +134,10 @@ impl Transaction {
     pub fn write(&mut self, key: Key, value: Option<Value>) -> Result<(), Error> {
         self.options.permissions().write([&key])?;
         self.check_usable()?;
+        self.add_write(key, value)
+    }
+
+    fn add_write(&mut self, key: Key, value: Option<Value>) -> Result<(), Error> {
         check_key(&key)?;
         within("a value", value.as_ref().map_or(0, Value::len), MAX_VALUE_BYTES)?;
         let replaced = self.writes.get(&key).map(|old| size(&key, old));

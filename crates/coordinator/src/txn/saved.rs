@@ -79,6 +79,7 @@ impl Transaction {
             frozen: _,
             stop_at: _,
             unanswered_resume: _,
+            packed: _,
         } = self;
         // Nothing reads the stored value of a row that is written.
         let kept =

@@ -184,8 +184,17 @@ impl Night {
                 writes.extend((receipts == txn.primary).then(|| receipt.clone()));
                 let (carried, others) = (carried.into_iter().collect(), others.into_iter().collect());
                 let (min_commit, patience_ms) = (timestamp(now), 1_000);
-                let commit =
-                    Commit { txn, start_ts, min_commit, writes, carried, patience_ms, others, one_shot: false };
+                let commit = Commit {
+                    txn,
+                    start_ts,
+                    min_commit,
+                    writes,
+                    carried,
+                    patience_ms,
+                    others,
+                    one_shot: false,
+                    packed: None,
+                };
                 self.call(txn.primary, id, Request::Commit(commit));
             }
             Step::Decline => self.call(txn.primary, id, Request::Rollback { txn: txn.id, start_ts }),

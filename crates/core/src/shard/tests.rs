@@ -221,7 +221,17 @@ impl Rig {
 
     fn commit_request(&self, txn: Txn, writes: Vec<Mutation>, one_shot: bool) -> Commit {
         let (start_ts, min_commit) = (self.timestamp(), Timestamp::NONE);
-        Commit { txn, start_ts, min_commit, writes, carried: vec![], patience_ms: 0, others: vec![], one_shot }
+        Commit {
+            txn,
+            start_ts,
+            min_commit,
+            writes,
+            carried: vec![],
+            patience_ms: 0,
+            others: vec![],
+            one_shot,
+            packed: None,
+        }
     }
 
     fn commit(&mut self, txn: Txn, value: Option<&'static str>, one_shot: bool) {

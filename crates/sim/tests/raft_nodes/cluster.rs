@@ -245,6 +245,7 @@ impl Cluster {
             patience_ms: 0,
             others: Vec::new(),
             one_shot: true,
+            packed: None,
         })
     }
 

@@ -286,6 +286,7 @@ fn die_in_commit(cluster: &mut Cluster, is_carried: bool, meanwhile: impl FnOnce
         patience_ms: 0,
         others: vec![OTHER],
         one_shot: false,
+        packed: None,
     };
     assert!(matches!(ask(cluster, SHARD, Request::Commit(commit)), Some(Response::Decided(Verdict::Committed(_)))));
     seat

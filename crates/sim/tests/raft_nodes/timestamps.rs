@@ -118,6 +118,7 @@ fn no_request_from_the_future_hides_a_later_commit() {
             patience_ms: 0,
             others: Vec::new(),
             one_shot: true,
+            packed: None,
         })
     };
     for ahead_micros in [100_000, 30_000_000] {

@@ -397,21 +397,21 @@ impl TableWriter {
         self.summary.bytes
     }
 
-    /// With when the entry expires, and when it frees how many bytes in an older run.
+    /// With when the entry expires, and when it frees how many rows and bytes in an older run.
     pub fn add(
         &mut self,
         entry: Entry,
         expiry: Option<Timestamp>,
-        replacement: Option<(Timestamp, u64)>,
+        replacement: Option<(Timestamp, u64, u64)>,
     ) -> Result<()> {
         let summary = &mut self.summary;
         summary.entries += 1;
         summary.bytes += entry.bytes();
         summary.expiring += u64::from(expiry.is_some());
-        summary.replacing += u64::from(replacement.is_some());
-        summary.replaced_bytes += replacement.map_or(0, |(_, bytes)| bytes);
+        summary.replacing += replacement.map_or(0, |(_, rows, _)| rows);
+        summary.replaced_bytes += replacement.map_or(0, |(.., bytes)| bytes);
         summary.first_version = summary.first_version.min(entry.version);
-        for at in expiry.into_iter().chain(replacement.map(|(at, _)| at)) {
+        for at in expiry.into_iter().chain(replacement.map(|(at, ..)| at)) {
             summary.first_expiry = summary.first_expiry.min(at);
             summary.last_expiry = summary.last_expiry.max(at);
         }

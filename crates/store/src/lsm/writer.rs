@@ -8,7 +8,7 @@ use super::value_writer::{Spares, Tail, ValueWriter};
 use super::values::{Extent, Pointer, ValueFiles};
 use crate::error::{Result, unless_damaged};
 use crate::space::DiskSpace;
-use leasehold_core::rows::{EXPIRES, NEWEST, REPLACES, header};
+use leasehold_core::rows::{BLIND, EXPIRES, NEWEST, REPLACES, header};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -111,7 +111,9 @@ impl RunWriter {
             None => {
                 let expires = flags & EXPIRES != 0;
                 let replaces = flags & REPLACES != 0 && !self.below.is_empty();
-                let replaces = if replaces { Some((at, self.replaced_bytes(entry.key(), expires)?)) } else { None };
+                let (found, bytes) = if replaces { self.sample_replaced(entry.key(), expires)? } else { (0, 0) };
+                let rows = if flags & BLIND != 0 { found } else { u64::from(replaces) };
+                let replaces = (rows > 0).then_some((at, rows, bytes));
                 (&mut self.newest, self.residence, expires.then_some(at), replaces)
             }
         };
@@ -124,16 +126,16 @@ impl RunWriter {
 
     /// Estimates the size of what an entry replaces, since a small one may free a large one. It looks up the first few, then
     /// one in two for twice as long, and so on. Each stands for those that it skips. It picks them at random, since large and
-    /// small rows may take turns.
-    fn replaced_bytes(&mut self, key: &[u8], is_deletion: bool) -> Result<u64> {
+    /// small rows may take turns. Returns the rows and the bytes.
+    fn sample_replaced(&mut self, key: &[u8], is_deletion: bool) -> Result<(u64, u64)> {
         let count = &mut self.replacing[usize::from(is_deletion)];
         *count += 1;
         let stride = (*count / SAMPLES[usize::from(is_deletion)]).next_power_of_two();
         let found =
             if rand::random_range(0..stride) == 0 { run::get(self.below.iter(), key, NEWEST) } else { Ok(None) };
         // An estimate can do without a damaged row. Whoever needs that row meets the damage.
-        let Some(found) = unless_damaged(found)?.flatten() else { return Ok(0) };
-        Ok((found.bytes() + Pointer::of(&found)?.map_or(0, |pointer| pointer.bytes as u64)) * stride)
+        let Some(found) = unless_damaged(found)?.flatten() else { return Ok((0, 0)) };
+        Ok((stride, (found.bytes() + Pointer::of(&found)?.map_or(0, |pointer| pointer.bytes as u64)) * stride))
     }
 
     /// Makes the tables so far durable, and puts them on the end of `run`. Returns the file that took their new values.

@@ -15,6 +15,7 @@ mod full_disk;
 pub mod inspect;
 pub mod layout;
 pub mod lock;
+mod packed;
 mod prewrite;
 mod read;
 mod release;

@@ -4,15 +4,15 @@ use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use rustc_hash::FxHashSet;
 
-type Checked = Result<(), String>;
+pub type Checked = Result<(), String>;
 
 /// A request's keys and values go into one log entry, which must fit in a frame with all that it follows.
-const MAX_LOGGED_BYTES: usize = 4 * CHUNK_BYTES;
+pub(super) const MAX_LOGGED_BYTES: usize = 4 * CHUNK_BYTES;
 
 pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layout) -> Checked {
     // The primary cannot know which of its keys the shard has passed on since its birth.
     let layout = if let Request::Answer(_) = request { shard + 1 } else { layout };
-    let key_of = |shard: GroupId, key: &Key| {
+    let key_of = |shard: GroupId, key: &[u8]| {
         require(!key.is_empty(), "a key cannot be empty")?;
         at_most("bytes in a key", key.len(), MAX_KEY_BYTES)?;
         require(map.owner(key, layout) == shard, "the key belongs to another shard")
@@ -82,6 +82,10 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
             require(commit.carried.is_sorted_by(|a, b| a.0 < b.0), "carried values must be in the order of shards")?;
             let carried = commit.carried.iter().flat_map(|(_, writes)| writes);
             at_most("bytes carried", carried.map(Mutation::bytes).sum(), MAX_CARRIED_BYTES)?;
+            commit
+                .packed
+                .iter()
+                .try_for_each(|rows| super::packed::validate(commit, rows, |key| key_of(shard, key)))?;
             writes(commit.start_ts, &commit.writes)
         }
         Request::Resolve { verdict, carried, .. } => brought(*verdict, carried.as_deref().unwrap_or_default()),
@@ -221,6 +225,6 @@ fn sequence(seq: u32) -> Checked {
     require((1..u32::MAX).contains(&seq), "the sequence number is out of range")
 }
 
-fn require(holds: bool, problem: &str) -> Checked {
+pub(super) fn require(holds: bool, problem: &str) -> Checked {
     if holds { Ok(()) } else { Err(problem.into()) }
 }

@@ -95,6 +95,10 @@ impl Leader {
                 let locks = numbers.iter().filter_map(|&number| holder.locks.get(number as usize));
                 locks.for_each(|lock| self.queues.released(&lock.key));
             }
+            Change::Load { at, rows } => {
+                self.log(txn, change);
+                return self.loaded(txn, at, rows);
+            }
             Change::Share { key, .. } => self.queues.keep(key),
             Change::Unshare { key } => self.queues.released(key),
             Change::Demote => {

@@ -6,6 +6,7 @@
 mod apply;
 mod damage;
 mod intake;
+mod packed;
 mod repair;
 mod split;
 mod status;

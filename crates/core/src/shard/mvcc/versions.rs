@@ -65,6 +65,12 @@ impl Puts {
         self.add(Space::Rows, key, flags, at, value.unwrap_or_default());
     }
 
+    /// Whatever version the key had.
+    pub fn loaded_row(&mut self, PackedRow { key, value, ttl: _ }: PackedRow, at: Timestamp) {
+        let flags = REPLACES | if value.is_some() { rows::BLIND } else { EXPIRES };
+        self.add(Space::Rows, key, flags, at, value.unwrap_or_default());
+    }
+
     pub fn verdict(&mut self, txn: TxnId, verdict: Verdict) {
         let mut reason = Vec::new();
         if let Verdict::RolledBack { reason: why, .. } = verdict {

@@ -72,7 +72,7 @@ pub enum Effect<'a> {
 /// An effect on one transaction.
 #[derive(Serialize, Deserialize)]
 pub enum Change<'a> {
-    /// Makes room for the transaction. All other changes but [`Change::Finish`] need this to have come first.
+    /// Makes room for the transaction. All other changes but a finish or a load need this to have come first.
     Enter {
         primary: GroupId,
         lease_ms: u32,
@@ -163,6 +163,12 @@ pub enum Change<'a> {
     Unlock {
         start_ts: Timestamp,
         of_hold: Vec<Blob>,
+    },
+    /// Commits [packed rows](PackedRows), and stores the verdict. The transaction has nothing else here.
+    Load {
+        at: Timestamp,
+        #[serde(with = "serde_bytes")]
+        rows: &'a [u8],
     },
 }
 

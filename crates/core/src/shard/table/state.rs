@@ -365,6 +365,15 @@ impl State {
                     });
                 }
             }
+            Change::Load { at, rows } => {
+                *high = at.max(*high);
+                puts.verdict(id, Verdict::Committed(at));
+                if self.logs_changes {
+                    let keys = PackedRow::all_in(rows).map(|row| row.key);
+                    self.header.change_log.add((at, id), Some(&[]), keys, (true, true), &self.lineage, puts);
+                }
+                PackedRow::all_in(rows).for_each(|row| puts.loaded_row(row, at));
+            }
             Change::Save { seq, part, saved } => self.edit_record(id, seq, None, |record| {
                 let earlier = record.detached.take().filter(|_| part > 0);
                 record.detached.insert(earlier.unwrap_or_default()).saved.push(saved.into());

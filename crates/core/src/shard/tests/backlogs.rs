@@ -87,7 +87,8 @@ fn first_locks_that_waited_for_the_oracle_are_served_in_steps_and_a_commit_passe
     (10..10 + PILE).for_each(|number| rig.first_lock(number, Timestamp::NONE));
     let (txn, min_commit) = (txn(1, 0), Timestamp::NONE);
     let (writes, carried, others) = Default::default();
-    let commit = Commit { txn, start_ts, min_commit, writes, carried, patience_ms: 200, others, one_shot: false };
+    let commit =
+        Commit { txn, start_ts, min_commit, writes, carried, patience_ms: 200, others, one_shot: false, packed: None };
     rig.send(1, Request::Commit(commit));
     let ticket = rig.flush().oracle_ticket.unwrap();
     rig.rows.lookups.take();

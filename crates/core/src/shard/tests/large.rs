@@ -61,7 +61,17 @@ fn start_large_commit(rig: &mut Rig, written: usize) {
     }
     let (start_ts, writes, carried, others) = (rig.timestamp(), (0..1_000).map(write).collect(), vec![], vec![]);
     let min_commit = start_ts;
-    let commit = Commit { txn: large, start_ts, min_commit, writes, carried, patience_ms: 0, others, one_shot: false };
+    let commit = Commit {
+        txn: large,
+        start_ts,
+        min_commit,
+        writes,
+        carried,
+        patience_ms: 0,
+        others,
+        one_shot: false,
+        packed: None,
+    };
     rig.send(1, Request::Commit(commit));
     rig.flush();
     assert!(rig.shard.applied.table.decided().is_some());

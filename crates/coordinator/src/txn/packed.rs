@@ -1,0 +1,36 @@
+//! A transaction whose writes are [packed](PackedRows).
+//!
+//! Invariant: it has its rows in one form at a time.
+//!
+//! They go to their shard as they are, in one request. If they have no one shard, or one of them is locked, they
+//! become ordinary writes.
+
+use super::Transaction;
+use crate::Error;
+use crate::world::World;
+use leasehold_proto::*;
+
+impl Transaction {
+    pub fn pack(&mut self, rows: PackedRows) -> Result<(), Error> {
+        self.check_usable()?;
+        self.packed = Some(Box::new(rows));
+        let is_blind = self.start_ts == Timestamp::NONE && self.identity.is_none() && self.written().next().is_none();
+        if is_blind && !self.options.permissions().is_limited() { Ok(()) } else { self.unpack() }
+    }
+
+    /// The one shard of its packed rows.
+    pub fn packed_shard(&self, world: &World) -> Option<GroupId> {
+        let mut shards = self.packed.as_ref()?.keys().map(|key| world.router.map.shard_of(key));
+        shards.next().filter(|&first| shards.all(|shard| shard == first))
+    }
+
+    pub fn unpack(&mut self) -> Result<(), Error> {
+        let Some(rows) = self.packed.take() else { return Ok(()) };
+        let owned = |bytes| rows.0.slice_ref(bytes);
+        rows.iter().try_for_each(|row| {
+            let key = owned(row.key);
+            self.options.permissions().write([&key])?;
+            self.add_write(key, row.value.map(owned))
+        })
+    }
+}
