@@ -60,6 +60,11 @@ fn lists() {
 }
 
 #[test]
+fn loads() {
+    tell_all("loads");
+}
+
+#[test]
 fn power_cuts() {
     tell_all("power_cuts");
 }

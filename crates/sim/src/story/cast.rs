@@ -10,6 +10,7 @@
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes, and `N bytes` so many |
 //! | `reverse [SHARD] [limit:2]` | Scans from the highest key down |
+//! | `load KEY[=VALUE].. [wait:3s]` | Commits them as packed rows. A key with no value is deleted |
 //! | `commit`, `rollback`, `give back`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
@@ -102,6 +103,14 @@ impl Story {
             ["put", name, "a", "page"] => return self.world.write(txn, key(name), Some(vec![b'.'; 2_000].into())),
             ["put", name, value] => return self.world.write(txn, key(name), Some(Value::from(value.to_owned()))),
             ["delete", name] => return self.world.write(txn, key(name), None),
+            ["load", ref rows @ ..] => {
+                let row = |word: &&str| match word.split_once('=') {
+                    Some((name, value)) => (key(name), Some(Value::from(value.to_owned()))),
+                    None => (key(word), None),
+                };
+                self.world.load(txn, rows.iter().map(row).collect());
+                Op::Commit { wait }
+            }
             ["commit"] => Op::Commit { wait },
             ["rollback"] => Op::Rollback,
             ["give", "back"] => Op::GiveBack,

@@ -87,7 +87,11 @@ impl Run {
                 Some(Action::Impatiently(op, patience)) => (op, Some(patience)),
                 Some(Action::Sleep(time)) => return self.cue_worker(index, time),
                 Some(Action::Write(key)) => {
-                    self.write(txn, key);
+                    let next = self.workers[index].steps.iter().find(|step| !matches!(step, Action::Write(_)));
+                    match next {
+                        Some(Action::Run(Op::Commit { .. })) if txn % 2 == 0 => self.load(index, txn, key),
+                        _ => self.write(txn, key),
+                    }
                     continue;
                 }
                 Some(Action::Add(key, amount)) => {
@@ -149,6 +153,21 @@ impl Run {
 
     /// Every value but a counter's is unique, so that a wrong read names its writer.
     fn write(&mut self, txn: TxnIndex, key: Key) {
+        let value = self.value(txn);
+        self.world.write(txn, key, value);
+    }
+
+    /// Packs this write with those that follow it.
+    fn load(&mut self, index: usize, txn: TxnIndex, first: Key) {
+        let mut rows = std::collections::BTreeMap::from([(first, self.value(txn))]);
+        while let Some(Action::Write(key)) = self.workers[index].steps.pop_front_if(|it| matches!(it, Action::Write(_)))
+        {
+            rows.insert(key, self.value(txn));
+        }
+        self.world.load(txn, rows);
+    }
+
+    fn value(&mut self, txn: TxnIndex) -> Option<Value> {
         let rng = &mut self.world.rng;
         let mut value = format!("t{txn}.{}", self.world.history.txns[txn].writes.len()).into_bytes();
         if rng.random_bool(self.mix.large_value) {
@@ -157,8 +176,7 @@ impl Run {
         if self.mix.counting && rng.random_ratio(19, 20) {
             value = rng.random_range(0..20).to_string().into_bytes();
         }
-        let value = rng.random_ratio(4, 5).then(|| Value::from(value));
-        self.world.write(txn, key, value);
+        rng.random_ratio(4, 5).then(|| Value::from(value))
     }
 
     pub(super) fn answered(&mut self, txn: TxnIndex, result: Result<Answer, Error>) {

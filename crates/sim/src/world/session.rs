@@ -44,10 +44,24 @@ impl World {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} writes {key:?} {value:?}"));
         if self.coordinate(app, |coordinator, _| coordinator.write(handle, key.clone(), value.clone())).is_ok() {
-            self.history.txns[txn].note_write(&key);
-            self.history.txns[txn].deltas.remove(&key);
-            self.history.txns[txn].writes.insert(key, value);
+            self.written(txn, key, value);
         }
+    }
+
+    /// Writes them as packed rows. Its commit must follow.
+    pub fn load(&mut self, txn: TxnIndex, rows: std::collections::BTreeMap<Key, Option<Value>>) {
+        let Session { app, handle, .. } = self.sessions[txn];
+        self.note(format_args!("c{app} t{txn} loads {rows:?}"));
+        let packed = rows.iter().map(|(key, value)| leasehold_proto::PackedRow::new(key, value.as_deref())).collect();
+        if self.coordinate(app, |coordinator, _| coordinator.pack(handle, packed)).is_ok() {
+            rows.into_iter().for_each(|(key, value)| self.written(txn, key, value));
+        }
+    }
+
+    fn written(&mut self, txn: TxnIndex, key: Key, value: Option<Value>) {
+        self.history.txns[txn].note_write(&key);
+        self.history.txns[txn].deltas.remove(&key);
+        self.history.txns[txn].writes.insert(key, value);
     }
 
     pub fn add(&mut self, txn: TxnIndex, key: Key, amount: i64) {
