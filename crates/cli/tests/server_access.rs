@@ -634,3 +634,25 @@ async fn only_an_operator_moves_the_oracle_and_any_client_restores_an_earlier_ba
         assert!(run(&[&[command, backup.to_str().unwrap()][..], &flags].concat()).status.success(), "{command}");
     }
 }
+
+#[tokio::test]
+async fn only_an_operator_loads_packed_rows_and_only_sound_ones() {
+    let shop = Shop::open();
+    let load = async |name: &str, key: &str| {
+        let mut loader = shop.client(name).await.loader();
+        loader.put(key, name).await.unwrap();
+        loader.flush().await.map_err(|error| error.to_string())
+    };
+    assert!(load("client", SEAT).await.unwrap_err().contains("operator's certificate"));
+    assert!(load("seats", ACCOUNT).await.is_err() && load("reader", SEAT).await.is_err());
+    load("operator", "price").await.unwrap();
+
+    let db = shop.client("operator").await;
+    let row = |key: &'static str| PackedRow::new(key.as_bytes(), Some(b"x"));
+    let [sorted, unsorted, twice] =
+        [["{s}1", "{s}2"], ["{s}2", "{s}1"], ["{s}1"; 2]].map(|it| PackedRows::from_iter(it.map(row)));
+    for bad in [PackedRows(sorted.0.slice(..sorted.0.len() - 1)), unsorted, twice, [row("")].into_iter().collect()] {
+        assert!(matches!(db.commit_packed(bad, PATIENCE).await, Err(Error::Invalid(_))));
+    }
+    assert_eq!(db.snapshot().await.unwrap().scan(.., 9).await.unwrap(), [("price".into(), "operator".into())]);
+}

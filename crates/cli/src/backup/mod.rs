@@ -5,7 +5,6 @@ mod contents;
 mod folder;
 mod follow;
 mod format;
-mod load;
 pub mod restore;
 pub mod save;
 mod until;

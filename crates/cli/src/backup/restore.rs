@@ -9,7 +9,6 @@
 use super::contents::Contents;
 use super::folder::Record;
 use super::format::{Reader, Summary};
-use super::load::Loader;
 use super::until::Until;
 use super::wanted::Wanted;
 use super::{Progress, report};
@@ -239,13 +238,15 @@ impl Source {
 
     async fn load_base(&self, db: &Client, is_wanted: impl Fn(&[u8]) -> bool) -> Result<()> {
         let mut reader = self.read_base()?;
-        let (mut loader, mut done, mut progress) = (Loader::new(db), 0, Progress::start());
+        let (mut loader, mut done, mut progress) = (db.loader(), 0, Progress::start());
         while let Some(rows) = reader.next_rows()? {
             done += rows.len() as u64;
-            loader.write(rows.into_iter().filter(|(key, _)| is_wanted(key))).await?;
+            for (key, value) in rows.into_iter().filter(|(key, _)| is_wanted(key)) {
+                loader.put(key, value).await?;
+            }
             progress.note(|| format!("{done} of {} rows", self.summary.rows));
         }
-        loader.finish().await?;
+        loader.flush().await?;
         ensure!(done == self.summary.rows, "the file changed while it was being read");
         Ok(())
     }
@@ -291,9 +292,11 @@ async fn load_changes(
     is_wanted: impl Fn(&[u8]) -> bool,
 ) -> Result<()> {
     let write = async |rows: HashMap<Key, Value>| {
-        let mut loader = Loader::new(db);
-        loader.write(rows.iter().map(|(key, value)| (&key[..], &value[..]))).await?;
-        loader.finish().await
+        let mut loader = db.loader();
+        for (key, value) in rows {
+            loader.put(key, value).await?;
+        }
+        anyhow::Ok(loader.flush().await?)
     };
     let (mut rows, mut bytes, mut progress) = (HashMap::new(), 0, Progress::start());
     for records in contents.changes(until)? {
