@@ -652,7 +652,10 @@ async fn only_an_operator_loads_packed_rows_and_only_sound_ones() {
     let [sorted, unsorted, twice] =
         [["{s}1", "{s}2"], ["{s}2", "{s}1"], ["{s}1"; 2]].map(|it| PackedRows::from_iter(it.map(row)));
     for bad in [PackedRows(sorted.0.slice(..sorted.0.len() - 1)), unsorted, twice, [row("")].into_iter().collect()] {
-        assert!(matches!(db.commit_packed(bad, PATIENCE).await, Err(Error::Invalid(_))));
+        assert!(matches!(
+            db.commit_packed(PackedWrites { rows: bad, deadline: None }, PATIENCE).await,
+            Err(Error::Invalid(_))
+        ));
     }
     assert_eq!(db.snapshot().await.unwrap().scan(.., 9).await.unwrap(), [("price".into(), "operator".into())]);
 }

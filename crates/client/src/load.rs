@@ -9,7 +9,7 @@ use crate::session::{Session, ask};
 use crate::{Client, Error, Outcome, Result};
 use leasehold_coordinator::{Op, Options};
 use leasehold_proto::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use leasehold_proto::{ClusterMap, PackedRow, PackedRows};
+use leasehold_proto::{ClusterMap, PackedRow, PackedRows, PackedWrites, Timestamp};
 use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +42,7 @@ pub struct Loader {
     writing_bytes: usize,
     /// Bytes a second, and when the next batch may go.
     limit: Option<(u64, Instant)>,
+    deadline: Option<Timestamp>,
     failure: Option<Error>,
 }
 
@@ -56,12 +57,12 @@ impl Client {
     /// With TLS it needs an operator's certificate.
     pub fn loader(&self) -> Loader {
         let (db, map, (writing, writing_bytes, limit, failure)) = (self.clone(), self.map(), Default::default());
-        Loader { db, shards: lanes(&map), map, writing, writing_bytes, limit, failure }
+        Loader { db, shards: lanes(&map), map, writing, writing_bytes, limit, deadline: None, failure }
     }
 
     /// Commits these rows as one transaction, and fails as [`Transaction::commit`](crate::Transaction::commit) does.
     #[doc(hidden)]
-    pub async fn commit_packed(&self, rows: PackedRows, lock_wait: Duration) -> Result<crate::Timestamp> {
+    pub async fn commit_packed(&self, rows: PackedWrites, lock_wait: Duration) -> Result<Timestamp> {
         let mut session = Session::begin(self, Options::default())?;
         let handle = session.handle;
         self.driver(handle).post(move |state, _| state.coordinator.pack_or_fail_commit(handle, rows));
@@ -75,10 +76,16 @@ fn lanes(map: &ClusterMap) -> Vec<Lane> {
 }
 
 impl Loader {
-    /// Sends no more than this many bytes a second.
+    /// Sends no more than this many bytes a second. Small rows count as 128 bytes each.
     pub fn rate_limit(mut self, bytes: Option<u64>) -> Loader {
         self.limit = bytes.map(|bytes| (bytes.max(1), Instant::now()));
         self
+    }
+
+    /// Replaces no write that is committed after this, and fails with [`Error::TooOld`] once it has passed.
+    #[doc(hidden)]
+    pub fn deadline(self, at: Timestamp) -> Loader {
+        Loader { deadline: Some(at), ..self }
     }
 
     pub async fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
@@ -121,7 +128,7 @@ impl Loader {
     }
 
     fn batch_bytes(&self) -> usize {
-        let smooth = self.limit.map_or(BATCH_BYTES, |(bytes, _)| (bytes / 8).min(BATCH_BYTES as u64) as usize);
+        let smooth = self.limit.map_or(BATCH_BYTES, |(bytes, _)| (bytes / 64).min(BATCH_BYTES as u64) as usize);
         smooth.min(MEMORY_BYTES / self.shards.len())
     }
 
@@ -162,15 +169,16 @@ impl Loader {
         lane.writing.push(rows.clone());
         (lane.weight, self.writing_bytes) = (0, self.writing_bytes + room);
         let turn = self.limit.as_mut().map(|(bytes, next)| {
-            *next = now.max(*next) + Duration::from_secs_f64(room as f64 / *bytes as f64);
+            let cost = room.max(rows.iter().count() * ROW_BYTES);
+            *next = now.max(*next) + Duration::from_secs_f64(cost as f64 / *bytes as f64);
             *next
         });
-        let db = self.db.clone();
+        let (db, writes) = (self.db.clone(), PackedWrites { rows, deadline: self.deadline });
         self.writing.spawn(async move {
             if let Some(turn) = turn {
                 sleep_until(turn).await;
             }
-            commit(&db, &rows).await.map(|()| (shard, rows))
+            commit(&db, &writes).await.map(|()| (shard, writes.rows))
         });
         Ok(())
     }
@@ -216,8 +224,8 @@ fn share_a_key(one: &[u8], other: &[u8]) -> bool {
     false
 }
 
-async fn commit(db: &Client, rows: &PackedRows) -> Result<()> {
-    let (deadline, mut pause) = (Instant::now() + PATIENCE, PAUSES.start);
+async fn commit(db: &Client, rows: &PackedWrites) -> Result<()> {
+    let (give_up_at, mut pause) = (Instant::now() + PATIENCE, PAUSES.start);
     // A commit that is left undecided could land after a later write.
     let mut undecided = None;
     loop {
@@ -227,9 +235,10 @@ async fn commit(db: &Client, rows: &PackedRows) -> Result<()> {
         };
         match outcome {
             Ok(Outcome::Committed(_)) => return Ok(()),
-            Err(error) if Instant::now() >= deadline => return Err(error),
+            Err(error) if Instant::now() >= give_up_at => return Err(error),
             // With its verdict collected, no copy of it can commit any more.
-            Ok(_) | Err(Error::TooOld) => undecided = None,
+            Err(Error::TooOld) if undecided.is_some() => undecided = None,
+            Ok(_) => undecided = None,
             Err(Error::Unknown { token }) => undecided = Some(token),
             Err(error) if error.is_transient() => {}
             Err(error) => return Err(error),

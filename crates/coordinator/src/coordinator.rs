@@ -186,11 +186,11 @@ impl Coordinator {
     }
 
     /// Buffers many writes at once. The transaction's next operation must be its commit.
-    pub fn pack(&mut self, handle: Handle, rows: PackedRows) -> Result<(), Error> {
+    pub fn pack(&mut self, handle: Handle, rows: PackedWrites) -> Result<(), Error> {
         self.buffer(handle, |txn| txn.pack(rows))
     }
 
-    pub fn pack_or_fail_commit(&mut self, handle: Handle, rows: PackedRows) {
+    pub fn pack_or_fail_commit(&mut self, handle: Handle, rows: PackedWrites) {
         self.buffer_or_fail_commit(handle, |txn| txn.pack(rows));
     }
 

@@ -3,7 +3,7 @@
 //! The same bytes go from the loader through the log to every replica, so a row costs no allocation on the way.
 //! Each is two little-endian `u32`s, the key's length and the value's, then its ttl if it has one, its key and its value.
 
-use crate::Bytes;
+use crate::{Bytes, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU32;
 
@@ -82,6 +82,13 @@ impl<'a> FromIterator<PackedRow<'a>> for PackedRows {
         rows.into_iter().for_each(|row| row.append_to(&mut bytes));
         PackedRows(bytes.into())
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PackedWrites {
+    pub rows: PackedRows,
+    /// They are to replace no version above this. So a loader that was paused cannot undo its successor's work.
+    pub deadline: Option<Timestamp>,
 }
 
 #[cfg(test)]

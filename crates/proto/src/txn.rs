@@ -366,7 +366,7 @@ pub struct Commit {
     /// The transaction has no record and nothing on any other shard.
     pub one_shot: bool,
     /// In place of `writes`, for a one-shot commit that has read nothing. They conflict with no version.
-    pub packed: Option<Box<crate::PackedRows>>,
+    pub packed: Option<Box<crate::PackedWrites>>,
 }
 
 /// Renews the listed transactions of one coordinator at their primary. To any other shard it only says that they live.

@@ -301,6 +301,7 @@ impl Committing {
                         self.lock(txn, world, unheld(txn, &blocked));
                         return Ok(None);
                     }
+                    txn.check_deadline()?;
                     if self.commit_or_stop(txn, world) {
                         return Ok(FROZEN);
                     }
@@ -379,7 +380,7 @@ impl Committing {
             patience_ms: if self.is_dated { 0 } else { half_the_timeout },
             others: self.prewrites.others.clone(),
             one_shot: self.one_shot,
-            packed: txn.packed.clone(),
+            packed: txn.packed_writes(),
         };
         txn.call_shard(world, commit.txn.primary, Request::Commit(commit));
         self.reading.give_up_at = world.give_up_at();

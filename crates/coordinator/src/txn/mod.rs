@@ -70,6 +70,8 @@ pub(crate) struct Transaction {
     pub writes: BTreeMap<Key, Option<Value>>,
     /// In place of those, and just before its commit.
     pub packed: Option<Box<PackedRows>>,
+    /// That of its packed rows, even once they are unpacked.
+    pub deadline: Option<Timestamp>,
     write_bytes: usize,
     /// Keys that are written and not held.
     unheld_writes: usize,
@@ -117,6 +119,7 @@ impl Transaction {
             locked_bytes: 0,
             writes: BTreeMap::new(),
             packed: None,
+            deadline: None,
             write_bytes: 0,
             unheld_writes: 0,
             counters: BTreeMap::new(),

@@ -11,9 +11,9 @@ use crate::world::World;
 use leasehold_proto::*;
 
 impl Transaction {
-    pub fn pack(&mut self, rows: PackedRows) -> Result<(), Error> {
+    pub fn pack(&mut self, PackedWrites { rows, deadline }: PackedWrites) -> Result<(), Error> {
         self.check_usable()?;
-        self.packed = Some(Box::new(rows));
+        (self.packed, self.deadline) = (Some(Box::new(rows)), deadline);
         let is_blind = self.start_ts == Timestamp::NONE && self.identity.is_none() && self.written().next().is_none();
         if is_blind && !self.options.permissions().is_limited() { Ok(()) } else { self.unpack() }
     }
@@ -22,6 +22,15 @@ impl Transaction {
     pub fn packed_shard(&self, world: &World) -> Option<GroupId> {
         let mut shards = self.packed.as_ref()?.keys().map(|key| world.router.map.shard_of(key));
         shards.next().filter(|&first| shards.all(|shard| shard == first))
+    }
+
+    pub fn packed_writes(&self) -> Option<Box<PackedWrites>> {
+        Some(Box::new(PackedWrites { rows: self.packed.as_deref()?.clone(), deadline: self.deadline }))
+    }
+
+    /// An ordinary write replaces no version above its start timestamp.
+    pub fn check_deadline(&self) -> Result<(), Error> {
+        if self.deadline.is_some_and(|deadline| self.start_ts > deadline) { Err(Error::TooOld) } else { Ok(()) }
     }
 
     pub fn unpack(&mut self) -> Result<(), Error> {

@@ -80,6 +80,7 @@ impl Transaction {
             stop_at: _,
             unanswered_resume: _,
             packed: _,
+            deadline: _,
         } = self;
         // Nothing reads the stored value of a row that is written.
         let kept =

@@ -10,7 +10,7 @@
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes, and `N bytes` so many |
 //! | `reverse [SHARD] [limit:2]` | Scans from the highest key down |
-//! | `load KEY[=VALUE].. [wait:3s]` | Commits them as packed rows. A key with no value is deleted |
+//! | `load KEY[=VALUE].. [within:3s]` | Commits them as packed rows. A key with no value is deleted. The deadline counts from the last verdict |
 //! | `commit`, `rollback`, `give back`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
@@ -108,7 +108,9 @@ impl Story {
                     Some((name, value)) => (key(name), Some(Value::from(value.to_owned()))),
                     None => (key(word), None),
                 };
-                self.world.load(txn, rows.iter().map(row).collect());
+                let last = self.world.history.verdicts.values().map(|(it, _)| it.timestamp().tick()).max();
+                let deadline = words.duration("within").map(|it| Timestamp::from_tick(last.expect("a verdict") + it));
+                self.world.load(txn, rows.iter().map(row).collect(), deadline);
                 Op::Commit { wait }
             }
             ["commit"] => Op::Commit { wait },

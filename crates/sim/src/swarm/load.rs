@@ -164,7 +164,7 @@ impl Run {
         {
             rows.insert(key, self.value(txn));
         }
-        self.world.load(txn, rows);
+        self.world.load(txn, rows, None);
     }
 
     fn value(&mut self, txn: TxnIndex) -> Option<Value> {

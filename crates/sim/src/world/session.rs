@@ -49,11 +49,21 @@ impl World {
     }
 
     /// Writes them as packed rows. Its commit must follow.
-    pub fn load(&mut self, txn: TxnIndex, rows: std::collections::BTreeMap<Key, Option<Value>>) {
+    pub fn load(
+        &mut self,
+        txn: TxnIndex,
+        rows: std::collections::BTreeMap<Key, Option<Value>>,
+        deadline: Option<Timestamp>,
+    ) {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} loads {rows:?}"));
         let packed = rows.iter().map(|(key, value)| leasehold_proto::PackedRow::new(key, value.as_deref())).collect();
-        if self.coordinate(app, |coordinator, _| coordinator.pack(handle, packed)).is_ok() {
+        if self
+            .coordinate(app, |coordinator, _| {
+                coordinator.pack(handle, leasehold_proto::PackedWrites { rows: packed, deadline })
+            })
+            .is_ok()
+        {
             rows.into_iter().for_each(|(key, value)| self.written(txn, key, value));
         }
     }

@@ -58,8 +58,8 @@ pub fn commit<'a>(
         return Err(Response::Demoted.into());
     }
     let at = at.ok_or(Until::Timestamp)?;
-    if let Some(rows) = &commit.packed {
-        return super::packed::commit(s, commit, rows, at, fx);
+    if let Some(packed) = &commit.packed {
+        return super::packed::commit(s, commit, packed, at, fx);
     }
     let (reason, refusal) = match check_writes(s, txn, slot, start_ts, &commit.writes, fx) {
         Ok(values) => {

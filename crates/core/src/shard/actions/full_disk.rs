@@ -26,7 +26,7 @@ pub(super) fn refuses(s: &Snapshot, request: &Request, slot: Option<&Slot>) -> b
         Request::Prewrite(it) => (it.start_ts, adds(&it.writes), it.terms.resumes.is_some()),
         // Without a record, only a one-shot commit can write. Any other is a repeat, or too late.
         Request::Commit(it) if slot.is_some() || it.one_shot => {
-            let loads = it.packed.iter().flat_map(|rows| rows.iter()).any(|row| row.value.is_some());
+            let loads = it.packed.iter().flat_map(|packed| packed.rows.iter()).any(|row| row.value.is_some());
             (it.start_ts, loads || adds(&it.writes), s.state.holds.hold_of(it.txn.id).is_some())
         }
         Request::Prepare(it) => (Timestamp::NONE, true, it.terms.resumes.is_some()),

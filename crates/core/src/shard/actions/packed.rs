@@ -32,13 +32,17 @@ pub(super) fn validate(commit: &Commit, rows: &PackedRows, key: impl Fn(&[u8]) -
 pub(super) fn commit<'a>(
     s: &Snapshot,
     commit: &Commit,
-    rows: &'a PackedRows,
+    PackedWrites { rows, deadline }: &'a PackedWrites,
     at: Timestamp,
     fx: &mut Effects<'a>,
 ) -> Act {
     let (txn, table) = (commit.txn.id, &s.state.table);
     if table.get(txn).is_some() {
         return Err(invalid("a transaction that has a record cannot commit packed rows"));
+    }
+    if deadline.is_some_and(|deadline| at > deadline) {
+        verdict::roll_back(s, txn, AbortReason::Requested, commit.start_ts, fx);
+        return Ok(Response::TooOld.into());
     }
     let is_quiet = table.totals().memory.total() == 0 && s.queues.waiting() == 0;
     let mut keys = rows.keys().take_while(|_| !is_quiet);

@@ -85,7 +85,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
             commit
                 .packed
                 .iter()
-                .try_for_each(|rows| super::packed::validate(commit, rows, |key| key_of(shard, key)))?;
+                .try_for_each(|it| super::packed::validate(commit, &it.rows, |key| key_of(shard, key)))?;
             writes(commit.start_ts, &commit.writes)
         }
         Request::Resolve { verdict, carried, .. } => brought(*verdict, carried.as_deref().unwrap_or_default()),
