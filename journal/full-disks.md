@@ -63,10 +63,37 @@ Three nodes, each on its own ext4, under checked transactions, live holders and 
 
 No message, entry or allocation while disks have room. A request costs one comparison, and each reactor one `statvfs` every 10 ms.
 
+## Getting the room back
+
+The test on real processes failed once in CI: after half the rows had been deleted, writes stayed refused. I expected a compaction that did not fit. It failed in none of 60 runs of a debug build, and in 1 of 40 of a release build.
+There the rows had all been collected. Each 160 MiB disk had 32 MiB of rows and 56 or 64 MiB of WAL, so under 72 MiB were free, which is what it took to leave the level. Nothing was written, so the WAL never moved on.
+On disks of 400 MB, one node had stayed full for other reasons in four runs of four. So I went through everything that holds bytes.
+
+| Cause | Options | Built |
+|---|---|---|
+| A disk between one reserve and one and a half stayed full for good | No hysteresis, which flaps with each flush. Counting transient bytes as free, which needs a guess at what the WAL will give back | Hysteresis by time: a level ends once the disk has been clear of it for 3 s |
+| The WAL kept up to three stale segments, and a quiet group could hold 16 more | Smaller segments on small disks, which only shrinks the problem | On a low disk the number follows the reserve, down to one. Quiet entries are copied forward, and an empty record frees what has been trimmed |
+| A value file of 46 MB had to be copied into 26 MB | Punching holes, which frees nothing for small rows and breaks files that a split shares | Files are sized by the reserve |
+| Compactions began without room, or counted on the same room | Taking turns, which held a node's merges up behind one long collection | Each claims its worst case first. If a whole part needs too much, some runs are merged first |
+| A snapshot that waited for a full follower held all the leader's files | A refusal, after which the leader would begin again twice a second | None is sent to a full follower, and on a low disk no collection begins while emptied files are held |
+| A follower never saw the deletions, and a snapshot did not fit beside its store | Sending it only the deletions, which is a second log. Keeping the log for it, which fills the leader | It deletes its store |
+
+I had rejected the last, since it deletes data unasked and for ever. It now needs a leader whose store is smaller than what it replaces, so a disk that is simply too small keeps its copy.
+The old store may have the only sound copy of a row, so the leader scrubs first.
+
+The budget, with a reserve R:
+
+1. Flushes and new segments leave R/4 free, and whatever compactions have claimed. Compactions give their claims back.
+2. A *piece* is (R/4 - 4 MiB)/10. A table has one, and a value file at most five and a row.
+3. Merging two runs needs five tables, and emptying one file beside a single run needs three and the file. Both fit in R/4, and each leaves fewer runs or less garbage.
+4. So collection goes on until under a forty-eighth of a part is garbage, beside files with under a thirty-second. That is about a twentieth together.
+5. The level then follows the free bytes alone.
+
+A piece is 0.8 MiB on a disk of up to 1 GB. From 26 GB on, tables have their usual size.
+
 ## Left
 
-- **A node can stay full for good.** On disks of 400 MB with three shards, half of the rows were deleted, and one node never got its room back, in four runs of four. In three, the shards' collections copied their victims at the same time,
-  ran out of room and gave up half done. They now take turns, after which two runs of two ended healthy, though one had not yet collected the rows. One that does not fit still begins. In the fourth the node had stopped taking entries before the deletions came.
-- Compaction needs room for one value file's live part, or a table for each run. On a disk of a few hundred megabytes that can be more than the reserve.
-- A follower that needs a snapshot receives it beside its old store. If both do not fit, it tries again and again until it is given room or is moved.
+- If open transactions or another program take half the reserve on most of a shard's disks, deletions are refused too. Only expiring history or an operator then makes room.
+- Files from a release that did not size them are collected only once there is room for one.
+- A follower keeps a store from before a split, since its leader cannot speak for the child's rows.
 - A checkout whose seats are on a shard with room, and whose order is on a full one, is refused only at its commit.

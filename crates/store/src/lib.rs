@@ -47,7 +47,7 @@ pub struct Options {
     pub markers: PathBuf,
     /// A store flushes at this size, or at its share of the memory if that is less.
     pub memtable_bytes: usize,
-    /// The size of the tables that compactions write.
+    /// The size of the tables that compactions write. A small disk has smaller ones.
     pub table_bytes: usize,
     /// The size of the WAL's files.
     pub segment_bytes: usize,
@@ -77,7 +77,7 @@ pub struct DataFolder {
     recovered: Recovered,
     reporter: Arc<Reporter>,
     space: Arc<DiskSpace>,
-    room: Room,
+    level: space::Level,
     /// Last, so that the lock outlasts the threads.
     folder: folder::Folder,
 }
@@ -105,7 +105,7 @@ impl DataFolder {
             reporter.clone(),
         )?;
         recovered.stores = stores.list()?;
-        Ok(DataFolder { wal, stores, markers, recovered, reporter, space, room: Room::Ample, folder })
+        Ok(DataFolder { wal, stores, markers, recovered, reporter, space, level: Default::default(), folder })
     }
 
     /// Whether [`DataFolder::open`] would upgrade the folder.
@@ -196,8 +196,7 @@ impl Disk for DataFolder {
     }
 
     fn room(&mut self) -> Room {
-        self.room = self.space.room(self.room, || self.stores.usage());
-        self.room
+        self.space.room(&mut self.level, || self.stores.usage())
     }
 
     fn stop(&mut self, why: &str) {

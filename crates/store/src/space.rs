@@ -8,20 +8,21 @@
 //! | Under the reserve | `Full` | New writes, and snapshots |
 //! | Under half the reserve | `Exhausted` | All new transactions, and entries that a group can do without |
 //!
-//! Flushes and the WAL leave the last quarter of the reserve to compaction, which needs room to make more.
+//! Flushes and the WAL leave the last quarter of the reserve to compaction, which needs room to make more. Files are
+//! [small enough](DiskSpace::piece_bytes) for that quarter, and a compaction begins only with a [`Claim`] on all that it needs.
 
 use crate::error::Result;
 use leasehold_core::rows::StoreError;
 use leasehold_proto::Room;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// On a large disk, what a busy node writes while compactions make room.
 const MOST_LOW_BYTES: u64 = 10 << 30;
 
-/// The reserve is this fraction of the stores, within these bounds. A compaction copies about a fortieth before it frees any.
+/// The reserve is this fraction of the stores, within these bounds.
 const RESERVED_SHARE: u64 = 16;
 const RESERVED_BYTES: (u64, u64) = (1 << 30, MOST_LOW_BYTES / 2);
 
@@ -33,6 +34,14 @@ const MARGIN_BYTES: u64 = 2 << 20;
 
 /// How often work that waits looks again.
 pub const RETRY: Duration = Duration::from_millis(100);
+
+/// A disk that stays just clear of a level leaves it after this long.
+const SETTLED: Duration = Duration::from_secs(3);
+
+/// Compaction's quarter has this many pieces. The least that frees anything needs three tables of a piece each, and the
+/// live part of a value file, which takes one more piece unless it has [`VALUE_FILE_PIECES`]. Two are for overruns.
+const PIECES: u64 = 10;
+pub const VALUE_FILE_PIECES: u64 = 4;
 
 #[derive(Clone, Copy)]
 struct Figures {
@@ -51,33 +60,91 @@ impl Figures {
         (self.total / 10).clamp(2 * self.reserve(), MOST_LOW_BYTES)
     }
 
-    /// It takes more to leave a level than to reach it, or each compaction would bring it back.
+    /// It takes more to leave a level at once than to reach it, or each flush and compaction would bring it back.
     fn room(self, before: Room) -> Room {
         let (reserve, low) = (self.reserve(), self.low());
         let levels = [
-            (Room::Exhausted, reserve / 2, reserve / 16),
-            (Room::Full, reserve, reserve / 2),
-            (Room::Low, low, low / 8),
+            (Room::Exhausted, reserve / 2, reserve / 2 + reserve / 16),
+            (Room::Full, reserve, low + low / 8),
+            (Room::Low, low, low + low / 8),
         ];
-        let is_at = |&(room, bytes, more): &(Room, u64, u64)| self.free < bytes + if before >= room { more } else { 0 };
+        let is_at = |&(room, reached, left): &(Room, u64, u64)| self.free < if before >= room { left } else { reached };
         levels.into_iter().find(is_at).map_or(Room::Ample, |(room, ..)| room)
     }
 }
 
+#[derive(Default)]
+pub struct Level {
+    room: Room,
+    /// Since when it has been at that level only because it was before.
+    clear_since: Option<Instant>,
+}
+
+impl Level {
+    fn follow(&mut self, figures: Figures, now: Instant) -> Room {
+        let (held, afresh) = (figures.room(self.room), figures.room(Room::Ample));
+        self.clear_since = (afresh < held).then(|| self.clear_since.filter(|_| held == self.room).unwrap_or(now));
+        self.room = if self.clear_since.take_if(|since| now >= *since + SETTLED).is_some() { afresh } else { held };
+        self.room
+    }
+}
+
+/// Room that is set aside for one flush or compaction while this lives.
+pub struct Claim(Arc<AtomicU64>, u64);
+
+impl Claim {
+    /// `fits` is told what others have claimed.
+    fn on(claimed: &Arc<AtomicU64>, bytes: u64, fits: impl Fn(u64) -> bool) -> Option<Claim> {
+        claimed.fetch_update(Relaxed, Relaxed, |others| fits(others).then_some(others + bytes)).ok()?;
+        Some(Claim(claimed.clone(), bytes))
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+/// A compaction begins while all together claim no more than this fraction of what is free. So collections, which take
+/// long, leave room for the merges that writes wait for.
+#[derive(Clone, Copy)]
+pub enum Share {
+    Collection = 4,
+    Merge = 3,
+}
+
+#[derive(Default)]
 pub struct DiskSpace {
     folder: PathBuf,
+    piece_bytes: u64,
     /// As of the last [`DiskSpace::room`].
     stored: AtomicU64,
+    unflushed: AtomicU64,
     is_low: AtomicBool,
     is_spent: AtomicBool,
     is_closed: AtomicBool,
-    compacting: Mutex<()>,
+    /// What has been claimed.
+    compacting: Arc<AtomicU64>,
+    flushing: Arc<AtomicU64>,
 }
 
 impl DiskSpace {
     pub fn new(folder: PathBuf) -> DiskSpace {
-        let (stored, is_low, is_spent, is_closed, compacting) = Default::default();
-        DiskSpace { folder, stored, is_low, is_spent, is_closed, compacting }
+        let space = DiskSpace { folder, ..DiskSpace::default() };
+        let total = space.figures().total;
+        let reserve = Figures { total, free: 0, stored: total }.reserve();
+        DiskSpace { piece_bytes: (reserve / 4 - 2 * MARGIN_BYTES) / PIECES, ..space }
+    }
+
+    /// The most for a table, and for one addition to a value file. It follows the disk's size at the node's start.
+    pub fn piece_bytes(&self) -> u64 {
+        self.piece_bytes
+    }
+
+    /// While the disk is low: how many of the WAL's segments it can spare for entries that wait for a checkpoint.
+    pub fn spared_segments(&self, segment_bytes: usize) -> Option<u64> {
+        self.is_low().then(|| (PIECES * self.piece_bytes / segment_bytes as u64).max(1))
     }
 
     /// A file system that gives no size has no limit.
@@ -95,14 +162,15 @@ impl DiskSpace {
     }
 
     /// `usage` gives the bytes in the stores' files, and in their memtables.
-    pub fn room(&self, before: Room, usage: impl FnOnce() -> (u64, u64)) -> Room {
+    pub fn room(&self, level: &mut Level, usage: impl FnOnce() -> (u64, u64)) -> Room {
         let mut figures = self.figures();
         if figures.free < 4 * MOST_LOW_BYTES {
             let (stored, unflushed) = usage();
             (figures.stored, figures.free) = (stored, figures.free.saturating_sub(unflushed));
             self.stored.store(stored, Relaxed);
+            self.unflushed.store(unflushed, Relaxed);
         }
-        let room = figures.room(before);
+        let room = level.follow(figures, Instant::now());
         self.is_low.store(room >= Room::Low, Relaxed);
         room
     }
@@ -111,29 +179,36 @@ impl DiskSpace {
         self.is_low.load(Relaxed)
     }
 
-    /// On a low disk compactions take turns, since each counts on all that is free.
-    pub fn turn_to_compact(&self) -> Option<MutexGuard<'_, ()>> {
-        self.is_low().then(|| self.compacting.lock().unwrap())
-    }
-
-    /// What a compaction may take.
-    pub fn free_bytes(&self) -> u64 {
-        self.figures().free.saturating_sub(MARGIN_BYTES)
-    }
-
-    /// For a flush, or a new segment of the WAL.
-    pub fn allows_growth(&self, bytes: usize) -> bool {
+    /// What a compaction should make do with, and the most that one can have by itself.
+    pub fn budgets(&self, share: Share) -> [u64; 2] {
         let figures = self.figures();
-        figures.free >= bytes as u64 + figures.reserve() / 4
+        let most = figures.free.saturating_sub(2 * MARGIN_BYTES);
+        [(figures.free.max(figures.reserve()) / share as u64).min(most), most]
     }
 
-    pub fn wait_to_grow(&self, bytes: usize) -> Result<()> {
-        self.wait_until(|| self.allows_growth(bytes))
+    pub fn claim(&self, share: Share, bytes: u64) -> Option<Claim> {
+        let [shared, alone] = self.budgets(share);
+        Claim::on(&self.compacting, bytes, |others| others + bytes <= if others == 0 { alone } else { shared })
+    }
+
+    /// What flushes and the WAL may take.
+    fn room_to_grow(&self) -> u64 {
+        let figures = self.figures();
+        figures.free.saturating_sub(self.compacting.load(Relaxed).max(figures.reserve() / 4))
+    }
+
+    /// The WAL shrinks only by flushes, so it leaves them their room.
+    pub fn allows_segment(&self, bytes: usize) -> bool {
+        bytes as u64 + self.unflushed.load(Relaxed) + self.flushing.load(Relaxed) < self.room_to_grow()
+    }
+
+    pub fn wait_to_flush(&self, bytes: u64) -> Result<Claim> {
+        self.wait_for(|| Claim::on(&self.flushing, bytes, |others| others + bytes < self.room_to_grow()))
     }
 
     /// Before each write of work that has begun. Another program may have taken its room.
     pub fn wait_to_write(&self, bytes: u64) -> Result<()> {
-        self.wait_until(|| self.free_bytes() > bytes)
+        self.wait_for(|| (self.figures().free > bytes + MARGIN_BYTES).then_some(()))
     }
 
     /// Whether, at the last look, compactions had to stop. Tables that have expired can still be dropped.
@@ -150,14 +225,15 @@ impl DiskSpace {
         self.is_closed.store(true, Relaxed);
     }
 
-    fn wait_until(&self, has_room: impl Fn() -> bool) -> Result<()> {
-        while !has_room() {
-            if self.is_closed() {
+    fn wait_for<T>(&self, room: impl Fn() -> Option<T>) -> Result<T> {
+        loop {
+            if let Some(room) = room() {
+                return Ok(room);
+            } else if self.is_closed() {
                 return Err(StoreError::Fatal(format!("the disk of {} is full", self.folder.display())));
             }
             std::thread::sleep(RETRY);
         }
-        Ok(())
     }
 }
 
@@ -173,14 +249,26 @@ mod tests {
         assert_eq!([mib(500_000, 32_000), mib(500_000, 400_000)], [2_000, 5_120]);
     }
 
+    /// On a disk with a reserve of 100 MiB.
+    fn rooms<const N: usize>(step: Duration, free_mib: [u64; N]) -> [Room; N] {
+        let (mut level, mut now) = (Level::default(), Instant::now());
+        free_mib.map(|free| {
+            now += step;
+            level.follow(Figures { total: 2_000 << 20, free: free << 20, stored: 0 }, now)
+        })
+    }
+
     #[test]
-    fn a_level_is_left_only_with_room_to_spare() {
-        let mut room = Room::Ample;
-        let rooms = [900, 199, 99, 149, 49, 55, 57, 151, 220, 226].map(|free: u64| {
-            room = Figures { total: 2_000 << 20, free: free << 20, stored: 0 }.room(room);
-            room
-        });
+    fn a_level_is_left_at_once_only_with_room_to_spare() {
         use Room::*;
-        assert_eq!(rooms, [Ample, Low, Full, Full, Exhausted, Exhausted, Full, Low, Low, Ample]);
+        let rooms = rooms(Duration::ZERO, [900, 199, 220, 99, 149, 49, 55, 57, 220, 226]);
+        assert_eq!(rooms, [Ample, Low, Low, Full, Full, Exhausted, Exhausted, Full, Full, Ample]);
+    }
+
+    #[test]
+    fn a_disk_that_stays_clear_of_a_level_leaves_it() {
+        use Room::*;
+        assert_eq!(rooms(SETTLED / 2, [99, 101, 101, 99, 101, 101, 101]), [Full, Full, Full, Full, Full, Full, Low]);
+        assert_eq!(rooms(SETTLED, [49, 51, 51]), [Exhausted, Exhausted, Full]);
     }
 }

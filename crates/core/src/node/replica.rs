@@ -76,7 +76,8 @@ impl Replica {
             Some(Body::Mend(message)) => self.mender.receive(io, &mut self.raft, &self.exec, from, *message),
             // A link that heals delivers what it has held back, which may no longer be so.
             Some(Body::FullDisk(message)) if age.is_some_and(|age| age < 1_000 * MS) => {
-                self.exec.hear_of_disk(io, &self.raft, (from, term), *message)
+                self.exec.hear_of_disk(io, &mut self.raft, (from, term), *message);
+                self.react(io);
             }
             Some(Body::Abandon(message)) => {
                 Abandonment::receive(self.abandonment.as_mut(), io, &mut self.raft, from, message)
@@ -143,7 +144,8 @@ impl Replica {
             if let Err(error) = self.raft.send_old_entries(io) {
                 self.exec.give_up_old_entries(io, &mut self.raft, error);
             }
-            if let Err(error) = self.sender.send(io, &mut self.raft, self.exec.state(), &self.mender) {
+            let full = self.exec.full_followers();
+            if let Err(error) = self.sender.send(io, &mut self.raft, self.exec.state(), &self.mender, &full) {
                 self.exec.fail(io, &mut self.raft, error);
             }
         }

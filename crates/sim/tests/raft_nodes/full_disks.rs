@@ -1,7 +1,8 @@
 //! A follower whose disk has no room left.
 
 use crate::cluster::{Cluster, SHARD};
-use leasehold_proto::Room;
+use crate::last_store::reads_key;
+use leasehold_proto::*;
 
 #[test]
 fn it_takes_no_entries_but_collects_its_history_and_later_catches_up() {
@@ -19,4 +20,54 @@ fn it_takes_no_entries_but_collects_its_history_and_later_catches_up() {
     let end = last_index(&cluster, 1);
     cluster.host(3).disk.medium().filled.clear();
     cluster.wait_for(1_000, |cluster| last_index(cluster, 3) >= end);
+}
+
+/// Node 3 has 21 rows, of which the others have deleted and collected all but "kept". Only it can read `damaged`.
+fn missing_deletions(retained_bytes: u64, damaged: Option<&str>) -> Cluster {
+    let mut cluster = Cluster::with_history(1, 3, 1, 5_000);
+    cluster.tuning.retained_bytes = retained_bytes;
+    let keys = Vec::from_iter((0..20).map(|row| format!("row/{row:0200}")));
+    assert!(cluster.put(1, "kept") && keys.iter().all(|key| cluster.put(1, key)));
+    cluster.pass(300);
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=2).for_each(|id| cluster.start(id));
+    cluster.wait_for(10_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
+    cluster.start(3);
+    cluster.pass(1_000);
+    cluster.host(3).disk.medium().filled.push(Room::Exhausted);
+    cluster.pass(1_000);
+    for key in keys {
+        let (oracle, leader) = (cluster.leader(META).unwrap(), cluster.leader(SHARD).unwrap());
+        let Some(Response::Timestamp(start_ts)) = cluster.call(oracle, META, Request::Timestamp) else { panic!() };
+        let Request::Commit(mut commit) = cluster.writing(&key) else { unreachable!() };
+        (commit.start_ts, commit.writes[0].value) = (start_ts, None);
+        let answer = cluster.call(leader, SHARD, Request::Commit(commit));
+        assert!(matches!(answer, Some(Response::Decided(Verdict::Committed(_)))), "{answer:?}");
+    }
+    damaged.inspect(|key| (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, key)));
+    cluster.wait_for(60_000, |cluster| (1..=2).all(|id| cluster.host(id).disk.medium().rows(SHARD).len() < 5));
+    cluster
+}
+
+#[test]
+fn it_deletes_a_store_whose_rows_the_others_have_deleted_and_takes_a_snapshot() {
+    for retained_bytes in [0, 1 << 30] {
+        let mut cluster = missing_deletions(retained_bytes, None);
+        cluster.wait_for(30_000, |cluster| cluster.said("shard 0: deletes its store") == 1);
+        cluster.pass(1_000);
+        assert_eq!(cluster.said("shard 0: sending node 3"), 0, "that would keep the leader's garbage");
+        cluster.host(3).disk.medium().filled.clear();
+        cluster.wait_for(20_000, |cluster| cluster.replica(3, SHARD).unwrap().is_current);
+        assert_eq!(cluster.said("shard 0: installed a snapshot"), 1);
+        assert_eq!(cluster.host(3).disk.medium().rows(SHARD).len(), 1);
+    }
+}
+
+#[test]
+fn it_keeps_a_store_that_has_the_last_sound_copy_of_a_row() {
+    let mut cluster = missing_deletions(1 << 30, Some("kept"));
+    cluster.pass(30_000);
+    assert_eq!(cluster.said("shard 0: deletes its store"), 0);
+    cluster.host(3).disk.medium().filled.clear();
+    assert!(reads_key(&mut cluster, "kept".into()));
 }

@@ -10,8 +10,9 @@
 //! remaining values it writes anew. A value thus lives exactly as long as its entry, and needs no rule of its own.
 
 use super::cursor::Merge;
+use super::fitting::{Fitting, Plan, Victims, Wish};
 use super::fork::is_foreign;
-use super::garbage::{self, Victims};
+use super::garbage;
 use super::part::Part;
 use super::policy;
 use super::quarantine::Holes;
@@ -21,8 +22,10 @@ use super::table::{Residence, Summary, Table};
 use super::tree::Tree;
 use super::value_writer::Tail;
 use super::values::{Pointer, ValueReader};
+use super::version::Version;
 use super::writer::RunWriter;
 use crate::error::{Result, unless_damaged};
+use crate::space::{Claim, Share};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::expired;
 use leasehold_proto::Timestamp;
@@ -41,6 +44,7 @@ struct Compaction {
     merge: Merge,
     residence: Residence,
     victims: Victims,
+    _claim: Claim,
 }
 
 /// Of one part of a tree.
@@ -69,7 +73,7 @@ impl Compactor {
 
     /// Does one bounded piece of work, for as long as it `may_go_on`. Returns whether there was any to do.
     pub fn work(&mut self, tree: &Tree, retention: &Retention, may_go_on: &dyn Fn() -> bool) -> Result<bool> {
-        let (part, expiry) = (self.part as usize, retention.expiry(self.part.space()));
+        let part = self.part as usize;
         let space = &*tree.site.space;
         if space.is_spent() && !self.compactions.is_empty() {
             self.abandon(tree);
@@ -84,16 +88,16 @@ impl Compactor {
             } else if space.is_spent() {
                 return Ok(false);
             }
-            let mut foreign = runs.iter().flat_map(Run::tables).filter(|table| has_foreign_rows(table)).peekable();
-            let victims = match foreign.peek().and(version.owned.as_ref()) {
-                Some(_) => Some(foreign.flat_map(|table| table.summary.values.keys().copied()).collect()),
-                None => garbage::worth_collecting(runs, &version.values, retention.safe_point, expiry, space),
-            };
-            if let Some(victims) = victims {
-                if self.tail.is_in(|file| victims.contains(&file)) {
-                    self.tail = Tail::default();
-                }
-                self.start(tree, runs, 0, victims)?;
+            let fitting = |budget| Fitting { runs, table_bytes: tree.site.table_bytes, budget };
+            let plan = |budget| self.collection(&version, retention, space.is_low(), fitting(budget));
+            if let Some(plan) = space.budgets(Share::Collection).into_iter().find_map(plan)
+                // While a reader holds what the last has emptied, another would only take more room.
+                && !(space.is_low() && tree.remove_unused()?)
+                && let Some(claim) = space.claim(Share::Collection, plan.bytes)
+            {
+                self.start(tree, runs, plan, claim)?;
+                // The runs have changed.
+                return Ok(true);
             }
         }
         let taken = self.compactions.last().map_or(0, |compaction| compaction.below + compaction.inputs + 1);
@@ -102,31 +106,45 @@ impl Compactor {
             Part::Verdicts => policy::by_age(&sizes, tree.site.table_bytes),
             _ => policy::by_size(&sizes, tree.site.table_bytes, self.flushed_width),
         };
-        let fits = |&count: &usize| !space.is_low() || sizes[..count].iter().sum::<u64>() < space.free_bytes() / 4;
-        if let Some(count) = count.or(policy::for_scans(&sizes, self.earned)).filter(fits) {
-            self.earned = self.earned.saturating_sub(sizes[..count].iter().sum());
-            self.start(tree, &runs[..count], runs.len() - count, Victims::new())?;
+        if let Some(count) = count.or(policy::for_scans(&sizes, self.earned))
+            && let [budget, _] = space.budgets(Share::Merge)
+            && let Some(plan) = (Fitting { runs, table_bytes: tree.site.table_bytes, budget }).newest(count)
+            && let Some(claim) = space.claim(Share::Merge, plan.bytes)
+        {
+            self.earned = self.earned.saturating_sub(sizes[plan.inputs.clone()].iter().sum());
+            self.start(tree, runs, plan, claim)?;
         }
         drop(version);
         let Some(compaction) = self.compactions.pop() else { return Ok(false) };
-        let may_go_on = &|| may_go_on() && !space.is_spent();
-        self.step(tree, compaction, retention, may_go_on)?;
-        // One that is half done holds room which the next may need.
-        while let Some(compaction) =
-            self.compactions.pop_if(|it| !it.victims.is_empty() && space.is_low() && may_go_on())
-        {
-            self.step(tree, compaction, retention, may_go_on)?;
-            tree.remove_unused()?;
-        }
+        self.step(tree, compaction, retention, &|| may_go_on() && !space.is_spent())?;
         Ok(true)
     }
 
-    fn start(&mut self, tree: &Tree, inputs: &[Run], below: usize, victims: Victims) -> Result<()> {
+    /// A compaction that is wanted for what it drops.
+    fn collection(&self, version: &Version, retention: &Retention, is_low: bool, fitting: Fitting) -> Option<Plan> {
+        if let Some(plan) = fitting.unfinished().filter(|_| is_low) {
+            return Some(plan);
+        }
+        let (runs, mut files) = (fitting.runs, garbage::usage(fitting.runs, &version.values));
+        let foreign = Vec::from_iter(runs.iter().flat_map(Run::tables).filter(|table| has_foreign_rows(table)));
+        if !foreign.is_empty() && version.owned.is_some() {
+            files.retain(|file| foreign.iter().any(|table| table.summary.values.contains_key(&file.number)));
+            return fitting.collection(Wish { files, moved_bytes: u64::MAX });
+        }
+        let settled = (retention.safe_point, retention.expiry(self.part.space()));
+        fitting.collection(garbage::worth_collecting(runs, files, settled, is_low, fitting.most_live())?)
+    }
+
+    fn start(&mut self, tree: &Tree, runs: &[Run], plan: Plan, _claim: Claim) -> Result<()> {
+        let (below, inputs, victims) = (runs.len() - plan.inputs.end, &runs[plan.inputs], plan.victims);
+        if self.tail.is_in(|file| victims.contains(&file)) {
+            self.tail = Tail::default();
+        }
         let bytes: u64 = inputs.iter().map(Run::bytes).sum();
         let residence =
             if bytes <= PINNED_TABLES * tree.site.table_bytes { Residence::Pinned } else { Residence::Cached };
         let merge = Merge::new(inputs.iter().flat_map(Run::stream))?;
-        self.compactions.push(Compaction { below, inputs: inputs.len(), merge, residence, victims });
+        self.compactions.push(Compaction { below, inputs: inputs.len(), merge, residence, victims, _claim });
         let output = Run { stamp: inputs.iter().map(|run| run.stamp).min().unwrap_or_default(), ..Run::default() };
         tree.amend(|version| {
             let runs = &mut version.runs[self.part as usize];
@@ -142,7 +160,7 @@ impl Compactor {
         retention: &Retention,
         may_go_on: &dyn Fn() -> bool,
     ) -> Result<()> {
-        let Compaction { below, inputs, ref mut merge, residence, ref victims } = compaction;
+        let Compaction { below, inputs, ref mut merge, residence, ref victims, .. } = compaction;
         // An expired entry may go only if no older run is left for it to uncover.
         let (settled, expiry) = match below {
             0 => (retention.safe_point, retention.expiry(self.part.space())),

@@ -3,7 +3,6 @@
 //! A restart reads the WAL from the oldest checkpoint. So a store asks for one with each full memtable, which it would flush
 //! anyway, and when the WAL has grown by a few seconds' worth. A disk can read that back in less time than it took to write.
 
-use crate::space::DiskSpace;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -67,11 +66,14 @@ impl FlushPlan {
         (std::mem::take(&mut self.memtable_bytes), std::mem::replace(&mut self.flushed_at, Instant::now()).elapsed())
     }
 
-    /// It asks a little early, since the checkpoint comes some ticks later.
-    pub fn wants_checkpoint(&self, last_bytes: usize, space: &DiskSpace) -> bool {
+    /// It asks a little early, since the checkpoint comes some ticks later. A low disk says how many segments it can spare.
+    pub fn wants_checkpoint(&self, last_bytes: usize, spared_segments: Option<u64>) -> bool {
         let (then, segment) = self.checkpointed;
-        let is_stale = self.gauges.segment.load(Relaxed) >= segment + STALE_SEGMENTS
-            && (then.elapsed() >= STALE || space.is_low());
+        let behind = self.gauges.segment.load(Relaxed) - segment;
+        let is_stale = match spared_segments {
+            Some(spared) => behind >= STALE_SEGMENTS.min(spared),
+            None => behind >= STALE_SEGMENTS && then.elapsed() >= STALE,
+        };
         let is_cheap = last_bytes <= SMALL_CHECKPOINT_BYTES + self.written_bytes / CHECKPOINT_SHARE;
         is_cheap && (is_stale || self.memtable_bytes >= self.limit() / 16 * 15)
     }

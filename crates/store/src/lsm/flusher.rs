@@ -56,6 +56,7 @@ impl Flusher {
         let stamp = if sealed.is_read { index.new_stamp() } else { UNINDEXED };
         let (mut gaps, mut runs, mut extents) = (version.gaps.clone(), Vec::new(), Vec::new());
         let mut has_new_slot = false;
+        let is_large = sealed.bytes as u64 > tree.site.space.piece_bytes();
         for ((part, writes), tail) in Part::ALL.into_iter().zip(&sealed.writes).zip(&mut self.tails) {
             let sorted = writes.sorted(part.space());
             if part.space() == Space::Rows && !gaps.is_empty() {
@@ -76,6 +77,9 @@ impl Flusher {
                 let mut entry = Entry::new(key, part.space().version(value));
                 entry.replaced = last.replace((key, entry.version)).filter(|&(last, _)| last == key).map(|(_, at)| at);
                 writer.add_with(entry, value)?;
+                if is_large && writer.is_full() {
+                    extents.extend(writer.end_tables(&mut run)?);
+                }
             }
             if stamp != UNINDEXED {
                 index.note(version.seed(part), sorted.iter().map(|&(key, _)| key), stamp);

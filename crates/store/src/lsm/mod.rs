@@ -7,6 +7,7 @@ mod deletions;
 mod disk_waits;
 mod examiner;
 mod export;
+mod fitting;
 mod flush_plan;
 mod flusher;
 mod fork;

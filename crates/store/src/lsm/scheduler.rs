@@ -30,7 +30,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::Thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// How often the compactors look for work unasked, unless the disk is low.
+const REMINDER: Duration = Duration::from_secs(1);
 
 /// For the flusher, which does them in order.
 pub enum Task {
@@ -70,6 +73,7 @@ pub struct Scheduler {
     pub compactors: Mutex<[Compactor; 3]>,
     /// How often the compactors have been called for since they last found nothing to do. They have a turn unless it is zero.
     calls: AtomicU64,
+    reminded_at: Mutex<Instant>,
     pub queues: Queues,
     pub reporter: Arc<Reporter>,
     /// How many flushes [`Tree::version`] includes.
@@ -108,6 +112,7 @@ impl Scheduler {
             tasks: Mutex::default(),
             compactors: Mutex::new(Part::ALL.map(Compactor::new)),
             calls: AtomicU64::new(0),
+            reminded_at: Mutex::new(Instant::now()),
             scrubbing: Scrubbing::new(queues.scrubber.clone()),
             queues,
             reporter,
@@ -156,6 +161,15 @@ impl Scheduler {
         if self.calls.fetch_add(1, SeqCst) == 0 {
             let scheduler = self.clone();
             self.queues.compactions.push(Box::new(move || scheduler.compaction_turn()));
+        }
+    }
+
+    /// Called at every tick. Nothing else tells the compactors that the disk has become low, or has room for them again.
+    pub fn remind_compactors(self: &Arc<Self>) {
+        let mut reminded_at = self.reminded_at.lock().unwrap();
+        if reminded_at.elapsed() >= if self.tree.site.space.is_low() { crate::space::RETRY } else { REMINDER } {
+            *reminded_at = Instant::now();
+            self.compact();
         }
     }
 
@@ -214,7 +228,7 @@ impl Scheduler {
             Task::Create => self.tree.create()?,
             Task::Flush(sealed, checkpoint, pressures) => {
                 drop(pressures.until_begun);
-                self.tree.site.space.wait_to_grow(sealed.bytes)?;
+                let _claim = self.tree.site.space.wait_to_flush(sealed.bytes as u64)?;
                 self.waiting_bytes.fetch_sub(sealed.bytes, SeqCst);
                 let (index, contents) = checkpoint.unzip();
                 let contents = contents.map(Checkpoint::into_bytes);
@@ -264,7 +278,7 @@ impl Scheduler {
             // A peer's earlier put of the same key may be on its way.
             retention.verdicts = Timestamp::NONE;
         }
-        let (runs, _turn) = (self.runs.load(SeqCst), self.tree.site.space.turn_to_compact());
+        let runs = self.runs.load(SeqCst);
         let _pressure = self.tree.site.pacer.as_ref().map(|pacer| pacer.compacting(runs));
         for (compactor, earned) in compactors.iter_mut().zip(&self.earned) {
             compactor.earned += earned.swap(0, SeqCst);

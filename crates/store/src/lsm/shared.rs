@@ -39,7 +39,7 @@ impl Shared {
         Tree::new(Site {
             folder: self.path(id),
             caches: self.caches.clone(),
-            table_bytes: self.options.table_bytes as u64,
+            table_bytes: self.space.piece_bytes().min(self.options.table_bytes as u64),
             pacer: Some(self.pacer.clone()),
             space: self.space.clone(),
             last_number: Arc::default(),

@@ -467,13 +467,15 @@ impl Store for TableStore {
     }
 
     fn wants_checkpoint(&self) -> bool {
-        self.plan.wants_checkpoint(self.scheduler.checkpoint_bytes.load(SeqCst), &self.shared.space)
+        let spared_segments = self.shared.space.spared_segments(self.shared.options.segment_bytes);
+        self.plan.wants_checkpoint(self.scheduler.checkpoint_bytes.load(SeqCst), spared_segments)
             || self.scheduler.tree.lacks_checkpoint.load(SeqCst)
     }
 
     fn set_retention(&mut self, retention: &Retention) {
         self.free_flushed();
         self.serve_scans();
+        self.scheduler.remind_compactors();
         if retention.safe_point <= self.safe_point {
             return;
         }

@@ -10,7 +10,7 @@ use super::table::{Entry, PIECE_BYTES};
 use super::values::{Extent, Pointer, SUM_BYTES, ValueFile, ValueFiles, checksum, seed};
 use super::writer::Site;
 use crate::error::{At, Result, damaged, unless_missing};
-use crate::space::DiskSpace;
+use crate::space::{DiskSpace, VALUE_FILE_PIECES};
 use crate::{file, os};
 use leasehold_core::rows::HEADER_BYTES;
 use std::fs::{self, File};
@@ -80,7 +80,8 @@ pub struct ValueWriter {
 
 impl ValueWriter {
     pub fn open(site: &Site, tail: &Tail, files: &ValueFiles) -> Result<ValueWriter> {
-        let full = (total_bytes(files) / FILE_SHARE).max(site.table_bytes).max(tail.allocated);
+        let most = VALUE_FILE_PIECES * site.space.piece_bytes();
+        let full = (total_bytes(files) / FILE_SHARE).max(site.table_bytes).min(most).max(tail.allocated);
         // A file that has been lost or damaged takes no more.
         let takes_more = |file: &Arc<ValueFile>| tail.end < full && !file.has_damage() && file.path.exists();
         let (file, offset, allocated) = match tail.file.upgrade().filter(takes_more) {

@@ -79,8 +79,9 @@ impl RunWriter {
     }
 
     pub fn is_full(&self) -> bool {
+        let value_bytes = (VALUE_TABLES * self.site.table_bytes).min(self.site.space.piece_bytes());
         self.newest.iter().chain(&self.older).map(TableWriter::bytes).sum::<u64>() >= self.site.table_bytes
-            || self.values.as_ref().is_some_and(|values| values.bytes() >= VALUE_TABLES * self.site.table_bytes)
+            || self.values.as_ref().is_some_and(|values| values.bytes() >= value_bytes)
     }
 
     /// Entries must come in key order and then newest first, once each.

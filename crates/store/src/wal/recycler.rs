@@ -51,7 +51,7 @@ impl Recycler {
             let movable = self.worth_moving().filter(|&number| Some(number) > moved);
             let lacks_spare = self.files.end <= self.shared.newest.load(SeqCst) + SPARES;
             let can_reuse = self.files.start < self.shared.oldest.load(SeqCst);
-            if lacks_spare && (can_reuse || self.space.allows_growth(self.segment_bytes)) {
+            if lacks_spare && (can_reuse || self.space.allows_segment(self.segment_bytes)) {
                 let reuse = self.take_unneeded(0).filter(|&it| segment::path(&self.shared.folder, it).exists());
                 let spare = Segment::prepare(&self.shared.folder, self.files.end, self.segment_bytes, reuse)?;
                 self.files.end += 1;
@@ -70,10 +70,22 @@ impl Recycler {
                 // The writer may be waiting for one.
                 break;
             } else {
+                if self.space.is_low() {
+                    self.record_oldest();
+                }
                 let _ = self.nudges.recv_timeout(space::RETRY);
             }
         }
         Ok(())
+    }
+
+    /// Only a later record frees what has been trimmed, and a node that takes no entries writes none.
+    fn record_oldest(&self) {
+        let newest = self.shared.newest.load(SeqCst);
+        let needed = self.shared.index.lock().unwrap().oldest().map_or(newest, |(oldest, _)| oldest);
+        if needed > self.shared.oldest.load(SeqCst) {
+            let _ = self.writer.send(Message::Leave(newest));
+        }
     }
 
     /// Gives up the oldest file, if more than `keep` are unneeded.
@@ -93,7 +105,9 @@ impl Recycler {
         let (oldest, live) = index.oldest()?;
         let (behind, bytes) = (self.shared.newest.load(SeqCst) - oldest, self.segment_bytes as u64);
         let wasteful = index.live_bytes() * 3 < behind.saturating_sub(SLACK) * bytes;
-        (behind > SPARES && live < bytes / 256 || wasteful).then_some(oldest)
+        let is_in_the_way =
+            self.space.spared_segments(self.segment_bytes).is_some_and(|it| behind >= it.min(SPARES + 1));
+        (behind > SPARES && live < bytes / 256 || is_in_the_way && live < bytes / 3 || wasteful).then_some(oldest)
     }
 
     fn move_entries(&self, segment: u64) -> Result<()> {

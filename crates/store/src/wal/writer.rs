@@ -93,7 +93,7 @@ impl Writer {
                         writes.push(write);
                     }
                     Message::Move(more) => moves.extend(more),
-                    Message::Leave(number) => sound_from = number,
+                    Message::Leave(number) => sound_from = number.max(sound_from),
                     Message::Stop => stop = true,
                 }
                 if bytes >= BATCH_BYTES {

@@ -9,6 +9,7 @@ mod harness;
 mod holes;
 mod model;
 mod sales;
+mod small_disks;
 mod stores;
 mod values;
 mod wal;

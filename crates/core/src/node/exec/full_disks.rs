@@ -6,29 +6,53 @@
 //! nothing, and two have the shard [refuse new writes](crate::shard::actions). A follower that has used up its reserve is
 //! *excused*: it takes no entries, and does not lead. It would then never learn that its history may go, so its leader
 //! tells it what has been committed about that. Nothing is sent while disks have room.
+//!
+//! Nor would it learn of deletions, and a snapshot would not fit beside its store. So it deletes a store that is out of date
+//! if the leader's would fit in its place. The others must be a majority with stores, and the leader first reads all of its own.
 
-use super::Executor;
+use super::{Executor, State};
 use crate::machine::Fullness;
 use crate::node::io::Io;
-use crate::node::raft::Consensus;
+use crate::node::raft::{Consensus, Follower};
 use crate::node::transport::message::Body;
 use crate::retention::Retention;
-use crate::timing::ELECTION_TIMEOUT;
+use crate::timing::{ELECTION_TIMEOUT, MS};
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
+/// A follower has this long to make room in other ways. It gives up a snapshot that does not fit only later.
+const STUCK: u64 = 5_000 * MS;
+
+/// A large store's scrub ends only after the follower has given one snapshot up, so it must count for the next.
+const SCRUB_LASTS: u64 = 3_600_000 * MS;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// To the leader.
-    Room(Room),
+    /// To the leader, with the bytes that a new store could have in place of its own.
+    Room(Room, u64),
     /// From the leader, with what it has applied.
     Excused { retention: Retention, layout: Layout },
+    /// From the leader: the store is to go, so that a snapshot fits.
+    MakeRoom { layout: Layout },
+}
+
+struct Report {
+    from: NodeId,
+    room: Room,
+    replaceable_bytes: u64,
+    /// It counts until this time.
+    until: u64,
 }
 
 #[derive(Default)]
 pub(super) struct FullDisks {
-    /// Each with the time until which it counts.
-    followers: Vec<(NodeId, Room, u64)>,
+    followers: Vec<Report>,
+    /// A follower that can catch up only without its store, and since when.
+    stuck: Option<(NodeId, u64)>,
+    /// The last scrub for such a one counts until this time.
+    scrub_lasts_until: u64,
+    /// Since it has needed a snapshot. What has gone since is taken to be the part that it has received.
+    most_free: u64,
     /// Of the group, while this replica leads.
     pub fullness: Fullness,
     /// In this term, and until this time.
@@ -38,7 +62,21 @@ pub(super) struct FullDisks {
 
 impl FullDisks {
     pub fn room_of(&self, follower: NodeId) -> Room {
-        self.followers.iter().find(|it| it.0 == follower).map_or(Room::Ample, |it| it.1)
+        self.followers.iter().find(|it| it.from == follower).map_or(Room::Ample, |it| it.room)
+    }
+
+    /// For a leader whose store has this many bytes.
+    fn find_stuck(&self, io: &Io, raft: &Consensus, bytes: u64) -> Option<NodeId> {
+        let is_whole =
+            |it: &Follower| it.is_live(io.now) && !raft.needs_snapshot(it) && self.room_of(it.id) < Room::Full;
+        let gains = |report: &&Report| match raft.voting_followers().find(|it| it.id == report.from) {
+            Some(follower) if raft.needs_snapshot(follower) => bytes < report.replaceable_bytes,
+            // The log would do, were there room. Less of a difference may be only garbage.
+            Some(_) => report.room == Room::Exhausted && bytes + bytes / 4 < report.replaceable_bytes,
+            None => false,
+        };
+        let report = self.followers.iter().filter(gains).min_by_key(|it| it.from)?;
+        (io.room < Room::Full && raft.has_majority(is_whole)).then_some(report.from)
     }
 
     /// A leader that has lost its majority can commit nothing, and so has nothing to refuse.
@@ -54,42 +92,70 @@ impl Executor {
     /// Called with each of Raft's heartbeats. The meta group is too small to matter, and all reads need it.
     pub fn watch_disks(&mut self, io: &Io, raft: &mut Consensus) {
         let disks = &mut self.disks;
-        disks.followers.retain(|&(.., until)| io.now < until);
+        disks.followers.retain(|it| io.now < it.until);
         let is_tight = raft.group != META && (io.room >= Room::Full || !disks.followers.is_empty());
         let room = if is_tight && raft.is_leader() { disks.room_of_group(io, raft) } else { Room::Ample };
         disks.fullness.follow(room, io.issued.timestamp());
         let has_excuse = disks.excuse.0 == raft.term() && io.now < disks.excuse.1;
         let excuses = is_tight && raft.is_leader() && room < Room::Exhausted;
         disks.is_excused = io.room == Room::Exhausted && (excuses || has_excuse);
+        let free = if raft.is_behind() { io.disk.free_bytes() } else { 0 };
+        disks.most_free = if raft.is_behind() { disks.most_free.max(free) } else { 0 };
         if let Some(leader) = raft.leader().filter(|&leader| is_tight && leader != io.id && io.room >= Room::Full) {
-            raft.send(leader, Body::FullDisk(Box::new(Message::Room(io.room))));
+            let bytes = self.state.as_ref().map_or(0, |it| it.store.scrub().total_bytes + (disks.most_free - free));
+            raft.send(leader, Body::FullDisk(Box::new(Message::Room(io.room, bytes))));
         }
+        let stuck = disks.stuck.take();
         let (true, Ok(state)) = (excuses, &mut self.state) else { return };
         let layout = state.machine.shard().map_or(0, |shard| shard.layout());
-        for &(follower, ..) in disks.followers.iter().filter(|it| it.1 == Room::Exhausted) {
+        for follower in disks.followers.iter().filter(|it| it.room == Room::Exhausted) {
             let retention = state.machine.retention().cloned().unwrap_or_default();
-            raft.send(follower, Body::FullDisk(Box::new(Message::Excused { retention, layout })));
+            raft.send(follower.from, Body::FullDisk(Box::new(Message::Excused { retention, layout })));
+        }
+        let Some(id) = disks.find_stuck(io, raft, state.store.scrub().total_bytes) else { return };
+        let (_, since) = *disks.stuck.insert(stuck.filter(|it| it.0 == id).unwrap_or((id, io.now)));
+        if io.now < since + STUCK {
+            return;
+        }
+        if io.now >= disks.scrub_lasts_until {
+            disks.scrub_lasts_until = io.now + SCRUB_LASTS;
+            state.store.scrub_now();
+        } else if !state.store.scrub().is_hurried && !state.store.is_examining() && state.store.holes().is_empty() {
+            raft.send(id, Body::FullDisk(Box::new(Message::MakeRoom { layout })));
         }
     }
 
-    pub fn hear_of_disk(&mut self, io: &Io, raft: &Consensus, (from, term): (NodeId, u64), message: Message) {
+    pub fn hear_of_disk(&mut self, io: &mut Io, raft: &mut Consensus, (from, term): (NodeId, u64), message: Message) {
         match message {
-            Message::Room(room) => {
-                self.disks.followers.retain(|it| it.0 != from);
-                self.disks.followers.push((from, room, io.now + ELECTION_TIMEOUT));
+            Message::Room(room, replaceable_bytes) => {
+                self.disks.followers.retain(|it| it.from != from);
+                self.disks.followers.push(Report { from, room, replaceable_bytes, until: io.now + ELECTION_TIMEOUT });
             }
-            Message::Excused { .. } if (Some(from), term) != (raft.leader(), raft.term()) => {}
+            _ if (Some(from), term) != (raft.leader(), raft.term()) => {}
+            Message::MakeRoom { layout } => {
+                let is_stuck = io.room == Room::Exhausted || io.room == Room::Full && raft.is_behind();
+                if is_stuck && self.state_in(layout).is_some() {
+                    io.tell(
+                        raft.group,
+                        "deletes its store, which is out of date, to make room for a snapshot".to_string(),
+                    );
+                    self.state = Err("it has deleted its store, which was out of date, to make room".into());
+                    raft.discard_store();
+                }
+            }
             Message::Excused { retention, layout } => {
                 self.disks.excuse = (term, io.now + ELECTION_TIMEOUT);
-                // Before a split its store has the child's rows too, and that may keep more.
-                if let Ok(state) = &mut self.state
-                    && state.machine.shard().is_some_and(|shard| shard.layout() == layout)
-                    && state.ties.barrier().is_none()
-                {
+                if let Some(state) = self.state_in(layout) {
                     state.store.set_retention(&retention);
                 }
             }
         }
+    }
+
+    /// Before a split its store has the child's rows too, for which this leader cannot speak.
+    fn state_in(&mut self, layout: Layout) -> Option<&mut State> {
+        let state = self.state.as_mut().ok()?;
+        (state.machine.shard()?.layout() == layout && state.ties.barrier().is_none()).then_some(state)
     }
 
     /// Whether the disk has no room for this message, which its sender will repeat.
@@ -99,6 +165,11 @@ impl Executor {
             Body::Chunk { .. } => io.room >= Room::Full && raft.group != META,
             _ => false,
         }
+    }
+
+    /// They take no snapshot, and one that waited for them would keep the leader from removing any file.
+    pub fn full_followers(&self) -> Vec<NodeId> {
+        self.disks.followers.iter().map(|it| it.from).collect()
     }
 
     /// Of the group, if this replica leads it.

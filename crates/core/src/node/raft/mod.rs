@@ -45,7 +45,7 @@ use super::transport::message::Body;
 use bond::Bonds;
 use congestion::Complaints;
 use election::Election;
-use followers::Follower;
+pub use followers::Follower;
 use incarnation::Incarnations;
 use lag::Lag;
 use leasehold_proto::{GroupId, NodeId, Role};

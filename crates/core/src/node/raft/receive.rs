@@ -122,8 +122,7 @@ impl Consensus {
         let replaced = ends().find_map(|end| Some((end.index, own_term(end).filter(|&own| own != end.term)?)));
         let may_be_stored = |own| !self.execution.has_only_committed_rows && self.may_be_given_up(own);
         if let Some((index, _)) = replaced.filter(|&(index, own)| index <= committed || may_be_stored(own)) {
-            self.actions.push_back(Action::DiscardStore(self.store_id()));
-            (self.stable.generation, self.stable.changed) = (None, true);
+            self.discard_store();
             if index <= committed {
                 return;
             }
@@ -132,6 +131,12 @@ impl Consensus {
         let message =
             Message { from, term, index: prev.index, log_term: prev.term, commit, entries, ..Default::default() };
         self.step(io, MessageType::MsgAppend, message);
+    }
+
+    /// The replica keeps its log and its vote, and asks for a snapshot.
+    pub fn discard_store(&mut self) {
+        self.actions.push_back(Action::DiscardStore(self.store_id()));
+        (self.stable.generation, self.stable.changed) = (None, true);
     }
 
     pub(super) fn step(&mut self, io: &mut Io, msg_type: MessageType, message: Message) {

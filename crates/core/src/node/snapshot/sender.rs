@@ -150,6 +150,7 @@ impl Sender {
         raft: &mut Consensus,
         state: Option<&mut State>,
         mender: &Mender,
+        full: &[NodeId],
     ) -> Result<(), StoreError> {
         let Some(state) = state.filter(|state| state.has_replayed()) else { return Ok(()) };
         self.rebuilds.retain(|id, _| raft.followers().iter().any(|follower| follower.id == *id));
@@ -164,11 +165,13 @@ impl Sender {
                 let is_withheld = stream.window.is_stuck(io.now) && mender.keeps_store_of(io, raft, id, state);
                 trimmed || is_withheld || io.now >= follower.heard_at + SILENCE || stream.window.is_forgotten(io.now)
             });
+            rebuild.stream.take_if(|_| full.contains(&id));
             if rebuild.stream.is_some() {
                 continue;
             }
-            if !needed && raft.matched(id) >= raft.committed() {
+            if full.contains(&id) || !needed && raft.matched(id) >= raft.committed() {
                 rebuild.copied = 0;
+                continue;
             }
             let ready =
                 follower.is_live(io.now) && io.now >= rebuild.not_before && raft.members().index <= state.applied();
