@@ -3,8 +3,11 @@
 import type { EventEmitter } from "node:events";
 import { isIP } from "node:net";
 import * as grpc from "@grpc/grpc-js";
+import { diagnose } from "./diagnosis.js";
 import { Forbidden, Incompatible, Invalid, type LeaseholdError, Overloaded, Unavailable } from "./errors.js";
-import { Countdown } from "./time.js";
+import { Session } from "./session.js";
+import { Countdown, now } from "./time.js";
+import type { TlsFolder } from "./tls.js";
 
 const OPTIONS: grpc.ChannelOptions = {
   // Or a new channel would share the connection of the one that it replaces.
@@ -26,17 +29,20 @@ const STATUSES: Partial<Record<grpc.status, typeof LeaseholdError>> = {
   [grpc.status.FAILED_PRECONDITION]: Incompatible,
 };
 
-interface Endpoint {
+export interface Endpoint {
   address: string;
   host: string;
-  credentials: grpc.ChannelCredentials;
+  port: number;
+  tls: TlsFolder | undefined;
 }
 
 export class Connection {
+  readonly session: Session = new Session(this, () => new Connection(this.endpoint));
+  heardAt = -Infinity;
   readonly #calls = new Set<grpc.Call>();
   #client: grpc.Client | undefined;
   #unanswered: Countdown | undefined;
-  #wasHeard = false;
+  #diagnosis: Promise<string | undefined> | undefined;
   #onIdle: (() => void) | undefined;
 
   constructor(readonly endpoint: Endpoint) {}
@@ -48,7 +54,11 @@ export class Connection {
   /** Connects at its first use. */
   get client(): grpc.Client {
     if (this.#client) return this.#client;
-    const { address, host, credentials } = this.endpoint;
+    const { address, host, tls } = this.endpoint;
+    const secure = tls?.optionsFor(host);
+    const credentials = secure
+      ? grpc.ChannelCredentials.createFromSecureContext(secure.secureContext, secure)
+      : grpc.ChannelCredentials.createInsecure();
     // gRPC would send an IP address as the TLS server name, which Node deprecates. The credentials check the real host.
     const name = isIP(host) && { "grpc.ssl_target_name_override": "gateway.invalid" };
     // Without the scheme, a host called `unix` would be taken for one.
@@ -72,10 +82,10 @@ export class Connection {
     this.#unanswered ??= new Countdown(ms, silent);
   }
 
-  hear(): void {
-    this.#wasHeard = true;
+  hear(): number {
     this.#unanswered?.stop();
     this.#unanswered = undefined;
+    return (this.heardAt = now());
   }
 
   silence(): Unavailable {
@@ -87,15 +97,23 @@ export class Connection {
     const Lasting = STATUSES[code];
     if (Lasting) return new Lasting(message);
     if (code === grpc.status.RESOURCE_EXHAUSTED) return new Overloaded(message, { transient: true });
-    const isObscure = !this.#wasHeard && !/ECONNREFUSED|resolution failed|certificate/i.test(details);
-    const hint = " (is that a gateway's address, and is `tls` set if and only if the gateway uses TLS?)";
-    return new Unavailable(message + (isObscure ? hint : ""), { transient: true });
+    if (code !== grpc.status.UNIMPLEMENTED) return new Unavailable(message, { transient: true });
+    return new Unavailable(`gateway ${this.address}: that gRPC server is not a Leasehold gateway`);
+  }
+
+  /** Like `explain`, but finds out why the gateway has never been heard. Calls that fail together share that. */
+  async diagnose(status: Pick<grpc.StatusObject, "code" | "details">): Promise<LeaseholdError> {
+    const error = this.explain(status);
+    const isObscure = error instanceof Unavailable && status.code !== grpc.status.CANCELLED && this.heardAt < 0;
+    const cause = isObscure && (await (this.#diagnosis ??= diagnose(this.endpoint)));
+    return cause ? new Unavailable(`gateway ${this.address}: ${cause}`) : error;
   }
 
   /** Closes it once its calls have ended. No more may be started. */
   retire(closed: () => void): void {
     this.#unanswered?.stop();
     this.#onIdle = () => {
+      this.session.stop();
       this.#client?.close();
       closed();
     };
@@ -103,6 +121,7 @@ export class Connection {
   }
 
   close(): void {
+    this.session.stop();
     this.#unanswered?.stop();
     for (const call of this.#calls) call.cancel();
     this.#client?.close();

@@ -42,7 +42,7 @@ class Source {
       const silence = new Countdown(patienceMs, () => reject(this.connection.silence()));
       const take = async (next: IteratorResult<pb.Commits> | undefined): Promise<pb.Commits> => {
         silence.stop();
-        if (!next || next.done) throw this.connection.explain(await this.#status);
+        if (!next || next.done) throw await this.connection.diagnose(await this.#status);
         this.connection.hear();
         return next.value;
       };
@@ -103,7 +103,7 @@ export class Feed {
           this.closed.throwIfAborted();
           this.drop();
           if (!mayBeTheGateways(error) && !(error instanceof LeaseholdError && error.transient)) throw error;
-          this.gateways.moveOn(source.connection);
+          this.gateways.moveOn(source.connection, error);
           if (message ?? !error.transient) this.#giveUpOrGoOn(error);
           total ??= new Countdown(timeoutMs, () => undefined);
           if (total.leftMs <= 0 && tries >= size) throw error;

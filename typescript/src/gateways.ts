@@ -1,12 +1,12 @@
 /** A client's gateways. It uses one, drawn at random, until that fails, and then the next. */
 
 import { randomInt } from "node:crypto";
-import { ChannelCredentials, type MethodDefinition } from "@grpc/grpc-js";
-import { Connection } from "./connection.js";
-import { Invalid, Overloaded } from "./errors.js";
+import type { MethodDefinition } from "@grpc/grpc-js";
+import { Connection, type Endpoint } from "./connection.js";
+import { Invalid, Overloaded, Unavailable } from "./errors.js";
 import { clientClosed, mayBeTheGateways } from "./kinds.js";
 import { Countdown, sleep, waitAtMost } from "./time.js";
-import { credentialsOf } from "./tls.js";
+import { readTlsFolder } from "./tls.js";
 import { refuse, text } from "./values.js";
 
 /** The first try is short, since the connection may be stuck while a new one would work. */
@@ -26,16 +26,18 @@ export class Gateways {
   /** The one in use comes first. */
   readonly #connections: Connection[] = [];
   readonly #retired = new Set<Connection>();
+  /** By their latest failures. */
+  readonly #setUpWrongly = new Set<Endpoint>();
   readonly #questions = new Set<Promise<unknown>>();
   #closing: Promise<void> | undefined;
   #closed = false;
 
   constructor(
     addresses: unknown,
-    tls: string | undefined,
+    folder: string | undefined,
     readonly timeoutMs: number,
   ) {
-    const credentials = tls ? credentialsOf(tls) : () => ChannelCredentials.createInsecure();
+    const tls = folder ? readTlsFolder(folder) : undefined;
     const listed = [addresses].flat().flatMap((one) => text("a gateway's address", one).match(/[^\s,]+/g) ?? []);
     if (listed.length === 0) throw new Invalid("a gateway's address is missing");
     for (const address of listed) {
@@ -43,11 +45,7 @@ export class Gateways {
       const host = ipv6 ?? name;
       if (!host || !(Number(port) > 0 && Number(port) < 2 ** 16))
         refuse("a gateway's address", "like host:7500 or [::1]:7500", address);
-      this.#connections.splice(
-        randomInt(this.size + 1),
-        0,
-        new Connection({ address, host, credentials: credentials(host) }),
-      );
+      this.#connections.splice(randomInt(this.size + 1), 0, new Connection({ address, host, port: Number(port), tls }));
     }
   }
 
@@ -68,8 +66,17 @@ export class Gateways {
     return connection;
   }
 
-  /** Later calls go to the next gateway, and to this one on a new connection. The calls that are open go on. */
-  moveOn(connection: Connection): void {
+  /**
+   * Later calls go to the next gateway, and to this one on a new connection. The calls that are open go on.
+   * An error of this gateway's setup is made transient, unless all the others have one too.
+   */
+  moveOn(connection: Connection, error?: unknown): void {
+    if (!(error instanceof Unavailable) || error.transient) {
+      this.#setUpWrongly.delete(connection.endpoint);
+    } else if (this.#setUpWrongly.add(connection.endpoint).size < this.size) {
+      error.transient = true;
+      error.message += " (another gateway may work, or come back)";
+    }
     const place = this.#connections.indexOf(connection);
     if (place < 0 || this.#closed) return;
     this.#connections.splice(place, 1);
@@ -123,7 +130,7 @@ export class Gateways {
         } catch (error) {
           signal?.throwIfAborted();
           if (!mayBeTheGateways(error) && !(error instanceof Overloaded)) throw error;
-          this.moveOn(connection);
+          this.moveOn(connection, error);
           refusals = error.transient ? 0 : refusals + 1;
           if (refusals >= this.size || total.leftMs <= ROUND_PAUSE_MS) throw error;
         }
@@ -152,7 +159,7 @@ function askOnce<Request, Answer>(
       (status, answer) => {
         limit.stop();
         signal?.removeEventListener("abort", cancel);
-        if (status) reject(connection.explain(status));
+        if (status) connection.diagnose(status).then(reject, reject);
         else resolve(answer as Answer);
       },
     );

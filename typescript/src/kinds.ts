@@ -44,6 +44,6 @@ export function mayBeTheGateways(error: unknown): error is errors.LeaseholdError
   );
 }
 
-export function clientClosed(): errors.Unavailable {
-  return new errors.Unavailable("the client is closed");
+export function clientClosed(): errors.Invalid {
+  return new errors.Invalid("the client is closed");
 }

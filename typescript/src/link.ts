@@ -97,19 +97,21 @@ export class Link {
     const waiting = (rest.at(-1) ?? first).lock ?? (rest.at(-1) ?? first).take;
     let total: Countdown | undefined;
     try {
-      for (let others = Math.max(size - 1, 1); ; others--) {
+      for (let others = size - 1; ; others--) {
         total ??= new Countdown(timeoutMs, () => undefined);
+        const stream = (this.#stream = new Stream(this.gateways.current(), this.#options.leaseMs));
+        this.#options.member = stream.member;
         const [body, options] = [encode(first), encode({ options: this.#options })];
         this.#options.attempt++;
         // Messages that are joined read as one. A resume and a rerun count only in the first.
         const isApart = body.length > FIRST_BYTES && first.resume === undefined && !first.rerun;
         const messages = [...(isApart ? [options, body] : [Buffer.concat([options, body])]), ...rest.map(encode)];
-        const [stream, began, share] = [new Stream(this.gateways.current()), now(), others ? 2 : 1];
-        this.#stream = stream;
+        const [began, share] = [now(), others > 0 ? 2 : 1];
         try {
           return await this.#send(stream, messages, total.leftMs / share, timeoutMs / share);
         } catch (error) {
-          if (!others || this.#isClosed || !(error instanceof Unavailable)) throw error;
+          const mayGoOn = (others > 0 || stream.mayBeginAgain) && !this.#isClosed;
+          if (!(mayGoOn && error instanceof Unavailable && error.transient)) throw error;
         }
         if (stream.heardAt !== undefined) {
           if (waiting?.waitMs) waiting.waitMs = Math.max(Math.round(waiting.waitMs - (stream.heardAt - began)), 1);
@@ -126,7 +128,7 @@ export class Link {
     try {
       return await stream.exchange(messages, firstMs, patienceMs);
     } catch (error) {
-      if (!this.#isClosed) this.gateways.moveOn(stream.connection);
+      if (!this.#isClosed) this.gateways.moveOn(stream.connection, error);
       throw error;
     }
   }

@@ -3,14 +3,17 @@
 import { X509Certificate } from "node:crypto";
 import { lstatSync, readFileSync } from "node:fs";
 import { join } from "node:path";
-import { checkServerIdentity, createSecureContext } from "node:tls";
-import { ChannelCredentials } from "@grpc/grpc-js";
+import { checkServerIdentity, createSecureContext, type SecureContext } from "node:tls";
 import { AsnConvert } from "@peculiar/asn1-schema";
 import { Certificate, CertificateList, type Name } from "@peculiar/asn1-x509";
 import { Invalid } from "./errors.js";
 
-/** Gives the credentials with which to dial a host. */
-export function credentialsOf(folder: string): (host: string) => ChannelCredentials {
+export interface TlsFolder {
+  path: string;
+  optionsFor(host: string): { secureContext: SecureContext; checkServerIdentity: typeof checkServerIdentity };
+}
+
+export function readTlsFolder(folder: string): TlsFolder {
   const read = (name: string): string => readFileSync(join(folder, name), "utf8").replace(/^\uFEFF/, "");
   let files = "ca.pem";
   try {
@@ -23,14 +26,17 @@ export function credentialsOf(folder: string): (host: string) => ChannelCredenti
     files = "cert.pem and key.pem";
     const context = createSecureContext({ ca, cert: Buffer.from(read("cert.pem")), key: Buffer.from(read("key.pem")) });
     // Node's `crl` option would refuse every gateway of an authority that has no list yet, as during a change of authority.
-    return (host) =>
-      ChannelCredentials.createFromSecureContext(context, {
+    return {
+      path: folder,
+      optionsFor: (host) => ({
+        secureContext: context,
         checkServerIdentity(_, peer) {
           const { issuer, serialNumber } = AsnConvert.parse(peer.raw, Certificate).tbsCertificate;
-          if (revoked.has(identity(issuer, serialNumber))) return new Error("its certificate has been revoked");
+          if (revoked.has(identity(issuer, serialNumber))) return new Error("it has been revoked");
           return checkServerIdentity(host, peer);
         },
-      });
+      }),
+    };
   } catch (cause) {
     throw new Invalid(`cannot use ${files} in ${folder} for TLS: ${String(cause)}`, { cause });
   }

@@ -13,6 +13,7 @@ import { clientClosed, errorOf } from "./kinds.js";
 import type { Call, Link } from "./link.js";
 import { lastCommit, noteCommit } from "./order.js";
 import type * as pb from "./protocol.js";
+import { PagedScan } from "./scan.js";
 import type { Answer } from "./stream.js";
 import * as values from "./values.js";
 import type { Data, Expectations, Keys, Row, ScanOptions } from "./values.js";
@@ -34,7 +35,9 @@ export class Transaction {
   readonly #link: Link;
   #state: State = "open";
   #writes: pb.Write[] = [];
+  #writesSent = 0;
   #hasWritten = false;
+  #scans: PagedScan[] = [];
   #isBusy = false;
   #isGivenUp = false;
   /** While it is open, why it cannot commit. Afterwards, why its commit failed. A signal's reason can be any value. */
@@ -60,9 +63,16 @@ export class Transaction {
 
   /** The rows of a range, in key order. */
   async scan(range: ScanOptions = {}): Promise<Row<Buffer>[]> {
-    values.checkOptions(range, [...values.RANGE_OPTIONS, "limit"]);
-    const answer = await this.call({ scan: { ...values.rangeOf(range), onePage: false } });
+    const answer = await this.call({ scan: values.scanOf(range) });
     return rowsOf(answer).map(({ key, value }) => ({ key, value: value ?? Buffer.alloc(0) }));
+  }
+
+  /** Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write. */
+  scanIter(range: ScanOptions = {}): AsyncGenerator<Row<Buffer>, void> {
+    const scan = new PagedScan(values.scanOf(range), this.#writesSent + this.#writes.length);
+    this.#checkReady();
+    this.#scans.push(scan);
+    return this.#rowsOf(scan);
   }
 
   /** Locks all the keys or none, and gives their values. */
@@ -146,6 +156,7 @@ export class Transaction {
     const detach = { ttlMs: values.milliseconds("ttlMs", ttlMs) };
     return this.#alone(async () => {
       if (!this.#link.token) await this.#call({ token: {} });
+      await this.#readBeforeWriting([]);
       const answer = await this.#exchange({ detach }).catch(async (error: unknown) => {
         const late = await this.#link.finish("detach").catch(() => undefined);
         if (late?.handle === undefined) throw error;
@@ -227,6 +238,7 @@ export class Transaction {
     if (this.#state === "open") {
       try {
         this.#checkReady();
+        this.#scans = [];
         if (!this.#hasWritten && !this.#link.token) {
           this.#close("committed");
           return;
@@ -320,11 +332,43 @@ export class Transaction {
 
   async #call(call: Call): Promise<Answer> {
     this.#checkOpen();
+    if (this.#scans.length > 0) await this.#readBeforeWriting(call.take ? [call.take.key] : (call.unlock?.keys ?? []));
     return this.#check(await this.#exchange(call));
+  }
+
+  async *#rowsOf(scan: PagedScan): AsyncGenerator<Row<Buffer>, void> {
+    try {
+      while (!scan.isDone) {
+        yield* await this.#alone(async () => {
+          await this.#readBeforeWriting([]);
+          const answer = await this.#call({ scan: scan.request() });
+          return scan.page(rowsOf(answer), answer.rows?.rest);
+        });
+      }
+    } finally {
+      this.#scans = this.#scans.filter((other) => other !== scan);
+    }
+  }
+
+  /** Gives the open scans their rows that the buffered writes, a take or an unlock are about to change. */
+  async #readBeforeWriting(changed: Buffer[]): Promise<void> {
+    for (const scan of this.#scans) {
+      const later = this.#writes.splice(Math.max(scan.writesShown - this.#writesSent, 0));
+      const needed = [...later.map((write) => write.key), ...changed].filter((key) => scan.needs(key));
+      try {
+        for (const keys of needed.length > 0 ? inParts(needed, (key) => key.length) : []) {
+          for (const row of rowsOf(this.#check(await this.#exchange({ get: { keys } })))) scan.keep(row);
+        }
+      } finally {
+        this.#writes = this.#writes.concat(later);
+      }
+    }
+    this.#checkOpen();
   }
 
   /** Sends a call with the buffered writes, in messages that are small enough for the gateway. */
   async #exchange(call: Call): Promise<Answer> {
+    this.#writesSent += this.#writes.length;
     const writes = inParts(this.#writes.splice(0), ({ key, value }) => key.length + (value?.length ?? 0));
     const messages: Call[] = writes.map((writes) => ({ writes }));
     const last = { ...call, ...messages.pop() };
@@ -343,7 +387,10 @@ export class Transaction {
     } catch (error) {
       if (this.#state === "inDoubt") throw error;
       this.#fail(error);
-      // The application may have ended it meanwhile, or aborted it.
+      // The application may have ended it meanwhile, or aborted it. A resumer would take this error for its hold's end.
+      if (this.#state === "rolledBack" && !this.#link.resumed) {
+        throw new RolledBack("the transaction was ended during this call");
+      }
       this.#checkOpen();
       throw error;
     }

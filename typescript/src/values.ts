@@ -153,6 +153,12 @@ export function rangeOf(range: ScanOptions): { start: Buffer; end?: Buffer; limi
   };
 }
 
+/** @internal */
+export function scanOf(range: ScanOptions): pb.Scan {
+  checkOptions(range, [...RANGE_OPTIONS, "limit"]);
+  return { ...rangeOf(range), onePage: false };
+}
+
 /** The first key after all that begin with `prefix`, if there is one. */
 function prefixEnd(prefix: Buffer): Buffer | undefined {
   const last = prefix.findLastIndex((byte) => byte !== 0xff);

@@ -1,0 +1,106 @@
+/**
+ * The keep-alive session of one connection's transactions: one ping and one echo for them all.
+ *
+ * It passes the large messages that a stream's own pings wait behind. While the connection is stuck, as after a cut, it
+ * is opened on new ones too.
+ *
+ * Invariant: an echo on another connection names only streams that are still open, so it keeps nothing that the
+ * application has given up. It does not count as word from their own connection, which the commit will need.
+ */
+
+import type { ClientDuplexStream } from "@grpc/grpc-js";
+import type { Connection } from "./connection.js";
+import * as pb from "./protocol.js";
+import { randomId } from "./random.js";
+import { Departures, type Stream } from "./stream.js";
+import { Countdown, now } from "./time.js";
+
+const LOOK_MS = 250;
+/** For a new connection, and for each ping on it. */
+const PATIENCE_MS = 2000;
+
+type Call = ClientDuplexStream<pb.GroupEcho, pb.GroupPing>;
+
+export class Session {
+  readonly #group = randomId();
+  readonly #members = new Map<bigint, Stream>();
+  #joined = 0n;
+  readonly #calls = new Map<Connection, Call>();
+  #ticker: NodeJS.Timeout | undefined;
+
+  constructor(
+    private readonly own: Connection,
+    private readonly dial: () => Connection,
+  ) {}
+
+  join(stream: Stream): pb.Member {
+    this.#members.set(++this.#joined, stream);
+    this.#ticker ??= setInterval(() => this.#look(), LOOK_MS).unref();
+    return { group: this.#group, number: this.#joined };
+  }
+
+  leave({ number }: pb.Member): void {
+    this.#members.delete(number);
+  }
+
+  stop(): void {
+    clearInterval(this.#ticker);
+    this.#ticker = undefined;
+    for (const call of this.#calls.values()) call.cancel();
+  }
+
+  #look(): void {
+    if (this.#members.size === 0) {
+      this.stop();
+      return;
+    }
+    if (!this.#calls.has(this.own)) this.#open(this.own);
+    const stuck = this.#stuck();
+    const isDue = stuck.some((stream) => now() > stream.detouredAt + 1.5 * stream.intervalMs);
+    if (isDue || this.#unheard(stuck).length > 0) this.#detour();
+  }
+
+  #stuck(): Stream[] {
+    const at = now() - LOOK_MS;
+    return [...this.#members.values()].filter((stream) => stream.isStuck(at));
+  }
+
+  #unheard(stuck: Stream[]): Stream[] {
+    const at = now();
+    return [...this.#members.values()].filter((stream) => stream.isUnheard(at, stuck.length > 0));
+  }
+
+  #detour(): void {
+    const connection = this.dial();
+    const call = this.#open(connection);
+    const patience = new Countdown(PATIENCE_MS, () => call.cancel());
+    call.on("data", () => (patience.leftMs = PATIENCE_MS));
+    // A gateway that has only stood still answers on both connections.
+    const beginAgain = (): void => this.#unheard(this.#stuck()).forEach((stream) => stream.beginAgain());
+    call.on("metadata", () => new Countdown(2 * LOOK_MS, beginAgain));
+    connection.retire(() => patience.stop());
+  }
+
+  #open(connection: Connection): Call {
+    const { path, requestSerialize, responseDeserialize } = pb.GatewayService.keepAlive;
+    const call = connection.track(connection.client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize));
+    const departures = new Departures();
+    const echo = (pong: bigint): void => {
+      const elsewhere = connection === this.own ? [] : this.#stuck().map((stream) => stream.member.number);
+      departures.note();
+      call.write({ group: pong ? 0n : this.#group, pong, elsewhere });
+    };
+    this.#calls.set(connection, call);
+    call.on("status", () => this.#calls.delete(connection));
+    call.on("data", ({ number, leases }: pb.GroupPing) => {
+      echo(number);
+      for (const [member, lease] of leases) {
+        const [stream, countsFrom] = [this.#members.get(member), departures.of(lease)];
+        if (connection === this.own) stream?.hear(lease, countsFrom);
+        else if (stream) stream.detouredAt = now();
+      }
+    });
+    echo(0n);
+    return call;
+  }
+}
