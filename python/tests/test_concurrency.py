@@ -11,8 +11,8 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import Cluster, eventually
-from proxy import Proxy
+from harness.proxy import Proxy
+from harness.servers import Cluster, eventually
 
 import leasehold
 
@@ -160,13 +160,6 @@ def test_silent_gateways_share_one_timeout(cluster: Cluster, key: str) -> None:
         with pytest.raises(leasehold.Unavailable, match="silent"):
             db.get(key)
         assert time.monotonic() - began < 1.9
-
-
-def test_a_short_timeout_does_not_cut_a_wait_in_line_short(cluster: Cluster, db: leasehold.Client, key: str) -> None:
-    with db.transaction() as holder, leasehold.Client(cluster.gateway, timeout=0.9) as hasty:
-        holder.lock([key])
-        with pytest.raises(leasehold.LockTimeout):
-            hasty.transaction().lock([key], wait=2)
 
 
 @pytest.mark.parametrize("style", ["threads", "asyncio"])

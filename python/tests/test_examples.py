@@ -5,7 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from conftest import Cluster
+from harness.servers import Cluster
 
 
 def run(cluster: Cluster, name: str) -> list[str]:

@@ -8,7 +8,6 @@ import http.client
 import re
 import signal
 import socket
-import subprocess
 import sys
 import threading
 import time
@@ -17,11 +16,11 @@ from typing import Any
 
 import grpc
 import pytest
-from conftest import BINARY, Cluster, Gateway, MeteredGateway, Spawn, eventually, read_line, reserved_address
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
-from proxy import Proxy
+from harness.proxy import Proxy
+from harness.servers import BINARY, Cluster, Gateway, MeteredGateway, Spawn, eventually, read_line, reserved_address
 
 import leasehold
 from leasehold._stream import now
@@ -31,51 +30,6 @@ from leasehold.v1 import gateway_pb2
 @pytest.fixture(autouse=True)
 def gateways_in_the_order_given(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
-
-
-@pytest.mark.parametrize("others", [1, 0])
-def test_a_gateway_dies_with_the_answer_to_a_commit(
-    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, others: int
-) -> None:
-    doomed, runs = Gateway(spawn, cluster.endpoints), []
-
-    def kill_once_committed() -> None:
-        eventually(lambda: db.get(key))
-        doomed.process.kill()
-        proxy.close()
-
-    def work(txn: leasehold.Transaction) -> None:
-        runs.append(txn.lock([key]))
-        txn.put(key, "once")
-        proxy.replies.clear()
-        threading.Thread(target=kill_once_committed).start()
-
-    with (
-        Proxy(doomed.address) as proxy,
-        leasehold.Client([proxy.address, *[cluster.gateway] * others], timeout=2) as app,
-    ):
-        if others:
-            app.run(work)
-        else:
-            with pytest.raises(leasehold.CommitUnknown) as unknown:
-                app.run(work)
-            assert db.outcome(unknown.value.token) is leasehold.Outcome.COMMITTED
-    assert runs == [[None]]
-
-
-def test_a_commit_stuck_in_a_paused_gateway_is_settled_for_good(cluster: Cluster, spawn: Spawn, key: str) -> None:
-    paused = Gateway(spawn, cluster.endpoints)
-    with leasehold.Client([paused.address, cluster.gateway], lease=60, timeout=2) as db:
-        txn = db.transaction()
-        txn.put(key, "late")
-        token = txn.token()
-        paused.process.send_signal(signal.SIGSTOP)
-        with pytest.raises(leasehold.RolledBack):
-            txn.commit()
-        paused.process.send_signal(signal.SIGCONT)
-        paused.process.terminate()
-        paused.process.wait()
-        assert (db.get(key), db.outcome(token)) == (None, leasehold.Outcome.ROLLED_BACK)
 
 
 def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(cluster: Cluster, key: str) -> None:
@@ -92,47 +46,6 @@ def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(c
         del old
         eventually(lambda: (gc.collect(), proxy.ended)[1] == 1)
         assert db.get(key) == b"kept"
-
-
-def test_outcomes_are_asked_on_a_new_connection_after_silence(cluster: Cluster, key: str) -> None:
-    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60, timeout=2) as db:
-        txn = db.transaction()
-        txn.lock([key])
-        proxy.stick()
-        with pytest.raises(leasehold.Unavailable):
-            db.outcome(txn.token())
-        assert db.outcome(txn.token()) is leasehold.Outcome.UNDECIDED
-        proxy.stick()
-        with pytest.raises(leasehold.Unavailable):
-            db.outcome(txn.token())
-        with pytest.raises(leasehold.RolledBack):
-            txn.commit()
-
-
-def test_closing_the_client_ends_transactions_on_a_replaced_connection(cluster: Cluster, key: str) -> None:
-    with Proxy(cluster.gateway) as proxy:
-        with leasehold.Client(proxy.address, lease=60, timeout=2) as db:
-            txn = db.transaction()
-            txn.lock([key])
-            proxy.stick()
-            with pytest.raises(leasehold.Unavailable):
-                db.get(key)
-            proxy.heal()
-            assert cluster.locks(key)
-        eventually(lambda: not cluster.locks(key))
-
-
-def test_sigterm_lets_open_transactions_finish_and_new_ones_move(cluster: Cluster, spawn: Spawn, key: str) -> None:
-    leaving = Gateway(spawn, cluster.endpoints)
-    with leasehold.Client([leaving.address, cluster.gateway]) as db:
-        with db.transaction() as txn:
-            txn.lock([key])
-            leaving.process.terminate()
-            with pytest.raises(subprocess.TimeoutExpired):
-                leaving.process.wait(1)
-            txn.put(key, "finished")
-        assert leaving.process.wait(10) == 0
-        assert db.get(key) == b"finished"
 
 
 @pytest.mark.parametrize(("rows", "size"), [(1, 700_000), (2_400, 1)])
@@ -312,63 +225,6 @@ def test_metrics_count_commits_and_errors(cluster: Cluster, spawn: Spawn, key: s
     assert 'leasehold_gateway_errors_total{kind="unexpected"} 1' in lines
 
 
-def test_only_a_certificate_from_the_authority_gets_in(spawn: Spawn, tmp_path: Path) -> None:
-    ours, theirs = tmp_path / "ours", tmp_path / "theirs"
-    for folder in ours, theirs:
-        subprocess.check_call([BINARY, "certs", "--dir", folder])
-    (theirs / "client/ca.pem").write_bytes((ours / "client/ca.pem").read_bytes())
-    node = spawn(BINARY, "node", "--dir", f"{tmp_path}/node", "--listen", "127.0.0.1:0", "--tls", f"{ours}/node")
-    address = read_line(node).removeprefix("Listening on ").removesuffix(".")
-    subprocess.check_call([BINARY, "init", "--nodes", address, "--replicas", "1", "--tls", ours / "operator"])
-    gateway = Gateway(spawn, address, "--tls", f"{ours}/gateway")
-
-    with leasehold.Client(gateway.address, tls=ours / "client") as db, db.transaction() as txn:
-        txn.put("seat", "ann")
-    get = [BINARY, "get", "seat", "--endpoints", address, "--tls", f"{ours}/client"]
-    assert subprocess.check_output(get) == b"ann\n"
-    for stranger in None, theirs / "client":
-        with leasehold.Client(gateway.address, tls=stranger) as db, pytest.raises(leasehold.Unavailable):
-            db.get("seat")
-
-    limits = ["--role", "client", "--name", "map", "--read-only", "--prefix", "seat"]
-    subprocess.check_call([BINARY, "certs", "--dir", ours, *limits])
-    with leasehold.Client(gateway.address, tls=ours / "map") as db:
-        assert db.run(lambda txn: txn.get("seat")) == b"ann"
-        with pytest.raises(leasehold.Forbidden, match="does not cover"):
-            db.get("account")
-        with pytest.raises(leasehold.Forbidden, match="read-only"):
-            db.put("seat", "bob")
-        with db.watch(prefix="seat") as commits:
-            assert commits.next_batch() == []
-        with pytest.raises(leasehold.Forbidden):
-            next(db.watch())
-    with leasehold.Client(gateway.address, tls=ours / "monitor") as db:
-        # Now and then the refusal crosses the request.
-        for _ in range(300):
-            with pytest.raises(leasehold.Forbidden):
-                db.get("seat")
-
-
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-@pytest.mark.parametrize("then", ["read", "raise"])
-def test_a_retry_does_not_wait_for_its_own_lock_on_a_failed_gateway(
-    cluster: Cluster, spawn: Spawn, key: str, fault: int, then: str
-) -> None:
-    doomed, runs = Gateway(spawn, cluster.endpoints), []
-
-    def work(txn: leasehold.Transaction) -> None:
-        runs.append(txn.lock([key]))
-        if len(runs) == 1:
-            doomed.process.send_signal(fault)
-            if then == "raise":
-                raise leasehold.Unavailable("from the payment")
-        txn.put(key, txn.get(key + "name") or "sold")
-
-    with leasehold.Client([doomed.address, cluster.gateway], lease=600, lock_wait=10, timeout=2) as db:
-        db.run(work)
-        assert (len(runs), db.get(key)) == (2, b"sold")
-
-
 def test_nothing_invites_a_retry_while_a_commit_is_in_doubt(cluster: Cluster, db: leasehold.Client, key: str) -> None:
     async def main() -> None:
         async with leasehold.aio.Client(proxy.address, lease=60, timeout=2) as app:
@@ -432,29 +288,6 @@ def test_a_grant_that_comes_with_the_word_of_its_expiry_is_not_confirmed(
             buyer.result()
 
 
-def test_it_leaves_a_gateway_that_is_cut_off_from_the_cluster(
-    cluster: Cluster, spawn: Spawn, ways: list[Proxy], key: str
-) -> None:
-    with leasehold.Client([Gateway(spawn, cluster.endpoints).address, cluster.gateway], timeout=60) as db:
-        for way in ways:
-            way.requests.clear()
-        assert db.run(lambda txn: txn.get(key), attempts=2) is None
-
-
-def test_it_leaves_a_paused_gateway_though_each_call_is_cancelled(cluster: Cluster, spawn: Spawn, key: str) -> None:
-    async def main() -> None:
-        async with leasehold.aio.Client([paused.address, cluster.gateway], timeout=4) as db, asyncio.timeout(30):
-            await db.put(key, "ann")
-            paused.process.send_signal(signal.SIGSTOP)
-            while True:
-                with contextlib.suppress(TimeoutError):
-                    if await asyncio.wait_for(db.get(key), 1) == b"ann":
-                        return
-
-    paused = Gateway(spawn, cluster.endpoints)
-    asyncio.run(main())
-
-
 def test_it_moves_on_to_a_gateway_that_refused_it_long_ago(
     cluster: Cluster, key: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -470,35 +303,6 @@ def test_it_moves_on_to_a_gateway_that_refused_it_long_ago(
 
     with Proxy(cluster.gateway) as first, Proxy(cluster.gateway) as second:
         asyncio.run(main())
-
-
-def test_a_rollback_during_the_first_call_does_not_send_that_elsewhere(cluster: Cluster, key: str) -> None:
-    async def main() -> None:
-        async with leasehold.aio.Client([cluster.gateway] * 2) as db:
-            txn = db.transaction()
-            async with db.transaction() as holder:
-                await holder.lock([key])
-                waiting = asyncio.create_task(txn.lock([key]))
-                await asyncio.to_thread(eventually, lambda: any(lock["waiters"] for lock in cluster.locks(key)))
-                await txn.rollback()
-            with pytest.raises(leasehold.RolledBack) as ended:
-                await waiting
-            assert not ended.value.transient
-            await asyncio.to_thread(eventually, lambda: cluster.locks(key) == [])
-
-    asyncio.run(main())
-
-
-def test_commits_through_two_gateways_are_in_order(
-    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str
-) -> None:
-    with leasehold.Client(Gateway(spawn, cluster.endpoints).address) as other:
-        for number in range(50):
-            receipt, payment = other.transaction(), db.transaction()
-            for txn, row in (receipt, f"{key}receipt/{number}"), (payment, f"{key}payment/{number}"):
-                txn.lock([row])
-                txn.put(row, "1")
-            assert (payment.commit() or 0) < (receipt.commit() or 0)
 
 
 @pytest.mark.parametrize("then", ["serves", "stops"])

@@ -3,10 +3,7 @@
 import asyncio
 import contextlib
 import gc
-import json
 import os
-import signal
-import subprocess
 import sys
 import time
 from collections.abc import Iterator
@@ -14,8 +11,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import BINARY, Cluster, Gateway, Spawn, eventually
-from proxy import Proxy
+from harness.proxy import Proxy
+from harness.servers import Cluster, Gateway, Spawn, eventually, start_cluster
 
 import leasehold
 
@@ -44,20 +41,6 @@ def test_commits_come_whole_and_a_cursor_goes_on_after_its_own(db: leasehold.Cli
         db.watch(since=start[:-1])
 
 
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_watch_moves_to_another_gateway(
-    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, fault: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
-    doomed = Gateway(spawn, cluster.endpoints)
-    with leasehold.Client([doomed.address, cluster.gateway], timeout=2) as app, app.watch(prefix=key) as commits:
-        for count in range(1, 7):
-            db.add(key, 1)
-            if count == 3:
-                doomed.process.send_signal(fault)
-            assert next(commits).writes == [(key.encode(), b"%d" % count)]
-
-
 def test_an_unread_watch_does_not_hold_up_transactions(db: leasehold.Client, key: str) -> None:
     with db.watch(prefix=key) as commits:
         for row in range(48):
@@ -81,28 +64,6 @@ def test_parts_share_the_commits_and_a_cancelled_wait_loses_none(cluster: Cluste
             await anext(parts[0])
 
     asyncio.run(main())
-
-
-@pytest.mark.parametrize("has_spare", [True, False])
-def test_a_watch_leaves_a_gateway_that_is_cut_off_or_says_why(
-    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, has_spare: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
-    with contextlib.ExitStack() as stack:
-        proxies = {node: stack.enter_context(Proxy(node)) for node in cluster.endpoints.split(",")}
-        monkeypatch.setenv("LEASEHOLD_ROUTES", ",".join(f"{node}={via.address}" for node, via in proxies.items()))
-        gateways = [Gateway(spawn, cluster.endpoints).address, cluster.gateway][: 1 + has_spare]
-        app = stack.enter_context(leasehold.Client(gateways, timeout=2))
-        commits = app.watch(prefix=key)
-        for proxy in proxies.values():
-            proxy.replies.clear()
-        db.put(key, "sold")
-        if not has_spare:
-            with pytest.raises(leasehold.Unavailable, match="no answer from shard"):
-                next(commits)
-            for proxy in proxies.values():
-                proxy.heal()
-        assert next(commits).writes == [(key.encode(), b"sold")]
 
 
 def test_a_watch_keeps_moving_while_all_its_gateways_are_cut_off(
@@ -207,50 +168,10 @@ def test_unread_watches_take_bounded_memory_hold_up_no_other_and_miss_nothing(
         assert sys.platform != "linux" or mebibytes() < 300
 
 
-@contextlib.contextmanager
-def own_cluster(folder: Path, *arguments: str) -> Iterator[Cluster]:
-    argv = [BINARY, "up", "--dir", str(folder), "--nodes", "1", "--port", "0", *arguments]
-    with subprocess.Popen(argv, text=True) as up:
-        try:
-            yield Cluster(up, folder)
-        finally:
-            up.terminate()
-
-
 @pytest.fixture
 def forgetful(tmp_path: Path) -> Iterator[Cluster]:
-    with own_cluster(tmp_path, "--shards", "1", "--history", "1s") as cluster:
+    with start_cluster(tmp_path, "--nodes", "1", "--shards", "1", "--history", "1s") as cluster:
         yield cluster
-
-
-def consumers(cluster: Cluster) -> list[dict[str, Any]]:
-    """Only the meta group's leader lists them, and on a busy machine that may not answer in time."""
-
-    def ask() -> object:
-        argv = [BINARY, "status", "--json", "--endpoints", cluster.endpoints]
-        status.update(json.loads(subprocess.run(argv, stdout=subprocess.PIPE).stdout))
-        return status["meta"]["leader"]
-
-    status: dict[str, Any] = {}
-    eventually(ask)
-    return list(status["consumers"])
-
-
-def test_a_slow_watch_without_a_name_keeps_the_history_after_its_cursor(forgetful: Cluster, spawn: Spawn) -> None:
-    gateways = [Gateway(spawn, forgetful.endpoints) for _ in range(2)]
-    with leasehold.Client([gateway.address for gateway in gateways]) as db:
-        with db.watch(prefix="order/") as slow:
-            db.put("order/1", "paid")
-            db.put("order/2", "paid")
-            cursor = next(slow).cursor
-            used = db._inner._gateways.current().endpoint.address
-            next(gateway for gateway in gateways if gateway.address == used).process.kill()
-            for _ in range(300):
-                db.put("other", "row")
-                time.sleep(0.1)
-            with db.watch(prefix="order/", since=cursor) as moved:
-                assert next(moved).writes == next(slow).writes == [(b"order/2", b"paid")]
-        eventually(lambda: consumers(forgetful) == [])
 
 
 @pytest.mark.parametrize("moves", [False, True])
@@ -259,7 +180,7 @@ def test_a_name_that_acknowledges_by_hand_passes_a_quiet_time_but_no_commit(
 ) -> None:
     def lag() -> float:
         commits.next_batch()
-        return next(float(one["lag_ms"]) / 1000 for one in consumers(cluster) if one["name"] == key)
+        return next(float(one["lag_ms"]) / 1000 for one in cluster.consumers() if one["name"] == key)
 
     with db.watch(prefix=key, name=key, manual_ack=True) as commits:
         db.put(key, "a")
@@ -277,26 +198,12 @@ def test_a_name_that_acknowledges_by_hand_passes_a_quiet_time_but_no_commit(
             assert next(commits).writes[0][1] == b"b"
 
 
-def test_a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit(
-    cluster: Cluster, db: leasehold.Client, key: str
-) -> None:
-    with db.watch(prefix=key, name=key, manual_ack=True) as commits:
-        db.put(key, "a")
-        next(commits)
-        subprocess.check_call([BINARY, "drop-consumer", key, "--endpoints", cluster.endpoints])
-        commits._inner._loop.call_soon_threadsafe(commits._inner._drop)
-        assert commits.next_batch() == []
-    db.put(key, "b")
-    with db.watch(prefix=key, name=key) as commits:
-        assert next(commits).writes[0][1] == b"a"
-
-
 def test_a_reconnect_does_not_bring_back_a_name_whose_history_has_gone(forgetful: Cluster, key: str) -> None:
     with leasehold.Client(forgetful.gateway) as db:
         with db.watch(prefix=key, name=key, keep=3, manual_ack=True) as commits:
             db.put(key, "a")
             next(commits)
-            eventually(lambda: any(one["lost"] for one in consumers(forgetful)))
+            eventually(lambda: any(one["lost"] for one in forgetful.consumers()))
             commits._inner._loop.call_soon_threadsafe(commits._inner._drop)
             with pytest.raises(leasehold.TooOld):
                 commits.next_batch()
@@ -331,16 +238,6 @@ def test_an_acknowledgement_that_is_repeated_opens_the_stream_again(
         assert next(commits).writes[0][1] == b"b"
 
 
-def test_a_consumer_whose_acknowledgements_are_refused_is_told(
-    cluster: Cluster, db: leasehold.Client, key: str
-) -> None:
-    with db.watch(prefix=key, name=key) as commits:
-        subprocess.check_call([BINARY, "drop-consumer", key, "--endpoints", cluster.endpoints])
-        db.watch(prefix="other/", name=key).close()
-        with pytest.raises(leasehold.Invalid, match="another range"):
-            eventually(commits.next_batch)
-
-
 def test_short_waits_keep_the_stream_and_add_up(cluster: Cluster, db: leasehold.Client, key: str) -> None:
     async def main() -> None:
         async with leasehold.aio.Client(cluster.gateway) as app, await app.watch(prefix=key) as commits:
@@ -355,54 +252,19 @@ def test_short_waits_keep_the_stream_and_add_up(cluster: Cluster, db: leasehold.
     asyncio.run(main())
 
 
-def test_a_value_that_takes_longer_than_the_timeout_arrives(cluster: Cluster, db: leasehold.Client, key: str) -> None:
-    rows = [(f"{key}{row}".encode(), os.urandom(size)) for row, size in enumerate([0, 2**14, 9, 2**19, 2**14 + 1])]
-    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, timeout=4) as app:
-        commits, seen = app.watch(prefix=key), list[leasehold.Committed]()
-        proxy.reply_bytes_per_second = 80_000
-        with db.transaction() as txn:
-            for row in rows:
-                txn.put(*row)
-        while not seen:
-            seen = commits.next_batch()
-            assert proxy.accepted == 1
-        assert seen[0].writes == rows
-
-
 def test_a_watch_gets_on_while_its_gateways_link_is_slow(
     spawn: Spawn, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    with own_cluster(tmp_path, "--shards", "24") as cluster, Proxy(cluster.endpoints) as link:
+    with start_cluster(tmp_path, "--nodes", "1", "--shards", "24") as cluster, Proxy(cluster.endpoints) as link:
         with leasehold.Client(cluster.gateway) as db, db.transaction() as txn:
             since = txn.start_ts()
             for order in range(200):
                 db.put(f"order/{order}", os.urandom(8_000))
         monkeypatch.setenv("LEASEHOLD_ROUTES", f"{cluster.endpoints}={link.address}")
         with leasehold.Client(Gateway(spawn, cluster.endpoints, "--threads", "1").address) as app:
-            link.reply_bytes_per_second = 80_000
+            link.bytes_per_second["replies"] = 80_000
             commits, seen, deadline = app.watch(since=since), 0, time.monotonic() + 120
             while seen < 200:
                 assert time.monotonic() < deadline
                 with contextlib.suppress(leasehold.Unavailable):
                     seen += len(commits.next_batch())
-
-
-@pytest.mark.parametrize("gateways", [1, 2])
-def test_an_answer_that_takes_a_gateway_longer_than_the_timeout_arrives(
-    spawn: Spawn, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, gateways: int
-) -> None:
-    with own_cluster(tmp_path, "--shards", "1") as cluster, Proxy(cluster.endpoints) as link:
-        with leasehold.Client(cluster.gateway) as db, db.transaction() as txn:
-            since = txn.start_ts()
-            db.put("order", value := os.urandom(2**20))
-        monkeypatch.setenv("LEASEHOLD_ROUTES", f"{cluster.endpoints}={link.address}")
-        addresses = [Gateway(spawn, cluster.endpoints, "--threads", "1").address for _ in range(gateways)]
-        with leasehold.Client(addresses, timeout=3) as app:
-            link.reply_bytes_per_second = 150_000
-            commits, deadline = app.watch(since=since), time.monotonic() + 150
-            while True:
-                assert time.monotonic() < deadline
-                with contextlib.suppress(leasehold.Unavailable):
-                    if batch := commits.next_batch():
-                        break
-            assert batch[0].writes == [(b"order", value)]

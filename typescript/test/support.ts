@@ -1,7 +1,7 @@
 /** A real cluster for each test file, and gateways and proxies for single tests. */
 
 import assert from "node:assert/strict";
-import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { type ChildProcess, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -11,14 +11,11 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { promisify } from "node:util";
 import { Client, type ClientOptions } from "leasehold";
 
 const BINARY = process.env.LEASEHOLD_BINARY ?? assert.fail("set LEASEHOLD_BINARY, or run typescript/check");
 
-/** Short enough to wait out, and long enough for a busy machine. */
-export const timeoutMs = 6000;
-export const folder = mkdtempSync(join(tmpdir(), "leasehold-"));
+const folder = mkdtempSync(join(tmpdir(), "leasehold-"));
 
 // A file that times out is sent SIGTERM, and must not leave its servers behind.
 const children: ChildProcess[] = [];
@@ -35,10 +32,6 @@ export async function eventually(condition: () => unknown): Promise<void> {
     assert.ok(Date.now() < deadline, `waited in vain for ${String(condition)}`);
     await sleep(20);
   }
-}
-
-export async function cli(...words: string[]): Promise<string> {
-  return (await promisify(execFile)(BINARY, words)).stdout;
 }
 
 /** Starts a program that prints where it listens. */
@@ -63,11 +56,11 @@ export function open(t: TestContext, gateways: string | string[], options?: Clie
   return db;
 }
 
-export async function startCluster(): Promise<{ db: Client; gateway: string; endpoints: string }> {
+export async function startCluster(): Promise<{ db: Client; gateway: string }> {
   const up = spawn(BINARY, ["up", "--dir", join(folder, "up"), "--shards", "4", "--port", "0"], { stdio: "ignore" });
   const ended = once(up, "exit");
   children.push(up);
-  let manifest: { gateway?: { address: string }; nodes?: { address: string }[] } = {};
+  let manifest: { gateway?: { address: string } } = {};
   await eventually(() => {
     assert.equal(up.exitCode, null);
     try {
@@ -86,14 +79,12 @@ export async function startCluster(): Promise<{ db: Client; gateway: string; end
     rmSync(folder, { recursive: true });
   });
   await db.put("ready", "");
-  return { db, gateway, endpoints: manifest.nodes?.map((node) => node.address).join() ?? "" };
+  return { db, gateway };
 }
 
 /** A TCP proxy whose connections can be cut without being closed. */
 export class Proxy {
   address = "";
-  /** New connections are cut from the start. */
-  isDown = false;
   readonly #pairs: [near: Socket, far: Socket][] = [];
 
   static async to(t: TestContext, target: string): Promise<Proxy> {
@@ -102,7 +93,7 @@ export class Proxy {
       const far = connect({ host: "127.0.0.1", port: Number(target.split(":")[1]), noDelay: true });
       for (const socket of [near, far]) socket.on("error", () => near.destroy());
       proxy.#pairs.push([near, far]);
-      if (!proxy.isDown) near.pipe(far).pipe(near);
+      near.pipe(far).pipe(near);
     });
     await once(server.listen(0, "127.0.0.1"), "listening");
     proxy.address = `127.0.0.1:${(server.address() as AddressInfo).port}`;
@@ -113,48 +104,12 @@ export class Proxy {
     return proxy;
   }
 
-  get isUsed(): boolean {
-    return this.#pairs.length > 0;
-  }
-
   /** The present connections lose the gateway's messages. */
   loseAnswers(): void {
     for (const [near, far] of this.#pairs) far.unpipe(near);
   }
 
-  /** Undoes `loseAnswers`, as TCP does by resending. */
-  passAnswers(): void {
-    for (const [near, far] of this.#pairs) far.pipe(near);
-  }
-
-  /** Takes the answers that have been held up so far, and gives a function that delivers them. */
-  takeAnswers(): () => void {
-    const taken = this.#pairs.map(([near, far]) => [near, far.read() as Buffer | null] as const);
-    return () => taken.forEach(([near, bytes]) => near.write(bytes ?? ""));
-  }
-
-  cut(): void {
-    this.loseAnswers();
-    for (const [near, far] of this.#pairs) near.unpipe(far);
-  }
-
   reset(): void {
     for (const socket of this.#pairs.flat()) socket.destroy();
   }
-}
-
-/** A client of two gateways of its own, and the one that it has drawn. */
-export async function twoGateways(
-  t: TestContext,
-  endpoints: string,
-): Promise<{ db: Client; used: Server; way: Proxy }> {
-  const start = async (): Promise<{ used: Server; way: Proxy }> => {
-    const used = await serve(t, ["gateway", "--listen", "127.0.0.1:0", "--endpoints", endpoints]);
-    return { used, way: await Proxy.to(t, used.address) };
-  };
-  const both = await Promise.all([start(), start()]);
-  const addresses = both.map(({ way }) => way.address);
-  const db = open(t, addresses, { timeoutMs });
-  await db.get("ready");
-  return { db, ...(both.find(({ way }) => way.isUsed) ?? assert.fail()) };
 }

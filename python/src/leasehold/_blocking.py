@@ -213,7 +213,7 @@ class Transaction:
         return rows(self._inner._begin_scan(scan_of(start, end, prefix, limit)))
 
     def put(self, key: Data, value: Data) -> None:
-        """Buffers a write. If it breaks a limit, the next call raises `Invalid` and nothing commits."""
+        """Buffers a write."""
         self._inner.put(key, value)
 
     def delete(self, key: Data) -> None:

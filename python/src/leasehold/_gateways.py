@@ -78,9 +78,12 @@ class Gateways:
         self._channels = [Channel(endpoint) for endpoint in self._endpoints]
         _shuffle(self._channels)
 
-    def current(self) -> Channel:
+    def check_open(self) -> None:
         if self._closed:
             raise errors.Invalid("the client is closed")
+
+    def current(self) -> Channel:
+        self.check_open()
         # Calls that the application cancels sooner than they would time out must not keep it on a dead gateway.
         if (channel := self._channels[0]).unanswered_for() > self.timeout / 2:
             channel.silent = True

@@ -33,6 +33,8 @@ from leasehold._values import (
     lock_keys,
     milliseconds,
     scan_of,
+    written_key,
+    written_value,
 )
 from leasehold.v1 import gateway_pb2 as pb
 
@@ -161,15 +163,15 @@ class Transaction:
             await self._call(pb.Request(unlock=pb.Unlock(keys=part)))
 
     def put(self, key: Data, value: Data) -> None:
-        """Buffers a write. If it breaks a limit, the next call raises `Invalid` and nothing commits."""
-        self._write(pb.Write(key=encode(key), value=encode(value)))
+        """Buffers a write."""
+        self._write(pb.Write(key=written_key(key), value=written_value(value)))
 
     def delete(self, key: Data) -> None:
-        self._write(pb.Write(key=encode(key)))
+        self._write(pb.Write(key=written_key(key)))
 
     def add(self, key: Data, amount: int) -> None:
         """Adds to the row's decimal 64-bit integer at the commit, without reading it. An absent row is zero."""
-        self._write(pb.Write(key=encode(key), add=int64(amount)))
+        self._write(pb.Write(key=written_key(key), add=int64(amount)))
 
     async def take(self, key: Data, amount: int, *, wait: float | None = None) -> None:
         """Reserves `amount` of a counter under the lease, or raises `Insufficient` if it could fall below zero.
@@ -287,6 +289,7 @@ class Transaction:
             if not self._wrote and not self._link.token:
                 return self._close(_State.COMMITTED)
             self._link.gateways.enter()
+            self._link.gateways.check_open()
             self._scans.clear()
             await self.token()
         except BaseException as error:

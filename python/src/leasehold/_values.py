@@ -43,6 +43,23 @@ def encode(data: Data) -> bytes:
     raise TypeError(f"a key or value must be bytes or str, not {type(data).__name__}")
 
 
+def written_key(key: Data) -> bytes:
+    if not (encoded := encode(key)):
+        raise Invalid("a key cannot be empty")
+    return _at_most(4 << 10, "key", encoded)
+
+
+def written_value(value: Data) -> bytes:
+    return _at_most(1 << 20, "value", encode(value))
+
+
+def _at_most(limit: int, what: str, data: bytes) -> bytes:
+    """The gateway ends a transaction that writes more, so such a write must not get there."""
+    if len(data) > limit:
+        raise Invalid(f"a {what} has {len(data)} bytes, and the limit is {limit}")
+    return data
+
+
 def encode_keys(keys: Iterable[Data]) -> list[bytes]:
     if isinstance(keys, str | bytes):
         raise TypeError("expected a list of keys, not one key")

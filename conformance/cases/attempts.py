@@ -1,0 +1,254 @@
+"""Work that begins again, often while its earlier attempt still holds rows: "Running work again"."""
+
+import time
+from collections.abc import Callable
+
+from harness.proxy import Proxy
+from harness.remote import Transaction, fails, outage, tries
+from harness.servers import eventually
+from harness.world import LONG_MS, World, case, later
+
+
+def begin_again(w: World, key: str, work: Callable[[Transaction], object]) -> None:
+    """The first call of `work` gets `key`, but its answer is stuck for good."""
+    app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=90_000)
+    app.get(key)
+    way.cut("replies")
+    working = later(work, app.transaction())
+    eventually(lambda: w.cluster.locks(key))
+    way.stick()
+    working.result(30)
+
+
+def ask_for(txn: Transaction, call: str, key: str) -> None:
+    """The row holds 1."""
+    if call == "take":
+        txn.take(key, 1)
+    elif call == "skip_locked":
+        assert txn.skip_locked([key], 1) == {key: "1"}
+    else:
+        assert txn.lock([key], wait_ms=0 if call == "lock" else 500) == ["1"]
+
+
+@case(call=["take", "lock", "short_wait"])
+def a_first_call_is_not_turned_away_by_its_own_copy(w: World, call: str) -> None:
+    def buy(txn: Transaction) -> None:
+        ask_for(txn, call, w.key)
+        txn.commit()
+
+    w.db.put(w.key, "1")
+    begin_again(w, w.key, buy)
+    assert w.db.get(w.key) == ("0" if call == "take" else "1")
+
+
+@case()
+def a_first_call_is_not_turned_away_by_its_copy_at_another_gateway(w: World) -> None:
+    app = w.client(way := w.proxy(), w.gateway(), lease_ms=LONG_MS, timeout_ms=6000)
+    app.get(w.key)
+    way.cut("replies")
+    with app.transaction() as txn:
+        locking = later(txn.lock, [w.key], wait_ms=0)
+        eventually(lambda: w.db.held(w.key))
+        way.cut()
+        locking.result()
+        txn.put(w.key, "ann")
+    assert w.db.get(w.key) == "ann"
+
+
+@case(limit=[2, 4], tag=[True, False])
+def skip_locked_passes_over_a_rivals_row_but_not_its_copys(w: World, limit: int, tag: bool) -> None:
+    def buy(txn: Transaction) -> None:
+        assert list(txn.skip_locked(seats, limit)) == seats[1 : 1 + limit]
+        assert list(txn.skip_locked(seats, 1)) == [seats[1 + limit]]
+
+    seats = [f"{{{w.key}}}{seat}" if tag else w.key + seat for seat in "ABCDEFGH"]
+    with w.db.transaction(lease_ms=LONG_MS) as rival:
+        rival.lock(seats[:1])
+        begin_again(w, seats[1], buy)
+
+
+@case(limit=[1, 3], repeats=[1, 3])
+def skip_locked_does_not_take_its_own_rows_or_a_repeated_key_for_the_copys(w: World, limit: int, repeats: int) -> None:
+    def buy(txn: Transaction) -> None:
+        assert list(txn.skip_locked(offers, 2)) == seats[:2]
+        txn.lock(seats[2:3])
+        assert txn.skip_locked(seats[:3], limit) == {}
+        assert list(txn.skip_locked(offers, limit)) == seats[3 : 3 + limit]
+        txn.put(seats[0], "ann")
+        txn.commit()
+
+    seats = [f"{{{w.key}}}{seat}" for seat in "ABCDEFGH"]
+    offers = [seat for seat in seats for _ in range(repeats)]
+    begin_again(w, seats[0], buy)
+    assert w.db.get(seats[0]) == "ann"
+
+
+@case(end=["commit", "detach"])
+def an_end_is_not_turned_away_by_the_copy_of_the_first_call(w: World, end: str) -> None:
+    def buy(txn: Transaction) -> None:
+        txn.take(w.key, 1)
+        txn.add(w.key, -1)
+        (txn if end == "commit" else w.db.resume(txn.detach())).commit()
+
+    w.db.put(w.key, "2")
+    begin_again(w, w.key, buy)
+    assert w.db.get(w.key) == "0"
+
+
+@case()
+def a_counter_that_a_rival_has_emptied_refuses_a_repeat_at_once(w: World) -> None:
+    def buy(txn: Transaction) -> None:
+        txn.take(w.key, 1)
+        with fails("insufficient"):
+            txn.take(w.key + "other", 1)
+        rival.take(w.key, 1)
+        with fails("insufficient"):
+            txn.take(w.key, 2)
+        txn.take(w.key, 1)
+
+    w.db.put(w.key, "3")
+    with w.db.transaction(lease_ms=LONG_MS) as rival:
+        begin_again(w, w.key, buy)
+
+
+@case(call=["take", "lock", "skip_locked"])
+def run_is_not_turned_away_by_an_attempt_whose_gateway_died_with_the_token(w: World, call: str) -> None:
+    def buy(txn: Transaction) -> None:
+        attempts.append(txn)
+        way.refuses = False
+        ask_for(txn, call, w.key)
+
+    w.db.put(w.key, "1")
+    doomed, attempts = w.gateway(), list[object]()
+    app = w.client(way := Proxy(doomed.address), lease_ms=LONG_MS, timeout_ms=60_000)
+    app.get(w.key)
+    way.cut("replies")
+    running = later(app.run, buy)
+    eventually(lambda: w.cluster.locks(w.key))
+    way.targets, way.refuses = [w.cluster.gateway], True
+    doomed.kill()
+    way.reset()
+    running.result()
+    assert len(attempts) > 1
+
+
+@case(call=["take", "add"])
+def run_gets_what_an_attempt_had_taken_on_another_shard_when_its_gateway_died(w: World, call: str) -> None:
+    def buy(txn: Transaction) -> None:
+        attempts.append(txn.lock([f"{w.key}order {len(attempts)}"]))
+        for counter in counters:
+            txn.take(counter, 1) if call == "take" or len(attempts) == 1 else txn.add(counter, -1)
+        if len(attempts) == 1:
+            doomed.kill()
+
+    counters, attempts, doomed = [f"{w.key}{number}" for number in range(8)], list[object](), w.gateway()
+    for counter in counters:
+        w.db.put(counter, "1")
+    w.client(doomed, w.proxy(), lease_ms=LONG_MS).run(buy)
+    assert (len(attempts), {w.db.get(counter) for counter in counters}) == (2, {"0"})
+
+
+@case(fault=["kill", "pause"], then=["read", "raise"])
+def a_retry_does_not_wait_for_its_own_lock_on_a_failed_gateway(w: World, fault: str, then: str) -> None:
+    def work(txn: Transaction) -> None:
+        attempts.append(txn.lock([w.key]))
+        if len(attempts) == 1:
+            getattr(doomed, fault)()
+            if then == "raise":
+                raise outage()
+        txn.put(w.key, txn.get(w.key + "name") or "sold")
+
+    doomed, attempts = w.gateway(), list[object]()
+    w.client(doomed, w.proxy(), lease_ms=LONG_MS, lock_wait_ms=10_000, timeout_ms=2000).run(work)
+    assert (len(attempts), w.db.get(w.key)) == (2, "sold")
+
+
+@case()
+def after_a_conflict_the_contested_row_is_locked_before_the_work_runs(w: World) -> None:
+    def work(txn: Transaction) -> None:
+        held.append(w.db.held(w.key))
+        count = int(txn.get(w.key) or 0)
+        if len(held) == 1:
+            w.db.put(w.key, "10")
+        elif len(held) == 2:
+            raise outage()
+        txn.put(w.key, str(count + 1))
+
+    held = list[object]()
+    w.db.run(work)
+    assert (held[1:], w.db.get(w.key)) == ([[w.key]] * 2, "11")
+
+
+@case()
+def run_retries_conflicts_until_every_increment_counts(w: World) -> None:
+    def increment(txn: Transaction) -> int:
+        txn.put(w.key, str(value := int(txn.get(w.key) or 0) + 1))
+        return value
+
+    buyers = [later(lambda: [w.db.run(increment) for _ in range(4)]) for _ in range(20)]
+    assert sorted(value for buyer in buyers for value in buyer.result()) == list(range(1, 81))
+
+
+@case(end=["commit", "detach"])
+def run_does_not_repeat_work_that_has_ended_by_itself(w: World, end: str) -> None:
+    def work(txn: Transaction) -> None:
+        txn.add(w.key, 1)
+        ends.append(getattr(txn, end)())
+        raise outage()
+
+    ends = list[str]()
+    with fails("unavailable", transient=False):
+        w.db.run(work)
+    if end == "detach":
+        w.db.resume(ends[0]).leave()
+    assert (len(ends), w.db.get(w.key)) == (1, "1")
+
+
+@case()
+def run_does_not_end_well_after_its_work_hid_a_failed_commit(w: World) -> None:
+    def work(txn: Transaction) -> None:
+        if (count := txn.get(w.key)) is None:
+            w.db.put(w.key, "10")
+        txn.put(w.key, str(int(count or 0) + 1))
+        tries(txn.commit, "conflict")
+
+    w.db.run(work)
+    assert w.db.get(w.key) == "11"
+
+
+@case(then=["commit", "outage", "conflict", "death", "death_and_read"])
+def run_does_not_repeat_what_an_operator_has_aborted(w: World, then: str) -> None:
+    def work(txn: Transaction) -> None:
+        attempts.append(txn.lock([w.key]))
+        try:
+            if then == "conflict":
+                txn.get(w.key + "stock")
+                w.db.put(w.key + "stock", "rival")
+                txn.lock([w.key + "stock"])
+                raise AssertionError("that was a conflict")
+        finally:
+            w.operator("abort", w.key, "--key")
+        if then == "outage":
+            raise outage()
+        if then.startswith("death"):
+            doomed.kill()
+        if then.endswith("read"):
+            txn.get(w.key + "price")
+
+    doomed, attempts = w.gateway(), list[object]()
+    with fails("rolled_back", saying="operator", transient=False):
+        w.client(doomed, w.proxy(), lease_ms=LONG_MS).run(work)
+    assert len(attempts) == 1
+
+
+@case()
+def run_does_not_repeat_what_has_passed_its_max_hold(w: World) -> None:
+    def work(txn: Transaction) -> None:
+        attempts.append(txn)
+        txn.lock([w.key])
+        time.sleep(1.1)
+
+    attempts = list[object]()
+    with fails("expired", saying="max_hold", transient=False):
+        w.client(max_hold_ms=1000).run(work)
+    assert len(attempts) == 1

@@ -1,0 +1,249 @@
+"""Transactions that are detached, resumed and ended: "Holds"."""
+
+import contextlib
+import functools
+import threading
+
+from harness.proxy import Proxy
+from harness.remote import Transaction, declined, fails, tries
+from harness.servers import eventually
+from harness.world import LONG_MS, World, case, later
+
+
+def paid_hold(w: World, lease_ms: int = 2000) -> str:
+    return w.db.hold(w.key, lease_ms=lease_ms)
+
+
+@case()
+def a_hold_outlives_its_gateway_and_its_resumer_keeps_it(w: World) -> None:
+    gateway, seat = w.gateway(), w.key + "seat"
+    with w.client(gateway, name="ann", lease_ms=2000).transaction() as txn:
+        txn.lock([seat])
+        txn.put(seat, "ann")
+        handle = txn.detach()
+        with fails("detached"):
+            txn.commit()
+    gateway.kill()
+    with w.db.resume(handle) as resumed:
+        with fails("already_resumed", transient=True):
+            w.db.resume(handle)
+        [lock] = w.cluster.locks(seat)
+        with fails("lock_timeout", keys=[seat], holder=lock["holder"], holder_name="ann"):
+            w.db.transaction().lock([w.key + "other", seat], wait_ms=3000)
+        assert not resumed.lease_lost()
+        assert w.db.held(w.key + "s") == [seat]
+    assert w.db.get(seat) == "ann"
+    for call in lambda: w.db.resume(handle), lambda: w.db.extend(handle, 1000):
+        with fails("committed", transient=False):
+            call()
+    with fails("invalid"):
+        w.db.resume(handle[:-1])
+
+
+@case()
+def an_extended_hold_keeps_its_handle_and_an_ended_one_is_not_transient(w: World) -> None:
+    with w.db.transaction() as txn:
+        txn.put(w.key, "ann")
+        old = txn.detach(900_000)
+    for handle, ttl_ms in (old, 0), (old, 86_401_000), (old, -1), (old, 2**40), (old[:-1], 60_000):
+        with fails("invalid"):
+            w.db.extend(handle, ttl_ms)
+    assert 600_000 < w.db.extend(old, 1000) <= 900_000
+    with w.db.resume(old) as txn:
+        assert 86_000_000 < w.db.extend(old, 86_400_000) <= 86_400_000
+        new = txn.next_handle()
+        assert txn.detach() == new
+        for call in functools.partial(txn.put, w.key, "bob"), txn.rollback:
+            with fails("detached"):
+                call()
+    for use in w.db.resume, functools.partial(w.db.extend, ttl_ms=60_000):
+        with fails("replaced", transient=False):
+            use(old)
+    with w.db.resume(new) as txn:
+        txn.rollback()
+    for use in w.db.resume, functools.partial(w.db.extend, ttl_ms=60_000):
+        with fails("rolled_back", transient=False):
+            use(new)
+
+
+@case()
+def a_hold_outlives_a_resumer_that_fails(w: World) -> None:
+    handle = paid_hold(w)
+    with fails("application"), w.db.resume(handle) as txn:
+        txn.put(w.key, "half done")
+        raise declined()
+    with fails("invalid"):
+        w.db.resume(handle[:-32] + "0" * 32)
+    w.db.resume(handle).leave()
+    assert w.db.get(w.key) == "ann"
+    with fails("invalid"):
+        w.db.resume(handle[:-32] + "0" * 32)
+
+
+@case()
+def a_hold_that_nobody_resumes_is_handed_on(w: World) -> None:
+    seats = [f"{w.key}{seat}" for seat in range(8)]
+    with w.db.transaction(lease_ms=LONG_MS) as txn:
+        txn.lock(seats)
+        handle = txn.detach(200)
+    w.db.run(lambda txn: txn.lock(seats))
+    with fails("expired", transient=False):
+        w.db.resume(handle)
+
+
+@case()
+def a_detach_waits_for_its_row_as_long_as_the_client_says(w: World) -> None:
+    with w.db.transaction() as holder:
+        holder.lock([w.key])
+        with fails("lock_timeout"):
+            later(w.client(lock_wait_ms=100).hold, w.key).result(20)
+        handle = later(paid_hold, w)
+        eventually(lambda: w.cluster.has_waiter(w.key))
+        holder.put(w.key, "bob")
+    w.db.resume(handle.result()).leave()
+    assert w.db.get(w.key) == "ann"
+
+
+@case(rolls_back=[False, True])
+def a_resumer_whose_gateway_dies_goes_on_through_another(w: World, rolls_back: bool) -> None:
+    handle, doomed = paid_hold(w), w.gateway()
+    webhook = w.client(doomed, w.proxy())
+    txn = webhook.resume(handle)
+    doomed.kill()
+    if rolls_back:
+        txn.rollback()
+        assert w.db.held(w.key) == []
+    else:
+        with fails("unavailable", transient=True):
+            txn.leave()
+        webhook.resume(handle).leave()
+    assert w.db.get(w.key) == (None if rolls_back else "ann")
+
+
+@case(locks=[False, True])
+def a_first_detach_whose_handle_is_lost_leaves_no_hold(w: World, locks: bool) -> None:
+    app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=6000)
+    with fails("unavailable", transient=True), app.transaction() as txn:
+        if locks:
+            txn.lock([w.key + "more"])
+        txn.put(w.key, "ann")
+        with w.db.transaction() as holder:
+            holder.lock([w.key])
+            detaching = later(txn.detach)
+            eventually(lambda: w.cluster.has_waiter(w.key))
+            way.stick("replies")
+            holder.rollback()
+        detaching.result()
+    assert w.db.transaction().lock([w.key, w.key + "more"]) == [None, None]
+
+
+@case(lost=["requests", "replies"])
+def a_second_detach_whose_answer_is_lost_leaves_one_handle_that_works(w: World, lost: str) -> None:
+    handle, webhook = paid_hold(w), w.client(way := w.proxy(), w.proxy(), timeout_ms=2000)
+    with fails("unavailable") if lost == "requests" else contextlib.nullcontext(), webhook.resume(handle) as txn:
+        txn.put(w.key, "checked")
+        way.cut(lost)
+        handle = txn.detach()
+    w.db.resume(handle).leave()
+    assert w.db.get(w.key) == ("ann" if lost == "requests" else "checked")
+
+
+@case()
+def a_second_detach_gets_its_handle_on_a_new_connection(w: World) -> None:
+    with w.client(way := w.proxy(), timeout_ms=6000).resume(paid_hold(w, 5000)) as txn:
+        way.stick("replies")
+        handle = txn.detach()
+    w.db.resume(handle).leave()
+    assert w.db.get(w.key) == "ann"
+
+
+@case(slow=True)
+def a_block_does_not_end_well_after_its_detach_failed(w: World) -> None:
+    with fails("unavailable"), w.client(way := w.proxy()).resume(paid_hold(w)) as txn:
+        way.close()
+        with fails("unavailable"):
+            txn.detach()
+    assert (w.db.get(w.key), w.db.held(w.key)) == (None, [w.key])
+
+
+@case()
+def a_slow_resume_is_not_taken_for_a_dead_gateway(w: World) -> None:
+    handle, (gateway, links) = paid_hold(w, 60_000), w.gateway_with_links()
+    for link in links:
+        link.cut("replies")
+        threading.Timer(5, link.heal).start()
+    w.client(gateway, timeout_ms=4000).resume(handle).leave()
+    assert w.db.get(w.key) == "ann"
+
+
+@case()
+def a_resumer_cannot_end_a_hold_that_another_has_resumed_since(w: World) -> None:
+    handle = paid_hold(w)
+    stale, others = w.client(way := w.proxy()).resume(handle), list[Transaction]()
+    way.cut("requests")
+    eventually(lambda: tries(lambda: others.append(w.db.resume(handle)), "already_resumed") or others)
+    others[0].give_back()
+    way.heal()
+    eventually(stale.lease_lost)
+    with fails("unavailable"):
+        stale.get(w.key)
+    with fails("already_resumed"):
+        stale.rollback()
+    w.db.resume(handle).leave()
+    with fails("committed"):
+        stale.rollback()
+    assert w.db.get(w.key) == "ann"
+
+
+@case()
+def an_earlier_resumers_rollback_does_not_keep_a_later_one_from_ending_the_hold(w: World) -> None:
+    handle = paid_hold(w, LONG_MS)
+    (earlier := w.db.resume(handle)).give_back()
+    (last := w.db.resume(handle)).give_back()
+    for _ in range(2):
+        with fails("already_resumed"):
+            earlier.rollback()
+    assert w.db.held(w.key) == [w.key]
+    last.rollback()
+    assert w.db.held(w.key) == []
+
+
+@case(slow=True, fault=["death", "cut"])
+def a_resumers_rollback_returns_only_once_the_hold_has_ended(w: World, fault: str) -> None:
+    handle, doomed = paid_hold(w), w.gateway()
+    txn = w.client(way := Proxy(doomed.address), timeout_ms=6000).resume(handle)
+    way.targets, way.refuses = [w.cluster.gateway], fault == "death"
+    doomed.kill() if fault == "death" else way.cut()
+    with fails("unavailable", saying="may not have ended"):
+        txn.rollback()
+    assert w.db.held(w.key) == [w.key]
+    dials, rollback = way.accepted, later(txn.rollback)
+    eventually(lambda: way.accepted > dials)
+    way.stick()
+    way.refuses = False
+    rollback.result()
+    with fails("rolled_back", transient=False):
+        w.db.resume(handle)
+
+
+@case()
+def a_resumers_rollback_leaves_a_connection_that_is_stuck(w: World) -> None:
+    txn = w.client(way := w.proxy(), timeout_ms=30_000).resume(paid_hold(w, LONG_MS))
+    way.stick()
+    txn.rollback()
+    assert w.db.held(w.key) == []
+
+
+@case(slow=True, call=["commit", "detach"])
+def a_resumers_rollback_says_that_its_unanswered_call_took_effect(w: World, call: str) -> None:
+    txn = w.client(way := w.proxy(), timeout_ms=4000).resume(paid_hold(w, LONG_MS))
+    way.cut("replies")
+    with fails("unknown" if call == "commit" else "unavailable"):
+        getattr(txn, call)()
+    way.reset()
+    for _ in range(2):
+        with fails("committed" if call == "commit" else "detached"):
+            txn.rollback()
+    if call == "detach":
+        w.db.resume(txn.next_handle()).leave()
+    assert w.db.get(w.key) == "ann"

@@ -1,0 +1,168 @@
+"""The feed of commits: "Watching"."""
+
+import os
+import signal
+import time
+
+from harness.remote import fails, tries
+from harness.servers import eventually
+from harness.world import World, case, later
+
+
+def put_each(w: World, values: str) -> None:
+    for value in values:
+        w.db.put(w.key, value)
+
+
+@case(heavy=True)
+def commits_come_whole_and_a_cursor_goes_on_after_its_own(w: World) -> None:
+    large = [(f"{w.key}{row}", os.urandom(2**19).hex()) for row in range(9)]
+    with w.db.watch(prefix=w.key) as watch:
+        start = watch.call("cursor")
+        with w.db.transaction() as txn:
+            txn.put_all([*large, (w.key + "3b", "")])
+            txn.delete(w.key + "3a")
+        w.db.put("elsewhere" + w.key, "x")
+        w.db.put(w.key, "")
+        w.db.delete(w.key)
+        first, second, third = watch.next(), watch.next(), watch.next()
+    assert first["writes"] == [*large[:4], (w.key + "3a", None), (w.key + "3b", ""), *large[4:]]
+    assert (second["writes"], third["writes"]) == ([(w.key, "")], [(w.key, None)])
+    for since, expected in (start, first), (first["cursor"], second), (second["commit_ts"], third):
+        with w.db.watch(prefix=w.key, since=since) as again:
+            assert again.next() == expected
+    w.db.put(w.key, "later")
+    assert w.db.watch(prefix=w.key, since=watch.call("cursor")).values(1) == ["later"]
+    for wrong in {"since": start[:-1]}, {"part": 2, "parts": 2}:
+        with fails("invalid"):
+            w.db.watch(**wrong)
+
+
+@case(fault=["kill", "pause"])
+def a_watch_moves_to_another_gateway_and_misses_and_repeats_nothing(w: World, fault: str) -> None:
+    doomed = w.gateway()
+    watch = w.client(doomed, w.proxy(), timeout_ms=2000).watch(prefix=w.key)
+    put_each(w, "123")
+    assert watch.values(2) == ["1", "2"]
+    getattr(doomed, fault)()
+    put_each(w, "456")
+    assert watch.values(4) == ["3", "4", "5", "6"]
+
+
+@case(slow=True)
+def a_watch_that_has_failed_can_be_used_again(w: World) -> None:
+    watch = w.client(way := w.proxy(), timeout_ms=4000).watch(prefix=w.key)
+    way.cut()
+    w.db.put(w.key, "1")
+    with fails("unavailable", transient=True):
+        watch.next()
+    way.stick()
+    assert watch.values(1) == ["1"]
+
+
+@case(has_spare=[True, False])
+def a_watch_leaves_a_gateway_that_is_cut_off_or_says_why(w: World, has_spare: bool) -> None:
+    gateway, links = w.gateway_with_links()
+    watch = w.client(gateway, *[w.proxy()] * has_spare, timeout_ms=2000).watch(prefix=w.key)
+    for link in links:
+        link.cut("replies")
+    w.db.put(w.key, "sold")
+    if not has_spare:
+        with fails("unavailable", saying="no answer from shard", transient=True):
+            watch.next()
+        for link in links:
+            link.heal()
+    assert watch.values(1) == ["sold"]
+
+
+@case(closes=["watch", "client"])
+def a_name_goes_on_with_the_commit_that_it_had_not_asked_past(w: World, closes: str) -> None:
+    w.db.watch(prefix=w.key, name=w.key).close()
+    put_each(w, "abc")
+    watch = (job := w.client()).watch(prefix=w.key, name=w.key)
+    assert watch.values(3) == ["a", "b", "c"]
+    (watch if closes == "watch" else job).call("close")
+    for _ in range(2):
+        assert w.db.watch(prefix=w.key, name=w.key).values(1) == ["c"]
+    with fails("invalid", saying="another range"):
+        w.db.watch(prefix="other/", name=w.key)
+
+
+@case()
+def a_name_that_acknowledges_by_hand_goes_on_after_that_and_not_after_what_was_sent(w: World) -> None:
+    with w.db.watch(prefix=w.key, name=w.key, manual_ack=True) as watch:
+        put_each(w, "abc")
+        first = watch.next()
+        assert watch.values(2) == ["b", "c"]
+        watch.call("acknowledge", cursor=first["cursor"])
+        waiting = later(watch.values, 1)
+        time.sleep(2.5)
+        w.db.put(w.key, "d")
+        assert waiting.result() == ["d"]
+    assert w.db.watch(prefix=w.key, name=w.key).values(3) == ["b", "c", "d"]
+
+
+@case()
+def a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit(w: World) -> None:
+    with w.client(way := w.proxy()).watch(prefix=w.key, name=w.key, manual_ack=True) as watch:
+        w.db.put(w.key, "a")
+        watch.next()
+        w.operator("drop-consumer", w.key)
+        way.reset()
+        w.db.put(w.key, "b")
+        assert watch.values(1) == ["b"]
+    assert w.db.watch(prefix=w.key, name=w.key).values(1) == ["a"]
+
+
+@case()
+def a_consumer_whose_acknowledgements_are_refused_is_told(w: World) -> None:
+    with w.db.watch(prefix=w.key, name=w.key) as watch:
+        # Or an acknowledgement could bring the name back first.
+        w.driver.process.send_signal(signal.SIGSTOP)
+        rival = w.another_driver().connect([w.cluster.gateway])
+        w.operator("drop-consumer", w.key)
+        rival.watch(prefix="other/", name=w.key).close()
+        w.driver.process.send_signal(signal.SIGCONT)
+        with fails("invalid", saying="another range"):
+            later(watch.next).result(20)
+
+
+@case(slow=True)
+def a_slow_watch_without_a_name_keeps_the_history_after_its_cursor(w: World) -> None:
+    w.use_own_cluster("--shards", "1", "--history", "1s")
+    db = w.client(doomed := w.gateway(), w.gateway())
+    with db.watch(prefix="order/") as slow:
+        db.put("order/1", "paid")
+        db.put("order/2", "paid")
+        cursor = slow.next()["cursor"]
+        doomed.kill()
+        for _ in range(300):
+            db.put("other", "row")
+            time.sleep(0.1)
+        with db.watch(prefix="order/", since=cursor) as moved:
+            assert moved.next()["writes"] == slow.next()["writes"] == [("order/2", "paid")]
+    eventually(lambda: w.cluster.consumers() == [])
+
+
+@case(slow=True, heavy=True)
+def a_value_that_takes_longer_than_the_timeout_arrives(w: World) -> None:
+    sizes = [0, 2**14, 9, 2**19, 2**14 + 1]
+    rows = [(f"{w.key}{row}", os.urandom(size).hex()[:size]) for row, size in enumerate(sizes)]
+    watch = w.client(way := w.proxy(), timeout_ms=4000).watch(prefix=w.key)
+    way.bytes_per_second["replies"] = 80_000
+    with w.db.transaction() as txn:
+        txn.put_all(rows)
+    assert (watch.next()["writes"], way.accepted) == (rows, 1)
+
+
+@case(slow=True, gateways=[1, 2])
+def an_answer_that_takes_a_gateway_longer_than_the_timeout_arrives(w: World, gateways: int) -> None:
+    w.use_own_cluster("--shards", "1")
+    with w.db.transaction() as txn:
+        since = txn.start_ts()
+        w.db.put("order", value := os.urandom(2**20).decode("latin-1"))
+    started = [w.gateway_with_links() for _ in range(gateways)]
+    for _, [link] in started:
+        link.bytes_per_second["replies"] = 150_000
+    watch = w.client(*(gateway for gateway, _ in started), timeout_ms=3000).watch(since=str(since))
+    eventually(lambda: tries(lambda: watch.values(1), "unavailable") == [value], 150)

@@ -1,0 +1,152 @@
+"""Usage: driver.py threads|asyncio. Lets the conformance suite use this package, as docs/conformance.md describes.
+
+Each request has a thread. With asyncio, that hands the call to the event loop.
+"""
+
+import asyncio
+import concurrent.futures
+import ctypes
+import dataclasses
+import enum
+import inspect
+import itertools
+import json
+import sys
+import threading
+import time
+import traceback
+from collections.abc import AsyncIterator, Callable, Iterator
+from typing import Any
+
+import leasehold
+
+IS_ASYNC = sys.argv[1] == "asyncio"
+KINDS: dict[type, str] = {error: kind for kind, error in leasehold.errors._KINDS.items()}
+KINDS |= {leasehold.CommitUnknown: "unknown", TimeoutError: "cancelled", ZeroDivisionError: "application"}
+POSITIONAL = ["gateways", "key", "keys", "expected", "groups", "value", "amount", "handle", "token"]
+
+loop, names, writing = asyncio.new_event_loop(), map(str, itertools.count()), threading.Lock()
+objects: dict[str | None, Any] = {None: leasehold.aio if IS_ASYNC else leasehold}
+endings: dict[str, concurrent.futures.Future[None]] = {}
+errors: dict[object, BaseException] = {}
+
+
+def say(**message: object) -> None:
+    line = json.dumps(message, default=to_json)
+    with writing:
+        print(line, flush=True)
+
+
+def to_json(value: Any) -> object:
+    if isinstance(value, bytes):
+        return value.decode("latin-1")
+    if isinstance(value, enum.Enum):
+        return value.name.lower()
+    if isinstance(value, leasehold.Committed):
+        return dataclasses.asdict(value) | {"commit_ts": str(value.commit_ts)}
+    objects[name := next(names)] = value
+    return name
+
+
+def from_json(name: str, value: Any) -> Any:
+    match name:
+        case "key" | "value" | "start" | "end" | "prefix":
+            return value.encode("latin-1")
+        case "keys":
+            return [key.encode("latin-1") for key in value]
+        case "expected" if all(expected is True for _, expected in value):
+            return [key.encode("latin-1") for key, _ in value]
+        case "expected":
+            special = {True: leasehold.ANY, False: leasehold.ABSENT}
+            return {key.encode("latin-1"): special.get(one) or one.encode("latin-1") for key, one in value}
+        case "groups":
+            return [from_json("expected", group) for group in value]
+        case "amount":
+            return int(value)
+        case "since" if value.isdecimal():
+            return int(value)
+    return value / 1000 if name.endswith("_ms") else value
+
+
+def finish(call: Callable[[], Any], cancel_after: float | None = None) -> Any:
+    async def on_the_loop() -> Any:
+        async with asyncio.timeout(cancel_after):
+            return await result if inspect.isawaitable(result := call()) else result
+
+    return asyncio.run_coroutine_threadsafe(on_the_loop(), loop).result() if IS_ASYNC else call()
+
+
+def block(number: int, db: Any, call: str, options: dict[str, Any]) -> Any:
+    def work(txn: object) -> Any:
+        endings[name := str(to_json(txn))] = ending = concurrent.futures.Future[None]()
+        say(id=number, work=name)
+        return asyncio.wrap_future(ending) if IS_ASYNC else ending.result()
+
+    async def enter() -> None:
+        opened = getattr(db, call)(**options)
+        async with await opened if call == "resume" else opened as txn:
+            await work(txn)
+
+    if call == "run":
+        return db.run(work, **options)
+    if IS_ASYNC:
+        return enter()
+    with getattr(db, call)(**options) as txn:
+        work(txn)
+
+
+def read(rows: Iterator[Any] | AsyncIterator[Any], count: int | None) -> Any:
+    async def gather(rows: AsyncIterator[Any]) -> list[Any]:
+        return [row async for row in rows] if count is None else [await anext(rows) for _ in range(count)]
+
+    return list(itertools.islice(rows, count)) if isinstance(rows, Iterator) else gather(rows)
+
+
+def perform(number: int, on: Any, call: str, options: dict[str, Any]) -> Any:
+    target = objects[on]
+    match call:
+        case "transaction" | "run" | "resume":
+            return block(number, target, call, options)
+        case "leave" if options["error"] is None:
+            return endings.pop(on).set_result(None)
+        case "leave":
+            own = {"application": ZeroDivisionError(), "unavailable": leasehold.Unavailable("from the payment")}
+            return endings.pop(on).set_exception(own.get(options["error"]) or errors[options["error"]])
+        case "stall":
+            # This keeps the GIL, so it stops the client's own thread too.
+            ctypes.PyDLL(None).usleep(int(options["for"] * 1e6))
+            return target.lease_lost
+        case "sleep":
+            return (asyncio.sleep if IS_ASYNC else time.sleep)(options["for"])
+        case "put_all":
+            for row in options["rows"]:
+                target.put(*from_json("keys", row))
+            return None
+        case "read":
+            return read(target, options["count"])
+        case "next":
+            return anext(target) if IS_ASYNC else next(target)
+    member = getattr(target, "Client" if call == "connect" else call)
+    positional = [options.pop(name) for name in POSITIONAL if name in options]
+    return member(*positional, **options) if callable(member) else member
+
+
+def answer(request: dict[str, Any]) -> None:
+    number = request["id"]
+    try:
+        options = {name.removesuffix("_ms"): from_json(name, value) for name, value in request["with"].items()}
+        cancel_after = options.pop("cancel_after", None)
+        result = finish(lambda: perform(number, request["on"], request["call"], options), cancel_after)
+        is_timestamp = result and request["call"] in ("commit", "start_ts")
+        say(id=number, ok=str(result) if is_timestamp else 1000 * result if type(result) is float else result)
+    except Exception as error:
+        errors[number] = error
+        fields = {name: getattr(error, name, None) for name in ("transient", "keys", "holder", "holder_name", "token")}
+        message = str(error) if type(error) in KINDS else traceback.format_exc()
+        say(id=number, error={"kind": KINDS.get(type(error), "driver"), "message": message, **fields})
+
+
+threading.Thread(target=loop.run_forever, daemon=True).start()
+say(features=["stall", "cancel"] if IS_ASYNC else ["stall"])
+for line in sys.stdin:
+    threading.Thread(target=answer, args=[json.loads(line)], daemon=True).start()

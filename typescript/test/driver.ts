@@ -1,0 +1,123 @@
+/** Lets the conformance suite use this package, as docs/conformance.md describes. */
+
+import { createInterface } from "node:readline";
+import * as lh from "leasehold";
+
+type Options = Record<string, unknown>;
+type Pairs = [string, string | boolean][];
+
+const POSITIONAL = ["key", "keys", "expected", "groups", "value", "amount", "handle", "token", "cursor"];
+const LAST_POSITIONAL: Partial<Record<string, string>> = { skipLocked: "limit", detach: "ttlMs", extend: "ttlMs" };
+const KINDS: Partial<Record<string, string>> = {
+  AlreadyCommitted: "committed",
+  HandleReplaced: "replaced",
+  CommitUnknown: "unknown",
+  TimeoutError: "cancelled",
+  URIError: "application",
+};
+
+const objects = new Map<string, unknown>();
+const errors = new Map<unknown, unknown>();
+const blocks = new Map<unknown, { stop: AbortController; resolve: () => void; reject: (error: unknown) => void }>();
+
+const camel = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+const snake = (name: string) => name.replace(/(?<=.)[A-Z]/g, "_$&").toLowerCase();
+const bytes = (text: unknown) => Buffer.from(text as string, "latin1");
+const say = (message: Options) => console.log(JSON.stringify(toJson(message)));
+
+function toJson(value: unknown): unknown {
+  if (typeof value === "bigint") return String(value);
+  if (typeof value !== "object" || value === null) return value;
+  if (Buffer.isBuffer(value)) return value.toString("latin1");
+  if (Array.isArray(value)) return value.map(toJson);
+  if ("key" in value && "value" in value) return toJson([value.key, value.value]);
+  if (value.constructor !== Object) return String(objects.set(String(objects.size), value).size - 1);
+  return Object.fromEntries(Object.entries(value).map(([name, field]) => [snake(name), toJson(field)]));
+}
+
+function fromJson(name: string, value: unknown): unknown {
+  if (["key", "value", "start", "end", "prefix"].includes(name)) return bytes(value);
+  if (name === "keys") return (value as string[]).map(bytes);
+  if (name === "groups") return (value as Pairs[]).map((group) => fromJson("expected", group));
+  if (name === "amount" || (name === "since" && /^\d+$/.test(value as string))) return BigInt(value as string);
+  if (name !== "expected") return value;
+  const pairs = value as Pairs;
+  if (pairs.every(([, one]) => one === true)) return pairs.map(([key]) => bytes(key));
+  return new Map(
+    pairs.map(([key, one]) => [bytes(key), one === true ? lh.ANY : one === false ? lh.ABSENT : bytes(one)]),
+  );
+}
+
+function block(id: number, db: lh.Client, call: "transaction" | "run" | "resume", { handle, ...rest }: Options) {
+  const stop = new AbortController();
+  const options = { ...rest, signal: stop.signal };
+  const work = (txn: lh.Transaction) =>
+    new Promise<void>((resolve, reject) => {
+      blocks.set(txn, { stop, resolve, reject });
+      say({ id, work: txn });
+    });
+  return call === "resume" ? db.resume(handle as string, work, options) : db[call](work, options);
+}
+
+async function read(rows: AsyncIterator<lh.Row>, count: unknown): Promise<lh.Row[]> {
+  const all = [];
+  for (let next; all.length !== count && !(next = await rows.next()).done;) all.push(next.value);
+  return all;
+}
+
+function perform(id: number, target: unknown, call: string, { cancelAfterMs, ...options }: Options): unknown {
+  const own = blocks.get(target);
+  switch (call) {
+    case "connect": {
+      const { gateways, ...rest } = options;
+      return new lh.Client(gateways as string[], rest);
+    }
+    case "transaction":
+    case "run":
+    case "resume":
+      return block(id, target as lh.Client, call, options);
+    case "leave":
+      errors.set("application", new URIError());
+      errors.set("unavailable", new lh.Unavailable("from the payment", { transient: true }));
+      if (options.error === null) own?.resolve();
+      else own?.reject(errors.get(options.error));
+      return;
+    case "stall":
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, options.forMs as number);
+      return (target as lh.Transaction).leaseLost;
+    case "sleep":
+      return new Promise((resolve) => setTimeout(resolve, options.forMs as number));
+    case "putAll":
+      for (const [key, value] of options.rows as Pairs) (target as lh.Transaction).put(bytes(key), bytes(value));
+      return;
+    case "read":
+      return read(target as AsyncIterator<lh.Row>, options.count);
+    case "next":
+      return (target as lh.Watch).next().then(({ value }) => value);
+  }
+  if (typeof cancelAfterMs === "number") {
+    if (own) setTimeout(() => own.stop.abort(new DOMException("", "TimeoutError")), cancelAfterMs);
+    else options.signal = AbortSignal.timeout(cancelAfterMs);
+  }
+  const member = (target as Options)[call];
+  const names = [...POSITIONAL, LAST_POSITIONAL[call] ?? ""].filter((name) => name in options);
+  const rest = Object.entries(options).filter(([name]) => !names.includes(name));
+  const given = [...names.map((name) => options[name]), ...(rest.length > 0 ? [Object.fromEntries(rest)] : [])];
+  return typeof member === "function" ? member.apply(target, given) : member;
+}
+
+async function answer(request: { id: number; on: string; call: string; with: Options }): Promise<void> {
+  const { id } = request;
+  try {
+    const options = Object.entries(request.with).map(([name, value]) => [camel(name), fromJson(name, value)] as const);
+    say({ id, ok: await perform(id, objects.get(request.on), camel(request.call), Object.fromEntries(options)) });
+  } catch (error) {
+    errors.set(id, error);
+    const { name, message, transient, keys, holder, holderName, token } = error as lh.CommitUnknown;
+    say({ id, error: { kind: KINDS[name] ?? snake(name), message, transient, keys, holder, holderName, token } });
+  }
+}
+
+say({ features: ["stall", "cancel"] });
+for await (const line of createInterface(process.stdin)) void answer(JSON.parse(line) as never);
+process.exit();
