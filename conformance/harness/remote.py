@@ -70,7 +70,7 @@ class Driver:
         self.features: list[str] = json.loads(read_line(process))["features"]
         self._ids = itertools.count(1)
         self._waiting: dict[int, queue.SimpleQueue[dict[str, Any]]] = {}
-        self._writing = threading.Lock()
+        self._writing, self._has_ended = threading.Lock(), False
         threading.Thread(target=self._read, daemon=True).start()
 
     def connect(self, gateways: list[str], **options: object) -> "Client":
@@ -79,6 +79,7 @@ class Driver:
     def send(self, on: str | None, call: str, **arguments: object) -> queue.SimpleQueue[dict[str, Any]]:
         assert self.process.stdin is not None
         answers = self._waiting[number := next(self._ids)] = queue.SimpleQueue()
+        assert not self._has_ended, "the driver has ended"
         line = json.dumps({"id": number, "on": on, "call": call, "with": arguments})
         with self._writing:
             self._log(">", line)
@@ -93,6 +94,7 @@ class Driver:
             self._log("<", line)
             message = json.loads(line)
             self._waiting[message["id"]].put(message)
+        self._has_ended = True
         for number, answers in list(self._waiting.items()):
             answers.put({"id": number, "error": {"kind": "driver", "message": "the driver has ended"}})
 

@@ -12,5 +12,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     std::fs::create_dir_all(out.join("server"))?;
     let server = tonic_prost_build::configure().build_client(false).out_dir(out.join("server"));
     let server = server.extern_path(".leasehold.v1", "crate::api");
+    let server = server.extern_path(".leasehold.v1.Fragments", "crate::encoded::Encoded");
     Ok(server.extern_path(".leasehold.v1.Request", "crate::encoded::Encoded").compile_fds(descriptors)?)
 }

@@ -71,18 +71,18 @@ def test_run_is_not_turned_away_by_a_first_call_that_was_answered_unavailable(
 ) -> None:
     """The call runs, but its answer is an error, and the gateway never hears that it should release the row."""
     held = list[bool]()
-    receive = Stream.receive
+    exchange = Stream.exchange
 
-    async def fail(stream: Stream, *arguments: Any) -> pb.Response:
-        monkeypatch.setattr(Stream, "receive", receive)
-        await receive(stream, *arguments)
+    async def fail(stream: Stream, *arguments: Any) -> list[pb.Response]:
+        monkeypatch.setattr(Stream, "exchange", exchange)
+        await exchange(stream, *arguments)
         proxy.stick()
-        return pb.Response(error=pb.Error(kind="unavailable", transient=True))
+        return [pb.Response(error=pb.Error(kind="unavailable", transient=True))]
 
     def buy(txn: leasehold.Transaction) -> object:
         held.append(bool(cluster.locks(key)))
         if len(held) == 1:
-            monkeypatch.setattr(Stream, "receive", fail)
+            monkeypatch.setattr(Stream, "exchange", fail)
         if call == "skip_locked":
             return txn.skip_locked([key], 1)
         return txn.take(key, 1) if call == "take" else txn.lock([key], wait=0)

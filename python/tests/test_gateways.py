@@ -5,12 +5,14 @@ import concurrent.futures
 import contextlib
 import gc
 import http.client
+import queue
 import re
 import signal
 import socket
 import sys
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -379,3 +381,32 @@ def test_a_take_that_fails_has_taken_nothing(
             way.heal()
         txn.commit()
     assert db.get(key) == b"%d" % left
+
+
+def test_what_is_wrong_with_one_transaction_of_a_multiplex_ends_no_other(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str
+) -> None:
+    def send(stream: int, data: bytes) -> gateway_pb2.Response:
+        for at in range(0, len(data), 2**15):
+            fragment = gateway_pb2.Fragment(stream=stream, data=data[at : at + 2**15], more=at + 2**15 < len(data))
+            outbox.put(gateway_pb2.Fragments(fragments=[fragment]))
+        return next(one for one in responses if one.stream == stream and not one.HasField("ping"))
+
+    def lock(row: str) -> bytes:
+        call = gateway_pb2.Lock(keys=[gateway_pb2.LockKey(key=row.encode())])
+        return gateway_pb2.Request(options=gateway_pb2.Options(lease_ms=600_000), lock=call).SerializeToString()
+
+    outbox = queue.SimpleQueue[gateway_pb2.Fragments | None]()
+    with grpc.insecure_channel(Gateway(spawn, cluster.endpoints, "--memory-mib", "1").address) as channel:
+        method, kinds = "/leasehold.v1.Gateway/Multiplex", (gateway_pb2.Fragments, gateway_pb2.Responses)
+        multiplex: Any = channel.stream_stream(method, kinds[0].SerializeToString, kinds[1].FromString)
+        batches: Iterator[gateway_pb2.Responses] = multiplex(iter(outbox.get, None), timeout=120)
+        responses = (one for batch in batches for one in batch.responses)
+        assert all(send(stream, lock(f"{key}{stream}")).token for stream in (1, 2, 3))
+        assert send(4, b"\x22\x05").ended.kind == "invalid"
+        assert send(5, lock("x" * 2**21)).ended.kind == "overloaded"
+        outbox.put(gateway_pb2.Fragments(fragments=[gateway_pb2.Fragment(stream=2, cancel=True)]))
+        eventually(lambda: db.held(prefix=key) == [f"{key}{stream}".encode() for stream in (1, 3)])
+        assert send(1, gateway_pb2.Request(commit=gateway_pb2.Empty()).SerializeToString()).committed.timestamp
+        outbox.put(None)
+        eventually(lambda: db.held(prefix=key) == [])

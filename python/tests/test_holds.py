@@ -88,16 +88,16 @@ def test_a_cancelled_detach_ends_only_a_hold_that_nobody_can_resume(
 
 
 def lose_answers(monkeypatch: pytest.MonkeyPatch, kind: str, count: int) -> None:
-    async def lose(stream: Stream, patience: float, to_accept: float) -> pb.Response:
+    async def lose(stream: Stream, *arguments: Any) -> list[pb.Response]:
         nonlocal count
-        answer = await receive(stream, patience, to_accept)
-        if count and answer.WhichOneof("kind") == kind:
+        answer = await exchange(stream, *arguments)
+        if count and answer[-1].WhichOneof("kind") == kind:
             count -= 1
             raise leasehold.Unavailable("the connection broke")
         return answer
 
-    receive = Stream.receive
-    monkeypatch.setattr(Stream, "receive", lose)
+    exchange = Stream.exchange
+    monkeypatch.setattr(Stream, "exchange", lose)
 
 
 def lose_finishes(monkeypatch: pytest.MonkeyPatch, count: int) -> None:
@@ -172,8 +172,8 @@ def test_a_resumers_rollback_raises_detached_if_its_unanswered_detach_took_effec
 def test_a_first_detach_that_gives_no_handle_keeps_nothing(
     cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch, locks: bool, ends_by: str
 ) -> None:
-    async def withhold(stream: Stream, *limits: float) -> pb.Response:
-        if (answer := await receive(stream, *limits)).HasField("handle"):
+    async def withhold(stream: Stream, *arguments: Any) -> list[pb.Response]:
+        if (answer := await exchange(stream, *arguments))[-1].HasField("handle"):
             detached.set()
             # As if it were still on its way, until the stream is broken.
             await broken.wait()
@@ -196,8 +196,8 @@ def test_a_first_detach_that_gives_no_handle_keeps_nothing(
             await asyncio.gather(detach, return_exceptions=True)
             await asyncio.to_thread(eventually, lambda: db.held(prefix=key) == [])
 
-    receive, detached, broken = Stream.receive, asyncio.Event(), asyncio.Event()
-    monkeypatch.setattr(Stream, "receive", withhold)
+    exchange, detached, broken = Stream.exchange, asyncio.Event(), asyncio.Event()
+    monkeypatch.setattr(Stream, "exchange", withhold)
     monkeypatch.setattr("leasehold._gateways._CLOSE_SECONDS", 30)
     asyncio.run(main())
 

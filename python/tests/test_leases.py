@@ -5,6 +5,7 @@ import contextlib
 import queue
 import threading
 import time
+import unittest.mock
 from collections.abc import Iterator
 from typing import Any
 
@@ -14,20 +15,17 @@ from harness.proxy import Proxy
 from harness.servers import Cluster, eventually
 
 import leasehold
+from leasehold._stream import Stream
 from leasehold.v1 import gateway_pb2 as pb
 
 
 def test_an_echo_goes_ahead_of_a_large_commit() -> None:
-    async def main() -> list[int]:
-        outbox = leasehold._stream._Outbox(pb.Request)
-        messages = outbox.messages()
-        for _ in range(3):
-            outbox.send(pb.Request(writes=[pb.Write()]))
-        first = await anext(messages)
-        outbox.echo(7)
-        return [first.pong, *[(await anext(messages)).pong for _ in range(3)]]
-
-    assert asyncio.run(main()) == [0, 7, 0, 0]
+    stream, message = Stream(unittest.mock.Mock(), 1, 1, 5000), pb.Fragments()
+    stream._outbox += [pb.Request(writes=[pb.Write()]).SerializeToString()] * 3
+    stream.fill(message)
+    stream.receive(pb.Response(ping=pb.Ping(number=7)))
+    assert [stream.fill(message)[1] for _ in range(3)] == [True, True, False]
+    assert [pb.Request.FromString(fragment.data).pong for fragment in message.fragments] == [0, 7, 0, 0]
 
 
 @pytest.mark.parametrize("only_requests", [False, True])

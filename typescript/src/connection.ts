@@ -65,6 +65,12 @@ export class Connection {
     return (this.#client = new grpc.Client(`dns:///${address}`, credentials, { ...OPTIONS, ...name }));
   }
 
+  converse<Sent, Received>(method: grpc.MethodDefinition<Sent, Received>): grpc.ClientDuplexStream<Sent, Received> {
+    return this.track(
+      this.client.makeBidiStreamRequest(method.path, method.requestSerialize, method.responseDeserialize),
+    );
+  }
+
   /** Keeps the channel open until the call has ended. */
   track<Call extends grpc.Call>(call: Call): Call {
     this.#calls.add(call);

@@ -99,7 +99,7 @@ export class Link {
     try {
       for (let others = size - 1; ; others--) {
         total ??= new Countdown(timeoutMs, () => undefined);
-        const stream = (this.#stream = new Stream(this.gateways.current(), this.#options.leaseMs));
+        const stream = (this.#stream = this.gateways.current().session.open(this.#options.leaseMs));
         this.#options.member = stream.member;
         const [body, options] = [encode(first), encode({ options: this.#options })];
         this.#options.attempt++;

@@ -1,5 +1,5 @@
 /**
- * The keep-alive session of one connection's transactions: one ping and one echo for them all.
+ * One connection's transactions, and the keep-alive stream with one ping and one echo for them all.
  *
  * It passes the large messages that a stream's own pings wait behind. While the connection is stuck, as after a cut, it
  * is opened on new ones too.
@@ -10,6 +10,7 @@
 
 import type { ClientDuplexStream } from "@grpc/grpc-js";
 import type { Connection } from "./connection.js";
+import { Multiplex } from "./multiplex.js";
 import * as pb from "./protocol.js";
 import { randomId } from "./random.js";
 import { Departures, type Stream } from "./stream.js";
@@ -25,6 +26,7 @@ export class Session {
   readonly #group = randomId();
   readonly #members = new Map<bigint, Stream>();
   #joined = 0n;
+  #multiplex: Multiplex | undefined;
   readonly #calls = new Map<Connection, Call>();
   #ticker: NodeJS.Timeout | undefined;
 
@@ -33,10 +35,12 @@ export class Session {
     private readonly dial: () => Connection,
   ) {}
 
-  join(stream: Stream): pb.Member {
-    this.#members.set(++this.#joined, stream);
+  open(leaseMs: number): Stream {
+    if (!this.#multiplex || this.#multiplex.isSealed) this.#multiplex = new Multiplex(this.own);
+    const stream = this.#multiplex.open({ group: this.#group, number: ++this.#joined }, leaseMs);
+    this.#members.set(this.#joined, stream);
     this.#ticker ??= setInterval(() => this.#look(), LOOK_MS).unref();
-    return { group: this.#group, number: this.#joined };
+    return stream;
   }
 
   leave({ number }: pb.Member): void {
@@ -50,11 +54,14 @@ export class Session {
   }
 
   #look(): void {
+    // Later transactions get a new gRPC stream, so that a gateway that is stopping can turn them away.
+    this.#multiplex?.seal();
+    this.#multiplex = undefined;
     if (this.#members.size === 0) {
       this.stop();
       return;
     }
-    if (!this.#calls.has(this.own)) this.#open(this.own);
+    if (!this.#calls.has(this.own)) this.#renew(this.own);
     const stuck = this.#stuck();
     const isDue = stuck.some((stream) => now() > stream.detouredAt + 1.5 * stream.intervalMs);
     if (isDue || this.#unheard(stuck).length > 0) this.#detour();
@@ -72,7 +79,7 @@ export class Session {
 
   #detour(): void {
     const connection = this.dial();
-    const call = this.#open(connection);
+    const call = this.#renew(connection);
     const patience = new Countdown(PATIENCE_MS, () => call.cancel());
     call.on("data", () => (patience.leftMs = PATIENCE_MS));
     // A gateway that has only stood still answers on both connections.
@@ -81,9 +88,8 @@ export class Session {
     connection.retire(() => patience.stop());
   }
 
-  #open(connection: Connection): Call {
-    const { path, requestSerialize, responseDeserialize } = pb.GatewayService.keepAlive;
-    const call = connection.track(connection.client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize));
+  #renew(connection: Connection): Call {
+    const call = connection.converse(pb.GatewayService.keepAlive);
     const departures = new Departures();
     const echo = (pong: bigint): void => {
       const elsewhere = connection === this.own ? [] : this.#stuck().map((stream) => stream.member.number);
@@ -93,6 +99,7 @@ export class Session {
     this.#calls.set(connection, call);
     call.on("status", () => this.#calls.delete(connection));
     call.on("data", ({ number, leases }: pb.GroupPing) => {
+      connection.hear();
       echo(number);
       for (const [member, lease] of leases) {
         const [stream, countsFrom] = [this.#members.get(member), departures.of(lease)];

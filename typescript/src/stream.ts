@@ -7,15 +7,15 @@
  * report that waited in a socket through a pause proves nothing new.
  */
 
-import type { ClientDuplexStream, StatusObject } from "@grpc/grpc-js";
 import type { Connection } from "./connection.js";
 import { Unavailable } from "./errors.js";
+import type { Multiplex } from "./multiplex.js";
 import * as pb from "./protocol.js";
 import { Countdown, now } from "./time.js";
 
-/** How long a stream that has had its last answer may take to end by itself. */
-const LINGER_MS = 1000;
+const FRAGMENT_BYTES = 28 << 10;
 const UNHEARD_MS = 2000;
+const NOTHING = Buffer.alloc(0);
 
 /** The last message of an answer, with the rows of all. */
 export type Answer = pb.Response;
@@ -49,8 +49,9 @@ export class Departures {
 }
 
 export class Stream {
-  readonly member: pb.Member;
+  readonly connection: Connection;
   goodUntil = -Infinity;
+  /** When the gateway took it, or last sent it anything. */
   heardAt: number | undefined;
   /** When it was last renewed on another connection. */
   detouredAt = -Infinity;
@@ -58,36 +59,24 @@ export class Stream {
   mayBeginAgain = false;
   /** When the latest message left that is known to have reached the gateway on this connection. */
   #reachedAt = now();
-  #isAccepted = false;
-  readonly #call: ClientDuplexStream<Buffer, pb.Response>;
-  readonly #outbox: Buffer[] = [];
-  #pong = 0n;
-  #isWriting = false;
-  readonly #departures = new Departures();
   #serial = 0n;
+  readonly #departures = new Departures();
+  readonly #outbox: Buffer[] = [];
+  /** Of the request that has begun to leave. */
+  #unsent: Buffer = NOTHING;
+  #pong = 0n;
   #reader: Reader | undefined;
   #rows: pb.Row[][] = [];
   /** The answer to every further call. */
   #end: Answer | Error | undefined;
-  #linger: Countdown | undefined;
-  #hasStatus = false;
 
   constructor(
-    readonly connection: Connection,
+    private readonly multiplex: Multiplex,
+    readonly number: number,
+    readonly member: pb.Member,
     private leaseMs: number,
   ) {
-    const { path, responseDeserialize } = pb.GatewayService.transact;
-    this.#call = connection.client.makeBidiStreamRequest(path, (bytes: Buffer) => bytes, responseDeserialize);
-    connection.track(this.#call);
-    this.member = connection.session.join(this);
-    this.#call.on("metadata", () => (this.#isAccepted = true));
-    this.#call.on("data", (response: pb.Response) => this.#receive(response));
-    this.#call.on("status", (status) => {
-      this.#hasStatus = true;
-      this.#linger?.stop();
-      // The status can overtake the last messages, which are then still to be emitted.
-      if (!this.#end) setImmediate(() => void this.#break(status));
-    });
+    this.connection = multiplex.connection;
   }
 
   /** The longest time between the gateway's pings. */
@@ -102,23 +91,23 @@ export class Stream {
   isStuck(at: number): boolean {
     const late = this.#reachedAt + 2.5 * this.intervalMs;
     const until = Math.min(late + this.leaseMs, Math.max(late, this.detouredAt)) + this.leaseMs;
-    return this.#isAccepted && late < at && at < until;
+    return this.heardAt !== undefined && late < at && at < until;
   }
 
   /** The gateway has not taken it, and either says nothing on its connection or hears nothing there. */
   isUnheard(at: number, othersAreStuck: boolean): boolean {
     const since = Math.max(this.#reachedAt, othersAreStuck ? -Infinity : this.connection.heardAt);
-    return !this.#isAccepted && at > since + UNHEARD_MS;
+    return this.heardAt === undefined && at > since + UNHEARD_MS;
   }
 
   beginAgain(): void {
     this.mayBeginAgain = true;
-    this.cancel(this.connection.silence());
+    this.end(this.connection.silence());
   }
 
   /** Takes word of the transaction that has come on its own connection. */
-  hear(lease: pb.Lease | undefined, countsFrom = lease ? this.#departures.of(lease) : -Infinity): void {
-    this.heardAt = this.connection.hear();
+  hear(lease?: pb.Lease, countsFrom = lease ? this.#departures.of(lease) : -Infinity): void {
+    this.heardAt = this.connection.heardAt;
     if (this.#reader) this.#reader.silence.leftMs = this.#reader.patienceMs;
     this.#reachedAt = Math.max(this.#reachedAt, countsFrom);
     if (lease && lease.serial > this.#serial) {
@@ -130,66 +119,60 @@ export class Stream {
   /** Rejects if the stream breaks, or is silent for `firstMs`, or for `patienceMs` after any message. */
   exchange(messages: Buffer[], firstMs: number, patienceMs: number): Promise<Answer> {
     return new Promise((resolve, reject) => {
-      const silence = new Countdown(firstMs, () => this.cancel(this.connection.silence()));
+      const silence = new Countdown(firstMs, () => this.end(this.connection.silence()));
       this.#reader = { resolve, reject, silence, patienceMs };
       if (this.#end) {
         this.#answer(this.#end);
       } else {
         this.#outbox.push(...messages);
-        this.#write();
+        this.multiplex.giveTurn(this);
       }
     });
   }
 
-  /** Breaks the stream. A call that is waiting fails with `reason`. */
-  cancel(reason?: Error): void {
-    this.#endWith(reason ?? this.#end ?? new Unavailable("the stream was cancelled"));
-    if (!this.#hasStatus && !this.#linger) this.#call.cancel();
+  /** An echo passes all that waits. */
+  nextFragment(): pb.Fragment {
+    if (this.#end) return { stream: this.number, data: NOTHING, more: false, cancel: true };
+    if (this.#unsent.length === 0) {
+      this.#departures.note();
+      this.#unsent = this.#pong ? encode({ pong: this.#pong }) : (this.#outbox.shift() ?? NOTHING);
+      this.#pong = 0n;
+    }
+    const more = this.#unsent.length > FRAGMENT_BYTES;
+    const data = more ? this.#unsent.subarray(0, FRAGMENT_BYTES) : this.#unsent;
+    this.#unsent = more ? this.#unsent.subarray(FRAGMENT_BYTES) : NOTHING;
+    if (more || this.#pong || this.#outbox.length > 0) this.multiplex.giveTurn(this);
+    return { stream: this.number, data, more, cancel: false };
   }
 
-  #receive(response: pb.Response): void {
-    if (this.#end) return;
+  receive(response: pb.Response): void {
     this.hear(response.lease);
     if (response.resumed) this.leaseMs = response.resumed.leaseMs;
     if (response.ping) {
       this.#pong = response.ping.number;
-      this.#write();
+      this.multiplex.giveTurn(this);
     } else if (response.rows?.more) {
       this.#rows.push(response.rows.rows);
     } else if (response.ended ?? response.committed ?? response.handle) {
-      this.#endWith(response);
-      // Ending it in order costs less than a cancellation.
-      if (!this.#hasStatus) this.#linger = new Countdown(LINGER_MS, () => this.#call.cancel());
-      this.#call.end();
+      this.end(response);
     } else {
       if (response.rows && this.#rows.length > 0) response.rows.rows = [...this.#rows, response.rows.rows].flat();
       this.#answer(response);
     }
   }
 
-  async #break(status: StatusObject): Promise<void> {
-    const { connection } = this;
-    this.#endWith(this.#end ?? (this.#isAccepted ? connection.explain(status) : await connection.diagnose(status)));
-  }
-
-  /** One message at a time, so that an echo passes all that waits. */
-  #write(): void {
-    if (this.#isWriting || this.#end) return;
-    const message = this.#pong ? encode({ pong: this.#pong }) : this.#outbox.shift();
-    if (!message) return;
-    this.#pong = 0n;
-    this.#isWriting = true;
-    this.#departures.note();
-    this.#call.write(message, () => {
-      this.#isWriting = false;
-      this.#write();
-    });
-  }
-
-  #endWith(end: Answer | Error): void {
+  /** An error breaks the stream. */
+  end(end: Answer | Error): void {
+    if (this.#end) return;
+    this.#end = end;
     this.goodUntil = -Infinity;
-    this.connection.session.leave(this.member);
-    this.#answer((this.#end ??= end));
+    this.multiplex.remove(this);
+    if (end instanceof Error) this.multiplex.giveTurn(this);
+    this.#answer(end);
+  }
+
+  cancel(): void {
+    if (!this.#end) this.end(new Unavailable("the stream was cancelled"));
   }
 
   #answer(answer: Answer | Error): void {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a stream is always read, as in [`crate::backlog`]. One whose message does not fit fails.
 
-use crate::backlog::FREE_BYTES;
+use crate::backlog::{FREE_BYTES, no_room, resize};
 use crate::connection::Caller;
 use crate::transact::PATIENCE;
 use http_body::Frame;
@@ -37,8 +37,7 @@ struct Arriving {
 
 impl Arriving {
     fn new(body: Body, room: Arc<Semaphore>) -> Arriving {
-        let room = room.try_acquire_many_owned(0).expect("it is never closed");
-        Arriving { body, header: [0; HEADER], received: 0, room }
+        Arriving { body, header: [0; HEADER], received: 0, room: no_room(room) }
     }
 
     /// Returns whether there is room for it.
@@ -55,16 +54,7 @@ impl Arriving {
                 self.received = if part == missing { 0 } else { self.received + part };
             }
         }
-        let (needed, held) = (self.received.saturating_sub(FREE_BYTES), self.room.num_permits());
-        if needed < held {
-            drop(self.room.split(held - needed));
-        } else if needed > held {
-            let Ok(more) = self.room.semaphore().clone().try_acquire_many_owned((needed - held) as u32) else {
-                return false;
-            };
-            self.room.merge(more);
-        }
-        true
+        resize(&mut self.room, self.received.saturating_sub(FREE_BYTES))
     }
 }
 

@@ -34,6 +34,23 @@ pub fn has_room(room: &Semaphore, bytes: usize) -> bool {
     bytes <= MAX_BYTES.min(FREE_BYTES + room.available_permits())
 }
 
+/// A share of the gateway's memory that is empty so far.
+pub fn no_room(room: Arc<Semaphore>) -> OwnedSemaphorePermit {
+    room.try_acquire_many_owned(0).expect("it is never closed")
+}
+
+/// Returns whether there is room for the share to have this many bytes.
+pub fn resize(share: &mut OwnedSemaphorePermit, bytes: usize) -> bool {
+    let held = share.num_permits();
+    if bytes < held {
+        drop(share.split(held - bytes));
+    } else if bytes > held {
+        let Ok(more) = share.semaphore().clone().try_acquire_many_owned((bytes - held) as u32) else { return false };
+        share.merge(more);
+    }
+    true
+}
+
 pub struct Received {
     pub request: Request,
     /// The latest ping that its sender had echoed.
@@ -52,20 +69,14 @@ pub struct Backlog {
 impl Backlog {
     /// `room` has one permit for each byte that the gateway may buffer.
     pub fn new(room: Arc<Semaphore>) -> Backlog {
-        Backlog {
-            waiting: VecDeque::new(),
-            bytes: 0,
-            room: room.try_acquire_many_owned(0).expect("it is never closed"),
-        }
+        Backlog { waiting: VecDeque::new(), bytes: 0, room: no_room(room) }
     }
 
     pub fn push(&mut self, received: Received) -> Result<(), Full> {
         let size = memory(&received.request);
-        if self.bytes + size > MAX_BYTES {
+        if self.bytes + size > MAX_BYTES || !resize(&mut self.room, (self.bytes + size).saturating_sub(FREE_BYTES)) {
             return Err(Full);
         }
-        let more = (self.bytes + size).saturating_sub(FREE_BYTES) - self.room.num_permits();
-        self.room.merge(self.room.semaphore().clone().try_acquire_many_owned(more as u32).map_err(|_| Full)?);
         self.bytes += size;
         self.waiting.push_back((received, size));
         Ok(())
@@ -74,7 +85,7 @@ impl Backlog {
     pub fn pop(&mut self) -> Option<Received> {
         let (received, size) = self.waiting.pop_front()?;
         self.bytes -= size;
-        drop(self.room.split(self.room.num_permits() - self.bytes.saturating_sub(FREE_BYTES)));
+        resize(&mut self.room, self.bytes.saturating_sub(FREE_BYTES));
         Some(received)
     }
 }

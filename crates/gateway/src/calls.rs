@@ -166,7 +166,7 @@ impl Answer<'_> {
             if self.bytes >= MESSAGE_BYTES {
                 self.bytes = 0;
                 let rows = std::mem::take(&mut self.rows);
-                _ = self.outbox.send(Ok(Kind::Rows(Rows { rows, more: true, ..Rows::default() }).into())).await;
+                self.outbox.send(Kind::Rows(Rows { rows, more: true, ..Rows::default() }).into()).await;
             }
             let row = Row { key, value };
             self.bytes += prost::encoding::message::encoded_len(1, &row);

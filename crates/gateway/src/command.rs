@@ -175,7 +175,7 @@ async fn drain(workers: &[Worker], metrics: &Metrics) {
     /// Lets streams that were on their way arrive, and the last answers leave.
     const SETTLE: Duration = Duration::from_millis(100);
     sleep(SETTLE).await;
-    while metrics.open.get() > 0 {
+    while metrics.open.get() > 0 || metrics.multiplexes.load(Ordering::Relaxed) > 0 {
         sleep(SETTLE).await;
     }
     for db in workers.iter().filter_map(|worker| worker.methods.db()) {

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tonic::Status;
 
 #[derive(Debug, Default)]
-pub struct Encoded(Bytes);
+pub struct Encoded(pub Bytes);
 
 impl Encoded {
     /// Fails with `RESOURCE_EXHAUSTED` if its writes and keys alone would not fit in a backlog.

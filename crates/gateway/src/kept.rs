@@ -4,7 +4,7 @@
 //! message. The three mostly have the same rows, so the largest of them counts.
 
 use crate::api::{LockKey, Request};
-use crate::backlog::{FREE_BYTES, ITEM_BYTES};
+use crate::backlog::{FREE_BYTES, ITEM_BYTES, no_room, resize};
 use leasehold::limits::{MAX_COUNTERS, MAX_LOCKS, MAX_WRITE_BYTES};
 use leasehold::{Error, Key, Result};
 use prost::Message;
@@ -28,8 +28,7 @@ pub struct Kept {
 impl Kept {
     /// `room` has one permit for each byte that the gateway may buffer.
     pub fn new(room: Arc<Semaphore>) -> Kept {
-        let room = room.try_acquire_many_owned(0).expect("it is never closed");
-        Kept { written: 0, largest_message: 0, locked: 0, hashes: HashSet::new(), room }
+        Kept { written: 0, largest_message: 0, locked: 0, hashes: HashSet::new(), room: no_room(room) }
     }
 
     /// An error ends the transaction.
@@ -68,14 +67,7 @@ impl Kept {
 
     fn resize(&mut self, locking: usize) -> Result<()> {
         let of_calls = self.largest_message.max(self.locked + locking).saturating_sub(FREE_BYTES);
-        let (needed, held) = (self.written.max(of_calls), self.room.num_permits());
-        if needed > held {
-            let more = self.room.semaphore().clone().try_acquire_many_owned((needed - held) as u32);
-            self.room.merge(more.map_err(|_| Error::Overloaded)?);
-        } else {
-            drop(self.room.split(held - needed));
-        }
-        Ok(())
+        resize(&mut self.room, self.written.max(of_calls)).then_some(()).ok_or(Error::Overloaded)
     }
 }
 

@@ -16,6 +16,7 @@ mod lease;
 mod link;
 mod long_lock;
 mod metrics;
+mod multiplex;
 mod pieces;
 mod service;
 mod transact;

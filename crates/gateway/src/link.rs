@@ -19,7 +19,23 @@ use tokio::time::sleep;
 use tokio_stream::{Stream, StreamExt};
 use tonic::{Code, Status};
 
-pub type Outbox = mpsc::Sender<Result<Response, Status>>;
+/// Where a stream's responses go.
+#[derive(Clone)]
+pub struct Outbox {
+    pub sender: mpsc::Sender<Result<Response, Status>>,
+    /// Its number among those that share the sender, or zero if it is alone.
+    pub stream: u32,
+}
+
+impl Outbox {
+    pub async fn send(&self, response: Response) {
+        _ = self.sender.send(Ok(Response { stream: self.stream, ..response })).await;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.sender.is_closed()
+    }
+}
 
 #[derive(Debug, PartialEq)]
 pub enum Gone {
@@ -29,6 +45,8 @@ pub enum Gone {
     Closed,
     /// It has sent more ahead than the gateway can keep.
     Flooded,
+    /// Its fragments do not make a request.
+    Malformed(String),
 }
 
 pub struct Link<S> {
@@ -73,7 +91,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
 
     /// Sends an answer after which the stream goes on.
     pub async fn send(&mut self, answer: Response) -> Result<(), Gone> {
-        let outbox = self.outbox.clone();
+        let outbox = self.outbox.sender.clone();
         let room = self.during(outbox.reserve()).await?.map_err(|_| Gone::Closed)?;
         room.send(Ok(self.with_lease(answer)));
         Ok(())
@@ -82,7 +100,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     /// Sends `answer` right behind a ping, and gives the ping's number. A request that has not echoed that number was
     /// sent before its sender could read the answer.
     pub async fn send_behind_ping(&mut self, answer: Response) -> Result<u64, Gone> {
-        let outbox = self.outbox.clone();
+        let outbox = self.outbox.sender.clone();
         let room = self.during(outbox.reserve_many(2)).await?.map_err(|_| Gone::Closed)?;
         let (number, ping) = self.ping();
         room.zip([ping, self.with_lease(answer)]).for_each(|(room, response)| room.send(Ok(response)));
@@ -100,14 +118,14 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     }
 
     fn with_lease(&self, response: Response) -> Response {
-        Response { lease: Some(self.lease.report(&self.pings)), ..response }
+        Response { lease: Some(self.lease.report(&self.pings)), stream: self.outbox.stream, ..response }
     }
 
     fn ping(&mut self) -> (u64, Response) {
         self.lease.note_ping(false);
         let (number, lease) = (self.pings.next_number(), self.lease.report(&self.pings));
         let ping = Kind::Ping(Ping { number, lease_in_doubt: lease.good_ms == 0 });
-        (number, Response { lease: Some(lease), ..ping.into() })
+        (number, Response { lease: Some(lease), stream: self.outbox.stream, ..ping.into() })
     }
 
     fn check(&self) -> Result<(), Gone> {
@@ -118,15 +136,20 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     async fn step(&mut self) -> Result<(), Gone> {
         let (until_ping, until_silent) = (self.lease.until_ping(), self.lease.until_silent());
         let ping_due = until_ping.is_zero();
-        let (inbox, outbox) = (self.inbox.as_mut(), self.outbox.clone());
+        let (inbox, outbox) = (self.inbox.as_mut(), self.outbox.sender.clone());
         tokio::select! {
             biased;
             room = outbox.reserve(), if ping_due => room.map_err(|_| Gone::Closed)?.send(Ok(self.ping().1)),
             Some(received) = async { Some(inbox?.next().await) } => match received {
                 None => self.inbox = None,
                 Some(Err(status)) if status.code() == Code::ResourceExhausted => return Err(Gone::Flooded),
+                Some(Err(status)) if status.code() == Code::InvalidArgument => {
+                    return Err(Gone::Malformed(status.message().into()));
+                }
                 Some(Err(status)) => {
-                    _ = self.outbox.try_send(Err(status));
+                    if self.outbox.stream == 0 {
+                        _ = outbox.try_send(Err(status));
+                    }
                     return Err(Gone::Closed);
                 }
                 Some(Ok(request)) => self.receive(request)?,
@@ -158,7 +181,12 @@ mod tests {
         let ((requests, inbox), (outbox, mut responses)) = (mpsc::channel(1), mpsc::channel(1));
         let backlog = Backlog::new(tokio::sync::Semaphore::new(0).into());
         let options = Options { lease_ms: 5_000, ..Options::default() };
-        let mut link = Link::new(ReceiverStream::new(inbox), outbox, backlog, Lease::new(&options).into());
+        let mut link = Link::new(
+            ReceiverStream::new(inbox),
+            Outbox { sender: outbox, stream: 0 },
+            backlog,
+            Lease::new(&options).into(),
+        );
         tokio::spawn(async move {
             while let Some(Ok(Response { kind: Some(Kind::Ping(ping)), .. })) = responses.recv().await {
                 sleep(delay).await;

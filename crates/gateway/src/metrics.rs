@@ -7,7 +7,7 @@ use leasehold_server::http::{Page, StatusCode};
 use leasehold_server::logging::RateLimit;
 use prometheus::core::Collector;
 use prometheus::{Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts, Registry, exponential_buckets};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 pub struct Metrics {
     registry: Registry,
@@ -20,6 +20,8 @@ pub struct Metrics {
     heartbeats: IntCounter,
     /// It reaches the cluster, and is not stopping.
     pub ready: AtomicBool,
+    /// Open `Multiplex` streams, on which further transactions may begin.
+    pub multiplexes: AtomicUsize,
 }
 
 impl Metrics {
@@ -44,6 +46,7 @@ impl Metrics {
             failures: add(&registry, failures)?,
             heartbeats: counter("heartbeats_total", "Heartbeat messages to nodes")?,
             ready: AtomicBool::new(false),
+            multiplexes: AtomicUsize::new(0),
             registry,
         })
     }

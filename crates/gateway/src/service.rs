@@ -5,17 +5,20 @@ use crate::api::{self, GetOutcomeRequest, Response, WatchRequest};
 use crate::connection::Caller;
 use crate::encoded::Encoded;
 use crate::finish::finish;
+use crate::link::Outbox;
 use crate::metrics::Metrics;
+use crate::multiplex::{Batches, multiplex};
 use crate::server::gateway_server::{Gateway, GatewayServer};
 use crate::transact::{read_to_end, transact};
 use crate::watch::{acknowledge, watch};
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome, Token, WatchMemory};
 use leasehold_net::Role;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
+use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Status, Streaming};
 
@@ -32,6 +35,17 @@ pub struct Service {
     pub watch_memory: WatchMemory,
     /// The highest that any worker has answered. The process's later commits land above it by themselves.
     pub last_commit: Arc<AtomicU64>,
+}
+
+impl Service {
+    /// Counts another transaction as open, or says why not.
+    pub fn admit(&self) -> Result<(), String> {
+        if self.metrics.open.get() >= MAX_OPEN {
+            return Err(format!("the gateway has {MAX_OPEN} transactions open"));
+        }
+        self.metrics.open.inc();
+        Ok(())
+    }
 }
 
 /// It has a service once the cluster has been reached.
@@ -61,6 +75,7 @@ impl Methods {
 #[tonic::async_trait]
 impl Gateway for Methods {
     type TransactStream = ReceiverStream<Result<Response, Status>>;
+    type MultiplexStream = Batches;
     type KeepAliveStream = ReceiverStream<Result<api::GroupPing, Status>>;
     type WatchStream = ReceiverStream<Result<api::Commits, Status>>;
 
@@ -93,18 +108,29 @@ impl Gateway for Methods {
         request: tonic::Request<Streaming<Encoded>>,
     ) -> Result<tonic::Response<Self::TransactStream>, Status> {
         let (service, caller) = (self.on_behalf_of(&request)?, Caller::of(&request).clone());
-        if service.metrics.open.get() >= MAX_OPEN {
-            return Err(Status::resource_exhausted(format!("the gateway has {MAX_OPEN} transactions open")));
-        }
-        let (outbox, responses) = mpsc::channel(2);
-        service.metrics.open.inc();
+        service.admit().map_err(Status::resource_exhausted)?;
+        let (sender, responses) = mpsc::channel(2);
         tokio::spawn(async move {
             let mut inbox = request.into_inner();
-            transact(&service, &caller, &mut inbox, outbox).await;
+            let requests = (&mut inbox).map(|request| request?.decode_within(&service.write_room));
+            transact(&service, &caller, requests, Outbox { sender, stream: 0 }).await;
             service.metrics.open.dec();
             read_to_end(inbox).await;
         });
         Ok(tonic::Response::new(ReceiverStream::new(responses)))
+    }
+
+    async fn multiplex(&self, request: tonic::Request<Streaming<Encoded>>) -> Result<tonic::Response<Batches>, Status> {
+        let (service, caller) = (self.on_behalf_of(&request)?, Caller::of(&request).clone());
+        let (metrics, (answers, responses)) = (service.metrics.clone(), mpsc::channel(32));
+        metrics.multiplexes.fetch_add(1, Relaxed);
+        tokio::spawn(async move {
+            if let Err(status) = multiplex(service, caller, request.into_inner(), &answers).await {
+                _ = answers.try_send(Err(status));
+            }
+            metrics.multiplexes.fetch_sub(1, Relaxed);
+        });
+        Ok(tonic::Response::new(Batches(responses)))
     }
 
     async fn keep_alive(

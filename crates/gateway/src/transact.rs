@@ -15,7 +15,6 @@ use crate::api::{self, Empty, Request, Response, request::Call};
 use crate::backlog::{Backlog, Received};
 use crate::calls;
 use crate::connection::Caller;
-use crate::encoded::Encoded;
 use crate::kept::Kept;
 use crate::lease::Lease;
 use crate::link::{Gone, Link, Outbox};
@@ -35,17 +34,28 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 /// Commits that are this far apart are in order, whoever sends them.
 const ORDERED_APART: Duration = Duration::from_millis(50);
 
-pub async fn transact(service: &Service, caller: &Caller, inbox: &mut Streaming<Encoded>, outbox: Outbox) {
-    let mut inbox = inbox.map(|request| request?.decode_within(&service.write_room));
+pub async fn transact(
+    service: &Service,
+    caller: &Caller,
+    mut inbox: impl Stream<Item = Result<Request, Status>> + Unpin,
+    outbox: Outbox,
+) {
+    let ended = |error| Some(Kind::Ended(service.metrics.failure(error)).into());
     let last = match timeout(PATIENCE, inbox.next()).await {
-        Ok(Some(Ok(first))) => Ok(run(service, caller, first, inbox, &outbox).await),
-        Ok(Some(Err(status))) if status.code() == Code::ResourceExhausted => {
-            Ok(Some(Kind::Ended(service.metrics.failure(flooded())).into()))
+        Ok(Some(Ok(first))) => run(service, caller, first, inbox, &outbox).await,
+        other => {
+            drop(inbox);
+            match other {
+                Ok(Some(Err(status))) if status.code() == Code::ResourceExhausted => ended(flooded()),
+                Ok(Some(Err(status))) if outbox.stream == 0 => outbox.sender.try_send(Err(status)).ok().and(None),
+                Ok(Some(Err(status))) if status.code() == Code::InvalidArgument => {
+                    ended(Error::Invalid(status.message().into()).into())
+                }
+                _ => None,
+            }
         }
-        Ok(Some(Err(status))) => Err(status),
-        Ok(None) | Err(_) => Ok(None),
     };
-    if let Some(last) = last.transpose() {
+    if let Some(last) = last {
         _ = timeout(PATIENCE, outbox.send(last)).await;
     }
 }
@@ -85,6 +95,7 @@ async fn run(
     let gone = |why: Gone, lease_ms| match why {
         Gone::Closed => None,
         Gone::Flooded => ended(flooded()),
+        Gone::Malformed(why) => ended(Error::Invalid(why).into()),
         Gone::Silent => {
             metrics.expired(&asked.name, lease_ms);
             ended(if resumes { Error::given_back() } else { Error::RolledBack(AbortReason::Expired) }.into())
@@ -144,8 +155,13 @@ async fn run(
         };
         let started = Instant::now();
         match call {
-            Call::Rollback(_) => return Some(answer(txn.rollback().await.map(|()| Kind::Done(Empty {}).into()))),
-            Call::GiveBack(_) => return Some(answer(txn.give_back().await.map(|()| Kind::Done(Empty {}).into()))),
+            Call::Rollback(_) | Call::GiveBack(_) => {
+                // An inbox that is not read would hold up the streams that share its connection.
+                drop(link);
+                let result =
+                    if matches!(call, Call::Rollback(_)) { txn.rollback().await } else { txn.give_back().await };
+                return Some(answer(result.map(|()| Kind::Done(Empty {}).into())));
+            }
             Call::Rerun(call) if is_first => {
                 let sent = match link.during(calls::rerun(&mut txn, call, &mut retry, &mut kept)).await {
                     Ok(Ok(done)) => link.send(done).await,

@@ -2,8 +2,6 @@
 
 import asyncio
 import copy
-import itertools
-import secrets
 from collections.abc import AsyncIterator
 from typing import Any, TypeAlias, TypeVar
 
@@ -11,16 +9,15 @@ import grpc
 from google.protobuf.message import Message
 
 from leasehold import _process, errors
-from leasehold._detour import Detours
 from leasehold._endpoint import Endpoint
-from leasehold._stream import DIAGNOSIS_SECONDS, Stream, _Outbox, keep_alive, now
+from leasehold._session import Session
+from leasehold._stream import now
 from leasehold.v1 import gateway_pb2 as pb
 
-_Transact: TypeAlias = "grpc.aio.StreamStreamMultiCallable[pb.Request, pb.Response]"
-_Call: TypeAlias = "grpc.aio.StreamStreamCall[pb.Request, pb.Response]"
 _Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.WatchRequest, pb.Commits]"
 WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.WatchRequest, pb.Commits]"
 Answer = TypeVar("Answer", bound=Message)
+_Sent = TypeVar("_Sent", bound=Message)
 _State = grpc.ChannelConnectivity
 
 _OPTIONS: list[tuple[str, int | str]] = [
@@ -36,8 +33,7 @@ _OPTIONS: list[tuple[str, int | str]] = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.service_config_disable_resolution", 1),
 ]
-_SHARE_PINGS_FROM = 4
-"""This many open streams."""
+_DIAGNOSIS_SECONDS = 1.0
 _DIALS = (1, 4, 16)
 """A load balancer may show one gateway's certificate, and then send gRPC to another. So each try dials more often."""
 
@@ -53,15 +49,10 @@ class Channel:
         """When the first stream was opened since the gateway was last heard."""
         self.heard_at = 0.0
         self._channel: grpc.aio.Channel | None = None
-        self.group = secrets.randbits(64)
-        self.streams: dict[int, Stream] = {}
-        self._numbers = itertools.count()
-        self._sharing: asyncio.Task[None] | None = None
-        self._shared_at = 0.0
+        self.session = Session(self)
         self._questions: set[grpc.aio.Call] = set()
         self._diagnosis: asyncio.Task[str | None] | None = None
         self._diagnosed_at = 0.0
-        self._detours = Detours(self.streams, self.group, lambda: Channel(endpoint))
         self._checking: asyncio.Task[errors.Unavailable | None] | None = None
         self._retired: dict[asyncio.Task[None], grpc.aio.Channel] = {}
 
@@ -80,7 +71,7 @@ class Channel:
         if not checking.cancelled() and (error := checking.result()):
             raise copy.copy(error)
         if self._channel is None:
-            raise errors.Unavailable(f"the connection to gateway {self.endpoint.address} was closed")
+            raise self.closed()
 
     async def _connect_checked(self) -> errors.Unavailable | None:
         for dials in _DIALS:
@@ -103,6 +94,7 @@ class Channel:
                 await asyncio.wait(ends)
             await _process.close_channel(channel)
 
+        self.session.seal()
         channel, self._channel = self._channel, None
         if channel is not None:
             self._retired[task := asyncio.create_task(close(channel, self._ends()))] = channel
@@ -110,40 +102,24 @@ class Channel:
 
     def _ends(self) -> list[asyncio.Future[Any]]:
         questions = (asyncio.ensure_future(call.code()) for call in self._questions)
-        return [*(stream.reader for stream in self.streams.values()), *questions]
+        return [*(self.session.tasks - {self.session.watching}), *questions]
 
-    def open(self, lease_ms: int) -> Stream:
-        number = next(self._numbers)
-        stream = self.streams[number] = Stream(self, number, lease_ms)
-        self._detours.watch()
-        self.asked_at = self.asked_at or now()
-        stream.reader.add_done_callback(lambda _: self.streams.pop(number))
-        self.share_pings()
-        return stream
+    def hear(self) -> float:
+        self.heard_at, self.asked_at = now(), None
+        return self.heard_at
 
-    def share_pings(self, least: int = _SHARE_PINGS_FROM) -> None:
-        """Shared pings also pass the large messages that a stream's own wait behind."""
-        is_due = self._sharing is None or (self._sharing.done() and now() > self._shared_at + 1)
-        if is_due and len(self.streams) >= least and self._channel is not None:
-            self._sharing, self._shared_at = asyncio.create_task(keep_alive(self)), now()
-
-    def group_pings(
-        self, echoes: AsyncIterator[pb.GroupEcho]
-    ) -> "grpc.aio.StreamStreamCall[pb.GroupEcho, pb.GroupPing]":
-        method = "/leasehold.v1.Gateway/KeepAlive"
-        pings: grpc.aio.StreamStreamMultiCallable[pb.GroupEcho, pb.GroupPing]
-        pings = self._connect().stream_stream(method, pb.GroupEcho.SerializeToString, pb.GroupPing.FromString)
-        return _process.track(pings(echoes))
+    def closed(self) -> errors.Unavailable:
+        return errors.Unavailable(f"the stream to gateway {self.endpoint.address} was closed")
 
     def unanswered_for(self) -> float:
         return now() - self.asked_at if self.asked_at else 0.0
 
-    def transact(self, requests: AsyncIterator[pb.Request]) -> _Call:
-        method = "/leasehold.v1.Gateway/Transact"
-        transact: _Transact = self._connect().stream_stream(
-            method, pb.Request.SerializeToString, pb.Response.FromString
-        )
-        return _process.track(transact(requests))
+    def converse(
+        self, name: str, sent: type[_Sent], kind: type[Answer], messages: AsyncIterator[_Sent] | None = None
+    ) -> "grpc.aio.StreamStreamCall[_Sent, Answer]":
+        start: grpc.aio.StreamStreamMultiCallable[_Sent, Answer]
+        start = self._connect().stream_stream(f"/leasehold.v1.Gateway/{name}", sent.SerializeToString, kind.FromString)
+        return _process.track(start(messages))
 
     def watch(self, request: pb.WatchRequest) -> WatchCall:
         method = "/leasehold.v1.Gateway/Watch"
@@ -178,7 +154,7 @@ class Channel:
             # gRPC also raises this for a call whose channel was closed.
             if (task := asyncio.current_task()) and task.cancelling():
                 raise
-            return errors.Unavailable(f"the connection to gateway {self.endpoint.address} was closed")
+            return self.closed()
         finally:
             self._questions.discard(call)
 
@@ -200,25 +176,6 @@ class Channel:
                 return errors.Unavailable(f"{where}: {cause}", transient=False)
         return errors.Unavailable(f"{where}: {details}")
 
-    async def refusal(self, seconds: float) -> grpc.aio.AioRpcError | None:
-        """Why the gateway turns streams away, if it does.
-
-        When a refusal crosses a write, gRPC reports an internal error instead. So this stream writes nothing.
-        """
-        nothing = _Outbox(pb.Request)
-        call = self.transact(nothing.messages())
-        try:
-            async with asyncio.timeout(seconds):
-                await call.read()
-        except grpc.aio.AioRpcError as error:
-            return error
-        except TimeoutError:
-            pass
-        finally:
-            call.cancel()
-            nothing.close()
-        return None
-
     async def close_when_idle(self) -> None:
         """Waits for the calls that are open. No more may be started."""
         await asyncio.gather(*self._ends(), return_exceptions=True)
@@ -226,17 +183,11 @@ class Channel:
 
     async def close(self) -> None:
         channels = [one for one in (self._channel, *self._retired.values()) if one is not None]
-        tasks = [task for task in (self._checking, *self._retired) if task is not None]
+        tasks = [task for task in (self._checking, *self._retired, *self.session.tasks) if task is not None]
         self._channel = self._checking = None
-        for stream in self.streams.values():
-            stream.cancel()
         for task in tasks:
             task.cancel()
-        await asyncio.gather(self._detours.close(), *tasks, return_exceptions=True)
-        if self._sharing is not None:
-            self._sharing.cancel()
-            await asyncio.wait([self._sharing])
-        await asyncio.gather(*(stream.reader for stream in self.streams.values()), return_exceptions=True)
+        await asyncio.gather(*tasks, return_exceptions=True)
         for channel in channels:
             await _process.close_channel(channel)
 
@@ -249,8 +200,8 @@ class Channel:
 
     async def _diagnose(self, seconds: float) -> str | None:
         """Calls that fail together share one diagnosis."""
-        if self._diagnosis is None or now() - self._diagnosed_at > DIAGNOSIS_SECONDS:
-            self._diagnosis = asyncio.create_task(self.endpoint.diagnose(DIAGNOSIS_SECONDS))
+        if self._diagnosis is None or now() - self._diagnosed_at > _DIAGNOSIS_SECONDS:
+            self._diagnosis = asyncio.create_task(self.endpoint.diagnose(_DIAGNOSIS_SECONDS))
             self._diagnosed_at = now()
-        done, _ = await asyncio.wait([self._diagnosis], timeout=seconds)
+        done, _ = await asyncio.wait([self._diagnosis], timeout=min(seconds, _DIAGNOSIS_SECONDS))
         return done.pop().result() if done else None

@@ -7,7 +7,6 @@ import asyncio
 import contextlib
 import math
 import secrets
-import weakref
 
 from leasehold import errors
 from leasehold._channel import Channel
@@ -28,14 +27,13 @@ class Link:
     def __init__(self, gateways: Gateways, options: pb.Options) -> None:
         self.gateways, self.options = gateways, options
         options.run_id = secrets.randbits(64)
-        options.ping_ms = milliseconds(gateways.timeout / (2 if len(gateways) == 1 else 4))
+        options.ping_ms = milliseconds(gateways.timeout / 4)
         # It sends nothing ahead of an answer.
         options.commit_despite_errors = True
         self.token = ""
         self.resumed: pb.Resumed | None = None
         self.is_decided = False
         """A gateway has said that the transaction has ended, so nothing is left to roll back."""
-        self._channel: Channel | None = None
         self._stream: Stream | None = None
         self._answered = self._closed = False
         self._spoke_at = -math.inf
@@ -71,13 +69,13 @@ class Link:
 
     async def end(self, call: str) -> bool:
         """Says whether its own stream has soon answered `done` to a `rollback` or a `give_back`."""
-        if self._stream is None or self._channel is None or self.is_decided:
+        if (stream := self._stream) is None or self.is_decided:
             return False
         try:
             async with asyncio.timeout(self._haste):
                 answer = (await self.exchange([pb.Request(**{call: {}})]))[0]  # type: ignore[arg-type]
         except (errors.Error, TimeoutError):
-            self.gateways.failed(self._channel)
+            self.gateways.failed(stream.channel)
             return False
         self.is_decided |= answer.HasField("done")
         return answer.HasField("done")
@@ -96,9 +94,11 @@ class Link:
     def close(self) -> None:
         """Breaks the stream, for good."""
         self._closed = True
-        if self._stream is not None:
-            self._stream = None
-            self._on_drop()
+        stream, self._stream = self._stream, None
+        if stream is not None:
+            stream.cancel()
+
+    __del__ = close
 
     @property
     def _haste(self) -> float:
@@ -108,38 +108,33 @@ class Link:
         return pb.FinishRequest(token=self.token, resumed=self.resumed, **{call: pb.Empty()})
 
     async def _attempt(self, requests: list[pb.Request], to_accept: float, patience: float) -> list[pb.Response]:
-        if self._stream is None or self._channel is None:
-            self._channel = self.gateways.current()
-            to_accept -= await self._check_channel(self._channel, to_accept)
-            self._stream = self._channel.open(self.options.lease_ms)
-            self._on_drop = weakref.finalize(self, self._stream.cancel)
-            # Or it would end the transaction before an `atexit` handler could commit it.
-            self._on_drop.atexit = False
-            self.options.member.CopyFrom(self._stream.member)
-            if requests[0].ByteSize() > _FIRST_BYTES and not requests[0].HasField("options"):
+        if self._stream is None:
+            if (channel := self.gateways.current()).endpoint.must_check:
+                to_accept -= await self._check_channel(channel, to_accept)
+            self._check_not_closed_meanwhile()
+            self._stream = channel.session.open(self.options.lease_ms)
+            member, first = self.options.member, requests[0]
+            member.group, member.number = channel.session.group, self._stream.member
+            if first.ByteSize() > _FIRST_BYTES and not (first.HasField("options") or first.resume):
                 requests.insert(0, pb.Request())
             requests[0].options.CopyFrom(self.options)
             self.options.attempt += 1
         stream = self._stream
         try:
-            for request in requests:
-                stream.send(request)
-            answers = [await stream.receive(patience, to_accept)]
-            while answers[-1].rows.more:
-                answers.append(await stream.receive(patience, to_accept))
+            answers = await stream.exchange(requests, to_accept, patience)
         except BaseException as error:
-            self._on_drop()
-            self._stream, self._spoke_at = None, stream.spoke_at
+            stream.cancel()
+            self._stream, self._spoke_at = None, stream.heard_at
             if isinstance(error, errors.Unavailable):
                 self._check_not_closed_meanwhile()
-                self.gateways.failed(self._channel, error)
+                self.gateways.failed(stream.channel, error)
             raise
         self._answered, answer = True, answers[-1]
         self.token = answer.token or self.token
         if answer.HasField("error") or answer.HasField("ended"):
             self.is_decided |= answer.HasField("ended")
             if (answer.error.kind or answer.ended.kind) in _MAY_BE_THE_GATEWAYS:
-                self.gateways.failed(self._channel)
+                self.gateways.failed(stream.channel)
         return answers
 
     async def _check_channel(self, channel: Channel, seconds: float) -> float:
@@ -151,7 +146,6 @@ class Link:
             self.gateways.failed(channel, error)
             self._check_not_closed_meanwhile()
             raise
-        self._check_not_closed_meanwhile()
         return min(now() - began, seconds / 2)
 
     def _check_not_closed_meanwhile(self) -> None:

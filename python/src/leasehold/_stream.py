@@ -1,4 +1,4 @@
-"""A transaction's stream, and the pings that keep its lease.
+"""A transaction's stream, and what is known of its lease.
 
 Invariant: pings are answered whatever the transaction is doing, for as long as the event loop runs.
 
@@ -9,25 +9,21 @@ that waited in a socket through a pause proves nothing new.
 import asyncio
 import collections
 import contextlib
+import copy
 import functools
 import math
 import time
-from collections.abc import AsyncIterator
-from typing import TYPE_CHECKING, Generic, TypeVar
-
-import grpc
+from typing import TYPE_CHECKING
 
 from leasehold import _process, errors
 from leasehold.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
-    from leasehold._channel import Channel
+    from leasehold._multiplex import Multiplex
 
-_Message = TypeVar("_Message", pb.Request, pb.GroupEcho)
-
-_SLICE_SECONDS = 0.25
+SLICE_SECONDS = 0.25
 _UNHEARD_SECONDS = 2.0
-DIAGNOSIS_SECONDS = 1.0
+_FRAGMENT_BYTES = 28 << 10
 
 now = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else time.monotonic
 """Counts the time for which the machine was suspended, as leases do."""
@@ -37,73 +33,37 @@ class Stuck(errors.Unavailable):
     """A stream has not been taken, although its gateway answers on a new connection."""
 
 
-class _Outbox(Generic[_Message]):
-    """Sends an echo ahead of all that waits, and remembers when each message left."""
+class Departures(list[float]):
+    """When the messages of one stream left."""
 
-    def __init__(self, kind: type[_Message]) -> None:
-        self._kind: type[_Message] = kind
-        self._waiting: collections.deque[_Message] = collections.deque()
-        self._pong = 0
-        self._closed = False
-        self._news = asyncio.Event()
-        self._left_at: collections.deque[float] = collections.deque()
-        self._forgotten = 0
+    _forgotten = 0
 
-    def send(self, message: _Message) -> None:
-        self._waiting.append(message)
-        self._news.set()
-
-    def echo(self, number: int) -> None:
-        self._pong = number
-        self._news.set()
-
-    def close(self) -> None:
-        self._closed = True
-        self._news.set()
-
-    def counts_from(self, lease: pb.Lease) -> float:
-        """When the last message left that the gateway had read by this report."""
-        while self._forgotten + 1 < lease.received:
-            self._left_at.popleft()
-            self._forgotten += 1
-        return self._left_at[0]
-
-    async def messages(self) -> AsyncIterator[_Message]:
-        while not self._closed:
-            if self._pong:
-                message, self._pong = self._kind(pong=self._pong), 0
-            elif self._waiting:
-                message = self._waiting.popleft()
-            else:
-                self._news.clear()
-                await self._news.wait()
-                if _process.is_forked():
-                    # Even the end of the messages would be written to the parent's connection.
-                    await asyncio.Future()
-                continue
-            self._left_at.append(now())
-            yield message
+    def of(self, lease: pb.Lease) -> float:
+        """Of the last message that the gateway had read by this report."""
+        del self[: lease.received - 1 - self._forgotten]
+        self._forgotten = lease.received - 1
+        return self[0]
 
 
 class Stream:
-    def __init__(self, channel: "Channel", number: int, lease_ms: int) -> None:
-        self._channel = channel
-        self.member = pb.Member(group=channel.group, number=number)
-        self._outbox = _Outbox(pb.Request)
-        self._inbox: asyncio.Queue[pb.Response | errors.Error] = asyncio.Queue()
-        call = channel.transact(self._outbox.messages())
-        self._call: grpc.aio.Call | None = call
-        self.reader = asyncio.create_task(self._read(call))
+    def __init__(self, multiplex: "Multiplex", number: int, member: int, lease_ms: int) -> None:
+        self._multiplex, self.number, self.member = multiplex, number, member
+        self.channel = multiplex.channel
         self.good_until = -math.inf
-        self._serial: float = 0
-        self._heard_at = now()
-        self._accepted = False
-        self.spoke_at = -math.inf
+        self.heard_at = -math.inf
         """When the gateway took it, or last sent it anything."""
-        self._lease = lease_ms / 1000
+        self.detoured_at = -math.inf
+        """When it was last renewed on another connection."""
         self._reached_at = now()
         """When the latest message left that is known to have reached the gateway on this connection."""
-        self.detoured_at = -math.inf
+        self._lease, self._serial, self._departures = lease_ms / 1000, 0, Departures()
+        self._outbox = collections.deque[bytes]()
+        self._pong, self._sent_bytes = 0, 0
+        self._parts: list[pb.Response] = []
+        self._answered: asyncio.Future[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._end: pb.Response | errors.Error | None = None
+        """The answer to every further call."""
 
     @property
     def interval(self) -> float:
@@ -115,120 +75,106 @@ class Stream:
 
         An echo is confirmed by the next ping. After a cut that its lease survives, TCP resends within two leases.
         """
-        late = self._reached_at + 2.5 * self.interval + _SLICE_SECONDS
-        return self._accepted and late < at < min(late + 2 * self._lease, max(late, self.detoured_at) + self._lease)
+        late = self._reached_at + 2.5 * self.interval + SLICE_SECONDS
+        return self.heard_at > 0 and late < at < min(late + self._lease, max(late, self.detoured_at)) + self._lease
 
     def is_unheard(self, at: float, others_are_stuck: bool) -> bool:
         """The gateway has not taken it, and either says nothing on its connection or hears nothing there."""
-        since = self._heard_at if others_are_stuck else max(self._heard_at, self._channel.heard_at)
-        return not self._accepted and at > since + _UNHEARD_SECONDS
+        since = self._reached_at if others_are_stuck else max(self._reached_at, self.channel.heard_at)
+        return self.heard_at < 0 and at > since + _UNHEARD_SECONDS
 
-    def share_pings(self) -> None:
-        self._channel.share_pings(least=1)
+    async def exchange(self, requests: list[pb.Request], to_accept: float, patience: float) -> list[pb.Response]:
+        """Gives the messages of the answer.
 
-    def begin_again(self) -> None:
-        self._channel.silent = True
-        self._inbox.put_nowait(Stuck(f"the connection to gateway {self._channel.endpoint.address} has fallen silent"))
+        Raises if the stream breaks, or is silent for `patience`, or if the gateway has not taken it within `to_accept`.
+        """
+        if self._end is None:
+            self._outbox.extend(map(pb.Request.SerializeToString, requests))
+            self._multiplex.give_turn(self)
+            self._answered = self._multiplex.loop.create_future()
+            self._count_silence(self.heard_at, patience if self.heard_at > 0 else to_accept, patience)
+            try:
+                await self._answered
+            finally:
+                if self._timer is not None:
+                    self._timer.cancel()
+        parts, self._parts = self._parts, []
+        if parts and not parts[-1].rows.more:
+            return parts
+        assert self._end is not None
+        if isinstance(self._end, errors.Error):
+            raise copy.copy(self._end)
+        return [self._end]
 
-    def send(self, request: pb.Request) -> None:
-        self._outbox.send(request)
+    def fill(self, message: pb.Fragments) -> tuple[int, bool]:
+        """Adds its next fragment. Gives its size, and whether there is another. An echo passes all that waits."""
+        if self._end is not None:
+            message.fragments.add(stream=self.number, cancel=True)
+            return 0, False
+        if not self._sent_bytes:
+            self._departures.append(now())
+            if self._pong:
+                self._outbox.appendleft(pb.Request(pong=self._pong).SerializeToString())
+                self._pong = 0
+        data = self._outbox[0][self._sent_bytes : self._sent_bytes + _FRAGMENT_BYTES]
+        self._sent_bytes += len(data)
+        if self._sent_bytes == len(self._outbox[0]):
+            self._outbox.popleft()
+            self._sent_bytes = 0
+        message.fragments.add(stream=self.number, data=data, more=self._sent_bytes > 0)
+        return len(data), bool(self._outbox or self._pong)
 
-    def hear(self) -> None:
-        self.spoke_at = self._heard_at = self._channel.heard_at = now()
-        self._channel.asked_at = None
+    def receive(self, response: pb.Response) -> None:
+        if (kind := response.WhichOneof("kind")) in ("committed", "handle", "ended"):
+            return self.end(response)
+        self.heard_at = self.channel.heard_at
+        if response.HasField("lease"):
+            self.note_lease(lease := response.lease, self._departures.of(lease))
+        if kind == "ping":
+            self._pong = response.ping.number
+            return self._multiplex.give_turn(self)
+        if kind == "resumed":
+            self._lease = response.resumed.lease_ms / 1000
+        self._parts.append(response)
+        if not response.rows.more:
+            self._wake()
 
     def note_lease(self, lease: pb.Lease, counts_from: float) -> None:
         self._reached_at = max(self._reached_at, counts_from)
         if lease.serial > self._serial:
             self._serial, self.good_until = lease.serial, counts_from + lease.good_ms / 1000
 
-    def _lose_lease(self) -> None:
-        self._serial, self.good_until = math.inf, -math.inf
+    def end(self, end: pb.Response | errors.Error) -> None:
+        if self._end is None:
+            self._end, self.good_until = end, -math.inf
+            self._outbox.clear()
+            self._multiplex.remove(self)
+            if isinstance(end, errors.Error):
+                self._multiplex.give_turn(self)
+            self._wake()
 
-    async def receive(self, patience: float, to_accept: float) -> pb.Response:
-        """The next message that is not a ping.
-
-        Raises if the stream breaks, or is silent for `patience`, or if the gateway has not taken it within `to_accept`.
-        """
-        # Silence is counted in slices, so that a pause of this process is not blamed on the gateway.
-        silence = 0.0
-        while (left := (patience if self._accepted else to_accept) - silence) > 0:
-            heard_at, seconds = self._heard_at, min(left, patience / 4, _SLICE_SECONDS)
-            try:
-                async with asyncio.timeout(seconds):
-                    received = await self._inbox.get()
-            except TimeoutError:
-                if self._accepted:
-                    # Its own pings may be behind a large message, and a little later so would the shared ones' start.
-                    self.share_pings()
-                silence = silence + seconds if self._heard_at == heard_at else min(now() - self._heard_at, seconds)
-                continue
-            if isinstance(received, errors.Error):
-                raise received
-            return received
-        self._channel.silent = True
-        raise errors.Unavailable(f"gateway {self._channel.endpoint.address} has fallen silent")
+    def fall_silent(self, kind: type[errors.Unavailable] = errors.Unavailable) -> None:
+        self.channel.silent = True
+        self.end(kind(f"gateway {self.channel.endpoint.address} has fallen silent"))
 
     def cancel(self) -> None:
         """Breaks the stream. Safe from any thread, and more than once."""
-        if (call := self._call) is not None and not _process.is_forked():
+        if self._end is None and not _process.is_forked():
             # A loop that is closed has ended its streams.
             with contextlib.suppress(RuntimeError):
-                self.reader.get_loop().call_soon_threadsafe(call.cancel)
+                self._multiplex.loop.call_soon_threadsafe(self.end, self.channel.closed())
 
-    async def _read(self, call: "grpc.aio.StreamStreamCall[pb.Request, pb.Response]") -> None:
-        reason: errors.Error = errors.Unavailable(f"the stream to gateway {self._channel.endpoint.address} was closed")
-        answered = False
-        try:
-            await call.initial_metadata()
-            self._accepted = True
-            if not call.done():
-                self.spoke_at, self._channel.asked_at = now(), None
-            async for response in call:
-                self.hear()
-                answered = True
-                if response.HasField("lease"):
-                    self.note_lease(response.lease, self._outbox.counts_from(response.lease))
-                elif response.HasField("ended"):
-                    self._lose_lease()
-                if response.HasField("resumed"):
-                    self._lease = response.resumed.lease_ms / 1000
-                if response.HasField("ping"):
-                    self._outbox.echo(response.ping.number)
-                    self._channel.share_pings()
-                else:
-                    self._inbox.put_nowait(response)
-        except grpc.aio.AioRpcError as error:
-            hidden = error.code() is grpc.StatusCode.INTERNAL and not answered
-            status = await self._channel.refusal(DIAGNOSIS_SECONDS) if hidden else None
-            reason = await self._channel.explain(status or error, 0 if answered else DIAGNOSIS_SECONDS)
-        except asyncio.CancelledError:
-            # Not raised again: its traceback would keep the call, and so gRPC, alive.
-            call.cancel()
-        finally:
-            self._call = None
-            self._lose_lease()
-            self._inbox.put_nowait(reason)
-            self._outbox.close()
+    def _wake(self) -> None:
+        if self._answered is not None and not self._answered.done():
+            self._answered.set_result(None)
 
-
-async def keep_alive(channel: "Channel") -> None:
-    """Answers one ping for all of a channel's streams. Each message costs several turns at the GIL, so a busy process
-    could not answer one for each. Once this has ended, for whatever reason, they get their own again."""
-    outbox = _Outbox(pb.GroupEcho)
-    outbox.send(pb.GroupEcho(group=channel.group))
-    call = channel.group_pings(outbox.messages())
-    try:
-        async for ping in call:
-            outbox.echo(ping.number)
-            for number, lease in ping.leases.items():
-                counts_from = outbox.counts_from(lease)
-                if stream := channel.streams.get(number):
-                    stream.hear()
-                    stream.note_lease(lease, counts_from)
-    except grpc.aio.AioRpcError:
-        pass
-    except asyncio.CancelledError:
-        call.cancel()
-    finally:
-        outbox.close()
+    def _count_silence(self, heard_at: float, left: float, patience: float) -> None:
+        """In slices, so that a pause of this process is not blamed on the gateway."""
+        most = min(patience / 4, SLICE_SECONDS)
+        if self.heard_at != heard_at:
+            left = patience - min(now() - self.heard_at, most)
+        if (seconds := min(left, most)) > 0:
+            later = self._multiplex.loop.call_later
+            self._timer = later(seconds, self._count_silence, self.heard_at, left - seconds, patience)
+        elif self._end is None:
+            self.fall_silent()

@@ -50,6 +50,30 @@ class Empty(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class Fragments(_message.Message):
+    __slots__ = ("fragments",)
+    FRAGMENTS_FIELD_NUMBER: _ClassVar[int]
+    fragments: _containers.RepeatedCompositeFieldContainer[Fragment]
+    def __init__(self, fragments: _Optional[_Iterable[_Union[Fragment, _Mapping]]] = ...) -> None: ...
+
+class Fragment(_message.Message):
+    __slots__ = ("stream", "data", "more", "cancel")
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    MORE_FIELD_NUMBER: _ClassVar[int]
+    CANCEL_FIELD_NUMBER: _ClassVar[int]
+    stream: int
+    data: bytes
+    more: bool
+    cancel: bool
+    def __init__(self, stream: _Optional[int] = ..., data: _Optional[bytes] = ..., more: bool = ..., cancel: bool = ...) -> None: ...
+
+class Responses(_message.Message):
+    __slots__ = ("responses",)
+    RESPONSES_FIELD_NUMBER: _ClassVar[int]
+    responses: _containers.RepeatedCompositeFieldContainer[Response]
+    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ...) -> None: ...
+
 class Rerun(_message.Message):
     __slots__ = ("token", "state")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -228,7 +252,7 @@ class LockKey(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., absent: _Optional[_Union[Empty, _Mapping]] = ..., equals: _Optional[bytes] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token", "lease")
+    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token", "lease", "stream")
     PING_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     START_TS_FIELD_NUMBER: _ClassVar[int]
@@ -240,6 +264,7 @@ class Response(_message.Message):
     RESUMED_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     ping: Ping
     rows: Rows
     start_ts: int
@@ -251,7 +276,8 @@ class Response(_message.Message):
     resumed: Resumed
     token: str
     lease: Lease
-    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ...) -> None: ...
+    stream: int
+    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., stream: _Optional[int] = ...) -> None: ...
 
 class Lease(_message.Message):
     __slots__ = ("received", "good_ms", "serial")

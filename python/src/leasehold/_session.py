@@ -1,0 +1,123 @@
+"""One connection's transactions, and the keep-alive stream with one ping and one echo for them all.
+
+That passes the large messages that a stream's own pings wait behind. While the connection is stuck it is opened on new
+ones too: after a cut, TCP may wait as long again before it resends, and gRPC does not let that wait be capped.
+
+Invariant: an echo on another connection names only streams that are still open, so it keeps nothing that the
+application has given up. It does not count as word from their own connection, which the commit will need.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import secrets
+from typing import TYPE_CHECKING, Any
+
+import grpc
+
+from leasehold import _process, errors
+from leasehold._multiplex import Multiplex
+from leasehold._stream import SLICE_SECONDS, Departures, Stream, Stuck, now
+from leasehold.v1 import gateway_pb2 as pb
+
+if TYPE_CHECKING:
+    from leasehold._channel import Channel
+
+_PATIENCE = 2.0
+"""For a new connection, and for each ping on it."""
+
+
+class Session:
+    def __init__(self, channel: "Channel") -> None:
+        self._own, self.group = channel, secrets.randbits(64)
+        self.members: dict[int, Stream] = {}
+        self.tasks: set[asyncio.Task[Any]] = set()
+        """They end soon after the last member."""
+        self._numbers = itertools.count()
+        self._multiplex: Multiplex | None = None
+        self.watching: asyncio.Task[None] | None = None
+
+    def open(self, lease_ms: int) -> Stream:
+        if self._multiplex is None or self._multiplex.is_sealed:
+            self._multiplex = Multiplex(self._own)
+            self._keep(self._multiplex.reader)
+        if self.watching is None or self.watching.done():
+            self.watching = self._keep(asyncio.create_task(self._watch()))
+        self._own.asked_at = self._own.asked_at or now()
+        return self._multiplex.open(next(self._numbers), lease_ms)
+
+    def seal(self) -> None:
+        """Later transactions get a new gRPC stream, so that a gateway that is stopping can turn them away."""
+        if self._multiplex is not None:
+            self._multiplex.seal()
+        self._multiplex = None
+
+    def _keep(self, task: asyncio.Task[Any]) -> asyncio.Task[Any]:
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+        return task
+
+    def _stuck(self) -> dict[int, Stream]:
+        at = now()
+        return {number: stream for number, stream in self.members.items() if stream.is_stuck(at)}
+
+    def _unheard(self) -> list[Stream]:
+        at, some_are_stuck = now(), bool(self._stuck())
+        return [stream for stream in self.members.values() if stream.is_unheard(at, some_are_stuck)]
+
+    def _begin_again(self) -> None:
+        for stream in self._unheard():
+            stream.fall_silent(Stuck)
+
+    async def _watch(self) -> None:
+        renewing: asyncio.Task[None] | None = None
+        while self.members:
+            await asyncio.sleep(SLICE_SECONDS)
+            if _process.is_forked():
+                return
+            self.seal()
+            if self.members and (renewing is None or renewing.done()):
+                renewing = self._keep(asyncio.create_task(self._renew(self._own)))
+            is_due = any(now() > stream.detoured_at + 1.5 * stream.interval for stream in self._stuck().values())
+            if is_due or self._unheard():
+                self._keep(asyncio.create_task(self._detour()))
+        self.seal()
+        if renewing is not None:
+            renewing.cancel()
+
+    async def _detour(self) -> None:
+        channel = type(self._own)(self._own.endpoint)
+        try:
+            with contextlib.suppress(errors.Error):
+                await channel.check(_PATIENCE)
+                await self._renew(channel)
+        finally:
+            if not _process.is_forked():
+                await channel.close()
+
+    async def _renew(self, channel: "Channel") -> None:
+        is_detour, departures, echo = channel is not self._own, Departures(), pb.GroupEcho(group=self.group)
+        call = channel.converse("KeepAlive", pb.GroupEcho, pb.GroupPing)
+        # The traceback of a cancellation would keep the call, and so gRPC, alive.
+        with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError, asyncio.CancelledError, TimeoutError):
+            while True:
+                async with asyncio.timeout(_PATIENCE if is_detour else None):
+                    echo.elsewhere.extend(self._stuck() if is_detour else ())
+                    departures.append(now())
+                    await call.write(echo)
+                    if is_detour and not echo.pong:
+                        await call.initial_metadata()
+                        if not call.done():
+                            # A gateway that has only stood still answers on both connections.
+                            asyncio.get_running_loop().call_later(2 * SLICE_SECONDS, self._begin_again)
+                    if not isinstance(ping := await call.read(), pb.GroupPing):
+                        break
+                echo = pb.GroupEcho(pong=ping.number)
+                for number, lease in ping.leases.items():
+                    stream, counts_from = self.members.get(number), departures.of(lease)
+                    if stream and is_detour:
+                        stream.detoured_at = now()
+                    elif stream:
+                        stream.heard_at = channel.hear()
+                        stream.note_lease(lease, counts_from)
+        call.cancel()
