@@ -5,6 +5,7 @@ So pings are answered while the application's own thread is busy, and an open tr
 
 import _thread
 import asyncio
+import collections
 import contextlib
 import functools
 import os
@@ -67,6 +68,28 @@ def _run_loop(started: queue.SimpleQueue[Exception | None]) -> None:
             loop.run_forever()
 
 
+class _Starts:
+    """Hands calls to the loop. They share a wake-up, which costs a system call and so a turn at the GIL."""
+
+    def __init__(self) -> None:
+        self._waiting: collections.deque[Callable[[], None]] = collections.deque()
+        self._round, self._woken_in = 0, -1
+
+    def add(self, loop: asyncio.AbstractEventLoop, start: Callable[[], None]) -> None:
+        self._waiting.append(start)
+        if self._woken_in != (round_ := self._round):
+            loop.call_soon_threadsafe(self._run)
+            self._woken_in = round_
+
+    def _run(self) -> None:
+        self._round += 1
+        for _ in range(len(self._waiting)):
+            self._waiting.popleft()()
+
+
+_starts = collections.defaultdict[asyncio.AbstractEventLoop, _Starts](_Starts)
+
+
 def _finish(coroutine: Coroutine[Any, Any, T], of: _Inner | None = None, detaches: bool = False) -> T:
     """Shares no lock with the loop's thread, as a `concurrent.futures.Future` would: a signal handler may call the
     client while this thread holds it."""
@@ -95,7 +118,7 @@ def _finish(coroutine: Coroutine[Any, Any, T], of: _Inner | None = None, detache
             (of._lose_handle if detaches else of._interrupt)()
 
     try:
-        loop.call_soon_threadsafe(start)
+        _starts[loop].add(loop, start)
         results = [_wait(loop, ended)]
     except BaseException:
         if of is not None:

@@ -6,7 +6,8 @@ Invariant: every stream that it opens has a higher `attempt`, so the store ends 
 import asyncio
 import contextlib
 import math
-import secrets
+import os
+import random
 
 from leasehold import errors
 from leasehold._channel import Channel
@@ -22,11 +23,16 @@ _FIRST_BYTES = 1 << 12
 _MAY_BE_THE_GATEWAYS = {"unavailable", "incompatible", "forbidden"}
 """It may be cut off, or refused by the nodes."""
 
+# Not the module's generator, which applications seed alike. Nor the system's, which costs a turn at the GIL.
+_run_ids = random.Random()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_run_ids.seed)
+
 
 class Link:
     def __init__(self, gateways: Gateways, options: pb.Options) -> None:
         self.gateways, self.options = gateways, options
-        options.run_id = secrets.randbits(64)
+        options.run_id = _run_ids.getrandbits(64)
         options.ping_ms = milliseconds(gateways.timeout / 4)
         # It sends nothing ahead of an answer.
         options.commit_despite_errors = True

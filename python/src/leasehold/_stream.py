@@ -57,7 +57,7 @@ class Stream:
         self._reached_at = now()
         """When the latest message left that is known to have reached the gateway on this connection."""
         self._lease, self._serial, self._departures = lease_ms / 1000, 0, Departures()
-        self._outbox = collections.deque[bytes]()
+        self._outbox: collections.deque[bytes] = collections.deque()
         self._pong, self._sent_bytes = 0, 0
         self._parts: list[pb.Response] = []
         self._answered: asyncio.Future[None] | None = None

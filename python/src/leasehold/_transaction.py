@@ -90,7 +90,7 @@ class Transaction:
         self._writes: list[pb.Write] = []
         self._writes_sent = 0
         self._wrote = False
-        self._scans = weakref.WeakSet[PagedScan]()
+        self._scans: list[weakref.ref[PagedScan]] = []
         self._state = _State.OPEN
         self._busy = False
         self._doomed = False
@@ -388,7 +388,7 @@ class Transaction:
 
     def _begin_scan(self, range_: pb.Scan) -> PagedScan:
         scan = PagedScan(range_, self._writes_sent + len(self._writes))
-        self._scans.add(scan)
+        self._scans = [*(one for one in self._scans if one()), weakref.ref(scan)]
         return scan
 
     async def _page(self, scan: PagedScan) -> list[tuple[bytes, bytes]]:
@@ -398,7 +398,7 @@ class Transaction:
 
     async def _read_before_writing(self, *taken: bytes) -> None:
         """Gives the open scans their rows that the buffered writes, a take or an unlock are about to change."""
-        for scan in list(self._scans):
+        for scan in filter(None, [one() for one in self._scans]):
             shown = max(scan.writes_shown - self._writes_sent, 0)
             later = self._writes[shown:]
             if keys := [key for key in {*(write.key for write in later), *taken} if scan.needs(key)]:
@@ -415,7 +415,8 @@ class Transaction:
     async def _call(self, request: pb.Request) -> list[pb.Response]:
         self._check_open()
         self._link.gateways.enter()
-        await self._read_before_writing(*([request.take.key] if request.HasField("take") else request.unlock.keys))
+        if self._scans:
+            await self._read_before_writing(*([request.take.key] if request.HasField("take") else request.unlock.keys))
         answers = await self._exchange(request)
         if answers[-1].HasField("ended"):
             self._fail(errors._from_message(answers[-1].ended))
@@ -438,6 +439,9 @@ class Transaction:
         """The messages for a call and the buffered writes, each small enough for the gateway."""
         writes, self._writes = self._writes, []
         self._writes_sent += len(writes)
+        if call.ByteSize() + sum(map(pb.Write.ByteSize, writes)) < _CHUNK_BYTES:
+            call.writes.extend(writes)
+            return [call]
         requests = [pb.Request(writes=part) for part in _in_parts(writes, pb.Write.ByteSize)]
         if call.lock.ByteSize() > _CHUNK_BYTES:
             parts = _in_parts(call.lock.keys, pb.LockKey.ByteSize)
