@@ -30,6 +30,8 @@ const MESSAGE_BYTES: usize = 60 << 10;
 const _: () = assert!(MESSAGE_BYTES < FREE_BYTES);
 /// One response can take a message past this.
 const BATCH_BYTES: usize = 64 << 10;
+/// gRPC shows only whole messages. While a larger one is on a slow link, its streams would seem never to have been taken.
+const ANNOUNCED_BYTES: usize = 16 << 10;
 
 type Answers = mpsc::Sender<Result<Response, Status>>;
 
@@ -119,15 +121,27 @@ impl Lane {
 }
 
 /// Puts the responses that are at hand in one message.
-pub struct Batches(pub mpsc::Receiver<Result<Response, Status>>);
+pub struct Batches {
+    responses: mpsc::Receiver<Result<Response, Status>>,
+    announced: Option<Responses>,
+}
+
+impl Batches {
+    pub fn new(responses: mpsc::Receiver<Result<Response, Status>>) -> Batches {
+        Batches { responses, announced: None }
+    }
+}
 
 impl Stream for Batches {
     type Item = Result<Responses, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if let Some(batch) = self.announced.take() {
+            return Poll::Ready(Some(Ok(batch)));
+        }
         let (mut responses, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_BYTES {
-            match self.0.poll_recv(cx)? {
+            match self.responses.poll_recv(cx)? {
                 Poll::Ready(Some(response)) => {
                     bytes += response.encoded_len();
                     responses.push(response);
@@ -135,6 +149,10 @@ impl Stream for Batches {
                 other if responses.is_empty() => return other.map(|_| None),
                 _ => break,
             }
+        }
+        if bytes > ANNOUNCED_BYTES {
+            let words = responses.iter().map(|it| Response { stream: it.stream, ..Response::default() }).collect();
+            self.announced = Some(Responses { responses: std::mem::replace(&mut responses, words) });
         }
         Poll::Ready(Some(Ok(Responses { responses })))
     }

@@ -130,7 +130,7 @@ impl Gateway for Methods {
             }
             metrics.multiplexes.fetch_sub(1, Relaxed);
         });
-        Ok(tonic::Response::new(Batches(responses)))
+        Ok(tonic::Response::new(Batches::new(responses)))
     }
 
     async fn keep_alive(

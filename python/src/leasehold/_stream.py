@@ -135,9 +135,10 @@ class Stream:
             return self._multiplex.give_turn(self)
         if kind == "resumed":
             self._lease = response.resumed.lease_ms / 1000
-        self._parts.append(response)
-        if not response.rows.more:
-            self._wake()
+        if kind is not None:
+            self._parts.append(response)
+            if not response.rows.more:
+                self._wake()
 
     def note_lease(self, lease: pb.Lease, counts_from: float) -> None:
         self._reached_at = max(self._reached_at, counts_from)
