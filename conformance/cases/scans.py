@@ -93,3 +93,29 @@ def a_paged_scan_still_shows_a_write_that_is_unlocked(w: World) -> None:
         scan = txn.scan_iter(prefix=w.key)
         txn.unlock([w.key])
         assert (scan.read(), txn.scan(prefix=w.key)) == ([(w.key, "ann")], [])
+
+
+@case()
+def a_reverse_scan_has_the_same_range_and_shows_its_own_writes(w: World) -> None:
+    a, b, c, d, e = (w.key + name for name in "abcde")
+    w.db.run(lambda txn: txn.put_all([(key, "old") for key in (a, b, d, e)]))
+    with w.db.transaction() as txn:
+        txn.put(c, "new")
+        txn.delete(e)
+        assert txn.scan(prefix=w.key, reverse=True, limit=2) == [(d, "old"), (c, "new")]
+        assert txn.scan(start=b, end=d, reverse=True) == [(c, "new"), (b, "old")]
+        assert txn.scan(start=b, end=b, reverse=True) == txn.scan(prefix=w.key, reverse=True, limit=0) == []
+
+
+@case(heavy=True, limit=[1024, 1500, 9999])
+def a_reverse_paged_scan_shows_no_later_write(w: World, limit: int) -> None:
+    rows = [(f"{w.key}{index:04}", "old") for index in reversed(range(2100))]
+    w.db.run(lambda txn: txn.put_all(rows))
+    with w.db.transaction() as txn:
+        assert txn.scan(prefix=w.key, reverse=True, limit=limit) == rows[:limit]
+        scan = txn.scan_iter(prefix=w.key, reverse=True, limit=limit)
+        first = scan.read(1)
+        for index in 5, 1023, 1024, 1400, 2099:
+            txn.delete(rows[index][0])
+            txn.put(rows[index][0] + "/note", "new")
+        assert first + scan.read() == rows[:limit]

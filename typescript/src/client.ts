@@ -152,7 +152,7 @@ export class Client {
   }
 
   /** The keys of a range that are locked. For a seat map, ask this first and scan afterwards. */
-  async held(options: ScanOptions & CallOptions = {}): Promise<Buffer[]> {
+  async held(options: Omit<ScanOptions, "reverse"> & CallOptions = {}): Promise<Buffer[]> {
     checkOptions(options, [...RANGE_OPTIONS, "limit", "signal"]);
     const held = rangeOf(options);
     const { rows } = await this.transaction((txn) => txn.call({ held }), { signal: options.signal });

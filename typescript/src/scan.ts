@@ -41,7 +41,7 @@ export class PagedScan {
 
   /** The next rows, from the answer to `request`. */
   page(found: Row[], rest: Buffer | undefined): Row<Buffer>[] {
-    if (rest) this.#rest.start = rest;
+    if (rest) this.#rest[this.#rest.reverse ? "end" : "start"] = rest;
     else this.isDone = true;
     const { limit } = this.#rest;
     const rows = this.#asEarlier(found).filter((row): row is Row<Buffer> => row.value !== null);
@@ -58,7 +58,7 @@ export class PagedScan {
     for (const [name, row] of this.#earlier) {
       if (!this.#isToCome(row.key) && this.#earlier.delete(name)) rows.push(row);
     }
-    return rows.sort((a, b) => a.key.compare(b.key));
+    return rows.sort((a, b) => a.key.compare(b.key) * (this.#rest.reverse ? -1 : 1));
   }
 
   #isToCome(key: Buffer): boolean {

@@ -155,7 +155,9 @@ export class Stream {
       this.#rows.push(response.rows.rows);
     } else if (response.ended ?? response.committed ?? response.handle) {
       this.end(response);
-    } else if ((response.rows ?? response.done ?? response.error ?? response.resumed ?? response.startTs) !== undefined) {
+    } else if (
+      (response.rows ?? response.done ?? response.error ?? response.resumed ?? response.startTs) !== undefined
+    ) {
       if (response.rows && this.#rows.length > 0) response.rows.rows = [...this.#rows, response.rows.rows].flat();
       this.#answer(response);
     }

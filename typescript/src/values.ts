@@ -30,6 +30,8 @@ export interface Range {
 
 export interface ScanOptions extends Range {
   limit?: number;
+  /** The highest key comes first, so `limit` takes the last rows. */
+  reverse?: boolean;
 }
 
 // The gateway ends a transaction that writes more, so such a write must not get there.
@@ -155,8 +157,8 @@ export function rangeOf(range: ScanOptions): { start: Buffer; end?: Buffer; limi
 
 /** @internal */
 export function scanOf(range: ScanOptions): pb.Scan {
-  checkOptions(range, [...RANGE_OPTIONS, "limit"]);
-  return { ...rangeOf(range), onePage: false };
+  checkOptions(range, [...RANGE_OPTIONS, "limit", "reverse"]);
+  return { ...rangeOf(range), onePage: false, reverse: flag("reverse", range.reverse) };
 }
 
 /** The first key after all that begin with `prefix`, if there is one. */

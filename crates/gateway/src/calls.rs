@@ -31,14 +31,17 @@ pub async fn execute(
             }
             rows.finish()
         }
-        Call::Scan(api::Scan { start, end, limit, one_page }) => {
+        Call::Scan(api::Scan { start, end, limit, one_page, reverse }) => {
             let (mut rest, mut left) = (Some(Range { start, end }), limit.unwrap_or(u64::MAX));
             while let Some(range) = rest.filter(|_| left > 0 && !outbox.is_closed()) {
-                let page = txn.scan_page(range, left.min(PAGE_ROWS) as usize).await?;
+                let most = left.min(PAGE_ROWS) as usize;
+                let page =
+                    if reverse { txn.scan_page_reverse(range, most).await } else { txn.scan_page(range, most).await }?;
                 (rest, left) = (page.rest, left - page.rows.len() as u64);
                 rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
                 if one_page {
-                    let rest = rest.filter(|_| left > 0).map(|rest| rest.start);
+                    let rest =
+                        rest.filter(|_| left > 0).and_then(|rest| if reverse { rest.end } else { Some(rest.start) });
                     return Ok(Kind::Rows(Rows { rows: rows.rows, rest, ..Rows::default() }).into());
                 }
             }

@@ -225,7 +225,13 @@ class Transaction:
         _clean_up(self._inner.give_back(), self._inner)
 
     def scan_iter(
-        self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
+        self,
+        start: Data = b"",
+        end: Data | None = None,
+        *,
+        prefix: Data | None = None,
+        limit: int | None = None,
+        reverse: bool = False,
     ) -> Iterator[tuple[bytes, bytes]]:
         """Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write."""
 
@@ -233,7 +239,7 @@ class Transaction:
             while not scan.done:
                 yield from _finish(self._inner._page(scan), self._inner)
 
-        return rows(self._inner._begin_scan(scan_of(start, end, prefix, limit)))
+        return rows(self._inner._begin_scan(scan_of(start, end, prefix, limit, reverse)))
 
     def put(self, key: Data, value: Data) -> None:
         """Buffers a write."""

@@ -13,7 +13,7 @@ class PagedScan:
         self.done = False
         self.writes_shown = writes_shown
         """How many writes the transaction had made when it began."""
-        self._start = scan.start
+        self._start, self._reverse = scan.start, scan.reverse
         self._end = scan.end if scan.HasField("end") else None
         self._left = scan.limit if scan.HasField("limit") else None
         self.earlier: dict[bytes, bytes | None] = {}
@@ -21,21 +21,26 @@ class PagedScan:
 
     def needs(self, key: bytes) -> bool:
         """Whether the row must be put in `earlier` before it is written."""
-        is_to_come = not self.done and self._start <= key and (self._end is None or key < self._end)
-        return is_to_come and key not in self.earlier
+        return self._is_to_come(key) and key not in self.earlier
 
     def request(self) -> pb.Request:
         # Rows that were written since do not count.
         limit = None if self._left is None else min(self._left + len(self.earlier), 2**64 - 1)
-        return pb.Request(scan=pb.Scan(start=self._start, end=self._end, limit=limit, one_page=True))
+        scan = pb.Scan(start=self._start, end=self._end, limit=limit, one_page=True, reverse=self._reverse)
+        return pb.Request(scan=scan)
 
     def page(self, answers: list[pb.Response]) -> list[tuple[bytes, bytes]]:
         """The next rows, from the answers to `request`."""
-        self.done, self._start = not answers[-1].rows.HasField("rest"), answers[-1].rows.rest
+        self.done, rest = not answers[-1].rows.HasField("rest"), answers[-1].rows.rest
+        self._start, self._end = (self._start, rest) if self._reverse else (rest, self._end)
         found: dict[bytes, bytes | None] = {row.key: row.value for answer in answers for row in answer.rows.rows}
-        found |= {key: self.earlier.pop(key) for key in list(self.earlier) if self.done or key < self._start}
-        rows = sorted((key, value) for key, value in found.items() if value is not None)[: self._left]
+        found |= {key: self.earlier.pop(key) for key in list(self.earlier) if not self._is_to_come(key)}
+        rows = sorted(((key, value) for key, value in found.items() if value is not None), reverse=self._reverse)
         if self._left is not None:
+            del rows[self._left :]
             self._left -= len(rows)
             self.done |= self._left == 0
         return rows
+
+    def _is_to_come(self, key: bytes) -> bool:
+        return not self.done and self._start <= key and (self._end is None or key < self._end)

@@ -122,14 +122,29 @@ class Transaction:
         return [value for rows in parts for _, value in rows]
 
     async def scan(
-        self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
+        self,
+        start: Data = b"",
+        end: Data | None = None,
+        *,
+        prefix: Data | None = None,
+        limit: int | None = None,
+        reverse: bool = False,
     ) -> list[tuple[bytes, bytes]]:
-        """The rows from `start` up to, but not including, `end`, that begin with `prefix`, in key order."""
-        rows = await self._rows(pb.Request(scan=scan_of(start, end, prefix, limit)))
+        """The rows from `start` up to, but not including, `end`, that begin with `prefix`, in key order.
+
+        With `reverse` the highest key comes first, so `limit` takes the last rows.
+        """
+        rows = await self._rows(pb.Request(scan=scan_of(start, end, prefix, limit, reverse)))
         return [(key, value or b"") for key, value in rows]
 
     def scan_iter(
-        self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
+        self,
+        start: Data = b"",
+        end: Data | None = None,
+        *,
+        prefix: Data | None = None,
+        limit: int | None = None,
+        reverse: bool = False,
     ) -> AsyncIterator[tuple[bytes, bytes]]:
         """Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write."""
 
@@ -138,7 +153,7 @@ class Transaction:
                 for row in await self._page(scan):
                     yield row
 
-        return rows(self._begin_scan(scan_of(start, end, prefix, limit)))
+        return rows(self._begin_scan(scan_of(start, end, prefix, limit, reverse)))
 
     async def lock(self, keys: Iterable[Data], *, wait: float | None = None) -> list[bytes | None]:
         """Locks all the keys or none, and gives their values. `wait` is in seconds, and zero does not wait."""

@@ -102,12 +102,12 @@ def _fill(lock_key: pb.LockKey, key: Data, expect: Data | Expect) -> pb.LockKey:
     return lock_key
 
 
-def scan_of(start: Data, end: Data | None, prefix: Data | None, limit: int | None) -> pb.Scan:
+def scan_of(start: Data, end: Data | None, prefix: Data | None, limit: int | None, reverse: bool = False) -> pb.Scan:
     ends = [encode(end)] if end is not None else []
     stem = encode(prefix if prefix is not None else b"")
     if (after := _prefix_end(stem)) is not None:
         ends.append(after)
-    return pb.Scan(start=max(encode(start), stem), end=min(ends, default=None), limit=limit)
+    return pb.Scan(start=max(encode(start), stem), end=min(ends, default=None), limit=limit, reverse=reverse)
 
 
 def _prefix_end(prefix: bytes) -> bytes | None:

@@ -184,16 +184,18 @@ class Get(_message.Message):
     def __init__(self, keys: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class Scan(_message.Message):
-    __slots__ = ("start", "end", "limit", "one_page")
+    __slots__ = ("start", "end", "limit", "one_page", "reverse")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     ONE_PAGE_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
     start: bytes
     end: bytes
     limit: int
     one_page: bool
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ..., one_page: bool = ...) -> None: ...
+    reverse: bool
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ..., one_page: bool = ..., reverse: bool = ...) -> None: ...
 
 class Held(_message.Message):
     __slots__ = ("start", "end", "limit")
