@@ -74,7 +74,8 @@ impl Bucket {
 
     fn open(access: Access) -> Result<Bucket> {
         if let Some(folder) = access.url.strip_prefix("file://") {
-            let objects = PrefixStore::new(LocalFileSystem::new().with_fsync(true), Path::parse(folder)?);
+            ensure!(std::path::Path::new(folder).is_dir(), "there is no folder {folder}");
+            let objects = LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true);
             return Ok(Bucket { objects: Box::new(objects), access, credentials: None });
         }
         let place = access.url.strip_prefix("s3://").context("it is no s3:// address")?;

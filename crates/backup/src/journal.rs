@@ -176,7 +176,7 @@ impl Journal {
                 let file = file.with_context(|| name.to_owned())?;
                 file.try_lock()
                     .with_context(|| format!("another backup is writing to its {name}, through a hard link"))?;
-                Journal::cut(&file, end)?;
+                Journal::cut(&file, end).with_context(|| name.to_owned())?;
                 file.into()
             }
         };
@@ -186,6 +186,7 @@ impl Journal {
 
     /// Makes a file end, and stand, at `end`.
     pub fn cut(mut file: &File, end: Position) -> Result<()> {
+        ensure!(file.metadata()?.len() >= end.offset, ENDS_EARLY);
         file.set_len(end.offset)?;
         Ok(file.seek(SeekFrom::End(0)).map(drop)?)
     }

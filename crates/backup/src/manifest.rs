@@ -71,6 +71,13 @@ pub struct Followed {
     pub cursor: Cursor,
 }
 
+impl Followed {
+    /// At the start of the next generation.
+    pub fn next(self) -> Followed {
+        Followed { generation: self.generation.next(), end: Position::default(), ..self }
+    }
+}
+
 impl Manifest {
     /// `None` if there is none.
     pub async fn read(archive: &Archive) -> Result<Option<Manifest>> {

@@ -68,6 +68,12 @@ impl Store {
         Ok(Store::Bucket(Bucket::from_env(url)?.into()))
     }
 
+    /// The same, but a shared folder is created if need be.
+    pub fn bucket_to_write(url: &str) -> Result<Store> {
+        url.strip_prefix("file://").map(fs::create_dir_all).transpose()?;
+        Store::bucket(url)
+    }
+
     /// Whether nodes can reach it too.
     pub fn is_shared(&self) -> bool {
         matches!(self, Store::Bucket(_))

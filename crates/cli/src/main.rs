@@ -92,7 +92,7 @@ fn main() -> ExitCode {
     }
     let result = match command {
         Command::Up(args) => leasehold_local::command::run(args),
-        Command::Node(args) => leasehold_server::command::node::run(args),
+        Command::Node(args) => leasehold_server::command::node::run(args, backup::jobs::work),
         Command::Init(args) => leasehold_server::command::init::run(args),
         Command::Certs(args) => leasehold_server::command::certs::run(args),
         Command::Data(command) => data::run(command),

@@ -2,8 +2,8 @@
 //!
 //! Invariant: the portions that a caller has left cover every key that its first ones did, each once.
 
-use crate::{Client, Result};
-use leasehold_proto::{GroupId, Layout, Request, Response};
+use crate::{Client, Error, Result};
+use leasehold_proto::{GroupId, Layout, META, NodeId, Request, Response};
 use tokio::task::JoinSet;
 
 /// The keys that a shard has under one layout.
@@ -42,6 +42,26 @@ impl Client {
         let map = self.map();
         let shards = [portion.shard].into_iter().chain(map.heirs(portion.shard, portion.layout..layout));
         Ok(Called::Divided(shards.map(|shard| Portion { shard, layout }).collect()))
+    }
+
+    /// One call to one node, on a connection of its own. It waits for as long as that stays open.
+    #[doc(hidden)]
+    pub async fn call_node(&self, node: NodeId, request: Request) -> Result<Response> {
+        let map = self.map();
+        let node = map.node(node).ok_or_else(|| Error::Unavailable(format!("the map has no node {node}")))?;
+        self.pool().drivers[0].dialer.call(&node.address, META, request).await
+    }
+
+    /// Fetches a newer map if this one lacks the shard.
+    #[doc(hidden)]
+    pub async fn learn_of(&self, shard: GroupId) -> Result<()> {
+        if shard >= self.map().layout {
+            match self.call_leader(shard, Request::Probe).await {
+                Ok(_) | Err(Error::Invalid(_)) => self.pool().gather_maps(),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// An answer from each shard that has keys of these portions, in no order.

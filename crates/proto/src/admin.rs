@@ -31,6 +31,18 @@ pub enum Command {
     /// To the first replica of the call's shard: gives up all its rows and verdicts, and starts it empty. Refused unless every
     /// replica answers that it has no store. The time is on the operator's clock.
     AbandonShard { unix_micros: u64 },
+    /// To any node, on a connection of its own: [`crate::Response::JobDone`]. The server takes it, and the core never sees it.
+    Job(Job),
+}
+
+/// Bulk work for a node's background threads. It may hold credentials.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Job(pub crate::Bytes);
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Job").finish_non_exhaustive()
+    }
 }
 
 impl Command {

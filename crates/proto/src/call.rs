@@ -441,6 +441,7 @@ pub enum Response {
     Leases(Vec<LeaseInfo>),
     Activity(Box<Activity>),
     Status(Box<NodeStatus>),
+    JobDone(Bytes),
     /// In place of [`Response::Answer`] or [`Response::Stamped`].
     Sealed(Envelope),
     /// The hold has keys that its resumer's certificate does not cover. The request changed nothing.

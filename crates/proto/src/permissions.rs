@@ -244,6 +244,7 @@ impl Permissions {
             | Response::Timestamp(_)
             | Response::OracleClock { .. }
             | Response::Echo(_)
+            | Response::JobDone(_)
             | Response::Missing { .. }
             | Response::Reserved
             | Response::NoRoom { .. }

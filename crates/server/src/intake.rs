@@ -1,17 +1,24 @@
 //! Gives a reactor's part of the node its input, by way of the read-ahead where rows may have to come from the disk.
 
+use crate::jobs::Jobs;
 use leasehold_core::machine::ReplyTo;
 use leasehold_core::node::{Mail, Node, PeerMessage};
-use leasehold_proto::Call;
+use leasehold_proto::{Call, Command, Request};
 use leasehold_store::{Held, ReadAhead, Ready};
 
 pub struct Intake {
     pub node: Node,
     pub ahead: ReadAhead,
+    pub jobs: Jobs,
 }
 
 impl Intake {
     pub fn call(&mut self, now: u64, connection: u64, call: Call) {
+        if let Request::Command(command) = &call.request
+            && let Command::Job(job) = &**command
+        {
+            return self.jobs.start(connection, call.id, job.clone());
+        }
         let (caller, group, id) = (self.node.caller(connection), call.group, call.id);
         let due =
             if self.node.leads(call.group) { self.ahead.admit(now, caller, connection, call) } else { Some(call) };

@@ -11,6 +11,7 @@ mod frames;
 mod hold_ups;
 pub mod http;
 mod intake;
+pub mod jobs;
 mod link;
 mod liveness;
 pub mod logging;

@@ -14,8 +14,7 @@ use crate::peers::{self, Peers};
 use crate::polling::Polling;
 use crate::shared::{MAILBOX, Shared};
 use anyhow::Result;
-use leasehold_core::node::{Node, Outputs};
-use leasehold_store::ReadAhead;
+use leasehold_core::node::Outputs;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use std::sync::Arc;
@@ -53,23 +52,17 @@ pub struct Reactor {
 }
 
 impl Reactor {
-    pub fn new(
-        shared: Arc<Shared>,
-        poll: Poll,
-        mut listener: Option<TcpListener>,
-        node: Node,
-        ahead: ReadAhead,
-    ) -> Result<Reactor> {
+    pub fn new(shared: Arc<Shared>, poll: Poll, mut listener: Option<TcpListener>, intake: Intake) -> Result<Reactor> {
         if let Some(listener) = &mut listener {
             poll.registry().register(listener, LISTENER, Interest::READABLE)?;
         }
-        let (number, settings) = (node.reactor(), &shared.settings);
+        let (number, settings) = (intake.node.reactor(), &shared.settings);
         Ok(Reactor {
             number,
             listener,
             callers: Callers::new(number, shared.clone(), poll.registry().try_clone()?),
             peers: Peers::new(settings.routes.clone(), settings.tls.clone(), poll.registry().try_clone()?),
-            intake: Intake { node, ahead },
+            intake,
             inbox: Vec::new(),
             mailed: MailedCalls::default(),
             outputs: Outputs::default(),
@@ -167,6 +160,7 @@ impl Reactor {
                 Letter::ClientClosed(id) => {
                     self.mailed.close(id).into_iter().for_each(|last| self.intake.call(now, id, last.call));
                     self.intake.node.closed(now, id);
+                    self.intake.jobs.cancel(id);
                 }
                 // After the sockets, and so after what the peer sent before it died.
                 Letter::PeerClosed(peer) => self.intake.node.peer_closed(now, peer),
@@ -225,7 +219,7 @@ impl Reactor {
             let (ms, working) = ((now - began) / 1_000, hold_ups.worked() / 1_000);
             logging::limited!(warn, ms, working, "the node was held up");
         }
-        let Intake { node, ahead } = &mut self.intake;
+        let Intake { node, ahead, .. } = &mut self.intake;
         let wait = self.callers.take_wait();
         if self.number == 0 {
             self.shared.front_wait.store(wait, Relaxed);

@@ -1,4 +1,4 @@
-//! The framing of every file of a backup.
+//! The framing of every file of a released backup.
 //!
 //! Invariant: a block that is read without an error is the one that was written in that place.
 //!
@@ -7,14 +7,14 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_proto::limits::MAX_FRAME_BYTES;
-use serde::{Deserialize, Serialize};
-use std::io::{ErrorKind, Read, Write};
+use serde::Deserialize;
+use std::io::{ErrorKind, Read};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const VERSION: u32 = 1;
 
 /// A place between two blocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 pub struct Position {
     pub offset: u64,
     pub checksum: u64,
@@ -23,29 +23,6 @@ pub struct Position {
 pub struct Blocks<F> {
     pub file: F,
     pub position: Position,
-}
-
-impl<W: Write> Blocks<W> {
-    /// Starts a file with its magic and the version.
-    pub fn create(file: W, magic: &[u8; 16]) -> Result<Self> {
-        let mut blocks = Blocks { file, position: Position::default() };
-        blocks.append(magic)?;
-        blocks.append(&VERSION.to_le_bytes())?;
-        Ok(blocks)
-    }
-
-    pub fn write(&mut self, block: &impl Serialize) -> Result<()> {
-        let body = postcard::to_stdvec(block)?;
-        self.position.checksum = xxh3_64_with_seed(&body, self.position.checksum);
-        self.append(&(body.len() as u32).to_le_bytes())?;
-        self.append(&body)?;
-        self.append(&self.position.checksum.to_le_bytes())
-    }
-
-    fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        self.position.offset += bytes.len() as u64;
-        Ok(self.file.write_all(bytes)?)
-    }
 }
 
 impl<R: Read> Blocks<R> {

@@ -1,4 +1,4 @@
-//! The backup file.
+//! The backup file of 0.3.0 and earlier.
 //!
 //! Invariant: a reader that reaches the end without an error has seen exactly the rows that were written.
 //!
@@ -7,62 +7,17 @@
 use super::blocks::Blocks;
 use anyhow::Result;
 pub use leasehold_backup::Summary;
-use leasehold_proto::limits::CHUNK_BYTES;
-use leasehold_proto::{Key, Timestamp, Value};
-use serde::{Deserialize, Serialize};
-use std::io::{Read, Write};
+use serde::Deserialize;
+use std::io::Read;
 
 const MAGIC: &[u8; 16] = b"leasehold-backup";
-const BLOCK_ROWS: usize = 2_000;
 
 type Row<'a> = (&'a [u8], &'a [u8]);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 enum Block<B> {
     Rows(Vec<(B, B)>),
     End(Summary),
-}
-
-pub struct Writer<W> {
-    blocks: Blocks<W>,
-    block: Vec<(Key, Value)>,
-    block_bytes: usize,
-    pub summary: Summary,
-}
-
-impl<W: Write> Writer<W> {
-    pub fn new(file: W, timestamp: Timestamp) -> Result<Self> {
-        Ok(Writer {
-            blocks: Blocks::create(file, MAGIC)?,
-            block: vec![],
-            block_bytes: 0,
-            summary: Summary { timestamp, rows: 0, bytes: 0 },
-        })
-    }
-
-    pub fn push(&mut self, key: Key, value: Value) -> Result<()> {
-        self.summary.rows += 1;
-        self.summary.bytes += (key.len() + value.len()) as u64;
-        self.block_bytes += key.len() + value.len();
-        self.block.push((key, value));
-        if self.block.len() == BLOCK_ROWS || self.block_bytes >= CHUNK_BYTES {
-            self.flush_rows()?;
-        }
-        Ok(())
-    }
-
-    pub fn finish(mut self) -> Result<Summary> {
-        self.flush_rows()?;
-        self.blocks.write(&Block::<Key>::End(self.summary))?;
-        self.blocks.file.flush()?;
-        Ok(self.summary)
-    }
-
-    fn flush_rows(&mut self) -> Result<()> {
-        self.block_bytes = 0;
-        let rows = std::mem::take(&mut self.block);
-        if rows.is_empty() { Ok(()) } else { self.blocks.write(&Block::Rows(rows)) }
-    }
 }
 
 pub struct Reader<R> {
@@ -107,17 +62,16 @@ impl<R: Read> Reader<R> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use leasehold::Timestamp;
 
     /// A file with a block for each of three rows, and where each of those blocks ends.
     fn sample() -> (Vec<u8>, Vec<usize>) {
-        let (mut file, mut ends) = (vec![], vec![]);
-        let mut writer = Writer::new(&mut file, Timestamp(7)).unwrap();
-        for key in ["a", "b", "c"] {
-            writer.push(key.into(), "value".into()).unwrap();
-            writer.flush_rows().unwrap();
-            ends.push(writer.blocks.file.len());
+        let (mut file, mut ends, mut checksum) = ([&MAGIC[..], &[1, 0, 0, 0]].concat(), vec![], 0);
+        for body in [&b"\0\x01\x01a\x05value"[..], b"\0\x01\x01b\x05value", b"\0\x01\x01c\x05value", &[1, 7, 3, 18]] {
+            checksum = xxhash_rust::xxh3::xxh3_64_with_seed(body, checksum);
+            file.extend([&(body.len() as u32).to_le_bytes(), body, &checksum.to_le_bytes()].concat());
+            ends.push(file.len());
         }
-        writer.finish().unwrap();
         (file, ends)
     }
 

@@ -1,15 +1,19 @@
 //! `leasehold backup` and `restore`.
 
+mod base;
 mod blocks;
 mod contents;
+mod export;
 mod folder;
 mod follow;
 mod format;
+pub mod jobs;
+mod pace;
+mod patience;
 pub mod restore;
 pub mod save;
 mod until;
 mod wanted;
-mod write_behind;
 
 use crate::output;
 use leasehold_backup::{Summary, clock};

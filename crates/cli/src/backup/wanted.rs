@@ -1,9 +1,9 @@
 //! Which of a backup's rows `restore --shard` writes.
 
-use super::save::{Outage, each_page};
+use super::patience::Outage;
 use anyhow::{Result, ensure};
-use leasehold::{Client, Portion};
-use leasehold_proto::{ClusterMap, GroupId};
+use leasehold::{Called, Client, Error, Key, Portion};
+use leasehold_proto::{ClusterMap, GroupId, Order, Request, Response, Scan};
 use std::collections::HashSet;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -20,12 +20,27 @@ impl Wanted {
         let (map, mut kept) = (ClusterMap::clone(&db.map()), HashSet::new());
         ensure!(shard.is_none_or(|it| it < map.layout), "--shard: the cluster's shards are 0 to {}", map.layout - 1);
         if let Some(shard) = shard.filter(|_| !overwrite) {
-            let (snapshot, portion) = (db.snapshot().await?, Portion { shard, layout: map.layout });
-            each_page(db, vec![portion], snapshot.timestamp(), &[], Outage::Fail, |rows| {
+            let (snapshot, mut unread) =
+                (db.snapshot().await?, vec![(Portion { shard, layout: map.layout }, Key::new())]);
+            while let Some((portion, start)) = unread.pop() {
+                let scan = Scan { at: snapshot.timestamp(), start, end: None, limit: 2_000, order: Order::Ascending };
+                let read = || async {
+                    match db.call_portion(portion, Request::Scan(scan.clone())).await? {
+                        Called::Divided(heirs) => {
+                            Ok((Vec::new(), heirs.into_iter().map(|it| (it, scan.start.clone())).collect()))
+                        }
+                        Called::Answered(response) => match *response {
+                            Response::Rows { rows, resume, .. } => {
+                                Ok((rows, Vec::from_iter(resume.map(|it| (portion, it)))))
+                            }
+                            refusal => Err(Error::from(refusal).into()),
+                        },
+                    }
+                };
+                let (rows, rest) = Outage::Fail.repeat(read).await?;
                 kept.extend(rows.iter().map(|(key, _)| xxh3_128(key)));
-                Ok(())
-            })
-            .await?;
+                unread.extend(rest);
+            }
         }
         Ok(Wanted { map, shard, kept })
     }

@@ -5,7 +5,7 @@ use super::{Consumer, Watch, WatchMemory};
 use crate::driver::micros;
 use crate::{Client, Cursor, Error, Range, Result, Timestamp};
 use leasehold_coordinator::Subscription;
-use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, META, Ranges, Request, Subscriber, limits};
+use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, META, Ranges, Subscriber, limits};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -177,13 +177,7 @@ impl Client {
 
     /// There may be a part for each shard, also for those that this client has yet to hear of.
     async fn map_for(&self, who: &Subscriber) -> Result<Arc<ClusterMap>> {
-        let (_, parts) = who.part;
-        if parts > self.map().layout {
-            match self.call_leader(parts - 1, Request::Probe).await {
-                Ok(_) | Err(Error::Invalid(_)) => self.pool().gather_maps(),
-                Err(error) => return Err(error),
-            }
-        }
+        self.learn_of(who.part.1.saturating_sub(1)).await?;
         Ok(self.map())
     }
 

@@ -1,5 +1,7 @@
 //! `leasehold node`.
 
+use crate::intake::Intake;
+use crate::jobs::{Home, Jobs, Worker};
 use crate::metrics::Endpoints;
 use crate::reactor::Reactor;
 use crate::shared::{Settings, Shared};
@@ -65,7 +67,7 @@ pub struct Args {
     pub security: security::Args,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     let tls = args.security.for_listeners([args.listen].into_iter().chain(args.metrics))?;
     ensure!(tls.as_ref().is_none_or(|tls| tls.role() == Role::Node), "--tls must name a node's certificate");
     ensure!(
@@ -125,7 +127,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
     let mut listener = Some(mio::net::TcpListener::from_std(listener));
     let parts = polls.into_iter().zip(nodes).zip(read_aheads);
-    let reactors = parts.map(|((poll, node), ahead)| Reactor::new(shared.clone(), poll, listener.take(), node, ahead));
+    let home = Arc::new(Home { advertised: address, bound, tls: args.security.tls });
+    let reactors = parts.map(|((poll, node), ahead)| {
+        let jobs = Jobs::new(shared.clone(), home.clone(), worker);
+        Reactor::new(shared.clone(), poll, listener.take(), Intake { node, ahead, jobs })
+    });
     run_all(&shared, reactors.collect::<Result<_>>()?);
     shared.check()?;
     tracing::info!("stopped");

@@ -1,0 +1,223 @@
+//! Writes a base: holds its snapshot, hands out the shards' ranges, and notes in the journal what has been stored.
+//!
+//! Invariant: all its parts are read at one timestamp, also those from before an interruption.
+//!
+//! The snapshot is pinned under the base's own id, and let go only at the end. So it outlasts the command by 11 minutes.
+
+use super::Progress;
+use super::export::{self, Done, Task};
+use super::jobs::{self, Job};
+use super::pace::Pace;
+use super::patience::{Outage, may_pass};
+use crate::output;
+use crate::spelling::spell;
+use anyhow::{Context, Result};
+use leasehold::{Client, Error, Key, Portion};
+use leasehold_backup::*;
+use leasehold_proto::{GroupId, META, NodeId, Pins, Reply, Request, Response, Timestamp};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+const BETWEEN_ENTRIES: Duration = Duration::from_millis(500);
+const BETWEEN_PINS: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Writer {
+    pub db: Client,
+    pub archive: Archive,
+    pub generation: Generation,
+    pub skipped: Vec<Skipped>,
+    pub bytes_per_sec: Option<u64>,
+    pub outage: Outage,
+}
+
+impl Writer {
+    /// Goes on where the journal ends, if the cluster still has that snapshot.
+    pub async fn write(self) -> Result<Kept> {
+        let (this, name) = (Arc::new(self.clone()), self.generation.base());
+        let found = self.outage.repeat(|| Entries::after(&self.archive, &name, Position::default())).await?;
+        let (mut end, mut begun) = (found.end, Begun::replay(found.read.into_iter().map(|(entry, _)| entry)));
+        if found.rest.is_some() && self.archive.store.is_shared() {
+            self.outage.repeat(|| self.archive.store.remove(&name)).await?;
+            (end, begun) = Default::default();
+        }
+        if let Some(begun) = begun.filter(|it| it.cluster == self.db.map().cluster && it.skipped == self.skipped) {
+            let Summary { timestamp, rows, .. } = begun.summary();
+            output::note(format_args!("Going on with the snapshot at timestamp {timestamp}, after {rows} rows."));
+            match this.finish(&Journal::open(&self.archive, &name, end)?, &mut end, begun).await {
+                Err(error) if error.downcast_ref() == Some(&Error::TooOld) => {
+                    output::note("The cluster no longer has that snapshot, so this begins anew.")
+                }
+                outcome => return outcome,
+            }
+        }
+        if let Store::File(file) = &self.archive.store {
+            Journal::cut(file, Position::default())?;
+        }
+        // A bucket's journal goes on, so that a writer which still runs finds out.
+        self.write_after(if self.archive.store.is_shared() { end } else { Position::default() }).await
+    }
+
+    /// Takes a new snapshot, and reads nothing of the store, which may be a pipe.
+    pub async fn write_after(&self, mut end: Position) -> Result<Kept> {
+        let journal = Journal::open(&self.archive, &self.generation.base(), end)?;
+        let whole = |Portion { shard, layout }| Unread { shard, layout, origin: shard, start: Key::new() };
+        let begun = Begun {
+            at: self.outage.repeat(|| async { Ok(self.db.timestamp().await?) }).await?,
+            cluster: self.db.map().cluster,
+            skipped: self.skipped.clone(),
+            parts: Vec::new(),
+            unread: self.db.portions().into_iter().map(whole).collect(),
+            slots: None,
+        };
+        self.append(&journal, &mut end, BaseEntry::Begin(begun.clone())).await?;
+        Arc::new(self.clone()).finish(&journal, &mut end, begun).await
+    }
+
+    async fn finish(self: &Arc<Self>, journal: &Journal, end: &mut Position, mut begun: Begun) -> Result<Kept> {
+        let (at, mut pinning, this) = (begun.at, JoinSet::new(), self.clone());
+        pinning.spawn(async move {
+            loop {
+                this.pin(vec![at]).await;
+                sleep(BETWEEN_PINS).await;
+            }
+        });
+        let read = self.read_all(journal, end, &mut begun).await;
+        pinning.shutdown().await;
+        if !read.as_ref().is_err_and(may_pass) {
+            _ = timeout(BETWEEN_PINS, self.pin(Vec::new())).await;
+        }
+        read?;
+
+        let take_stock = || self.archive.take_stock(&journal.name, begun.parts.iter().map(|it| &it.part).collect());
+        let unlisted = self.outage.repeat(take_stock).await.context("a part that was stored is not there")?;
+        if begun.slots.is_none() {
+            let map = self.map_with(begun.parts.iter().map(|it| it.source.1).max().unwrap_or(0)).await?;
+            let sources = BTreeSet::from_iter(begun.parts.iter().map(|it| it.source));
+            let slots = sources.into_iter().map(|source| (source, map.slots_of(source.0, source.1))).collect();
+            self.append(journal, end, BaseEntry::End { slots }).await?;
+        }
+        if let Err(error) = self.archive.sweep(unlisted).await {
+            output::note(format_args!("Some unused parts are left behind: {}", output::message(&error)));
+        }
+        let micros = jiff::Timestamp::now().as_microsecond();
+        Ok(Kept { generation: self.generation, summary: begun.summary(), end: *end, micros })
+    }
+
+    /// A node may have heard of a split before this client has.
+    async fn map_with(&self, layout: u32) -> Result<Arc<leasehold_proto::ClusterMap>> {
+        let ask = || async {
+            let map = self.db.map();
+            if map.layout >= layout {
+                return Ok(map);
+            }
+            self.db.learn_of(layout - 1).await?;
+            Err(Error::Unavailable("no node has told of the last split".into()).into())
+        };
+        self.outage.repeat(ask).await
+    }
+
+    async fn pin(&self, snapshots: Vec<Timestamp>) {
+        let (sequence, coordinator) = (jiff::Timestamp::now().as_microsecond() as u64, self.archive.id() as u64);
+        let pins = Pins { sequence, snapshots, coordinator, name: "leasehold backup".into(), ..Pins::default() };
+        // A snapshot that has been lost shows when it is read.
+        _ = self.db.call_leader(META, Request::Pin(pins)).await;
+    }
+
+    async fn append(&self, journal: &Journal, end: &mut Position, entry: BaseEntry) -> Result<()> {
+        let (before, entry) = (*end, journal.entry(*end, &entry)?);
+        *end = self.outage.repeat(|| journal.append(before, entry.clone())).await?;
+        Ok(())
+    }
+
+    async fn read_all(self: &Arc<Self>, journal: &Journal, end: &mut Position, begun: &mut Begun) -> Result<()> {
+        let pace = Arc::new(Pace::new(self.bytes_per_sec, self.archive.store.is_shared()));
+        let (mut tasks, mut unread, mut progress) = (JoinSet::new(), BTreeMap::new(), Progress::start());
+        let (at, mut listed, mut next_entry) = (begun.at, begun.parts.len(), Instant::now() + BETWEEN_ENTRIES);
+        let mut new = std::mem::take(&mut begun.unread);
+        while !(new.is_empty() && tasks.is_empty()) {
+            for range in new.drain(..) {
+                unread.insert(range.shard, range.clone());
+                let (this, journal, pace) = (self.clone(), journal.clone(), pace.clone());
+                tasks.spawn(async move { (range.shard, this.read_some(&journal, &pace, at, range).await) });
+            }
+            if let Ok(Some(ended)) = timeout_at(next_entry, tasks.join_next()).await {
+                let (shard, done) = ended?;
+                let done = done?;
+                unread.remove(&shard);
+                begun.parts.extend(done.parts);
+                new = done.unread;
+            }
+            if new.is_empty() && tasks.is_empty() || Instant::now() >= next_entry {
+                let parts = begun.parts[std::mem::replace(&mut listed, begun.parts.len())..].to_vec();
+                let unread = Vec::from_iter(unread.values().chain(&new).cloned());
+                let (Summary { rows, bytes, .. }, left) = (begun.summary(), output::count(unread.len(), "shard"));
+                if !parts.is_empty() || unread.is_empty() {
+                    self.append(journal, end, BaseEntry::Saved { parts, unread }).await?;
+                }
+                progress.note(|| format!("{rows} rows ({} MB) so far, {left} to finish", bytes / 1_000_000));
+                next_entry = Instant::now() + BETWEEN_ENTRIES;
+            }
+        }
+        Ok(())
+    }
+
+    /// One task, on the shard's leader. If that fails, every other attempt is on any replica's node.
+    async fn read_some(&self, journal: &Journal, pace: &Pace, at: Timestamp, unread: Unread) -> Result<Done> {
+        let (start, end) = next_stretch(unread.origin, unread.start, &self.skipped);
+        let (unread, end, mut attempts) = (&Unread { start, ..unread }, &end, 0);
+        let attempt = |is_for_leader| async move {
+            let (mut node, mut turn) = (self.choose(unread.shard, is_for_leader).await, None);
+            while turn.is_none() {
+                let (awaited, granted) = (node, pace.turn(node).await);
+                node = if is_for_leader { self.leader(unread.shard).await.unwrap_or(node) } else { node };
+                turn = (node == awaited).then_some(granted);
+            }
+            let turn = turn.expect("it has just been granted");
+            let task = Task { at, unread: unread.clone(), end: end.clone(), bytes_per_sec: turn.bytes_per_sec() };
+            let done: Done = if self.archive.store.is_shared() {
+                let job = Job::Save { grant: self.archive.grant().await?, journal: journal.name.clone(), task };
+                jobs::run_on(&self.db, node, &job).await?
+            } else {
+                export::run(&self.db, journal, task).await?
+            };
+            turn.end(done.parts.iter().map(|it| it.bytes).sum());
+            Ok(done)
+        };
+        let next_attempt = || {
+            attempts += 1;
+            attempt(attempts % 2 == 1)
+        };
+        self.map_with(unread.layout).await?;
+        let done = self.outage.repeat(next_attempt).await;
+        done.with_context(|| format!("shard {}, from the key \"{}\" on", unread.shard, spell(&unread.start)))
+    }
+
+    async fn choose(&self, shard: GroupId, is_for_leader: bool) -> NodeId {
+        if is_for_leader && let Some(leader) = self.leader(shard).await {
+            return leader;
+        }
+        let map = self.db.map();
+        map.replicas(shard)[rand::random_range(0..map.replicas(shard).len())]
+    }
+
+    async fn leader(&self, shard: GroupId) -> Option<NodeId> {
+        match self.db.call_leader(shard, Request::Probe).await {
+            Ok(Reply { response: Response::Leader { leader, .. }, .. }) => leader,
+            _ => None,
+        }
+    }
+}
+
+/// The first stretch of the shard's keys from `start` on that has none of the `skipped`.
+fn next_stretch(shard: GroupId, mut start: Key, skipped: &[Skipped]) -> (Key, Option<Key>) {
+    let ranges = || skipped.iter().filter(|it| it.shard == shard).map(|it| &it.keys);
+    while let Some(keys) = ranges().find(|keys| keys.contains(&start)) {
+        start = [&keys.end()[..], &[0]].concat().into();
+    }
+    let end = ranges().map(|keys| keys.start()).filter(|&first| *first > start).min().cloned();
+    (start, end)
+}

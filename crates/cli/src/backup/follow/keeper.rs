@@ -1,0 +1,205 @@
+//! Lists the segments that have been stored, takes new bases, and drops old generations.
+//!
+//! Invariant: a generation is deleted only after a manifest without it is durable, and the next base is whole.
+
+use super::super::base::Writer;
+use super::super::patience::Outage;
+use super::super::report;
+use super::place::Opened;
+use super::{Schedule, Settings, checks};
+use crate::output;
+use anyhow::{Context, Result};
+use leasehold::{Client, Consumer, Cursor, Timestamp};
+use leasehold_backup::clock::Reading;
+use leasehold_backup::*;
+use std::time::Duration;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::task::JoinSet;
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// A segment on its way to the store.
+pub struct Cut {
+    pub parts: JoinSet<Result<Vec<ChangePart>>>,
+    pub readings: Vec<Reading>,
+    pub cursor: Cursor,
+    /// Of the next generation, which begins after it.
+    pub next: Option<Journal>,
+    pub _room: OwnedSemaphorePermit,
+}
+
+pub struct Keeper {
+    writer: Writer,
+    journal: Journal,
+    bases: Vec<Kept>,
+    followed: Followed,
+    consumer: Consumer,
+    schedule: Schedule,
+    rolls: UnboundedSender<Journal>,
+    /// The last generation that has been asked for.
+    newest: Generation,
+    base: JoinSet<Result<Kept>>,
+    /// Ends well only once: when a backup that was found has first been checked.
+    check: JoinSet<Result<()>>,
+    deleting: JoinSet<()>,
+}
+
+impl Keeper {
+    pub fn new(
+        db: &Client,
+        Opened { archive, journal, bases, followed, check }: Opened,
+        consumer: Consumer,
+        &Settings { bytes_per_sec, schedule, .. }: &Settings,
+        rolls: UnboundedSender<Journal>,
+    ) -> Keeper {
+        let (db, generation, (base, deleting)) = (db.clone(), followed.generation, Default::default());
+        let writer = Writer { db, archive, generation, skipped: Vec::new(), bytes_per_sec, outage: Outage::Wait };
+        Keeper {
+            writer,
+            journal,
+            bases,
+            followed,
+            consumer,
+            schedule,
+            rolls,
+            newest: generation,
+            base,
+            check,
+            deleting,
+        }
+    }
+
+    /// Until the last cut has been listed.
+    pub async fn run(mut self, mut cuts: UnboundedReceiver<Cut>, json: bool) -> Result<()> {
+        if self.bases.last().is_none_or(|base| base.generation < self.followed.generation) {
+            self.begin_base();
+        }
+        let (mut batch, mut is_whole) = (Vec::new(), false);
+        loop {
+            let was_whole = is_whole;
+            tokio::select! {
+                count = cuts.recv_many(&mut batch, super::SEGMENTS_AT_ONCE / 2) => match count {
+                    0 => return Ok(()),
+                    _ => self.list(std::mem::take(&mut batch)).await?,
+                },
+                Some(base) = self.base.join_next() => {
+                    self.bases.push(base??);
+                    is_whole |= self.check.is_empty();
+                }
+                Some(checked) = self.check.join_next() => is_whole = checked?.map(|()| true)?,
+            }
+            let now = jiff::Timestamp::now().as_microsecond();
+            let unneeded = if is_whole {
+                self.schedule.unneeded(&self.bases, self.followed.cursor.complete_through(), now)
+            } else {
+                0
+            };
+            self.bases.drain(..unneeded);
+            let manifest = Manifest { bases: self.bases.clone(), followed: Some(self.followed) };
+            Outage::Wait.repeat(|| manifest.publish(&self.writer.archive)).await?;
+            self.consumer.acknowledge_later(self.followed.cursor)?;
+
+            let Some(&last) = self.bases.last().filter(|_| is_whole) else { continue };
+            if !was_whole {
+                output::line(report("Following the commits after a copy of", last.summary, json))?;
+            }
+            if !was_whole || unneeded > 0 {
+                // A check that is under way would miss what is deleted.
+                self.check = JoinSet::from_iter([checks::repeat(self.writer.archive.clone())]);
+                self.deleting =
+                    JoinSet::from_iter([delete_before(self.writer.archive.store.clone(), self.bases[0].generation)]);
+            }
+            if last.generation == self.newest && self.schedule.is_base_due(&last, now) {
+                self.newest = self.newest.next();
+                _ = self.rolls.send(Journal::open(&self.writer.archive, &self.newest.changes(), Position::default())?);
+            }
+        }
+    }
+
+    fn begin_base(&mut self) {
+        let writer @ Writer { generation, .. } = Writer { generation: self.followed.generation, ..self.writer.clone() };
+        self.base.spawn(async move { writer.write().await.context(generation.base()) });
+    }
+
+    async fn list(&mut self, mut cuts: Vec<Cut>) -> Result<()> {
+        for cuts in cuts.split_inclusive_mut(|cut| cut.next.is_some()) {
+            let (mut parts, mut readings) = (Vec::new(), Vec::new());
+            for cut in cuts.iter_mut() {
+                parts.extend(cut.parts.join_next().await.expect("it has one task")??);
+                readings.append(&mut cut.readings);
+            }
+            let Cut { cursor, next, .. } = cuts.last_mut().expect("none is empty");
+            let (end, cursor) = (self.followed.end, *cursor);
+            let entry = self.journal.entry(end, &Synced { parts, readings, cursor, is_last: next.is_some() })?;
+            self.followed.end = Outage::Wait.repeat(|| self.journal.append(end, entry.clone())).await?;
+            self.followed.cursor = cursor;
+            if let Some(next) = next.take() {
+                (self.journal, self.followed) = (next, self.followed.next());
+                self.begin_base();
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A failure is no reason to stop storing commits.
+async fn delete_before(store: Store, oldest: Generation) {
+    let delete = || async {
+        for name in store.names().await? {
+            if Generation::of(&name).is_some_and(|it| it < oldest) {
+                store.remove(&name).await.context(name)?;
+            }
+        }
+        Ok(())
+    };
+    if let Err(error) = Outage::Wait.repeat(delete).await {
+        output::note(format_args!("Cannot delete what is no longer needed: {}", output::message(&error)));
+    }
+}
+
+fn age(base: &Kept, now: i64) -> Duration {
+    Duration::from_micros((now - base.micros).max(0) as u64)
+}
+
+impl Schedule {
+    fn is_base_due(&self, last: &Kept, now: i64) -> bool {
+        self.base_every.or(self.retain.map(|retain| retain.min(DAY))).is_some_and(|every| age(last, now) >= every)
+    }
+
+    /// How many of the first bases a later one makes up for. That must be old enough by this machine's clock, and lie far
+    /// enough before the last commit by the cluster's, since either can jump.
+    fn unneeded(&self, bases: &[Kept], through: Timestamp, now: i64) -> usize {
+        let span = |base: &Kept| Duration::from_micros(through.tick().saturating_sub(base.summary.timestamp.tick()));
+        let is_old = |base: &Kept| self.retain.is_some_and(|retain| age(base, now).min(span(base)) > retain);
+        bases.iter().rposition(is_old).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_base_goes_only_once_the_next_covers_the_retained_time_by_both_clocks() {
+        let at = |secs: u64| Timestamp::from_tick(secs * 1_000_000);
+        let bases = [0, 100, 200].map(|secs| Kept {
+            generation: Generation::FIRST,
+            summary: Summary { timestamp: at(secs), ..Summary::default() },
+            end: Position::default(),
+            micros: secs as i64 * 1_000_000,
+        });
+        let unneeded = |retain: Option<u64>, through, now: i64| {
+            let schedule = Schedule { keep: None, retain: retain.map(Duration::from_secs), base_every: None };
+            schedule.unneeded(&bases, at(through), now * 1_000_000)
+        };
+        assert_eq!(
+            [(249, 249), (251, 251), (351, 351)].map(|(through, now)| unneeded(Some(150), through, now)),
+            [0, 1, 2]
+        );
+        assert_eq!(
+            [unneeded(Some(150), 249, 9_999), unneeded(Some(150), 9_999, 249), unneeded(None, 9_999, 9_999)],
+            [0; 3]
+        );
+    }
+}

@@ -1,0 +1,236 @@
+//! `leasehold backup --follow`.
+//!
+//! Invariant: the feed is acknowledged only as far as it is stored, and each base is read at or after the timestamp at which
+//! its generation's commits begin. So no commit is in neither.
+//!
+//! This part reads the feed and cuts it into segments, several of which are compressed and stored at once. The
+//! [keeper] then lists them in order.
+
+mod checks;
+mod keeper;
+mod place;
+mod upgrade;
+
+use super::patience::Outage;
+use crate::data::Common;
+use crate::output;
+use crate::target::{patiently, runtime};
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use keeper::{Cut, Keeper};
+use leasehold::{Client, Cursor, Error, Watch, WatchOptions};
+use leasehold_backup::clock::{MAX_ROUND_TRIP, Reading};
+use leasehold_backup::{Journal, Location, Manifest, Secret, Segment};
+use leasehold_flags::duration;
+use leasehold_local::Interrupts;
+use leasehold_proto::{META, Reply, Request, Response};
+use place::{Opened, Place};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+const BETWEEN_SYNCS: Duration = Duration::from_millis(400);
+/// Each is three requests, and one more for every restore.
+const BETWEEN_BUCKET_SYNCS: Duration = Duration::from_secs(1);
+const BETWEEN_READINGS: Duration = Duration::from_millis(200);
+/// With so many waiting for the store, the feed is not read.
+const SEGMENTS_AT_ONCE: usize = 8;
+/// How long the last sync may take. What it would have stored, the cluster keeps.
+const LAST_SYNC: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Schedule {
+    /// How long the cluster keeps history for a continuous backup that is away, up to 30 days [default: 24h]
+    #[arg(long, requires = "follow", value_name = "TIME", value_parser = duration)]
+    keep: Option<Duration>,
+    /// Delete what is needed only to restore moments older than this [default: delete nothing]
+    #[arg(long, requires = "follow", value_name = "TIME", value_parser = duration)]
+    retain: Option<Duration>,
+    /// Copy all rows again this long after the last copy [default: as --retain, up to 24h. Never without that]
+    #[arg(long, requires = "follow", value_name = "TIME", value_parser = duration)]
+    base_every: Option<Duration>,
+}
+
+pub struct Settings {
+    pub location: Location,
+    pub secret: Option<Secret>,
+    /// For bases. Commits are stored as fast as they come.
+    pub bytes_per_sec: Option<u64>,
+    pub schedule: Schedule,
+}
+
+/// Until it is told to stop.
+pub fn run(Common { target, json }: Common, settings: Settings) -> Result<()> {
+    let threads = runtime(4)?;
+    let outcome = threads.block_on(async {
+        let (mut interrupts, place) = (Interrupts::for_service()?, Place::take(&settings)?);
+        let (stop, stopped) = tokio::sync::watch::channel(());
+        let mut following = pin!(async {
+            let db = target.connect_when_up(Client::builder().name("leasehold backup")).await?;
+            let opened = place.open(&db).await?;
+            let archive = opened.archive.clone();
+            match follow(&db, &place, opened, &settings, json, &stop).await {
+                Err(error)
+                    if is_too_old(&error) && Manifest::read(&archive).await?.is_some_and(|it| it.bases.is_empty()) =>
+                {
+                    follow(&db, &place, place.begin(&db).await?, &settings, json, &stop).await
+                }
+                outcome => outcome,
+            }
+        });
+        drop(stopped);
+        tokio::select! {
+            outcome = &mut following => return outcome,
+            _ = interrupts.next() => {}
+        }
+        if stop.send(()).is_ok() { timeout(LAST_SYNC, following).await.unwrap_or(Ok(())) } else { Ok(()) }
+    });
+    threads.shutdown_background();
+    outcome.map_err(|error| match is_too_old(&error) {
+        true => error.context(
+            "it is further behind than the cluster's history, or from before a repair: keep it for restores, and follow into a new folder",
+        ),
+        false => error,
+    })
+}
+
+fn is_too_old(error: &anyhow::Error) -> bool {
+    error.downcast_ref() == Some(&Error::TooOld)
+}
+
+async fn follow(
+    db: &Client,
+    place: &Place,
+    opened: Opened,
+    settings: &Settings,
+    json: bool,
+    stop: &tokio::sync::watch::Sender<()>,
+) -> Result<()> {
+    let options = WatchOptions::default().name(place.consumer_name().await?);
+    let options = settings.schedule.keep.into_iter().fold(options, WatchOptions::keep);
+    let options = options.since(opened.followed.cursor).manual_ack();
+    let watch = patiently(async || db.watch_with(.., options.clone()).await).await?;
+
+    let ((cuts, to_list), (rolls, next_journals)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let cutter = Cutter::new(opened.journal.clone(), opened.followed.cursor, cuts);
+    let keeper = Keeper::new(db, opened, watch.consumer(), settings, rolls);
+    tokio::try_join!(cutter.run(db, watch, next_journals, stop.subscribe()), keeper.run(to_list, json)).map(drop)
+}
+
+struct Cutter {
+    journal: Journal,
+    segment: Segment,
+    readings: Vec<Reading>,
+    /// After the last commit in the segment.
+    cursor: Cursor,
+    room: Arc<Semaphore>,
+    cuts: mpsc::UnboundedSender<Cut>,
+}
+
+impl Cutter {
+    fn new(journal: Journal, cursor: Cursor, cuts: mpsc::UnboundedSender<Cut>) -> Cutter {
+        let (segment, room) = (Segment::after(cursor.complete_through()), Semaphore::new(SEGMENTS_AT_ONCE).into());
+        Cutter { journal, segment, readings: Vec::new(), cursor, room, cuts }
+    }
+
+    async fn run(
+        mut self,
+        db: &Client,
+        watch: Watch,
+        mut next_journals: mpsc::UnboundedReceiver<Journal>,
+        mut stop: tokio::sync::watch::Receiver<()>,
+    ) -> Result<()> {
+        // A stream, so that a slow call is not begun again each time that something else is due.
+        let mut batches =
+            pin!(stream::unfold(watch, async |mut watch| Some(((watch.next_batch().await, watch.cursor()), watch))));
+        let (sender, mut readings) = mpsc::channel(64);
+        tokio::spawn(read_clocks(db.clone(), sender));
+        let mut syncs =
+            interval(if self.journal.archive.store.is_shared() { BETWEEN_BUCKET_SYNCS } else { BETWEEN_SYNCS });
+        syncs.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut lag = Lag::default();
+        loop {
+            tokio::select! {
+                Some((batch, cursor)) = batches.next() => {
+                    for committed in batch? {
+                        for (key, value) in &committed.writes {
+                            self.segment.push(committed.commit_ts, key, value.as_ref(), None);
+                        }
+                        (self.cursor, lag.commits) = (committed.cursor, lag.commits + 1);
+                        if self.segment.is_full() {
+                            self.cut(None).await;
+                            syncs.reset();
+                        }
+                    }
+                    self.cursor = cursor;
+                }
+                Some(reading) = readings.recv() => {
+                    lag.note(reading, self.cursor);
+                    self.readings.push(reading);
+                }
+                Some(next) = next_journals.recv() => self.cut(Some(next)).await,
+                _ = syncs.tick() => self.cut(None).await,
+                _ = stop.changed() => break,
+            }
+        }
+        self.cut(None).await;
+        Ok(())
+    }
+
+    /// Later commits go to the `next` journal, if there is one.
+    async fn cut(&mut self, next: Option<Journal>) {
+        let room = self.room.clone().acquire_owned().await.expect("it is never closed");
+        let mut segment = std::mem::replace(&mut self.segment, Segment::after(self.cursor.complete_through()));
+        let (journal, mut parts) = (self.journal.clone(), tokio::task::JoinSet::new());
+        parts.spawn(async move {
+            let frames = segment.seal(&journal.archive).await?;
+            Ok(segment.stored(Outage::Wait.repeat(|| journal.put(frames.clone())).await?))
+        });
+        self.journal = next.clone().unwrap_or_else(|| self.journal.clone());
+        _ = self.cuts.send(Cut {
+            parts,
+            readings: std::mem::take(&mut self.readings),
+            cursor: self.cursor,
+            next,
+            _room: room,
+        });
+    }
+}
+
+/// Says how far behind the cluster the backup is, while that is far.
+#[derive(Default)]
+struct Lag {
+    commits: u64,
+    /// When it last said so, in the oracle's seconds.
+    said_at: Option<u64>,
+}
+
+impl Lag {
+    const WORTH_SAYING_SECS: u64 = 10;
+
+    fn note(&mut self, reading: Reading, cursor: Cursor) {
+        let [now, reached] = [reading.at, cursor.complete_through()].map(|at| at.tick() / 1_000_000);
+        if now < reached + Lag::WORTH_SAYING_SECS {
+            self.said_at.take_if(|_| now <= reached + 1).inspect(|_| output::note("It has caught up."));
+        } else if self.said_at.is_none_or(|said| now >= said + Lag::WORTH_SAYING_SECS) {
+            self.said_at = Some(now);
+            output::note(format_args!("{} s behind the cluster, after {} commits", now - reached, self.commits));
+        }
+    }
+}
+
+/// A task of its own, so that no write to the disk comes between the two halves of a reading.
+async fn read_clocks(db: Client, readings: mpsc::Sender<Reading>) {
+    while !readings.is_closed() {
+        let now = || jiff::Timestamp::now().as_microsecond();
+        let (asked, answer, answered) = (now(), db.call_leader(META, Request::OracleClock).await, now());
+        if let Ok(Reply { response: Response::OracleClock { at, steady_after }, .. }) = answer
+            && (0..=MAX_ROUND_TRIP).contains(&(answered - asked))
+        {
+            _ = readings.try_send(Reading { micros: asked.midpoint(answered), at, steady_after });
+        }
+        sleep(BETWEEN_READINGS).await;
+    }
+}

@@ -1,0 +1,113 @@
+//! Hands work to a node, and does it there.
+//!
+//! Invariant: a job keeps nothing in the node. So one that fails can be given to any other.
+//!
+//! Each has a connection of its own, whose closing cancels it. In the node it gets a client with the node's certificate.
+
+use super::export::{self, Task};
+use super::patience::may_pass;
+use crate::output;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use leasehold::{Bytes, Client, Error};
+use leasehold_backup::{Grant, Journal, Position, Unreachable};
+use leasehold_proto::wire::Purpose;
+use leasehold_proto::{Command, NodeId, Request, Response};
+use leasehold_server::jobs::Home;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+
+/// A node that has a job is asked this often whether it is still there, and may take as long to say so.
+const BETWEEN_PINGS: Duration = Duration::from_secs(3);
+/// How long a node keeps its client for the next job.
+const LINGER: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+pub enum Job {
+    /// Answered with [`export::Done`].
+    Save { grant: Grant, journal: String, task: Task },
+}
+
+impl Job {
+    async fn run(self, db: &Client) -> Result<Vec<u8>> {
+        Ok(match self {
+            Job::Save { grant, journal, task } => {
+                let journal = Journal::open(&grant.open()?, &journal, Position::default())?;
+                postcard::to_stdvec(&export::run(db, &journal, task).await?)?
+            }
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Outcome {
+    Done(Bytes),
+    TooOld,
+    Failed { why: String, may_pass: bool },
+}
+
+/// An error [may pass](may_pass) if the job's own does, or if the node is down or hangs.
+pub async fn run_on<T: DeserializeOwned>(db: &Client, node: NodeId, job: &Job) -> Result<T> {
+    let job = Command::Job(leasehold_proto::Job(postcard::to_stdvec(&(db.map().cluster, job))?.into()));
+    let ask = async {
+        let response = tokio::select! {
+            response = db.call_node(node, Request::Command(job.into())) => response?,
+            error = until_silent(db, node) => bail!(error),
+        };
+        let Response::JobDone(outcome) = response else { bail!(Error::from(response)) };
+        match postcard::from_bytes(&outcome)? {
+            Outcome::Done(answer) => Ok(postcard::from_bytes(&answer)?),
+            Outcome::TooOld => bail!(Error::TooOld),
+            Outcome::Failed { why, may_pass: true } => bail!(Unreachable(why)),
+            Outcome::Failed { why, .. } => Err(anyhow!(why)),
+        }
+    };
+    ask.await.with_context(|| format!("node {node}"))
+}
+
+async fn until_silent(db: &Client, node: NodeId) -> Error {
+    let mut misses = 0;
+    while misses < 2 {
+        sleep(if misses == 0 { BETWEEN_PINGS } else { Duration::ZERO }).await;
+        let answer = timeout(BETWEEN_PINGS, db.call_node(node, Request::Echo(Bytes::new()))).await;
+        misses = if matches!(answer, Ok(Ok(_))) { 0 } else { misses + 1 };
+    }
+    Error::Unavailable("it has stopped answering".into())
+}
+
+/// The node's side.
+pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, Bytes> {
+    let run = async move {
+        let ((cluster, job), db) = (postcard::from_bytes::<(u64, Job)>(&job.0)?, client(&home).await?);
+        ensure!(cluster == db.map().cluster, Error::Unavailable("its address leads to another cluster".into()));
+        job.run(&db).await
+    };
+    let outcome = run.map(|outcome| match outcome {
+        Ok(answer) => Outcome::Done(answer.into()),
+        Err(error) if error.downcast_ref() == Some(&Error::TooOld) => Outcome::TooOld,
+        Err(error) => Outcome::Failed { why: output::message(&error), may_pass: may_pass(&error) },
+    });
+    outcome.map(|outcome| postcard::to_stdvec(&outcome).expect("writing to memory cannot fail").into()).boxed()
+}
+
+async fn client(home: &Home) -> Result<Arc<Client>> {
+    static SHARED: Mutex<Weak<Client>> = Mutex::const_new(Weak::new());
+    let mut shared = SHARED.lock().await;
+    let db = match shared.upgrade() {
+        Some(db) => db,
+        None => {
+            let builder = Client::builder().name("a node's job").purpose(Purpose::Operator);
+            // Linux takes the unspecified address for the machine's own.
+            let builder = builder.route(&home.advertised, home.bound.to_string());
+            Arc::new(builder.tls(home.tls.clone().unwrap_or_default()).connect([&home.advertised]).await?)
+        }
+    };
+    *shared = Arc::downgrade(&db);
+    let kept = db.clone();
+    tokio::spawn(sleep(LINGER).map(|()| drop(kept)));
+    Ok(db)
+}

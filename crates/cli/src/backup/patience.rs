@@ -1,0 +1,58 @@
+//! Repeats what has failed because a node or the storage is away.
+
+use crate::output;
+use anyhow::{Result, ensure};
+use leasehold::Error;
+use leasehold_backup::Unreachable;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// How long a step may fail before a backup gives up, or a continuous one says that it waits.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// What to do about an outage that lasts.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Outage {
+    Fail,
+    Wait,
+}
+
+pub fn may_pass(error: &anyhow::Error) -> bool {
+    error.is::<Unreachable>() || error.downcast_ref().is_some_and(Error::is_transient)
+}
+
+impl Outage {
+    pub async fn repeat<T, F: Future<Output = Result<T>>>(self, mut step: impl FnMut() -> F) -> Result<T> {
+        let (mut first_failure, mut has_said) = (None, false);
+        loop {
+            let error = match step().await {
+                Err(error) if may_pass(&error) => error,
+                outcome => return outcome,
+            };
+            if first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE && !has_said {
+                has_said = true;
+                ensure!(self == Outage::Wait, error);
+                output::note(format_args!("Still trying: {}", output::message(&error)));
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_followers_copy_outlasts_a_long_outage() {
+        let outlasts = async |outage: Outage, down: Duration, error: Error| {
+            let back = Instant::now() + down;
+            let read = || std::future::ready(if Instant::now() < back { Err(error.clone().into()) } else { Ok(()) });
+            outage.repeat(read).await.is_ok()
+        };
+        assert!(outlasts(Outage::Fail, PATIENCE / 2, Error::Overloaded).await);
+        assert!(!outlasts(Outage::Fail, PATIENCE * 3, Error::Overloaded).await);
+        assert!(outlasts(Outage::Wait, PATIENCE * 3, Error::Overloaded).await);
+        assert!(!outlasts(Outage::Wait, PATIENCE / 2, Error::TooOld).await);
+    }
+}

@@ -1,0 +1,85 @@
+//! Bulk work that an operator's command hands to the node, such as saving a shard's rows.
+//!
+//! Invariant: a job never runs on a reactor, and ends when its connection does.
+//!
+//! What a job means is the program's business. It reaches the shards as any client does.
+
+use crate::mailbox::Letter;
+use crate::shared::Shared;
+use leasehold_proto::{Bytes, Job, META, Notice, Reply, Response};
+use rustc_hash::FxHashMap;
+use rustix::process::{getpriority_process, setpriority_process};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+
+/// More wait for their turn.
+const JOBS_AT_ONCE: usize = 8;
+const NICER_BY: i32 = 5;
+
+/// How a job reaches its own node.
+pub struct Home {
+    pub advertised: String,
+    pub bound: SocketAddr,
+    pub tls: Option<PathBuf>,
+}
+
+/// Does a job, and returns the answer.
+pub type Worker = fn(Arc<Home>, Job) -> Pin<Box<dyn Future<Output = Bytes> + Send>>;
+
+/// Those of one reactor's connections.
+pub(crate) struct Jobs {
+    shared: Arc<Shared>,
+    home: Arc<Home>,
+    worker: Worker,
+    running: FxHashMap<u64, JoinHandle<()>>,
+}
+
+impl Jobs {
+    pub fn new(shared: Arc<Shared>, home: Arc<Home>, worker: Worker) -> Jobs {
+        Jobs { shared, home, worker, running: FxHashMap::default() }
+    }
+
+    /// It takes the place of the connection's last.
+    pub fn start(&mut self, connection: u64, id: u64, job: Job) {
+        static TURNS: Semaphore = Semaphore::const_new(JOBS_AT_ONCE);
+        self.cancel(connection);
+        let (shared, work) = (self.shared.clone(), (self.worker)(self.home.clone(), job));
+        let answer = move |response| {
+            let reply = Reply { id, group: META, term: 0, clock: 0, issued: Default::default(), ways: None, response };
+            let mailbox = &shared.mailboxes[connection as usize % shared.mailboxes.len()];
+            mailbox.post(&mut vec![Letter::Notice(connection, Notice::Reply(reply))]);
+        };
+        let Ok(threads) = threads() else { return answer(Response::Overloaded) };
+        let task = threads.spawn(async move {
+            let _turn = TURNS.acquire().await;
+            answer(Response::JobDone(work.await));
+        });
+        self.running.insert(connection, task);
+    }
+
+    pub fn cancel(&mut self, connection: u64) {
+        self.running.remove(&connection).inspect(|task| task.abort());
+    }
+}
+
+/// They start with the first job.
+fn threads() -> std::io::Result<&'static Runtime> {
+    static THREADS: OnceLock<Runtime> = OnceLock::new();
+    if let Some(threads) = THREADS.get() {
+        return Ok(threads);
+    }
+    // On Linux both calls are about one thread.
+    let niceness = getpriority_process(None)? + NICER_BY;
+    let threads = Builder::new_multi_thread()
+        .worker_threads(std::thread::available_parallelism()?.get().clamp(2, 4))
+        .thread_name("job")
+        .on_thread_start(move || _ = setpriority_process(None, niceness))
+        .enable_all()
+        .build()?;
+    Ok(THREADS.get_or_init(|| threads))
+}
