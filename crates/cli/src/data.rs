@@ -44,10 +44,16 @@ pub enum Data {
         #[command(flatten)]
         common: Common,
     },
-    /// Delete a row
+    /// Delete a row, or all under a prefix
     Delete {
-        #[arg(value_parser = spelling::parse)]
-        key: Key,
+        #[arg(value_parser = spelling::parse, required_unless_present = "prefix")]
+        key: Option<Key>,
+        /// Instead, every row whose key starts with this, in many transactions
+        #[arg(long, value_parser = spelling::parse, conflicts_with_all = ["key", "lock_wait"])]
+        prefix: Option<Key>,
+        /// With --prefix: how fast rows are deleted, in MiB a second [default: 4 for each node]
+        #[arg(long, value_name = "MIB", conflicts_with = "key", value_parser = flags::size(flags::MIB, 1..=1 << 20))]
+        rate_mib: Option<u64>,
         #[command(flatten)]
         wait: LockWait,
         #[command(flatten)]
@@ -130,7 +136,10 @@ async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
             let value = file.map_or(Ok(value), |file| read_value(&file).map(Some))?;
             committed(one_write(db, &key, value.as_ref()).await?.commit().await?)?;
         }
-        Data::Delete { key, .. } => committed(one_write(db, &key, None).await?.commit().await?)?,
+        Data::Delete { key: None, prefix, rate_mib, .. } => {
+            crate::bulk::delete::run(db, prefix.unwrap_or_default(), rate_mib, json).await?
+        }
+        Data::Delete { key: Some(key), .. } => committed(one_write(db, &key, None).await?.commit().await?)?,
         Data::Scan { start, end, prefix, limit, .. } => {
             let range = prefix.map_or(Range { start: start.unwrap_or_default(), end }, Range::prefix);
             scan(db, range, limit.unwrap_or(usize::MAX), json).await?;

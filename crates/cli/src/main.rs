@@ -4,6 +4,7 @@ mod abandon_shard;
 mod abort;
 mod admin;
 mod backup;
+mod bulk;
 mod damage;
 mod dashboard;
 mod data;
@@ -56,6 +57,7 @@ enum Command {
     AbandonRange(damage::abandon::Args),
     Backup(backup::save::Args),
     Restore(backup::restore::Args),
+    Import(bulk::import::Args),
     /// Run a workload, check every answer and report its figures
     Bench(leasehold_bench::command::Args),
     Check(leasehold_check::command::Args),
@@ -105,6 +107,7 @@ fn main() -> ExitCode {
         Command::AbandonRange(args) => damage::abandon::run(args),
         Command::Backup(args) => backup::save::run(args),
         Command::Restore(args) => backup::restore::run(args),
+        Command::Import(args) => bulk::import::run(args),
         Command::Bench(args) => leasehold_bench::command::run(args),
         Command::Check(args) => leasehold_check::command::run(args),
         Command::Chaos(args) => leasehold_check::chaos::run(args),

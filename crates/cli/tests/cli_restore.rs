@@ -1,11 +1,16 @@
 //! Loading in bulk: the client's loader, `restore`, `import` and `delete --prefix`.
 
+mod cli_support;
 mod client_support;
 
+use cli_support::{Site, Talk, eventually, run, timestamp};
 use client_support::Store;
 use leasehold::{Client, Key, Value};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use serde_json::json;
 use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
 
 async fn rows(db: &Client) -> BTreeMap<Key, Value> {
     db.snapshot().await.unwrap().scan(.., usize::MAX).await.unwrap().into_iter().collect()
@@ -45,4 +50,165 @@ async fn a_loader_leaves_each_keys_last_write_whatever_their_order() {
     };
     tokio::join!(load, release);
     assert!(rows(&store.db).await == expected);
+}
+
+/// Lines for `import`. Without a value they delete.
+fn lines(prefix: &str, rows: Range<u32>, value: Option<&str>) -> String {
+    let value = |row| value.map(|value| format!("{value} {row:200}"));
+    rows.map(|row| format!("{}\n", json!({ "key": format!("{prefix}{row}"), "value": value(row) }))).collect()
+}
+
+fn import(site: &Site, lines: &str) {
+    let ran = run(site.command(&["import", "--overwrite", "--rate-mib", "999"]), lines.as_bytes());
+    assert_eq!(ran.code, 0, "{ran:?}");
+}
+
+/// A folder that the nodes read and write themselves, as they would a bucket.
+fn shared(site: &Site, name: &str) -> String {
+    format!("file://{}", site.folder.path().join(name).display())
+}
+
+fn follow(site: &Site, url: &str) -> Talk {
+    let mut follower = Talk::start(site.command(&["backup", "--follow", url]));
+    assert!(follower.line().starts_with("Following"));
+    follower
+}
+
+/// Gives the write's timestamp, once the backup has it.
+fn kept(site: &Site, url: &str, key: &str) -> String {
+    let at = timestamp(&site.report(&["put", key, "kept"])["commit_ts"]);
+    eventually(|| site.report(&["restore", url, "--check"]), |report| timestamp(&report["timestamp"]) >= at);
+    at.to_string()
+}
+
+#[test]
+fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_source() {
+    let (source, mut target) = (Site::start(1, 3), Site::start(3, 2));
+    let url = &shared(&source, "kept");
+    import(&source, &(lines("row/", 0..3_000, Some("base")) + &lines("gate/", 0..1, Some("base"))));
+    let _follower = follow(&source, url);
+    import(&source, &(lines("row/", 2_000..4_000, Some("changed")) + &lines("row/", 1_500..2_500, None)));
+    let until = kept(&source, url, "gate/1");
+    let expected = source.ok(&["scan"]);
+
+    // A lock holds the restore up in the base, and another in the commits.
+    let mut gates = ["gate/0", "gate/1"].map(|gate| {
+        let mut holder = target.shell(&["--lease", "5m"]);
+        holder.ok(&["begin", &format!("lock {gate}")]);
+        holder
+    });
+    let mut restore = Talk::start(target.command(&["restore", url]));
+    eventually(|| target.ok(&["scan", "--prefix", "row/", "--limit", "1"]), |rows| !rows.is_empty());
+    target.ok(&["split", "--to", "3"]);
+    let leader = eventually(|| target.cluster.leader(0), Option::is_some).unwrap();
+    target.cluster.kill(leader);
+    target.cluster.restart(leader).unwrap();
+    gates[0].ok(&["rollback"]);
+    eventually(|| target.run(&["get", r"\x00leasehold/unfinished-restore"]).out, |it| it.contains(r#""stage":1"#));
+    restore.process.kill();
+    gates[1].ok(&["rollback"]);
+
+    source.ok(&["backup", "other"]);
+    let other = source.folder.path().join("other");
+    assert!(target.refused(&["restore", other.to_str().unwrap(), "--overwrite"]).contains("unfinished restore"));
+    assert!(target.refused(&["restore", url, "--before", &until]).contains("unfinished restore"));
+    // It keeps to its moment, and does not load the base again.
+    kept(&source, url, "later");
+    target.ok(&["delete", "row/0"]);
+    target.ok(&["restore", url]);
+    assert_eq!(target.run(&["get", "row/0"]).code, 3);
+    import(&target, &lines("row/", 0..1, Some("base")));
+    assert!(target.ok(&["scan"]) == expected);
+}
+
+#[test]
+fn a_part_that_is_missing_damaged_or_foreign_is_named_and_nothing_is_written() {
+    let (source, target) = (Site::start(1, 2), Site::start(1, 3));
+    import(&source, &lines("row/", 0..500, Some("base")));
+    let [own, foreign] = ["own", "foreign"].map(|name| {
+        source.ok(&["backup", &shared(&source, name)]);
+        fs::read_dir(source.folder.path().join(name).join("base/parts")).unwrap().last().unwrap().unwrap().path()
+    });
+    let (whole, url) = (fs::read(&own).unwrap(), &shared(&source, "own"));
+    let mut flipped = whole.clone();
+    flipped[whole.len() / 2] ^= 1;
+    for bytes in [Some(flipped), Some(whole[..whole.len() - 1].into()), fs::read(foreign).ok(), None] {
+        bytes.map_or_else(|| fs::remove_file(&own), |bytes| fs::write(&own, bytes)).unwrap();
+        for flags in [&[][..], &["--prefix", "row/"]] {
+            let said = target.refused(&[&["restore", url], flags].concat());
+            assert!(said.contains(own.file_name().unwrap().to_str().unwrap()), "{said}");
+            assert!(said.contains("nothing was written") && target.ok(&["scan"]).is_empty(), "{said}");
+        }
+    }
+    fs::write(own, whole).unwrap();
+    target.ok(&["restore", url]);
+    assert!(target.ok(&["scan"]) == source.ok(&["scan"]));
+}
+
+#[test]
+fn a_prefix_is_restored_to_its_moment_by_writing_only_what_differs() {
+    let site = Site::start(1, 3);
+    let url = &shared(&site, "kept");
+    let both = |rows: Range<u32>, value| lines("price/", rows.clone(), value) + &lines("{show}/", rows, value);
+    import(&site, &(both(0..100, Some("base")) + &lines("price", 0..5, Some("base"))));
+    let _follower = follow(&site, url);
+    import(&site, &(both(0..10, None) + &both(90..120, Some("good"))));
+    let good = ["price/", "{show}/"].map(|prefix| (prefix, site.ok(&["scan", "--prefix", prefix])));
+    let bad = kept(&site, url, "deploy");
+    import(&site, &(both(5..15, Some("bad")) + &both(80..100, None) + &lines("price", 0..9, Some("newer"))));
+    kept(&site, url, "order");
+    let others = site.ok(&["scan", "price0", "q"]);
+
+    for (prefix, good) in good {
+        let restore = ["restore", url, "--prefix", prefix, "--before", &bad];
+        let counts = || {
+            let report = site.report(&restore);
+            json!([report["written"], report["deleted"], report["unchanged"]])
+        };
+        let listed = site.ok(&[&restore[..], &["--dry-run"]].concat());
+        assert!(listed.contains(&format!("delete\t{prefix}5\n")) && listed.lines().count() == 31, "{listed}");
+        assert_eq!(counts(), json!([25, 5, 85]));
+        assert!(site.ok(&["scan", "--prefix", prefix]) == good);
+        assert_eq!(counts(), json!([0, 0, 110]));
+    }
+    assert!(site.ok(&["scan", "price0", "q"]) == others && site.ok(&["get", "order"]) == "kept\n");
+    assert!(site.refused(&["restore", url, "--prefix", ""]).contains("empty"));
+}
+
+#[test]
+fn import_loads_what_scan_prints_and_stops_at_a_bad_line() {
+    let (source, target) = (Site::start(1, 2), Site::start(1, 3));
+    assert_eq!(source.script("put \\x00\\xff ''\nput 'a \"b\" é' \\\\n\\n\n").code, 0);
+    let large = Vec::from_iter((0..1 << 20).map(|at| at as u8));
+    assert_eq!(run(source.command(&["put", "large", "--file", "-"]), &large).code, 0);
+    let printed = source.ok(&["scan", "--json"]);
+    fs::write(target.folder.path().join("rows"), format!("\u{feff}{}", printed.replace('\n', "\r\n\n").trim_end()))
+        .unwrap();
+    assert_eq!(target.report(&["import", "rows"])["rows"], 3);
+    assert!(target.ok(&["scan", "--json"]) == printed);
+    assert!(target.refused(&["import", "rows"]).contains("has rows already"));
+
+    let long = json!({ "key": "k".repeat(5_000), "value": "" }).to_string();
+    let bad =
+        [r#"{"key":"k"}"#, r#"{"key":"k","value":7}"#, r#"{"key":"","value":""}"#, r#"{"key":"k","value":"\\q"}"#];
+    let more = [r#"{"key":"k","value":"","tll":5}"#, r#"["k","v",null]"#, r#"{"key":"k","val"#, "k\tv", &long];
+    for (number, bad) in bad.into_iter().chain(more).enumerate() {
+        let (prefix, first) = (format!("try{number}/"), if number == 0 { &printed[..] } else { "\n\n\n" });
+        let input = format!("{first}{}{bad}\n{}", lines(&prefix, 0..2, Some("")), lines(&prefix, 2..4, Some("")));
+        let ran = run(target.command(&["import", "--overwrite"]), input.as_bytes());
+        assert!(ran.code == 1 && ran.err.contains("line 6 of standard input"), "{bad}: {}", ran.err);
+        assert_eq!(target.ok(&["scan", "--prefix", &prefix]).lines().count(), 2);
+    }
+}
+
+#[test]
+fn delete_removes_a_prefix_and_no_neighbour() {
+    let site = Site::start(1, 3);
+    import(&site, &(lines("show/1", 0..3, Some("")) + &lines("show/1.", 0..3, Some(""))));
+    let others = site.ok(&["scan"]);
+    import(&site, &lines("show/1/", 0..9_000, Some("")));
+    assert!(site.refused(&["delete", "--prefix", ""]).contains("empty"));
+    assert_eq!(site.report(&["delete", "--prefix", "show/1/"]), json!({ "ok": true, "deleted": 9_000 }));
+    assert_eq!(site.ok(&["scan"]), others);
+    assert_eq!(site.ok(&["delete", "--prefix", "show/1/"]), "Deleted 0 rows.\n");
 }

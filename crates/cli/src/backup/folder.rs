@@ -45,14 +45,6 @@ pub enum Record {
     Clock(Reading),
 }
 
-impl Record {
-    /// About what it takes in memory.
-    pub fn bytes(&self) -> usize {
-        size_of::<Record>()
-            + if let Record::Write(key, value) = self { key.len() + value.as_ref().map_or(0, Value::len) } else { 0 }
-    }
-}
-
 impl Manifest {
     /// `None` if the folder has none.
     pub fn read(folder: &Path) -> Result<Option<Manifest>> {

@@ -6,12 +6,13 @@
 
 use super::export::{self, Task};
 use super::patience::may_pass;
+use super::restore;
 use crate::output;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use leasehold::{Bytes, Client, Error};
-use leasehold_backup::{Grant, Journal, Position, Unreachable};
+use leasehold_backup::{Grant, Journal, Part, Position, Unreachable};
 use leasehold_proto::wire::Purpose;
 use leasehold_proto::{Command, NodeId, Request, Response};
 use leasehold_server::jobs::Home;
@@ -30,11 +31,17 @@ const LINGER: Duration = Duration::from_secs(10);
 pub enum Job {
     /// Answered with [`export::Done`].
     Save { grant: Grant, journal: String, task: Task },
+    /// Answered with nothing.
+    Load { grant: Grant, task: restore::task::Task },
+    /// Answered as by [`restore::task::check`].
+    Check { grant: Grant, parts: Vec<Part> },
 }
 
 impl Job {
     async fn run(self, db: &Client) -> Result<Vec<u8>> {
         Ok(match self {
+            Job::Load { grant, task } => postcard::to_stdvec(&task.run(db, &grant.open()?).await?)?,
+            Job::Check { grant, parts } => postcard::to_stdvec(&restore::task::check(&grant.open()?, parts).await?)?,
             Job::Save { grant, journal, task } => {
                 let journal = Journal::open(&grant.open()?, &journal, Position::default())?;
                 postcard::to_stdvec(&export::run(db, &journal, task).await?)?

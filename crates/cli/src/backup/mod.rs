@@ -9,25 +9,23 @@ mod follow;
 mod format;
 pub mod jobs;
 mod pace;
-mod patience;
+pub mod patience;
 pub mod restore;
 pub mod save;
-mod until;
-mod wanted;
 
 use crate::output;
 use leasehold_backup::{Summary, clock};
 use std::time::{Duration, Instant};
 
 /// A line on standard error every few seconds.
-struct Progress(Instant);
+pub struct Progress(Instant);
 
 impl Progress {
-    fn start() -> Progress {
+    pub fn start() -> Progress {
         Progress(Instant::now())
     }
 
-    fn note(&mut self, line: impl FnOnce() -> String) {
+    pub fn note(&mut self, line: impl FnOnce() -> String) {
         if self.0.elapsed() >= Duration::from_secs(2) {
             self.0 = Instant::now();
             output::note(line());

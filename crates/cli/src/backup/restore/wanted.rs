@@ -1,7 +1,7 @@
 //! Which of a backup's rows `restore --shard` writes.
 
-use super::patience::Outage;
-use anyhow::{Result, ensure};
+use crate::backup::patience::Outage;
+use anyhow::Result;
 use leasehold::{Called, Client, Error, Key, Portion};
 use leasehold_proto::{ClusterMap, GroupId, Order, Request, Response, Scan};
 use std::collections::HashSet;
@@ -18,7 +18,6 @@ impl Wanted {
     /// Every row, without a `shard`.
     pub async fn find(db: &Client, shard: Option<GroupId>, overwrite: bool) -> Result<Wanted> {
         let (map, mut kept) = (ClusterMap::clone(&db.map()), HashSet::new());
-        ensure!(shard.is_none_or(|it| it < map.layout), "--shard: the cluster's shards are 0 to {}", map.layout - 1);
         if let Some(shard) = shard.filter(|_| !overwrite) {
             let (snapshot, mut unread) =
                 (db.snapshot().await?, vec![(Portion { shard, layout: map.layout }, Key::new())]);

@@ -2,12 +2,12 @@
 //!
 //! Invariant: a time is read in the zone that it names, or else in this machine's. No other zone ever stands in.
 
-use super::clock::Readings;
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::temporal::DateTimeParser;
 use jiff::tz::{Disambiguation, TimeZone};
 use leasehold::Timestamp;
+use leasehold_backup::clock::Readings;
 use std::path::Path;
 use std::str::FromStr;
 

@@ -1,0 +1,105 @@
+//! The row that says that a cluster's restore is unfinished, and how far it has come.
+//!
+//! Invariant: it is there from before the first row until after the last, and no task has a deadline beyond its own.
+//!
+//! It is in the cluster, so that any machine can go on with it, and so that it cannot outlast the rows that it describes.
+
+use crate::backup::patience::Outage;
+use anyhow::{Context, Result, ensure};
+use leasehold::{Client, Error, Timestamp};
+use leasehold_backup::{Archive, Plan};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+pub const KEY: &[u8] = b"\x00leasehold/unfinished-restore";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Marker {
+    pub backup: u128,
+    pub base: Timestamp,
+    pub until: Timestamp,
+    /// When the command that has it began. A later one takes it over.
+    pub owner: Timestamp,
+    pub deadline: Timestamp,
+    pub base_lanes: usize,
+    /// The earlier stages are done, and so many steps of each lane of this one.
+    pub stage: usize,
+    pub done: Vec<usize>,
+}
+
+impl Marker {
+    pub fn new(db: &Client, archive: &Archive, plan: &Plan) -> Marker {
+        let (base, until, (owner, deadline, stage, done)) =
+            (plan.base.summary.timestamp, plan.until, Default::default());
+        let base_lanes = db.map().shards.len().max(2 * db.map().nodes.len());
+        Marker { backup: archive.id(), base, until, owner, deadline, base_lanes, stage, done }
+    }
+
+    pub async fn read(db: &Client) -> Result<Option<Marker>> {
+        let read = || async {
+            match db.snapshot().await?.get(KEY).await {
+                // Only a cluster that has long been in use has lost a range.
+                Err(Error::Damaged { .. }) => Ok(None),
+                row => row?.map(|row| Marker::parse(&row)).transpose(),
+            }
+        };
+        Outage::Fail.repeat(read).await
+    }
+
+    fn parse(row: &[u8]) -> Result<Marker> {
+        serde_json::from_slice(row)
+            .with_context(|| format!("the row {} is not a restore's", crate::spelling::spell(KEY)))
+    }
+
+    /// Fails if another command has taken over, or has finished.
+    pub async fn save(&self, db: &Client, is_first: bool) -> Result<()> {
+        self.replace(db, Some(&serde_json::to_vec(self)?), is_first).await
+    }
+
+    pub async fn remove(&self, db: &Client) -> Result<()> {
+        self.replace(db, None, true).await
+    }
+
+    async fn replace(&self, db: &Client, row: Option<&[u8]>, may_be_absent: bool) -> Result<()> {
+        let write = || async {
+            let mut txn = db.begin().await?;
+            let found = txn.lock([KEY]).await?.remove(0).map(|row| Marker::parse(&row)).transpose()?;
+            let is_own = found.map_or(may_be_absent, |found| found.owner == self.owner);
+            ensure!(is_own, "another restore into this cluster has taken over");
+            match row {
+                Some(row) => txn.put(KEY, row),
+                None => txn.delete(KEY),
+            }
+            commit(txn).await
+        };
+        Outage::Fail.repeat(write).await
+    }
+
+    /// Gives the marker as it is now, since its owner may still have been running.
+    pub async fn take_over(&self, db: &Client, owner: Timestamp) -> Result<Marker> {
+        let take = || async {
+            let mut txn = db.begin().await?;
+            let found =
+                Marker::parse(&txn.lock([KEY]).await?.remove(0).context("another command has just finished it")?)?;
+            ensure!((found.backup, found.until) == (self.backup, self.until), "{found}");
+            let taken = Marker { owner, ..found };
+            txn.put(KEY, serde_json::to_vec(&taken)?);
+            commit(txn).await.map(|()| taken)
+        };
+        Outage::Fail.repeat(take).await
+    }
+}
+
+/// A repeat waits for the row's lock, and so for this one's outcome.
+async fn commit(txn: leasehold::Transaction) -> Result<()> {
+    match txn.commit().await {
+        Err(Error::Unknown { .. }) => Err(Error::Unavailable("a commit got no answer".into()).into()),
+        committed => Ok(committed.map(drop)?),
+    }
+}
+
+impl fmt::Display for Marker {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the cluster has an unfinished restore, up to timestamp {}", self.until)
+    }
+}

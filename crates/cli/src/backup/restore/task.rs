@@ -1,0 +1,109 @@
+//! Loads a few parts. This runs in a node, or in the command if the nodes cannot reach the backup.
+//!
+//! Invariant: a task replaces no write that was made after its deadline.
+//!
+//! A node that was paused goes on with a task that has long been given to another. The shards refuse it.
+
+use super::marker;
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use leasehold::{Bytes, Client};
+use leasehold_backup::{Archive, Part, Plan, Unreachable};
+use leasehold_proto::{PackedRow, PackedRows, SLOTS, Timestamp, slot};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+const READ_AT_ONCE: usize = 16;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Form {
+    Rows,
+    /// Those above the first timestamp and up to the second count.
+    Writes(Timestamp, Timestamp),
+    Packed,
+}
+
+impl Form {
+    pub fn writes_of(plan: &Plan) -> Form {
+        Form::Writes(plan.base.summary.timestamp, plan.until)
+    }
+}
+
+/// Some of a backup's rows or writes.
+pub struct Chunk {
+    pub form: Form,
+    pub body: Bytes,
+}
+
+impl Chunk {
+    /// A key's writes are in the order of their commits.
+    pub fn rows(&self) -> Result<Vec<PackedRow<'_>>> {
+        let mut rows: Vec<_> = match self.form {
+            Form::Rows => leasehold_backup::rows(&self.body)
+                .map(|row| row.map(|(key, value, ttl)| PackedRow { key, value: Some(value), ttl }))
+                .collect::<Result<_>>()?,
+            Form::Writes(after, until) => leasehold_backup::writes(&self.body)
+                .filter(|write| !matches!(write, Ok((at, ..)) if *at <= after || *at > until))
+                .map(|write| write.map(|(_, key, value, ttl)| PackedRow { key, value, ttl }))
+                .collect::<Result<_>>()?,
+            Form::Packed => PackedRow::all_in(&self.body).collect(),
+        };
+        // The backup's own cluster may have been restored meanwhile.
+        rows.retain(|row| row.key != marker::KEY);
+        Ok(rows)
+    }
+}
+
+impl<'a> FromIterator<PackedRow<'a>> for Chunk {
+    fn from_iter<I: IntoIterator<Item = PackedRow<'a>>>(rows: I) -> Chunk {
+        Chunk { form: Form::Packed, body: PackedRows::from_iter(rows).0 }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Task {
+    pub form: Form,
+    pub parts: Vec<Part>,
+    /// Other keys are for other tasks.
+    pub slots: Range<usize>,
+    pub deadline: Timestamp,
+    pub bytes_per_sec: Option<u64>,
+}
+
+impl Task {
+    /// Past its deadline it fails with [`leasehold::Error::TooOld`].
+    pub async fn run(self, db: &Client, archive: &Archive) -> Result<()> {
+        let Task { form, parts, slots, deadline, bytes_per_sec } = self;
+        let read = |part: Part| async move { anyhow::Ok(Chunk { form, body: archive.read(&part).await? }) };
+        let chunks: Vec<_> = stream::iter(parts).map(read).buffered(READ_AT_ONCE).try_collect().await?;
+        let mut rows = Vec::new();
+        for chunk in &chunks {
+            rows.extend(chunk.rows()?.into_iter().filter(|row| slots.len() == SLOTS || slots.contains(&slot(row.key))));
+        }
+        if let Form::Writes(..) = form {
+            // A row that changes often is written once.
+            rows.reverse();
+            rows.sort_by_key(|row| row.key);
+            rows.dedup_by_key(|row| row.key);
+        }
+        let mut loader = db.loader().rate_limit(bytes_per_sec).deadline(deadline);
+        for row in rows {
+            loader.write(row).await?;
+        }
+        Ok(loader.flush().await?)
+    }
+}
+
+/// The first that cannot be read, and why.
+pub async fn check(archive: &Archive, parts: Vec<Part>) -> Result<Option<(Part, String)>> {
+    let read = |part: Part| async move { (archive.read(&part).await.err(), part) };
+    let mut outcomes = stream::iter(parts).map(read).buffered(READ_AT_ONCE);
+    while let Some(outcome) = outcomes.next().await {
+        match outcome {
+            (Some(error), _) if error.is::<Unreachable>() => return Err(error),
+            (Some(damage), part) => return Ok(Some((part, crate::output::message(&damage)))),
+            (None, _) => {}
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,62 @@
+//! `import` and `delete --prefix`, and what they share with `restore`.
+
+pub mod delete;
+pub mod import;
+
+use crate::backup::patience::Outage;
+use anyhow::Result;
+use leasehold::{Client, Key, Pages, Range, Value};
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+/// Beside applications. Each byte reaches three nodes.
+const LIVE_BYTES_PER_SEC_AND_NODE: u64 = 4 << 20;
+const PAGE_ROWS: usize = 4_000;
+
+pub async fn is_empty(db: &Client) -> Result<bool> {
+    Outage::Fail.repeat(|| async { Ok(db.snapshot().await?.scan(.., 1).await?.is_empty()) }).await
+}
+
+/// In bytes a second. A cluster that has rows may have users, whose latency comes first.
+pub fn rate(db: &Client, asked_mib: Option<u64>, is_empty: bool) -> Option<u64> {
+    let gentle = LIVE_BYTES_PER_SEC_AND_NODE * db.map().nodes.len() as u64;
+    asked_mib.map(|mib| mib << 20).or((!is_empty).then_some(gentle))
+}
+
+/// Reads a range in order. After an outage it goes on from a new snapshot.
+pub struct Scanner<'a> {
+    db: &'a Client,
+    rest: Range,
+    pages: Option<Pages>,
+    bytes_per_sec: Option<u64>,
+    due: Instant,
+}
+
+impl Scanner<'_> {
+    pub fn new(db: &Client, range: Range, bytes_per_sec: Option<u64>) -> Scanner<'_> {
+        Scanner { db, rest: range, pages: None, bytes_per_sec, due: Instant::now() }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
+        sleep_until(self.due).await;
+        self.due = Instant::now();
+        let read = || {
+            let (db, rest, pages) = (self.db, self.rest.clone(), self.pages.take());
+            async move {
+                let mut pages = match pages {
+                    Some(pages) => pages,
+                    None => db.snapshot().await?.pages(rest, PAGE_ROWS),
+                };
+                Ok((pages.next().await?, pages))
+            }
+        };
+        let (rows, pages) = Outage::Fail.repeat(read).await?;
+        self.pages = Some(pages);
+        if let Some((last, _)) = rows.as_ref().and_then(|rows| rows.last()) {
+            self.rest = self.rest.after(last);
+        }
+        let bytes: usize = rows.iter().flatten().map(|(key, value)| key.len() + value.len()).sum();
+        self.due += Duration::from_secs_f64(self.bytes_per_sec.map_or(0.0, |rate| bytes as f64 / rate as f64));
+        Ok(rows)
+    }
+}
