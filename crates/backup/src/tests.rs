@@ -96,6 +96,7 @@ async fn moments(contents: &Contents) -> Vec<u64> {
 async fn every_flipped_byte_and_every_cut_of_a_file_is_refused() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let store = Store::file(file.reopen().unwrap());
+    assert!(Archive::find(store.clone(), None).await.unwrap().is_none());
     write_base(&Archive::new(store.clone(), None), Generation::FIRST, 10).await.unwrap();
     assert_eq!(moments(&checked(&store, None).await.unwrap()).await, [10]);
     let whole = fs::read(&file).unwrap();
