@@ -84,6 +84,8 @@ impl Command {
 
 fn main() -> ExitCode {
     leasehold_server::security::choose_cryptography();
+    // A large cluster takes more sockets than the usual 1,024. A small one works without this.
+    _ = rlimit::increase_nofile_limit(u64::MAX);
     let command = Cli::parse().command;
     if command.starts_its_own_cluster() {
         // Such a cluster has no TLS, and neither must the clients and processes that are started for it.

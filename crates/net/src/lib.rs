@@ -15,5 +15,5 @@ pub use clock::BootInstant;
 pub use credential::Credential;
 pub use routes::{BadRoute, ROUTES_VARIABLE, Routes};
 pub use rustls;
-pub use session::{Session, most_telling, wait_until_serving};
+pub use session::{Session, in_parallel, most_telling, wait_until_serving};
 pub use tls::{TLS_VARIABLE, Tls, TlsError, explain, pem, withdrawn};

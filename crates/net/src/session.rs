@@ -8,9 +8,12 @@ use leasehold_proto::{
 use serde::Serialize;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
-use std::sync::Arc;
 use std::sync::mpsc::channel;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
+
+/// So many nodes at a time are asked, again and again, whether they serve.
+const POLLED_AT_ONCE: usize = 32;
 
 trait Stream: Read + Write + Send {}
 
@@ -147,28 +150,39 @@ pub fn most_telling(earlier: io::Error, later: io::Error) -> io::Error {
     if earlier.kind() == ErrorKind::InvalidData { earlier } else { later }
 }
 
+/// One thread for each node, so that all the timeouts run together.
+pub fn in_parallel<T: Send, R: Send>(items: impl IntoIterator<Item = T>, work: impl Fn(T) -> R + Sync) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("asking a node does not panic")).collect()
+    })
+}
+
 /// Waits until these nodes are in one cluster, every replica on them has a leader, and timestamps are handed out.
 pub fn wait_until_serving(addresses: &[String], tls: Option<&Tls>, patience: Duration) -> io::Result<()> {
     let deadline = Instant::now() + patience;
-    let mut first = None;
-    for address in addresses {
-        while let Err(error) = check_serving(address, tls, &mut first) {
-            if Instant::now() >= deadline || error.kind() == ErrorKind::InvalidData {
-                return Err(io::Error::new(error.kind(), format!("{address} does not serve: {error}")));
-            }
-            std::thread::sleep(Duration::from_millis(20));
+    let cluster = OnceLock::new();
+    let wait_for = |address: &String| loop {
+        let Err(error) = check_serving(address, tls, &cluster) else { return Ok(()) };
+        if Instant::now() >= deadline || error.kind() == ErrorKind::InvalidData {
+            return Err(io::Error::new(error.kind(), format!("{address} does not serve: {error}")));
         }
-    }
-    Ok(())
+        std::thread::sleep(Duration::from_millis(20));
+    };
+    // The first says which cluster is meant.
+    let Some((first, others)) = addresses.split_first() else { return Ok(()) };
+    wait_for(first)?;
+    let shares = others.chunks(addresses.len().div_ceil(POLLED_AT_ONCE));
+    in_parallel(shares, |share| share.iter().try_for_each(wait_for)).into_iter().collect()
 }
 
-fn check_serving(address: &str, tls: Option<&Tls>, cluster: &mut Option<u64>) -> io::Result<()> {
+fn check_serving(address: &str, tls: Option<&Tls>, cluster: &OnceLock<u64>) -> io::Result<()> {
     let mut session = Session::open(address, tls, Duration::from_secs(1))?;
     let status = session.status()?;
     if status.cluster == 0 {
         return Err(io::Error::other("it is in no cluster"));
     }
-    if *cluster.get_or_insert(status.cluster) != status.cluster {
+    if *cluster.get_or_init(|| status.cluster) != status.cluster {
         return Err(io::Error::new(ErrorKind::InvalidData, "its folder belongs to another cluster"));
     }
     let leaderless = |replica: &&ReplicaStatus| replica.leader.is_none() || replica.role == Role::Candidate;

@@ -2,7 +2,7 @@
 
 use crate::target::Dialler;
 use anyhow::{Result, bail, ensure};
-use leasehold_net::{Credential, Session, Tls};
+use leasehold_net::{Credential, Session, Tls, in_parallel};
 use leasehold_proto::wire::Refusal;
 use leasehold_proto::{Call, ClusterMap, GroupId, META, NodeId, NodeStatus, ReplicaStatus, Request, Response, Role};
 use std::collections::BTreeMap;
@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// A node that takes longer to answer counts as down.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// Or, where hundreds are asked at once, this long for each.
+const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 
 pub struct Survey {
     /// The newest that an endpoint or a node of its map has. A child counts as born once a node has it.
@@ -42,7 +44,7 @@ impl Survey {
     pub fn take(dialler: &Dialler) -> Result<Survey> {
         // A command may wait for hours, and a node be revoked meanwhile.
         dialler.tls.iter().for_each(|tls| _ = tls.reload());
-        let mut contacts = contact_all(dialler, dialler.endpoints.clone());
+        let mut contacts = contact_all(dialler, dialler.endpoints.clone(), None);
         let mut map = newest_map(&contacts)?;
         let cluster = map.cluster;
         let is = |contact: &io::Result<Contact>, id| {
@@ -51,7 +53,7 @@ impl Survey {
         loop {
             let unasked = (map.nodes.iter())
                 .filter(|node| !contacts.contains_key(&node.address) && !contacts.values().any(|one| is(one, node.id)));
-            contacts.extend(contact_all(dialler, unasked.map(|node| node.address.clone()).collect()));
+            contacts.extend(contact_all(dialler, unasked.map(|node| node.address.clone()).collect(), Some(map.epoch)));
             // The map of a node that has been removed stands still.
             match maps(&contacts).filter(|it| it.cluster == cluster).max_by_key(|it| it.epoch) {
                 Some(newer) if newer.epoch > map.epoch => map = newer.clone(),
@@ -141,10 +143,14 @@ impl Survey {
     }
 }
 
-fn contact_all(dialler: &Dialler, addresses: Vec<String>) -> BTreeMap<String, io::Result<Contact>> {
+/// Fetches no map of an epoch that is `known`.
+fn contact_all(dialler: &Dialler, addresses: Vec<String>, known: Option<u64>) -> BTreeMap<String, io::Result<Contact>> {
+    let timeout = TIMEOUT.max(TIMEOUT_PER_NODE * addresses.len() as u32);
     let contact = |address: &str| {
-        let mut session = dialler.open(address, TIMEOUT)?;
-        Ok(Contact { status: node_status(&mut session)?, map: session.map()?, session })
+        let mut session = dialler.open(address, timeout)?;
+        let status = node_status(&mut session)?;
+        let map = if Some(status.epoch) > known { session.map()? } else { None };
+        Ok(Contact { session, status, map })
     };
     in_parallel(addresses, |address| (address.clone(), contact(&address))).into_iter().collect()
 }
@@ -173,14 +179,6 @@ fn newest_map(contacts: &BTreeMap<String, io::Result<Contact>>) -> Result<Cluste
     let refuses = |one: &io::Result<Contact>| one.as_ref().is_err_and(|error| Refusal::of(error).is_some());
     ensure!(!contacts.values().any(refuses), "no node will talk to this command ({reasons})");
     bail!("no node answers ({reasons}). Start a cluster with `leasehold up --dir DIR`, or check --endpoints and --tls")
-}
-
-/// One thread for each node, so that all the timeouts run together.
-fn in_parallel<T: Send, R: Send>(items: impl IntoIterator<Item = T>, work: impl Fn(T) -> R + Sync) -> Vec<R> {
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("asking a node does not panic")).collect()
-    })
 }
 
 #[cfg(test)]

@@ -5,11 +5,12 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags::{self as flags, List};
-use leasehold_net::{Routes, Session, TLS_VARIABLE, Tls};
+use leasehold_net::{Routes, Session, TLS_VARIABLE, Tls, in_parallel};
 use leasehold_proto::{ClusterMap, Command, DEFAULT_HISTORY_MS, Founding, META, NodeStatus, Request, Response};
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -57,40 +58,50 @@ pub fn run(args: Args) -> Result<ExitCode> {
     map_of(addresses.iter().map(|address| (address.clone(), String::new())).collect())?;
 
     let targets: Vec<String> = addresses.iter().map(|address| routes.resolve(address).to_owned()).collect();
-    let deadline = Instant::now() + *args.wait;
-    let mut nodes = Vec::new();
-    for address in &targets {
-        let (session, status) =
-            reach(address, tls.as_ref(), deadline).with_context(|| format!("cannot reach {address}"))?;
-        ensure!(
-            status.cluster == 0,
-            "{address} already belongs to cluster {:016x}; nothing was changed",
-            status.cluster
-        );
-        nodes.push((address, session, status));
-    }
-
+    let mut nodes = reach_all(&targets, tls.as_ref(), Instant::now() + *args.wait)?;
     let map = map_of(nodes.iter().map(|(_, _, status)| (status.address.clone(), status.zone.clone())).collect())?;
     let founding = Founding { starts: nodes.iter().map(|(_, _, status)| status.start).collect(), map };
-    for (address, session, _) in &mut nodes {
+    let joined = in_parallel(&mut nodes, |(address, session, _)| {
         let request = Request::Command(Box::new(Command::Init(founding.clone())));
         match session.call(META, request).with_context(|| format!("{address} did not join"))? {
-            Response::Done => {}
+            Response::Done => Ok(()),
             Response::Invalid(why) => bail!("{address} refused to join: {why}"),
             other => bail!("{address} did not join, and answered {other:?}"),
         }
-    }
+    });
+    joined.into_iter().collect::<Result<()>>()?;
     leasehold_net::wait_until_serving(&targets, tls.as_ref(), *args.wait)
         .context("the cluster was created, but its nodes may not be able to reach each other")?;
     println!("Created cluster {:016x}, which now serves.", founding.map.cluster);
     Ok(ExitCode::SUCCESS)
 }
 
-fn reach(address: &str, tls: Option<&Tls>, deadline: Instant) -> Result<(Session, NodeStatus)> {
+/// Fails unless all are empty.
+fn reach_all<'a>(
+    addresses: &'a [String],
+    tls: Option<&Tls>,
+    deadline: Instant,
+) -> Result<Vec<(&'a String, Session, NodeStatus)>> {
+    let failure = OnceLock::new();
+    let reach_empty = |address: &'a String| {
+        let may_wait = || failure.get().is_none() && Instant::now() < deadline;
+        let (session, status) = reach(address, tls, may_wait).with_context(|| format!("cannot reach {address}"))?;
+        ensure!(
+            status.cluster == 0,
+            "{address} already belongs to cluster {:016x}; nothing was changed",
+            status.cluster
+        );
+        Ok((address, session, status))
+    };
+    let nodes = in_parallel(addresses, |address| reach_empty(address).map_err(|error| failure.set(error)).ok());
+    failure.into_inner().map_or_else(|| Ok(nodes.into_iter().flatten().collect()), Err)
+}
+
+fn reach(address: &str, tls: Option<&Tls>, may_wait: impl Fn() -> bool) -> Result<(Session, NodeStatus)> {
     let mut announced = false;
     let mut session = loop {
         match Session::open(address, tls, CALL_TIMEOUT) {
-            Err(error) if error.kind() == ErrorKind::ConnectionRefused && Instant::now() < deadline => {
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused && may_wait() => {
                 if !std::mem::replace(&mut announced, true) {
                     eprintln!("Waiting for {address} to start...");
                 }
