@@ -255,3 +255,33 @@ fn two_nodes_share_a_connection_for_each_lane_also_after_a_restart() {
         nodes[restarted] = start(restarted);
     }
 }
+
+#[test]
+fn init_dials_every_node_before_any_has_answered() {
+    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let places = listeners.each_ref().map(|listener| listener.local_addr().unwrap().to_string());
+    let _init = Process(Command::new(BINARY).args(["init", "--nodes", &places.join(",")]).spawn().unwrap());
+    for listener in &listeners {
+        listener.set_nonblocking(true).unwrap();
+    }
+    let mut accepted = Vec::new();
+    eventually("all are dialled", || {
+        accepted.extend(listeners.iter().flat_map(TcpListener::accept));
+        accepted.len() == 3
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn warming_up_connects_to_followers_too() {
+    let (dir, places) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| free_address()));
+    let _nodes = places.each_ref().map(|place| node(dir.path(), place, &["--cores", "1"]));
+    assert!(run(&["init", "--nodes", &places.join(","), "--shards", "1"]).status.success());
+    let (names, entry) = (places.each_ref().map(|place| Name::new(place)), Name::new(&places[0]));
+    let routes = places.iter().zip(&names);
+    let builder = routes.fold(leasehold::Client::builder(), |it, (place, name)| it.route(place, &name.address));
+    let db = builder.connect([entry.address]).await.unwrap();
+    eventually("it is connected to all", || {
+        tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(db.warm_up()));
+        names.iter().all(|name| connections_to(&name.address) > 0)
+    });
+}

@@ -11,6 +11,7 @@ use leasehold_coordinator::{Handle, Op, Options, Retry, RetryBudget};
 use leasehold_proto::{ClusterMap, GroupId, Layout, META, Permissions, Reply, Request, Response};
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -155,13 +156,25 @@ impl Client {
         Ok(())
     }
 
-    /// Connects to every shard's leader, so that the first transactions need not. Shards that do not
-    /// answer are left for later.
+    /// Connects to every shard's leader, so that the first transactions need not, and then to its followers, so that a change of
+    /// leader need not. Shards that do not answer are left for later.
     pub async fn warm_up(&self) {
-        let mut probes = JoinSet::new();
-        for group in self.map().born().chain([META]) {
+        /// Once this many are unanswered, the next waits for one of them, or for the pause.
+        const AT_ONCE: usize = 32;
+        const PAUSE: Duration = Duration::from_millis(50);
+        let (mut probes, mut groups) = (JoinSet::new(), Vec::from_iter(self.map().born().chain([META])));
+        // Clients that start together begin at different shards.
+        let first = crate::runtime::random::<u64>() as usize % groups.len();
+        groups.rotate_left(first);
+        for group in groups {
+            if probes.len() >= AT_ONCE {
+                _ = tokio::time::timeout(PAUSE, probes.join_next()).await;
+            }
             let client = self.clone();
-            probes.spawn(async move { client.call_leader(group, Request::Probe).await });
+            probes.spawn(async move {
+                _ = client.call_leader(group, Request::Probe).await;
+                client.pool().drivers[0].connect_to_replicas(group);
+            });
         }
         probes.join_all().await;
     }

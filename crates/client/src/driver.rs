@@ -17,7 +17,7 @@ use crate::runtime::Threads;
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
 use leasehold_proto::wire::{Lane, STALL};
-use leasehold_proto::{ClusterMap, META, Request, Response};
+use leasehold_proto::{ClusterMap, GroupId, META, Request, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
@@ -339,6 +339,16 @@ impl Driver {
             let address = map.node(id.0).map(|node| node.address.clone()).unwrap_or_default();
             Link::open(self, id, address, map.cluster)
         })
+    }
+
+    pub fn connect_to_replicas(self: &Arc<Self>, group: GroupId) {
+        self.update(|state, _| {
+            for node in state.coordinator.map().replicas(group).to_vec() {
+                if !state.closed && !state.links.keys().any(|id| id.0 == node) {
+                    self.link(state, (node, Lane::Work, 0));
+                }
+            }
+        });
     }
 
     /// A dial to `address` has failed. If no node of the map is connected either, all may have been replaced, and only the
