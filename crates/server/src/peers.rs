@@ -6,6 +6,9 @@
 //! that owes its hello or an acknowledgement for long is replaced, because after a cut TCP can take minutes to try again
 //! by itself. Once it has answered, [`Callers`] reads it.
 //!
+//! In a large cluster hundreds of nodes may dial one at once. If each gave up after a second, that one would only ever accept
+//! connections that are already dead. So [`patience`] grows with the cluster, except between the replicas of a group.
+//!
 //! Where two nodes have dialled each other, the one with the higher number closes its connection and uses the other's, so
 //! that TCP's acknowledgements ride on data. It dials first all the same. That shows which process has the peer's address,
 //! so a stray copy of the peer is sent nothing.
@@ -28,16 +31,20 @@ use socket2::SockRef;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::RangeInclusive;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 /// Tokens from this one up are those of dialled connections.
 pub const FIRST_TOKEN: usize = 1 << 32;
 
-const REDIAL_MICROS: u64 = 20_000;
+/// A peer that refuses connections is dialled this often within its [`patience`].
+const REDIALS: u64 = 50;
 /// After a peer has answered, but wrongly, or its name has led nowhere.
 const SLOW_REDIAL_MICROS: u64 = 500_000;
-const SILENCE_MICROS: u64 = 1_000_000;
+/// A node waits only a little longer for a hello.
+const PATIENCE_MICROS: RangeInclusive<u64> = 1_000_000..=8_000_000;
+const PATIENCE_PER_NODE_MICROS: u64 = 10_000;
 /// A connection that nobody has needed for this long is closed, unless it is to a fellow, which would take that
 /// for this node's death.
 const IDLE_MICROS: u64 = 30_000_000;
@@ -77,6 +84,8 @@ struct Peer {
     reported: bool,
     dirty: bool,
     needed_at: u64,
+    /// In microseconds.
+    patience: u64,
 }
 
 pub struct Peers {
@@ -200,8 +209,14 @@ impl Peers {
             self.reach(node, callers, now, id, lane).into_iter().for_each(|at| self.mark_dirty(at));
         }
         for peer in &mut self.peers {
+            let patience = patience(node, fellows.contains(&peer.id));
+            if std::mem::replace(&mut peer.patience, patience) != patience
+                && peer.link(callers).is_some_and(|link| limit_silence(link, patience).is_err())
+            {
+                peer.close(callers);
+            }
             match peer.state {
-                State::Greeting { dialled_at, .. } if now > dialled_at + SILENCE_MICROS => {
+                State::Greeting { dialled_at, .. } if now > dialled_at + patience => {
                     peer.fail(now, &ErrorKind::TimedOut.into());
                 }
                 State::Set(ref mut liveness) => {
@@ -216,7 +231,7 @@ impl Peers {
                     match (callers.link(id).map(|link| link.unsent()), offer) {
                         (Some(1..), _) => {}
                         (Some(0), Some(&theirs))
-                            if callers.link(theirs).is_some_and(|it| limit_silence(it).is_ok()) =>
+                            if callers.link(theirs).is_some_and(|it| limit_silence(it, patience).is_ok()) =>
                         {
                             callers.let_go(id);
                             peer.state = State::Open { id: theirs, may_share: None };
@@ -250,8 +265,9 @@ impl Peers {
     }
 
     fn add(&mut self, id: NodeId, lane: Lane) -> usize {
-        let state = State::Down { until: 0 };
-        self.peers.push(Peer { id, lane, state, candidates: Vec::new(), reported: false, dirty: false, needed_at: 0 });
+        let (state, patience) = (State::Down { until: 0 }, *PATIENCE_MICROS.start());
+        let (candidates, reported, dirty, needed_at) = Default::default();
+        self.peers.push(Peer { id, lane, state, candidates, reported, dirty, needed_at, patience });
         self.index.insert((id, lane), self.peers.len() - 1);
         self.peers.len() - 1
     }
@@ -265,6 +281,7 @@ impl Peers {
     fn dial(&mut self, at: usize, node: &Node, now: u64) -> io::Result<()> {
         let peer = &mut self.peers[at];
         let Some(info) = node.map().and_then(|map| map.node(peer.id)) else { return Ok(()) };
+        peer.patience = patience(node, fellows(node).contains(&peer.id));
         let address = self.routes.resolve(&info.address);
         let hello = Hello { callee: Some((info.id, info.address.clone())), ..hello(node, peer.lane) };
         if let Some(target) = peer.candidates.pop().or_else(|| address.parse().ok()) {
@@ -289,7 +306,7 @@ impl Peers {
         let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
         let socket = TcpStream::connect(target)?;
         let mut link = Link::new(socket, tls, &self.registry, Token(FIRST_TOKEN + at))?;
-        limit_silence(&link)?;
+        limit_silence(&link, self.peers[at].patience)?;
         link.push(&hello);
         first.iter().for_each(|message| link.push(message));
         self.peers[at].state = State::Greeting { link: Box::new(link), target, dialled_at: now };
@@ -323,7 +340,7 @@ impl Peer {
             State::Resolving { .. } => SLOW_REDIAL_MICROS,
             State::Greeting { .. } if !self.candidates.is_empty() => 0,
             _ if wrong => SLOW_REDIAL_MICROS,
-            _ => REDIAL_MICROS,
+            _ => self.patience / REDIALS,
         };
         self.state = State::Down { until: now + delay };
         if wrong {
@@ -334,8 +351,14 @@ impl Peer {
     }
 }
 
-fn limit_silence(link: &Link) -> io::Result<()> {
-    SockRef::from(link.socket()).set_tcp_user_timeout(Some(Duration::from_micros(SILENCE_MICROS)))
+/// For how many microseconds a peer may owe a hello or an acknowledgement.
+fn patience(node: &Node, is_fellow: bool) -> u64 {
+    let nodes = node.map().filter(|_| !is_fellow).map_or(0, |map| map.nodes.len() as u64);
+    (nodes * PATIENCE_PER_NODE_MICROS).clamp(*PATIENCE_MICROS.start(), *PATIENCE_MICROS.end())
+}
+
+fn limit_silence(link: &Link, micros: u64) -> io::Result<()> {
+    SockRef::from(link.socket()).set_tcp_user_timeout(Some(Duration::from_micros(micros)))
 }
 
 /// The other nodes that have a replica of one of this node's groups.
@@ -363,39 +386,68 @@ mod tests {
     use leasehold_store::{DataFolder, Options};
     use std::io::Read;
 
-    #[test]
-    fn the_message_that_starts_a_lookup_is_delivered() {
+    /// The first node of a new cluster of so many, which has just dialled another.
+    struct Dialling {
+        node: Node,
+        peers: Peers,
+        callers: Callers,
+        listener: std::net::TcpListener,
+        sent: Vec<u8>,
+        _dir: tempfile::TempDir,
+    }
+
+    /// `to` listens, and the others do not.
+    fn dialling(nodes: NodeId, to: NodeId) -> Dialling {
         let (dir, listener) = (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("localhost:0").unwrap());
         let options = Options { markers: dir.path().into(), ..Options::default() };
         let disk = DataFolder::open(&dir.path().join("data"), options, drop).unwrap();
         let config =
             Config { address: "own:1".into(), zone: String::new(), seed: 1, reactors: 1, tuning: Tuning::default() };
         let mut node = Node::start(config, Box::new(disk), 0).unwrap().remove(0);
-        let addresses = ["own:1".into(), format!("localhost:{}", listener.local_addr().unwrap().port())];
-        let map = ClusterMap::new(1, addresses.map(|address| (address, String::new())).into(), 1, 1, 60_000).unwrap();
-        let init = Command::Init(Founding { map, starts: vec![node.status().start, 2] });
+        let listening = format!("localhost:{}", listener.local_addr().unwrap().port());
+        let address = |id| if id == to { listening.clone() } else { format!("127.1.{}.{}:0", id / 256, id % 256) };
+        let map =
+            ClusterMap::new(1, (1..=nodes).map(|id| (address(id), String::new())).collect(), 1, 3, 60_000).unwrap();
+        let init = Command::Init(Founding { map, starts: vec![node.status().start] });
         node.call(0, 1, Call::new(1, META, Request::Command(init.into())));
         let mut outputs = Outputs::default();
         node.poll(0, &mut outputs);
-        let (lane, message) = &outputs.peers[0];
-        let mut expected = Vec::new();
-        let callee = Some((2, node.map().unwrap().nodes[1].address.clone()));
-        wire::encode(&Hello { callee, ..hello(&node, *lane) }, &mut expected);
-        wire::encode(message, &mut expected);
+        let (lane, message) = outputs.peers.iter().find(|(_, message)| message.to == to).unwrap();
+        let mut sent = Vec::new();
+        wire::encode(&Hello { callee: Some((to, listening)), ..hello(&node, *lane) }, &mut sent);
+        wire::encode(message, &mut sent);
 
         let poll = mio::Poll::new().unwrap();
         let mut peers = Peers::new(Routes::default(), None, poll.registry().try_clone().unwrap());
         let (address, routes) = ("own:1".into(), Routes::default());
         let settings = Settings { reactors: 1, address, tls: None, routes, connections: 16, buffer_bytes: 0 };
-        let callers = &mut Callers::new(0, Shared::new(settings).unwrap().0, poll.registry().try_clone().unwrap());
-        peers.send(&node, callers, 0, *lane, message);
+        let mut callers = Callers::new(0, Shared::new(settings).unwrap().0, poll.registry().try_clone().unwrap());
+        peers.send(&node, &mut callers, 0, *lane, message);
         while !peers.dirty.is_empty() {
-            peers.flush(callers, 0);
+            peers.flush(&mut callers, 0);
         }
-        assert!(matches!(peers.peers[0].state, State::Greeting { .. }));
-        drop(peers);
+        Dialling { node, peers, callers, listener, sent, _dir: dir }
+    }
+
+    #[test]
+    fn the_message_that_starts_a_lookup_is_delivered() {
+        let it = dialling(3, 2);
+        assert!(matches!(it.peers.peers[0].state, State::Greeting { .. }));
+        drop(it.peers);
         let mut received = Vec::new();
-        listener.accept().unwrap().0.read_to_end(&mut received).unwrap();
-        assert_eq!(received, expected);
+        it.listener.accept().unwrap().0.read_to_end(&mut received).unwrap();
+        assert_eq!(received, it.sent);
+    }
+
+    #[test]
+    fn a_hello_is_awaited_for_longer_in_a_large_cluster_unless_it_is_a_fellows() {
+        let seconds = [(9, 9), (600, 2), (600, 600)].map(|(nodes, to)| {
+            let mut it = dialling(nodes, to);
+            (0..20).find(|second| {
+                it.peers.sweep(&it.node, &mut it.callers, second * 1_000_000 + 1);
+                !matches!(it.peers.peers[0].state, State::Greeting { .. })
+            })
+        });
+        assert_eq!(seconds, [1, 1, 6].map(Some));
     }
 }
