@@ -59,6 +59,8 @@ const AT_ONCE: usize = 4_096;
 const GUESTS_AT_ONCE: usize = 256;
 /// With more carried values than this, a primary does not wait long to drop them. Every checkpoint writes them.
 const CARRIED_BYTES: usize = 2 << 20;
+/// Where it has more nodes than this to ask, it keeps as many more for as much longer, and so sends no more questions.
+const DELIVERIES_IN_ROUND: usize = 64;
 
 /// The rivals that are told to ask in one round: about each guest, or in all if that is more. Most may be dead, cut off
 /// too, or limited to other prefixes.
@@ -284,6 +286,8 @@ pub struct Questions {
     notices: Vec<Output>,
     /// For each shard, when to ask it about deliveries. Any other of its timers is stale.
     deliveries: Vec<LeaseTime>,
+    /// The rounds that it takes to ask them all.
+    rounds: usize,
 }
 
 impl Questions {
@@ -296,9 +300,14 @@ impl Questions {
 
     /// It may have values for any shard that is new to it.
     pub fn follow_map(&mut self, cx: &Context) {
-        let new = self.deliveries.len()..cx.map.shards.len();
+        self.list_shards(cx.now, cx.map);
+    }
+
+    fn list_shards(&mut self, now: LeaseTime, map: &ClusterMap) {
+        self.rounds = map.shards.len().min(map.nodes.len()).div_ceil(DELIVERIES_IN_ROUND);
+        let new = self.deliveries.len()..map.shards.len();
         self.deliveries.extend(new.clone().map(|_| NEVER));
-        new.for_each(|to| self.carries(cx.now, to as GroupId, 0));
+        new.for_each(|to| self.carries(now, to as GroupId, 0));
     }
 
     /// Changes a guest, and sees to its timer. None is far off, so those of guests that have left do not pile up.
@@ -462,11 +471,12 @@ impl Questions {
     }
 
     /// The primary keeps values for that shard, and `bytes` of them for all. The shards take turns, so that dropping their
-    /// values makes no long step.
+    /// values makes no long step, and so that no shard is asked by all at once.
     pub fn carries(&mut self, now: LeaseTime, to: GroupId, bytes: usize) {
-        let round = if bytes > CARRIED_BYTES { REPEAT_MS } else { SLOW_MS };
+        let round = self.rounds as u64 * if bytes > self.rounds * CARRIED_BYTES { REPEAT_MS } else { SLOW_MS };
         if self.deliveries.get(to as usize).is_some_and(|&at| at > now + round) {
-            let turn = round * u64::from(to) / self.deliveries.len() as u64;
+            let shards = self.deliveries.len() as u64;
+            let turn = round * (u64::from(to + self.shard) % shards) / shards;
             self.ask_about_deliveries(to, now + round - (now + round - turn) % round);
         }
     }
@@ -636,5 +646,29 @@ impl Answers {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a primary that has values for every shard asks each of them.
+    fn turns(shard: GroupId, shards: u32) -> Vec<LeaseTime> {
+        let nodes = (0..shards).map(|at| (format!("n{at}:1"), String::new())).collect();
+        let mut questions = Questions { shard, ..Questions::default() };
+        questions.list_shards(0, &ClusterMap::new(1, nodes, shards, 1, 60_000).unwrap());
+        questions.deliveries
+    }
+
+    #[test]
+    fn a_primary_asks_about_no_more_deliveries_in_a_large_cluster() {
+        let asked = [60, 200, 1_000].map(|shards| turns(0, shards).iter().filter(|&&at| at <= SLOW_MS).count());
+        assert_eq!(asked, [60, 50, 62]);
+    }
+
+    #[test]
+    fn no_two_primaries_ask_a_shard_at_once() {
+        assert_eq!(BTreeSet::from_iter((0..12).map(|primary| turns(primary, 12)[5])).len(), 12);
     }
 }
