@@ -80,6 +80,11 @@ fn power_cuts_beside_a_dead_replica_break_no_promise() {
 }
 
 #[test]
+fn sparing_messages_breaks_no_promise() {
+    assert!(run_all(Shape::Sparing, 0..12).get("judged: handoffs") > 0);
+}
+
+#[test]
 fn full_disks_break_no_promise() {
     let tally = run_all(Shape::Filling, 0..24);
     for what in ["fault: disk full", "disk_full", "judged: handoffs", "judged: resumes"] {

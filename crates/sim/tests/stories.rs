@@ -115,6 +115,20 @@ fn feed() {
 }
 
 #[test]
+fn a_large_cluster_hands_a_row_on_in_time_whenever_both_leaders_fail() {
+    for (first, second) in [3_900, 4_400, 4_700, 4_950].into_iter().flat_map(|at| [(at, 5_100), (at, 5_600)]) {
+        let script = format!(
+            "large cluster\nann: lock order/7\nann: lock seat/A1\npower off ann &\nbob: lock seat/A1 &\nadvance {first}ms\n\
+            power off order.leader &\nadvance {}ms\npower off seat.leader &\nadvance {}ms\n---\n",
+            second - first,
+            6_900 - second,
+        );
+        let told = leasehold_sim::story::tell(&script, false);
+        assert!(told.script.contains("bob: holds") && told.violations.is_empty(), "{}", told.script);
+    }
+}
+
+#[test]
 fn a_resumer_that_dies_as_it_detaches_leaves_the_hold_as_it_was() {
     let script = "ann: lock seat/A1\nann: detach 5m\nbob: resume ann\nbob: lock seat/A2\n\
         hold bob's detach to seat\nbob: detach 5m\nkill bob\nlose\nadvance 8s\nlocks\n---\n";

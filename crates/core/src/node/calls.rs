@@ -1,7 +1,7 @@
 //! Takes clients' calls to the replica or the node that can answer them.
 
-use super::io::Helpers;
-use super::oracle_client::Waiter;
+use super::io::{Helpers, Io};
+use super::oracle_client::{FEW_NODES, Waiter};
 use super::transport::message::{Part, Work};
 use super::{Mail, Node, PeerMessage};
 use crate::machine::{Caller, ReplyTo};
@@ -165,12 +165,7 @@ impl Node {
         let (own, id) = (self.io.id, request.id);
         let work = |witness| Work::Timestamp { asker: own, id, witness };
         let Some(leader) = self.leader_of(META).filter(|_| !request.detour) else {
-            // One other node helps too, in turn, for a node that is cut off from most of the meta group.
-            let map = &self.io.map;
-            let others: Vec<_> =
-                map.nodes.iter().map(|node| node.id).filter(|id| *id != own && !map.meta.contains(id)).collect();
-            let other = others.get((own as usize + request.turn) % others.len().max(1));
-            let helpers: Vec<_> = map.meta.iter().chain(other).copied().collect();
+            let helpers = if request.with_helpers { self.helpers_to_meta(request.turn) } else { Vec::new() };
             return self.io.send_to_replicas(Helpers::Nodes(&helpers), META, work(None), true);
         };
         // The leader's own node needs no witness: confirming takes it one round trip, with the faster follower.
@@ -182,6 +177,21 @@ impl Node {
         if let Some(witness) = witness {
             self.send_for_oracle(witness, Part::AskTerm { id });
         }
+    }
+
+    /// One other node helps too, in turn, for a node that is cut off from most of the meta group.
+    fn helpers_to_meta(&self, turn: usize) -> Vec<NodeId> {
+        let (own, map) = (self.io.id, &self.io.map);
+        let is_near = |id: &NodeId| map.nodes.len() <= FEW_NODES || self.greetings.is_neighbour(*id);
+        let near = map.nodes.iter().map(|node| node.id).filter(is_near);
+        let others = Vec::from_iter(near.filter(|id| *id != own && !map.meta.contains(id)));
+        map.meta.iter().chain(others.get((own as usize + turn) % others.len().max(1))).copied().collect()
+    }
+
+    pub(super) fn review_combiners(&mut self) {
+        let Io { oracle, transport, now, .. } = &mut self.io;
+        let untried = oracle.review_combiners(*now, |id, since| transport.has_worked(*now, id, since));
+        untried.into_iter().for_each(|to| self.io.send(to, Part::Ping));
     }
 
     /// To a combiner or a witness. If that is slow, the next request goes to another.

@@ -35,6 +35,8 @@ pub struct Tuning {
     pub dead_after_ms: u64,
     /// If more nodes lead shards, this many of them ask the oracle for the rest.
     pub oracle_askers: usize,
+    /// Up to this many nodes can afford to be all connected to each other.
+    pub mesh_nodes: usize,
     /// Leaders send coordinators to followers at random, as well as when they are busy. It costs time, and is for tests.
     pub shuffles_coordinators: bool,
 }
@@ -52,6 +54,7 @@ impl Default for Tuning {
             snapshot_bytes_per_sec: 48 << 20,
             dead_after_ms: 300_000,
             oracle_askers: 64,
+            mesh_nodes: 200,
             shuffles_coordinators: false,
         }
     }

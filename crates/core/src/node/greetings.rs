@@ -72,6 +72,10 @@ impl Greetings {
         }
     }
 
+    pub fn is_neighbour(&self, id: NodeId) -> bool {
+        self.neighbours.binary_search(&id).is_ok()
+    }
+
     pub fn contacted(&mut self, now: u64, by: NodeId) {
         self.contacts.insert(by, now);
     }

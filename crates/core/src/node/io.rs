@@ -61,6 +61,8 @@ pub(super) struct Io {
     pub local: VecDeque<Part>,
     /// Work from one group for another's leader, which the node routes.
     pub unrouted: Vec<(GroupId, GroupId, Work)>,
+    /// The same between shards of a large cluster.
+    pub between_shards: Vec<super::routing::Letter>,
     /// Replicas that have begun to serve, which the node announces.
     pub elected: Vec<Leadership>,
     /// The children of this round's splits, which the node gives to their reactors.
@@ -103,16 +105,7 @@ impl Io {
         }
     }
 
-    /// Who relays between two groups' leaders: the sender's replicas, and in turn one node that has neither group, nor the oracle.
-    pub fn helpers_between(&self, from: GroupId, to: GroupId) -> Vec<NodeId> {
-        let groups = [from, to, META].map(|group| self.map.replicas(group));
-        let (nodes, turn) = (&self.map.nodes, (self.id + self.now / HELPERS_TURN) as usize);
-        let others = nodes.iter().map(|node| node.id).filter(|id| !groups.iter().any(|group| group.contains(id)));
-        let other = others.clone().nth(turn % others.count().max(1));
-        groups[0].iter().copied().chain(other).collect()
-    }
-
-    fn send_with(&mut self, helpers: Helpers, to: NodeId, part: Part, urgent: bool) {
+    pub fn send_with(&mut self, helpers: Helpers, to: NodeId, part: Part, urgent: bool) {
         let helpers = match helpers {
             Helpers::Replicas(group) => self.map.replicas(group),
             Helpers::Nodes(nodes) => nodes,
@@ -202,6 +195,3 @@ pub(super) enum Helpers<'a> {
     Replicas(GroupId),
     Nodes(&'a [NodeId]),
 }
-
-/// Each repeat of a shard's question tries another.
-const HELPERS_TURN: u64 = 500 * MS;

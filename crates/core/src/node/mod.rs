@@ -42,6 +42,7 @@ mod record;
 mod relay;
 mod replica;
 mod reservations;
+mod routing;
 mod shared_disk;
 mod snapshot;
 mod split;
@@ -235,7 +236,11 @@ impl Node {
     }
 
     fn is_settled(&self) -> bool {
-        self.woken.is_empty() && self.io.local.is_empty() && self.io.unrouted.is_empty() && !self.io.oracle.has_served()
+        self.woken.is_empty()
+            && self.io.local.is_empty()
+            && self.io.unrouted.is_empty()
+            && self.io.between_shards.is_empty()
+            && !self.io.oracle.has_served()
     }
 
     /// The replica, which will be settled at the end of the round.
@@ -261,6 +266,7 @@ impl Node {
         let slots = self.replicas.values().flat_map(|replica| replica.sender.slots(self.io.now)).collect();
         self.io.throttle.recount(slots);
         self.io.transport.tick(now, self.io.health.vitals.advertised());
+        self.review_combiners();
         if ping {
             let fellows = self.replicas.values().flat_map(|replica| replica.raft.others(&self.io));
             BTreeSet::from_iter(fellows).into_iter().for_each(|to| self.io.send(to, Part::Ping));

@@ -13,17 +13,18 @@
 //!
 //! A *combiner* asks for others too. A node's first reactor is that for its others. Where many nodes lead shards, a fixed
 //! number of them are combiners for the rest, which costs those a round trip more, and keeps the oracle's load from
-//! growing with the cluster.
+//! growing with the cluster. A node has two of them, in different zones, and asks only one whose link is known to work. With
+//! neither it asks the meta group, which it greets anyway. So no failure makes a timestamp wait for a dial to a stranger.
 
 use super::reactors::Place;
 use crate::machine::ReplyTo;
 use crate::timing::MS;
 use leasehold_proto::{ClusterMap, GroupId, NodeId, Timestamp};
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 /// With up to this many nodes each may have two requests unanswered. With more, one, to spare the leader.
-const FEW_NODES: usize = 16;
+pub const FEW_NODES: usize = 16;
 /// A request is repeated after three of the usual round trips, within these bounds.
 const PATIENCE: RangeInclusive<u64> = 40 * MS..=150 * MS;
 /// Once every way has been tried, repeats come twice as far apart each time, up to this much for each shard. So all
@@ -31,8 +32,14 @@ const PATIENCE: RangeInclusive<u64> = 40 * MS..=150 * MS;
 const BACK_OFF_PER_SHARD: u64 = 3 * MS;
 const MAX_CALLS: usize = 100_000;
 
-/// While no combiner answers, one request in this many goes to the meta group itself.
+/// Where many nodes ask, one repeat in this many takes the costly way: round the combiners, or through helpers.
 const TRIES_FOR_DETOUR: u64 = 4;
+
+/// A node tests the links to its combiners this often, and for this long after its last request.
+const PING_INTERVAL: u64 = 2_000 * MS;
+const PINGS_LAST: u64 = 10_000 * MS;
+/// One whose requests are further apart than this needs no spare at hand.
+const BUSY: u64 = 500 * MS;
 
 /// Stands for a node's own request where a client's connection would.
 #[derive(Clone, Copy)]
@@ -86,6 +93,8 @@ pub(super) struct Request {
     pub combiner: Option<NodeId>,
     /// It repeats one that had no answer, and so should go to every replica.
     pub detour: bool,
+    /// If it goes to every replica, other nodes should relay it too.
+    pub with_helpers: bool,
     /// Grows with each retry, so that another witness is tried.
     pub turn: usize,
 }
@@ -117,9 +126,14 @@ pub(super) struct OracleClient {
     calls: usize,
     /// Up to this request, another node waits.
     combines_until: u64,
-    /// Those that this node may ask, its first choice first. Empty if it asks the meta group.
+    /// The combiner that the map gives this node, and a spare.
+    assigned: Vec<NodeId>,
+    /// Those that it can reach. Empty if it asks the meta group.
     combiners: Vec<NodeId>,
+    /// For each of those assigned: from when its next ping is due, and until when any is.
+    pings: [Range<u64>; 2],
     is_one_of_few: bool,
+    is_crowded: bool,
     longest_back_off: u64,
     served: Vec<(Waiter, Timestamp)>,
 }
@@ -135,20 +149,40 @@ impl OracleClient {
     }
 
     pub fn follow_map(&mut self, own: NodeId, place: Place, map: &ClusterMap, most_askers: usize) {
-        (self.own, self.combiners) = (own, Vec::new());
+        (self.own, self.assigned) = (own, Vec::new());
         self.longest_back_off = map.shards.len() as u64 * BACK_OFF_PER_SHARD;
         if !place.is_first() {
-            return self.combiners.push(own);
+            self.combiners = vec![own];
+            return;
         }
         let leaders = map.shards.iter().map(|replicas| replicas[0]).filter(|id| !map.meta.contains(id));
         let mut askers = Vec::from_iter(BTreeSet::from_iter(leaders));
-        let is_crowded = askers.len() > most_askers;
+        self.is_crowded = askers.len() > most_askers;
         askers.truncate(most_askers);
         self.is_one_of_few = map.nodes.len() <= FEW_NODES;
-        if is_crowded && !askers.contains(&own) && !map.meta.contains(&own) {
+        if self.is_crowded && !askers.contains(&own) && !map.meta.contains(&own) {
             askers.rotate_left(own as usize % most_askers);
-            self.combiners = askers;
+            let spare = askers[1..].iter().min_by_key(|&&id| map.zone_clashes(id, &askers[..1]));
+            self.assigned = askers[..1].iter().chain(spare).copied().collect();
         }
+        self.combiners.retain(|id| self.assigned.contains(id));
+    }
+
+    /// Called every tick. `has_worked` says whether a link is up, and has had a round trip since that time. Returns whom to ping.
+    pub fn review_combiners(&mut self, now: u64, has_worked: impl Fn(NodeId, u64) -> bool) -> Vec<NodeId> {
+        if self.assigned.is_empty() {
+            return Vec::new();
+        }
+        self.combiners.clear();
+        self.combiners.extend(self.assigned.iter().filter(|&&id| has_worked(id, now.saturating_sub(PINGS_LAST))));
+        let mut due = Vec::new();
+        for (&id, ping) in self.assigned.iter().zip(&mut self.pings) {
+            if ping.contains(&now) && !has_worked(id, now.saturating_sub(PING_INTERVAL)) {
+                ping.start = now + PING_INTERVAL;
+                due.push(id);
+            }
+        }
+        due
     }
 
     pub fn wait(&mut self, waiter: Waiter) {
@@ -176,13 +210,21 @@ impl OracleClient {
         if !(retry || self.lost || *newest == self.next && has_room) {
             return None;
         }
+        let is_busy = self.sent_at.iter().all(|&at| at > 0 && now < at + BUSY);
+        let needed = if is_busy || self.combiners.is_empty() && self.pings[0].start > 0 { 2 } else { 1 };
+        self.pings[..needed].iter_mut().for_each(|ping| ping.end = now + PINGS_LAST);
         self.halves[self.next as usize % 2] = Halves::default();
         self.sent_at[self.next as usize % 2] = now;
         (self.next, self.lost) = (self.next + 1, false);
         self.retries += usize::from(retry);
         let combiner = is_combined.then(|| self.combiners[self.retries % self.combiners.len()]);
-        let combiner = combiner.filter(|&it| it == self.own || in_flight % TRIES_FOR_DETOUR != TRIES_FOR_DETOUR - 1);
-        Some(Request { id: self.next - 1, combiner, detour: retry, turn: self.retries })
+        // Not within the time that an election of the meta group usually takes.
+        let goes_round = in_flight > TRIES_FOR_DETOUR && in_flight % TRIES_FOR_DETOUR == 1;
+        let combiner = combiner.filter(|&it| it == self.own || !goes_round);
+        let is_cheap = self.is_one_of_few && !self.is_crowded;
+        let with_helpers =
+            is_cheap || in_flight % TRIES_FOR_DETOUR == if is_combined { 1 } else { TRIES_FOR_DETOUR - 1 };
+        Some(Request { id: self.next - 1, combiner, detour: retry, with_helpers, turn: self.retries })
     }
 
     /// Moves on to the next combiner or witness.

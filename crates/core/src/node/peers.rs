@@ -137,6 +137,7 @@ impl Node {
     /// Delivers what the node's replicas have for each other, and routes what they have for other leaders.
     pub(super) fn route_local(&mut self) {
         std::mem::take(&mut self.io.elected).into_iter().for_each(|leadership| self.announce(leadership));
+        self.route_between_shards();
         for (sender, group, work) in std::mem::take(&mut self.io.unrouted) {
             if self.leader_of(group).is_some() {
                 self.for_leader(sender, group, MAX_HOPS, work);

@@ -6,9 +6,10 @@
 
 use super::Story;
 use crate::net::Host;
-use crate::time::MS;
-use crate::world::{Filter, Packet, Setup};
+use crate::time::{MS, Micros};
+use crate::world::{Filter, Message, Packet, Setup};
 use leasehold_proto::wire::Lane;
+use std::collections::BTreeSet;
 
 impl Story {
     pub(super) fn measure(&mut self, limit: usize, who: &str, command: &str) {
@@ -30,5 +31,14 @@ impl Story {
         let (own, between) =
             (packets.len() - between, if between < limit { format!("under {limit}") } else { between.to_string() });
         self.output.push(format!("{round_trips} round trips, {own} messages, and {between} between nodes"));
+    }
+
+    pub(super) fn watch_questions(&mut self, time: Micros) {
+        let is_one = |it: &Packet| matches!(&it.message, Message::Peer(message) if message.kind() == "question");
+        self.world.catch(Filter { picks: Box::new(is_one), copies: true });
+        self.advance(time);
+        self.world.stop_catching();
+        let nodes = BTreeSet::from_iter(self.world.take_caught().iter().flat_map(|it| [it.from, it.to]));
+        self.output.push(format!("{} nodes took part", nodes.len()));
     }
 }

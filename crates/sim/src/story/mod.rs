@@ -54,6 +54,9 @@ pub fn tell(script: &str, trace: bool) -> Telling {
         setup.tuning.lock_table.step_bytes = 256;
     }
     setup.tuning.shuffles_coordinators = script.lines().any(|line| line == "shuffled coordinators");
+    if script.lines().any(|line| line == "large cluster") {
+        setup.tuning = Tuning { mesh_nodes: 0, oracle_askers: 2, ..setup.tuning };
+    }
     if script.lines().any(|line| line == "instant disks") {
         setup.sync = (1, 1);
     }

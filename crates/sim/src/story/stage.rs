@@ -6,6 +6,8 @@
 //! |---|---|
 //! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs`, `small slices`, `dead after 2s` | The last four set the cluster up |
 //! | `new cluster` | The story begins 0.1 s after the nodes, and not 2 s |
+//! | `large cluster` | The nodes spare messages as hundreds would |
+//! | `watch questions for 5s` | Tells how many nodes carry shards' questions and answers |
 //! | `shuffled coordinators` | Leaders send coordinators to their followers at random |
 //! | `pause WHO`, `suspend WHO`, `stall [stores of] WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
 //! | `overload WHO` | Until `resume`, it refuses all the new work that it may |
@@ -90,8 +92,9 @@ impl Story {
             | ["instant" | "sluggish", "disks"]
             | ["shuffled", "coordinators"]
             | ["own", "machines"]
-            | ["new", "cluster"]
+            | ["new" | "large", "cluster"]
             | ["dead", "after", _] => {}
+            ["watch", "questions", "for", time] => self.watch_questions(words::duration(time)),
             ["advance", time] => self.advance(words::duration(time)),
             [verb @ ("pause" | "suspend"), who] => {
                 self.strike(who, |host| Fault::Pause { host, suspend: verb != "pause" })

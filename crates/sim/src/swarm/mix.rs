@@ -34,6 +34,8 @@ pub enum Shape {
     Rebooting,
     /// A small, stormy, echoing, counting or splitting run that also has reverse scans.
     Listing,
+    /// A small or stormy run whose nodes spare messages as hundreds would.
+    Sparing,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -125,6 +127,14 @@ impl Mix {
             Shape::Sick => {
                 let sick = vec![NodeFault::Sick; small.node_faults.len().max(1)];
                 Mix { node_faults: [sick, small.node_faults.clone()].concat(), ..small }
+            }
+            Shape::Sparing => {
+                let shape = pick(rng, &[Shape::Small, Shape::Stormy]);
+                let base = std::iter::repeat_with(|| Mix::draw(rng, shape))
+                    .find(|it| it.setup.nodes > 3 && it.setup.shards > 1);
+                let mut mix = base.expect("there is no end of draws");
+                (mix.setup.tuning.mesh_nodes, mix.setup.tuning.oracle_askers) = (0, 2);
+                mix
             }
             Shape::Filling => {
                 let base = pick(rng, &[Shape::Small, Shape::Small, Shape::Stormy, Shape::Counting, Shape::Splitting]);

@@ -55,9 +55,22 @@ impl Cluster {
     }
 
     pub fn with_history(seed: u64, count: NodeId, shards: u32, history_ms: u64) -> Cluster {
+        let mut cluster = Cluster::unborn(seed, count, |_| {});
+        let nodes = (1..=count).map(|id| (format!("n{id}:1"), String::new())).collect();
+        let starts = (1..=count).map(|id| cluster.node(id).status().start).collect();
+        let founding = Founding { map: ClusterMap::new(seed + 1, nodes, shards, 3, history_ms).unwrap(), starts };
+        for id in 1..=count {
+            assert_eq!(cluster.command(id, Command::Init(founding.clone())), Some(Response::Done));
+        }
+        cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
+        cluster
+    }
+
+    /// Empty nodes.
+    pub fn unborn(seed: u64, count: NodeId, tune: impl FnOnce(&mut Tuning)) -> Cluster {
         let rng = SmallRng::seed_from_u64(seed);
         let (hosts, in_flight, cuts, congested, delayed, events, replies) = Default::default();
-        let tuning = Tuning {
+        let mut tuning = Tuning {
             checkpoint_bytes: 4_000,
             retained_bytes: 4_000,
             cached_bytes: 1_000,
@@ -65,6 +78,7 @@ impl Cluster {
             dead_after_ms: 5_000,
             ..Tuning::default()
         };
+        tune(&mut tuning);
         let mut cluster = Cluster {
             rng,
             now_ms: 0,
@@ -81,13 +95,7 @@ impl Cluster {
             layout: 0,
             calls: 0,
         };
-        let nodes = (0..count).map(|_| (cluster.add_host(), String::new())).collect();
-        let starts = (1..=count).map(|id| cluster.node(id).status().start).collect();
-        let founding = Founding { map: ClusterMap::new(seed + 1, nodes, shards, 3, history_ms).unwrap(), starts };
-        for id in 1..=count {
-            assert_eq!(cluster.command(id, Command::Init(founding.clone())), Some(Response::Done));
-        }
-        cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
+        (0..count).for_each(|_| _ = cluster.add_host());
         cluster
     }
 

@@ -7,6 +7,7 @@ mod cluster;
 mod damaged_feed;
 mod damaged_moves;
 mod disks;
+mod fleet;
 mod full_disks;
 mod garbled;
 mod greetings;

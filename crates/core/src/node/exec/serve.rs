@@ -14,10 +14,10 @@ use super::answers::Answers;
 use super::queue::Queue;
 use super::state::Replicated;
 use super::{Executor, State};
-use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo, Route};
+use crate::machine::{Batch, Caller, Context, Machine, Output, ReplyTo};
 use crate::meta::Meta;
 use crate::node::Event;
-use crate::node::io::{Helpers, Io};
+use crate::node::io::Io;
 use crate::node::oracle_client::{Asker, Waiter};
 use crate::node::raft::Consensus;
 use crate::node::transport::message::{Leadership, Part, Work};
@@ -465,15 +465,7 @@ impl Executor {
                 Output::Witnessed(to, answer) => io.send_for(answer.group, to, Part::Witnessed(answer)),
                 Output::Dropped(call) => self.front.turned_away(call),
                 Output::Notice(caller, notice) => io.notify(group, caller, notice),
-                Output::Group(to, Route::Leader, message) => {
-                    io.unrouted.push((group, to, Work::Message(sender, message)))
-                }
-                Output::Group(to, route @ (Route::AllReplicas | Route::EveryWay), message) => io.send_to_replicas(
-                    Helpers::Nodes(&io.helpers_between(group, to)),
-                    to,
-                    Work::Message(sender, message),
-                    route == Route::EveryWay,
-                ),
+                Output::Group(to, route, message) => io.send_to_group(sender, to, route, message),
                 Output::Ended { txn, name, lease_ms, reason } => {
                     io.outputs.events.push(Event::Ended { group, txn, name, lease_ms, reason });
                 }

@@ -26,6 +26,10 @@ const SILENCE: u64 = 1_000 * MS;
 /// A bond is cancelled this long after its last receipt.
 const LAPSE: u64 = 4 * HEARTBEAT;
 
+/// A question to the witness is due with every heartbeat. While it has no answer, ever more of those are left out, until all
+/// shards together ask no more than so many would. After a power cut most replicas have one, and the meta group is just starting.
+const ASKING_SHARDS: usize = 12;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BondId {
     giver: Incarnation,
@@ -56,6 +60,8 @@ pub(super) struct Bonds {
     /// It has not asked yet, so it may give more receipts.
     is_open: bool,
     heard_at: BTreeMap<NodeId, u64>,
+    /// How often a use, and a cancellation, have been due since the witness last answered.
+    unanswered: [usize; 2],
 }
 
 impl Bonds {
@@ -125,12 +131,21 @@ impl Consensus {
         }
     }
 
-    pub(super) fn ask_witness(&self, io: &mut Io, bond: BondId, epoch: u64, wish: Wish) {
-        let question = Question { group: self.group, giver: io.id, bond, epoch, wish };
-        io.send_to_replicas(Helpers::Replicas(self.group), META, Work::Receipt(Box::new(question)), false);
+    pub(super) fn ask_witness(&mut self, io: &mut Io, bond: BondId, epoch: u64, wish: Wish) {
+        let tries = &mut self.bonds.unanswered[usize::from(wish == Wish::Cancel)];
+        *tries += 1;
+        let period = io.map.shards.len().div_ceil(ASKING_SHARDS);
+        if tries.is_multiple_of(period) || *tries < period && tries.is_power_of_two() {
+            // Helpers treble the messages.
+            let with_helpers = period == 1 || *tries % (4 * period) == period;
+            let helpers = if with_helpers { Helpers::Replicas(self.group) } else { Helpers::Nodes(&[]) };
+            let question = Question { group: self.group, giver: io.id, bond, epoch, wish };
+            io.send_to_replicas(helpers, META, Work::Receipt(Box::new(question)), false);
+        }
     }
 
     pub fn hear_witness(&mut self, io: &mut Io, Answer { bond, outcome, mut incarnations, .. }: Answer) {
+        self.bonds.unanswered = [0; 2];
         incarnations.retain(|&(id, _)| id == io.id || self.members.names(id));
         self.learn_incarnations(io, 0, &incarnations);
         match outcome {

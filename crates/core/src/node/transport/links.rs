@@ -136,6 +136,10 @@ impl Links {
         !self.is_down(now, peer) && self.links.get(&peer).is_none_or(|link| now >= link.steady_from)
     }
 
+    pub fn answered_at(&self, peer: NodeId) -> Option<u64> {
+        self.links.get(&peer)?.answered_at
+    }
+
     /// Whether a round trip has just ended, and no other is even slightly late.
     pub fn is_sure(&self, now: u64, peer: NodeId) -> bool {
         let answered = |link: &Link| link.answered_at.is_some_and(|at| now < at + LINK_TIMEOUT);

@@ -129,6 +129,21 @@ impl Transport {
         self.channels.get(&self.own).is_none_or(|channel| channel.links.is_steady(now, peer))
     }
 
+    /// Whether the link to the peer has been down for longer than a backlog would explain.
+    pub fn is_silent(&self, now: u64, peer: NodeId) -> bool {
+        self.channels.get(&self.own).is_some_and(|channel| channel.links.is_silent(now, peer))
+    }
+
+    /// Whether the link to the peer is not down, and has had a round trip `since` then.
+    pub fn has_worked(&self, now: u64, peer: NodeId, since: u64) -> bool {
+        self.answered_at(peer) >= Some(since) && !self.channels[&self.own].links.is_down(now, peer)
+    }
+
+    /// When the last round trip with the peer ended.
+    pub fn answered_at(&self, peer: NodeId) -> Option<u64> {
+        self.channels.get(&self.own)?.links.answered_at(peer)
+    }
+
     /// For how long the oldest message has been on its way to the peer, on any lane, until its echo is back.
     pub fn lag_of(&self, now: u64, peer: NodeId) -> u64 {
         self.channels.get(&self.own).map_or(0, |channel| {

@@ -1,6 +1,8 @@
-//! What a message is about, for whoever judges what its loss excuses.
+//! What a message is about, for whoever counts messages, or judges what the loss of one excuses.
 
 use super::message::{Body, Part, PeerMessage, Work};
+use crate::machine::GroupMessage;
+use crate::node::oracle_client::Asker;
 use leasehold_proto::{GroupId, Heartbeat, Request};
 
 impl PeerMessage {
@@ -14,5 +16,28 @@ impl PeerMessage {
             Part::Replica { group, .. } | Part::ForLeader { group, .. } => Some((*group, None)),
             _ => None,
         })
+    }
+
+    /// What its first part is for.
+    pub fn kind(&self) -> &'static str {
+        match self.parts.first() {
+            None | Some(Part::Ping | Part::Padding(_) | Part::Trial { .. } | Part::Tried { .. }) => "echo",
+            Some(Part::Replica { .. } | Part::Piece { .. } | Part::PieceAck { .. }) => "raft",
+            Some(Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Usage(_) | Part::GiveWay { .. }) => "greeting",
+            Some(Part::Map { .. } | Part::MapDeltas(_)) => "map",
+            Some(Part::Witnessed(_)) => "receipt",
+            Some(Part::AskTerm { .. } | Part::Term { .. }) => "timestamp",
+            Some(Part::AskTimestamp { .. } | Part::Timestamp { .. }) => "timestamp",
+            Some(&Part::Notice { connection, .. }) if Asker::of(connection).is_some() => "timestamp",
+            Some(Part::Notice { .. } | Part::Closed { .. }) => "call",
+            Some(Part::ForLeader { work, .. }) => match work {
+                Work::Call(..) => "call",
+                Work::Receipt(_) => "receipt",
+                Work::Timestamp { .. } | Work::Message(_, GroupMessage::AdvanceOracle(_)) => "timestamp",
+                Work::Message(_, GroupMessage::Question(_) | GroupMessage::Answer { .. }) => "question",
+                Work::Message(_, GroupMessage::Probes(_)) => "probe",
+                Work::Message(..) | Work::Moved(_) | Work::DiskNearlyFull | Work::Split(_) => "report",
+            },
+        }
     }
 }
