@@ -389,7 +389,7 @@ impl Coordinator {
             self.advance(handle);
         } else if let Response::Noted | Response::Renewed { .. } = reply.response {
             let sent_at = world.heartbeats.sent_at(&reply);
-            world.heartbeats.reply(&mut world.router, &reply);
+            world.heartbeats.reply(&mut world.router, from, &reply);
             if let Response::Renewed { ended } = reply.response {
                 ended.into_iter().for_each(|(txn, verdict)| self.lease_ended(reply.group, txn, verdict, sent_at));
             }

@@ -252,6 +252,8 @@ impl Table {
 pub(crate) struct Heartbeats {
     coordinator: u64,
     shards: Table,
+    /// Of the last map that it has looked at.
+    epoch: u64,
     /// No shard is due before this.
     due: Option<Micros>,
     /// The application's last sign of life.
@@ -262,7 +264,7 @@ pub(crate) struct Heartbeats {
 
 impl Heartbeats {
     pub fn new(coordinator: u64) -> Heartbeats {
-        Heartbeats { coordinator, shards: Table::default(), due: None, alive_at: None, pressed_until: 0 }
+        Heartbeats { coordinator, shards: Table::default(), epoch: 0, due: None, alive_at: None, pressed_until: 0 }
     }
 
     /// Starts to renew a lease that counts from `since`. `alive_at` is as for [`Heartbeats::vouch`].
@@ -409,8 +411,21 @@ impl Heartbeats {
         self.due
     }
 
+    /// A heartbeat that no replica has renewed does not wait for its turn to reach one that is new.
+    fn follow_map(&mut self, now: Micros, map: &ClusterMap) {
+        for group in self.shards.groups() {
+            let lacks_one = |it: &Unanswered| map.replicas(group).iter().any(|node| !it.nodes.contains(node));
+            if self.shards.entry(group).unanswered.back().is_some_and(|it| it.beat.to_all && lacks_one(it)) {
+                self.beat_by(group, now);
+            }
+        }
+    }
+
     pub fn tick(&mut self, router: &mut Router) {
         let now = router.now;
+        if std::mem::replace(&mut self.epoch, router.map.epoch) != router.map.epoch {
+            self.follow_map(now, &router.map);
+        }
         if self.due.is_none_or(|due| now < due) {
             return;
         }
@@ -424,11 +439,11 @@ impl Heartbeats {
             }
             let early = if any_due && shard.unanswered.is_empty() { shard.interval / 2 } else { 0 };
             if shard.due.is_some_and(|due| due <= now + early) || shard.young_due.is_some_and(|due| due <= now) {
-                self.beat(router, group);
+                self.beat(router, group, None);
             } else if shard.repeat_at.is_some_and(|at| at <= now) {
                 let (due, shard) = (shard.due, self.shards.entry(group));
                 (shard.silent, shard.own_lane_until) = (false, now + OWN_LANE);
-                self.beat(router, group);
+                self.beat(router, group, None);
                 // The other replicas get their turn as if this had not been sent.
                 self.shards.entry(group).due = self.shards.entry(group).due.min(due);
             }
@@ -440,7 +455,8 @@ impl Heartbeats {
         self.due = self.shards.0.iter().flat_map(|shard| [shard.due, shard.repeat_at, shard.young_due]).flatten().min();
     }
 
-    fn beat(&mut self, router: &mut Router, group: GroupId) {
+    /// `way`: the node through which the leader has just answered.
+    fn beat(&mut self, router: &mut Router, group: GroupId, way: Option<NodeId>) {
         self.start_naming(group, router.now);
         let (guests, interval) = self.live_guests(group, router.now);
         let silent_since = self.silent_since(router.now);
@@ -472,7 +488,7 @@ impl Heartbeats {
         if shard.silent && shard.members.values().any(is_running_out) {
             self.pressed_until = self.pressed_until.max(now + interval * 3 / 2);
         }
-        let nodes = match router.heartbeat_way(group) {
+        let nodes = match way.or_else(|| router.heartbeat_way(group)) {
             Some(node) if !shard.silent => vec![node],
             _ => {
                 router.look_elsewhere(group);
@@ -508,7 +524,7 @@ impl Heartbeats {
     }
 
     /// Takes a `Noted` or a `Renewed`, after the router has seen its reading.
-    pub fn reply(&mut self, router: &mut Router, reply: &Reply) {
+    pub fn reply(&mut self, router: &mut Router, from: NodeId, reply: &Reply) {
         let Some(shard) = self.shards.0.get_mut(reply.group as usize) else { return };
         let Some(index) = shard.unanswered.iter().position(|it| it.ids.contains(&reply.id)) else { return };
         let latest = index + 1 == shard.unanswered.len();
@@ -547,7 +563,7 @@ impl Heartbeats {
         if patience > 0 {
             self.beat_by(reply.group, router.now + patience);
         } else {
-            self.beat(router, reply.group);
+            self.beat(router, reply.group, Some(from));
             self.plan();
         }
     }

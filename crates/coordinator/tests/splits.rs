@@ -87,3 +87,14 @@ fn a_plan_is_fetched_once_and_before_the_birth() {
     coordinator.receive(0, 1, Notice::Leader { group: CHILD, term: 2, leader: Some(1) });
     assert_eq!(coordinator.map().layout, 2);
 }
+
+#[test]
+fn a_lost_request_for_the_map_is_repeated() {
+    let (mut coordinator, planned) = before_the_plan();
+    coordinator.receive(0, 1, Notice::SplitPlanned { epoch: planned.epoch });
+    let lost = only_call(&mut coordinator);
+    while let Some(at) = coordinator.next_tick() {
+        coordinator.tick(at);
+    }
+    assert_eq!(only_call(&mut coordinator), lost);
+}

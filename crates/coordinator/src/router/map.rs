@@ -53,10 +53,25 @@ impl Router {
     }
 
     pub fn hear_epoch(&mut self, from: NodeId, epoch: u64) {
-        if epoch > self.map.epoch && self.now - self.map_asked_at >= MAP_PACE {
-            self.map_asked_at = self.now;
-            self.send(from, Lane::Work, Call::new(OWN_ID, META, Request::Map));
+        if epoch > self.map.epoch && self.ask_for_map(from) {
+            self.owes_map = Some(from);
+            self.keep_ticking();
         }
+    }
+
+    /// Once. The next word of the newer map may come only with a heartbeat.
+    pub(super) fn repeat_request_for_map(&mut self) {
+        self.owes_map = self.owes_map.filter(|&node| !self.ask_for_map(node));
+    }
+
+    /// Returns whether it was time.
+    fn ask_for_map(&mut self, node: NodeId) -> bool {
+        let is_time = self.now - self.map_asked_at >= MAP_PACE;
+        if is_time {
+            self.map_asked_at = self.now;
+            self.send(node, Lane::Work, Call::new(OWN_ID, META, Request::Map));
+        }
+        is_time
     }
 
     pub fn adopt_map(&mut self, map: &ClusterMap) {
@@ -69,6 +84,8 @@ impl Router {
         }
         self.map = Arc::new(ClusterMap { layout: self.map.layout, ..map.clone() });
         self.add_routes();
+        // For the heartbeats, which follow it at a tick.
+        self.tick_at = Some(self.now);
         self.raise_layout(map.layout);
         for target in self.targets() {
             let via = self.route_to(target).via;

@@ -113,6 +113,8 @@ pub(crate) struct Router {
     /// What is to be carried to shards that the next map may list, with the node that asked.
     unrouted: Vec<(NodeId, GroupId, Request)>,
     map_asked_at: Micros,
+    /// The node that was last asked for it, until there is an answer.
+    owes_map: Option<NodeId>,
     looked_at: Micros,
     tick_at: Option<Micros>,
     /// The last tick was not skipped for being late.
@@ -145,6 +147,7 @@ impl Router {
             timestamp_checks: VecDeque::new(),
             unrouted: Vec::new(),
             map_asked_at: 0,
+            owes_map: None,
             looked_at: 0,
             tick_at: None,
             was_on_time: true,
@@ -357,10 +360,11 @@ impl Router {
             self.watch_backlogs();
             self.watch_gates();
             self.watch_routes();
+            self.repeat_request_for_map();
         }
         let is_moving =
             || self.routes.iter().any(|route| matches!(route.state, State::Moving { .. }) || route.successor.is_some());
-        if !self.calls.is_empty() || self.throttle.is_throttling() || is_moving() {
+        if !self.calls.is_empty() || self.throttle.is_throttling() || self.owes_map.is_some() || is_moving() {
             self.keep_ticking();
         }
     }

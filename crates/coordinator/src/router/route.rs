@@ -351,6 +351,8 @@ impl Router {
                 self.found_lost(Target::AnyNode, from, id, |_, _| true);
                 self.way_works(Target::AnyNode, from);
             }
+            // The request for the map was not lost, whatever has come of it.
+            _ if (id, group) == (OWN_ID, META) => self.owes_map = None,
             _ => {}
         }
     }
