@@ -97,6 +97,11 @@ impl Consensus {
         self.may_lead(io) && io.wal.delay(io.now) < STALL / 2
     }
 
+    /// A follower that a [bond](super::bond) makes it ignore can still elect the other. The bond ends only across the congested link.
+    pub(super) fn note_voter(&mut self, id: NodeId, ack: HeartbeatAck) {
+        self.followers.iter_mut().filter(|it| it.id == id).for_each(|it| it.last_ack.votes = ack.votes);
+    }
+
     /// Whether the others would elect it. One that cannot win would only depose the leader, again and again.
     pub(super) fn could_win(&self, follower: &Follower) -> bool {
         let is_past_bar = self.complaints.bar.is_none_or(|bar| self.matched(follower.id) >= bar);

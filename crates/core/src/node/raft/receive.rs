@@ -18,6 +18,7 @@ impl Consensus {
         let is_ignored = self.is_bound_to_ignore(io, from);
         match body {
             Body::AskReport { nonce } => self.report(io, from, nonce),
+            Body::HeartbeatAck(ack) if is_ignored && term == self.term() => self.note_voter(from, ack),
             _ if is_ignored => {}
             Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
             Body::Receipt(receipt) => self.hear_receipt(io, from, *receipt),
