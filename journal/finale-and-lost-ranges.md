@@ -9,12 +9,22 @@ The finale failed two runs in which the store did what docs/damage.md says.
   store has been stranded, the audit now first waits until damage is mended or listed. Waiting before the look at the locks
   was not enough, since the list went away during that.
 
-## Open: a lender that is cut off
+## A lender that is cut off
 
 One of 10,000 `stormy` seeds lost a range of a child's verdicts. The leader had just been rebuilt from a replica with a hole. The third
 was born late with a sound copy, and only the replica with the hole had the log that it lacked. That one was cut off. A shard with no majority
 does not wait for a log that is away, so the leader took what the old store had and replaced it.
 
 `an_old_store_gives_its_verdicts_and_the_shard_serves_while_the_only_log_that_reaches_it_is_away` demands this when the lender is dead.
-But `witness_stranded` counts the log of any running node, so the seed fails. We left both as they are: either the witness should
-treat a cut as a death, or the old store should be kept beside the snapshot until the lender is back.
+But `witness_stranded` counts the log of any running node, so the seed fails.
+
+| Option | Outcome |
+|---|---|
+| The witness treats a cut as a death | Rejected. The data would still be lost. |
+| Wait for the lender | The shard would be down for as long, for a range that few calls need. |
+| A snapshot leaves the log before it in place | Not built. It would have mended both failing seeds, but not a replica that came with an empty disk. |
+| The old replica takes only the leader's log, and fills the gap later | Not built. The shard would have one current store meanwhile, and a log that is never trimmed. |
+| Fork the old store before the snapshot, and replay the lender's log onto the fork | Chosen. The replica mends from it as from a peer, so fetching is unchanged. |
+
+The fork takes the end of the old log along, in its checkpoint. A lender trims what every member has logged, which is more than a restarted one has applied.
+Until the lender is back or drained, it costs the old store's disk and its lock table's memory.

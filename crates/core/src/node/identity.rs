@@ -62,6 +62,8 @@ impl Node {
             Node::empty(config, number, start, micros, rng, disk.clone(), throttle.clone())
         };
         let mut reactors: Vec<_> = (0..config.reactors).map(empty).collect();
+        let stored = reactors[0].io.stored.clone();
+        reactors.iter_mut().for_each(|reactor| reactor.io.stored = stored.clone());
         let (dead, health) = (reactors[0].io.dead.clone(), reactors[0].io.health.sibling());
         reactors.iter_mut().for_each(|Node { io, .. }| (io.dead, io.health) = (dead.clone(), health.sibling()));
         let first = &mut reactors[0];
@@ -99,6 +101,7 @@ impl Node {
             oracle: OracleClient::new(rng.random::<u64>() >> 8),
             issued: Default::default(),
             dead: Default::default(),
+            stored: Default::default(),
             rng,
             transport: Transport::new(start, number),
             local: Default::default(),
@@ -121,6 +124,7 @@ impl Node {
             started_at: micros,
             io,
             replicas: Default::default(),
+            departed: Default::default(),
             woken: Vec::new(),
             leaders: Default::default(),
             greetings: Default::default(),
@@ -232,6 +236,9 @@ impl Node {
         let forgotten = Vec::from_iter(self.replicas.keys().copied().filter(|&it| self.io.map.replicas(it).is_empty()));
         for group in self.io.map.groups().chain(forgotten).filter(|&group| id != 0 && place.owns(group)) {
             let listed = self.io.map.replicas(group).contains(&self.io.id);
+            if listed {
+                self.replicas.extend(self.departed.remove_entry(&group));
+            }
             // A planned child comes from its parent.
             if listed && !self.replicas.contains_key(&group) && self.io.map.planned() != Some(group) {
                 // Its split has ended without this node, which has then lost nothing. Its peers say so if it has.
@@ -241,13 +248,19 @@ impl Node {
                 && !self.replicas.get(&group).is_some_and(|replica| replica.raft.is_member_after(&self.io))
                 && let Some(replica) = self.replicas.remove(&group)
             {
-                let write = self.io.wal.add(Change::Remove(group));
-                self.orphans.extend(replica.close(&mut self.io).into_iter().map(|store| (write, store)));
-                // Nothing corrects its lease clock now. If it came back ahead, it would take the group's with it.
-                self.io.disk.set_lease_clock((self.io.map.cluster, self.io.id), group, Default::default());
-                self.io.tell(group, "the replica has moved to another node");
+                self.departed.insert(group, replica);
+                self.tick_departed();
             }
         }
+    }
+
+    pub(super) fn delete_replica(&mut self, replica: Replica) {
+        let group = replica.raft.group;
+        let write = self.io.wal.add(Change::Remove(group));
+        self.orphans.extend(replica.close(&mut self.io).into_iter().map(|store| (write, store)));
+        // Nothing corrects its lease clock now. If it came back ahead, it would take the group's with it.
+        self.io.disk.set_lease_clock((self.io.map.cluster, self.io.id), group, Default::default());
+        self.io.tell(group, "the replica has moved to another node");
     }
 
     fn add_replica(&mut self, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) {
@@ -263,14 +276,14 @@ impl Node {
     /// A store whose log was lost may be the last copy, so it stays until the replica has been rebuilt.
     pub(super) fn destroy_orphans(&mut self) {
         let Node { io, replicas, orphans, .. } = self;
-        let needless =
-            |store: &StoreId| replicas.get(&store.group).is_none_or(|replica| replica.exec.lack_of_store().is_none());
-        orphans.retain(|(write, store)| {
-            let destroy = io.id != 0 && io.wal.is_synced(*write) && needless(store);
-            if destroy {
-                io.disk.destroy(*store);
+        orphans.retain(|&(write, store)| {
+            let replica = replicas.get_mut(&store.group);
+            let is_needless = replica.as_ref().is_none_or(|replica| replica.exec.lack_of_store().is_none());
+            let goes = io.id != 0 && io.wal.is_synced(write) && is_needless;
+            if goes && !replica.is_some_and(|it| it.exec.opened().is_some_and(|own| it.mender.adopts(io, own, store))) {
+                io.disk.destroy(store);
             }
-            !destroy
+            !goes
         });
     }
 }

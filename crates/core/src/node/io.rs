@@ -17,7 +17,7 @@ use crate::timing::MS;
 use leasehold_proto::*;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 
 /// What any message is taken to cost a link. One may be full of packets as well as of bytes.
@@ -56,6 +56,8 @@ pub(super) struct Io {
     pub issued: KnownIssued,
     /// The peers that have been silent for `dead_after_ms`. The first reactor keeps it for all.
     pub dead: Arc<Mutex<Vec<NodeId>>>,
+    /// The groups that have an open store, on any of the node's reactors.
+    pub stored: Arc<Mutex<BTreeSet<GroupId>>>,
 
     /// Parts that the node has sent to itself.
     pub local: VecDeque<Part>,

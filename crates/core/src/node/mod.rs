@@ -55,7 +55,7 @@ mod wal;
 pub use config::{Config, Tuning};
 pub use disk::Disk;
 pub use output::{Event, Outputs};
-pub(crate) use raft::{BondId, Incarnation, Known};
+pub(crate) use raft::{BondId, Founders, Incarnation, Known};
 pub use reactors::Mail;
 pub use transport::message::PeerMessage;
 pub use upgrade::recorded_peers;
@@ -87,6 +87,8 @@ pub struct Node {
     started_at: u64,
     io: Io,
     replicas: BTreeMap<GroupId, Box<Replica>>,
+    /// Those that have moved away, and may have the last copy of a row that a split has given to another shard.
+    departed: BTreeMap<GroupId, Box<Replica>>,
     /// The replicas that have had input in this round, with repeats.
     woken: Vec<GroupId>,
     leaders: Leaders,

@@ -87,6 +87,7 @@ impl Node {
             Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),
             Part::Usage(report) => self.greetings.usage.hear(self.io.now, from, *report),
             Part::GiveWay { group } => self.wake(group).into_iter().for_each(|(it, _)| it.raft.set_crowded(true)),
+            Part::Referral { group, referral } if from == self.io.id => self.hear_referral(group, *referral),
             Part::Witnessed(answer) => {
                 if let Some((replica, io)) = self.wake(answer.group) {
                     replica.raft.hear_witness(io, *answer);
@@ -130,7 +131,7 @@ impl Node {
                 self.io.send(from, Part::Tried { reactor, sent_at, bytes: padding.len() as u32 });
             }
             Part::Tried { sent_at, bytes, .. } => self.io.transport.tried(self.io.now, from, sent_at, bytes),
-            Part::Padding(_) | Part::Ping | Part::Piece { .. } | Part::PieceAck { .. } => {}
+            Part::Padding(_) | Part::Ping | Part::Piece { .. } | Part::PieceAck { .. } | Part::Referral { .. } => {}
         }
     }
 

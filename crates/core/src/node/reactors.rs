@@ -102,7 +102,7 @@ impl Place {
             Part::Map { .. } | Part::MapDeltas(_) | Part::AskTerm { .. } | Part::Term { .. } => Some(0),
             Part::AskTimestamp { .. } | Part::Usage(_) => Some(0),
             Part::Witnessed(answer) => Some(reactor_of(answer.group, self.reactors)),
-            Part::GiveWay { group } => Some(reactor_of(*group, self.reactors)),
+            Part::GiveWay { group } | Part::Referral { group, .. } => Some(reactor_of(*group, self.reactors)),
             Part::Timestamp { reactor, .. } | Part::Tried { reactor, .. } => {
                 Some(usize::from(*reactor) % self.reactors)
             }

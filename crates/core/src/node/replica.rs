@@ -9,7 +9,7 @@ use super::mend::Mender;
 use super::raft::{Action, Consensus, Execution, Outgoing};
 use super::record::{LogEnd, ReplicaRecord};
 use super::snapshot;
-use super::transport::message::{Body, Gossip, MAX_NUMBER, Part};
+use super::transport::message::{Body, ChunkAck, Gossip, MAX_NUMBER, Part};
 use crate::rows::StoreError;
 use crate::timing::MS;
 use leasehold_proto::*;
@@ -46,12 +46,16 @@ impl Replica {
         self.send_messages(io);
         self.receiver.abandon(io);
         self.abandonment.iter_mut().for_each(|it| it.discard_store(io));
-        self.exec.retired().chain(self.raft.store_id()).collect()
+        self.exec.retired().chain(self.raft.store_id()).chain(self.mender.close(io, self.raft.group)).collect()
     }
 
     /// `age`: the longest that the message can have been on its way, if that is known.
     pub fn receive(&mut self, io: &mut Io, from: NodeId, term: u64, gossip: Gossip, age: Option<u64>, body: Body) {
-        if !self.raft.hear_incarnations(io, from, &gossip.incarnations, &body) {
+        if from == io.id
+            && let Body::Mend(message) = body
+        {
+            return self.mender.receive(io, &mut self.raft, &self.exec, from, *message);
+        } else if !self.raft.hear_incarnations(io, from, &gossip.incarnations, &body) {
             return self.react(io);
         }
         self.exec.hear_clock(io.now, gossip.clock, age);
@@ -81,6 +85,9 @@ impl Replica {
             }
             Some(Body::Abandon(message)) => {
                 Abandonment::receive(self.abandonment.as_mut(), io, &mut self.raft, from, message)
+            }
+            Some(Body::Chunk { transfer, number, chunk }) if self.waits_for_heir(io, &chunk) => {
+                self.raft.send(from, Body::ChunkAck { transfer, number, ack: ChunkAck::Refused })
             }
             Some(Body::Chunk { transfer, number, chunk }) => {
                 self.receiver.receive(io, &mut self.raft, from, transfer, number, chunk);
@@ -127,7 +134,9 @@ impl Replica {
         self.raft.persist(io);
         self.react(io);
         self.exec.apply(io, &mut self.raft);
-        if let Some(snapshot) = self.receiver.finish(io, &mut self.raft) {
+        if !self.mender.sets_store_aside(io, &self.raft, &mut self.exec, self.receiver.is_receiving())
+            && let Some(snapshot) = self.receiver.finish(io, &mut self.raft)
+        {
             self.exec.install(io, &mut self.raft, snapshot);
         }
         self.mender.settle(io, &mut self.raft, &mut self.exec);

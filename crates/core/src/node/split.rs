@@ -13,7 +13,7 @@ use super::disk::ClockSetting;
 use super::exec::Fork;
 use super::io::Helpers;
 use super::reactors::Order;
-use super::record::{LogEnd, RecoveryState, ReplicaRecord};
+use super::record::{RecoveryState, ReplicaRecord};
 use super::replica::Replica;
 use super::transport::message::{Part, Work};
 use super::{Event, Node};
@@ -33,7 +33,6 @@ const EARLY: usize = 64;
 #[derive(Debug)]
 pub(super) struct Newborn {
     pub child: GroupId,
-    pub at: LogEnd,
     /// Its recovery is what the parent's replica knows of the disk, since the entry was written.
     pub record: ReplicaRecord,
     /// It has led the parent ever since it logged the entry.
@@ -49,7 +48,7 @@ impl Newborn {
     /// Of a parent that was abandoned. It is rebuilt if the child had been born elsewhere, and must otherwise be abandoned too.
     pub fn empty(child: GroupId) -> Newborn {
         let record = ReplicaRecord { recovery: RecoveryState::Unproven, ..ReplicaRecord::empty() };
-        Newborn { child, at: LogEnd::FOUNDING, record, leads: false, is_orphan: false, clock: None, fork: None }
+        Newborn { child, record, leads: false, is_orphan: false, clock: None, fork: None }
     }
 }
 
@@ -59,6 +58,7 @@ pub(super) type Early = VecDeque<(NodeId, Part)>;
 impl Node {
     /// Called with each Raft heartbeat.
     pub(super) fn tick_split(&mut self) {
+        self.tick_departed();
         let (now, node) = (self.io.now, self.io.id);
         if let Some(child) = self.io.map.planned()
             && let Some((replica, _)) = self.wake(child)
@@ -113,7 +113,7 @@ impl Node {
         }
     }
 
-    pub(super) fn bear(&mut self, Newborn { child, at, record, leads, is_orphan, clock, fork }: Newborn) {
+    pub(super) fn bear(&mut self, Newborn { child, record, leads, is_orphan, clock, fork }: Newborn) {
         let (io, disk) = (&mut self.io, record.recovery);
         // An older map than the plan lists nobody.
         let is_omitted = !io.map.replicas(child).is_empty() && !io.map.replicas(child).contains(&io.id);
@@ -121,7 +121,7 @@ impl Node {
         let is_new = !is_omitted && !self.replicas.contains_key(&child);
         if is_new {
             clock.into_iter().for_each(|clock| io.disk.set_lease_clock((io.map.cluster, io.id), child, clock));
-            let mut replica = Replica::open(io, child, record, None);
+            let mut replica = Replica::open(io, child, record.clone(), None);
             replica.raft.pass_earlier_births(io);
             self.replicas.insert(child, Box::new(replica));
             io.outputs.events.push(Event::Born { group: child });
@@ -129,7 +129,8 @@ impl Node {
         let Some((replica, io)) = self.wake(child) else {
             return fork.into_iter().for_each(|fork| fork.discard(&self.io));
         };
-        fork.into_iter().for_each(|fork| replica.exec.inherit(io, &mut replica.raft, at, fork));
+        replica.raft.trust_if_unborn(io, &record);
+        fork.into_iter().for_each(|fork| replica.exec.inherit(io, &mut replica.raft, &record, fork));
         replica.react(io);
         if is_new && leads && disk == RecoveryState::Proven {
             replica.raft.lead_from_birth(io);

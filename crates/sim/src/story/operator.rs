@@ -9,7 +9,7 @@
 //! | `fill NODE` | Its disk is nearly full |
 //! | `stop NODE` | It transfers its groups, as at SIGTERM |
 //! | `shut down NODE` | It also gives receipts, as at SIGUSR1 |
-//! | `await NODE WORDS..` | Lets time pass until the node logs these words |
+//! | `await NODE WORDS..`, `await end of split` | Lets time pass until the node logs these words, or no split is planned |
 //! | `leaders GROUP` | Who has led it, in order |
 //! | `watch GROUP for 2s gaps under 200ms` | Lets time pass, and tells the longest that no replica served |
 //! | `watch GROUP for 2s voters` | The same, and tells the fewest voters that it had |
@@ -55,6 +55,13 @@ impl Story {
                 self.world.transfer_leaders(node);
                 self.advance(100 * MS);
                 self.world.give_receipts(node);
+            }
+            ["await", "end", "of", "split"] => {
+                let has_ended = |_| {
+                    self.advance(MS);
+                    self.world.newest_map().planned().is_none()
+                };
+                assert!((0..15_000).any(has_ended), "the split never ends");
             }
             ["await", who, ref text @ ..] => {
                 let node = self.node(who);

@@ -25,7 +25,7 @@
 //! | `reset WHO` | Its peers see its connections close |
 //! | `jump ann 1h` | Moves her clock |
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
-//! | `hold snapshots to NODE`, `copy ..`, `hold entries to NODE` | |
+//! | `hold snapshots to NODE`, `copy ..`, `hold snapshots of SHARD`, `hold entries to NODE` | |
 //! | `hold messages of SHARD`, `hold replication of SHARD` | Those to other groups, or those between its replicas |
 //! | `hold receipts of WHO`, `copy ..`, `hold cancellations of WHO` | |
 //! | `stall fork of SHARD`, `finish fork of SHARD` | A planned child's stores never become durable, unless they are forked after the second |
@@ -181,10 +181,13 @@ impl Story {
                 self.world.catch(Filter { picks, copies: verb == "copy" });
             }
             [verb @ ("hold" | "copy"), whose, kind, "to", shard] => self.catch(verb == "copy", whose, kind, shard),
-            ["hold", what @ ("messages" | "replication"), "of", shard] => {
+            ["hold", what @ ("messages" | "replication" | "snapshots"), "of", shard] => {
+                let lane = (what == "snapshots").then_some(Lane::Bulk);
                 let part = if what == "messages" { "Message(Leadership" } else { "Replica" };
                 let sender = format!("{part} {{ group: {},", self.group(shard).expect("a shard"));
-                let picks = Box::new(move |packet: &Packet| format!("{:?}", packet.message).contains(&sender));
+                let picks = Box::new(move |packet: &Packet| {
+                    lane.is_none_or(|it| it == packet.lane) && format!("{:?}", packet.message).contains(&sender)
+                });
                 self.world.catch(Filter { picks, copies: false });
             }
             [verb @ ("stall" | "finish"), "fork", "of", shard] => {

@@ -106,7 +106,7 @@ impl Cluster {
     }
 
     /// Starts an empty node, and returns its address.
-    fn add_host(&mut self) -> String {
+    pub fn add_host(&mut self) -> String {
         self.hosts.push(Host {
             node: None,
             disk: MemoryDisk::new(self.rng.random(), 0),

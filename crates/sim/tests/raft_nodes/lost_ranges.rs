@@ -308,6 +308,30 @@ fn an_old_store_gives_its_verdicts_and_the_shard_serves_while_the_only_log_that_
 }
 
 #[test]
+fn a_replaced_store_mends_the_others_once_the_only_log_that_reaches_it_is_back() {
+    for (missed, restarts) in [(1, false), (600, true)] {
+        let (mut cluster, commit) = with_a_rebuilt_leader(13, missed);
+        // Node 3 has missed this row.
+        (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+        cluster.kill(2);
+        assert_eq!(command(&mut cluster, 1, Command::Scrub), Some(Response::Done));
+        cluster.start(3);
+        cluster.wait_for(5_000, |cluster| cluster.said("shard 0: installed a snapshot") == 2);
+        if restarts {
+            cluster.kill(3);
+            cluster.start(3);
+        }
+        (1_000..1_100).for_each(|row| sell(&mut cluster, &key(row)));
+        cluster.pass(5_000);
+        assert!(matches!(get(&mut cluster, Timestamp::NONE, 10), Some(Response::Damaged { .. })));
+        cluster.start(2);
+        cluster.wait_for(5_000, agree);
+        assert!((0..11).all(|row| cluster.has(1, &key(row))));
+        assert!(matches!(ask(&mut cluster, SHARD, commit), Some(Response::Decided(Verdict::Committed(_)))));
+    }
+}
+
+#[test]
 fn a_new_transaction_commits_although_its_id_is_in_a_lost_range_of_verdicts() {
     let mut cluster = selling(14, 10);
     let [start, end] = [1, 2].map(|coordinator| verdict_key(TxnId { coordinator, number: 0 }).to_vec().into());

@@ -11,7 +11,7 @@ use crate::meta::split::Step;
 use crate::node::disk::{Store, StoreId};
 use crate::node::io::{Helpers, Io};
 use crate::node::raft::{Consensus, Founders};
-use crate::node::record::{self, CheckpointHeader, LogEnd};
+use crate::node::record::{self, CheckpointHeader, LogEnd, ReplicaRecord};
 use crate::node::split::Newborn;
 use crate::node::transport::message::Work;
 use crate::rows::StoreError;
@@ -69,6 +69,11 @@ impl State {
         self.ties.parent.is_none()
     }
 
+    /// Whether a child would need that after a crash.
+    pub fn may_fork_again(&self) -> bool {
+        self.ties.children.iter().any(|(_, need)| need.strong_count() > 0)
+    }
+
     pub(super) fn tick_ties(&mut self, io: &Io) {
         let (checkpointed, ties) = (self.checkpointed(), &mut self.ties);
         ties.children.retain(|(_, need)| need.strong_count() > 0);
@@ -82,9 +87,11 @@ impl State {
     fn fork(&mut self, io: &mut Io, at: LogEnd) -> Result<Option<Fork>, StoreError> {
         (self.ties.split, self.ties.knows_slots) = (at.index, false);
         self.hasten_checkpoint();
-        let Some((group, state)) = self.machine.shard().and_then(|shard| shard.take_child(at)) else { return Ok(None) };
+        let Some(shard) = self.machine.shard() else { return Ok(None) };
+        let Some(((group, state), birth)) = shard.take_child(at).zip(shard.last_birth()) else { return Ok(None) };
+        let start = record::decode::<Founders>(&birth.founders)?.0.start(at);
         let (id, need) = (StoreId { group, generation: io.new_generation() }, Arc::new(()));
-        let mut checkpoint = record::encode(&CheckpointHeader { cluster: io.map.cluster, group, at });
+        let mut checkpoint = record::encode(&CheckpointHeader { cluster: io.map.cluster, group, at: start });
         state.0.for_each(|mut piece| checkpoint.append(&mut piece));
         self.ties.children.push((at.index, Arc::downgrade(&need)));
         Ok(Some(Fork { id, store: self.store.fork(id)?, checkpoint, written: self.written, need }))
@@ -131,13 +138,15 @@ impl Executor {
         let clock = self.clock.setting().filter(|_| raft.term() == at.term);
         let (disk, leads) = (raft.disk_since(&founders), fork.is_some() && raft.is_leader() && raft.term() == at.term);
         let is_orphan = raft.term() != at.term || raft.leader().is_none();
-        io.newborns.push(Newborn { child, at, record: founders.record(at, disk), leads, is_orphan, clock, fork });
+        io.newborns.push(Newborn { child, record: founders.record(at, disk), leads, is_orphan, clock, fork });
         Ok(())
     }
 
-    /// A child's replica takes the fork if it has no store, and its log begins there.
-    pub fn inherit(&mut self, io: &mut Io, raft: &mut Consensus, at: LogEnd, fork: Fork) {
-        if self.state.is_ok() || raft.log().base() != at {
+    /// A child's replica takes the fork if it has no store, and its log begins there or is empty. That is so if the split has
+    /// ended without this node.
+    pub fn inherit(&mut self, io: &mut Io, raft: &mut Consensus, birth: &ReplicaRecord, fork: Fork) {
+        let (at, is_empty) = (birth.terms[0], raft.log_end() == LogEnd::default());
+        if self.state.is_ok() || raft.log().base() != at && !is_empty {
             return fork.discard(io);
         }
         let Fork { id, store, checkpoint, written, need } = fork;
@@ -145,7 +154,10 @@ impl Executor {
             Ok((mut state, _)) => {
                 state.store.checkpoint(at.index, checkpoint.into());
                 let old = raft.store_id();
-                let write = raft.install(io, id, at, raft.members().clone());
+                if is_empty {
+                    raft.enter_term_of_birth(io, birth);
+                }
+                let write = raft.install(io, id, at, birth.members.clone());
                 (state.checkpointed, state.written, state.ties.parent) = (0, written, Some((need, write)));
                 self.state = Ok(state);
                 self.retire(write, old);

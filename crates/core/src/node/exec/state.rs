@@ -243,6 +243,11 @@ impl State {
         self.applied >= self.flushed
     }
 
+    /// The layout that its last split, or its birth, led to.
+    pub fn layout(&mut self) -> Layout {
+        self.machine.shard().map_or(0, |shard| shard.layout())
+    }
+
     pub fn shows_all_writes(&self) -> bool {
         self.store.visible() >= self.written
     }

@@ -56,6 +56,8 @@ pub struct Report {
     pub applied: Option<u64>,
     /// Its log does not lead to where its leader's begins.
     pub is_behind: bool,
+    /// It has a [replaced](super::replaced) store that may yet give more, which `prospect` is then about.
+    pub replays: bool,
     pub prospect: Prospect,
     /// Changes when its store can read more than before.
     pub edition: u64,

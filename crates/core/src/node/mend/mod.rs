@@ -9,12 +9,15 @@
 //! A store is deleted when its replica has moved, and when a snapshot replaces it. Both wait for this part.
 
 mod fetch;
+mod heirs;
 mod message;
 mod old_log;
 mod operator;
 mod peers;
+mod replaced;
 mod source;
 
+pub(super) use heirs::Referral;
 pub(super) use message::Message;
 
 use super::Event;
@@ -29,7 +32,9 @@ use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId};
 use message::{Prospect, Report};
 use old_log::{Borrower, Lender};
 use peers::{PROBE, Peers, QUIET};
+use replaced::Replaced;
 use source::Source;
+use std::collections::BTreeMap;
 use std::task::Poll;
 
 /// So many ranges get a line of the log each, when many change at once.
@@ -59,8 +64,11 @@ pub(super) struct Mender {
     /// The last fetch got only a part of its range.
     has_large_hole: bool,
     source: Source,
+    /// What it gives in the name of each shard that has been split off since its store's time.
+    heirs: BTreeMap<GroupId, Source>,
     borrower: Option<Borrower>,
     lender: Lender,
+    replaced: Option<Box<Replaced>>,
     /// The move for which it has begun to scrub.
     scrubs_for: Option<Move>,
     /// The move that may let its old replica go.
@@ -90,7 +98,7 @@ impl Mender {
     /// Whether to keep the log, so that a peer which can mend a hole does not become too old.
     pub fn keeps_log(&self) -> bool {
         // After a start it has yet to look at the store.
-        self.store.is_none() || self.peers.may_cover(&self.holes)
+        self.store.is_none() || self.replaced.is_some() || self.peers.may_cover(&self.holes)
     }
 
     /// For a leader: whether the group's move must wait.
@@ -101,27 +109,44 @@ impl Mender {
     pub fn receive(&mut self, io: &mut Io, raft: &mut Consensus, exec: &Executor, from: NodeId, message: Message) {
         let fetch = self.fetch.as_mut().filter(|fetch| fetch.from == from);
         match message {
+            Message::Probe { .. } | Message::Fetch(..) if from == io.id => {
+                _ = self.replaced.as_mut().map(|it| it.answer(io, raft, message))
+            }
+            Message::Probe { .. } | Message::Fetch(..)
+                if exec.opened().is_none() && io.map.parent(raft.group).is_some() =>
+            {
+                Referral { heir: raft.group, peer: from, message }.pass_up(io, raft.group)
+            }
             Message::Probe { fetching, goal } => {
                 if raft.leader() == Some(from) {
                     Borrower::hear_leader(&mut self.borrower, io, raft, goal.filter(|_| exec.opened().is_some()));
                 }
-                let prospect = self.borrower.as_ref().map_or(Prospect::Open, |it| it.prospect(io, raft));
+                let replaced =
+                    self.replaced.as_ref().filter(|it| exec.opened().is_some() && it.origin != raft.store_id());
+                let (replays, later) =
+                    (replaced.is_some(), replaced.map_or(Prospect::Open, |it| it.prospect(io, raft)));
+                let prospect = self.borrower.as_ref().map_or(later, |it| it.prospect(io, raft));
                 self.source.hear_probe(io.now, from, fetching);
                 let (applied, edition) = (exec.execution().applied, self.edition);
                 let cleared = exec.opened().and_then(|state| self.cleared(raft, state));
                 let is_behind = raft.is_behind() || self.borrower.as_ref().is_some_and(|it| it.is_behind(raft));
-                Message::Report(Report { applied, is_behind, prospect, edition, cleared }).send(raft, from);
+                Message::Report(Report { applied, is_behind, replays, prospect, edition, cleared }).send(raft, from);
             }
             Message::Report(report) => {
                 self.peers.hear(io.now, raft, from, report);
                 self.is_due = true;
             }
             Message::Fetch(ask, _) if exec.opened().is_none() => Message::Refused(ask.id).send(raft, from),
-            Message::Fetch(ask, number) => self.source.hear_fetch(io.now, raft, from, ask, number),
+            Message::Fetch(ask, number) => {
+                self.source.hear_fetch(io.now, from, ask, number).into_iter().for_each(|it| it.send(raft, from))
+            }
             Message::Piece(piece) => _ = fetch.map(|fetch| fetch.hear_piece(piece)),
             Message::Refused(id) => _ = fetch.map(|fetch| fetch.hear_refusal(id)),
             Message::Borrow { goal, has } => self.lender.hear_borrow(from, goal, has),
             Message::Loan { goal, loan } => {
+                if let Some(replaced) = self.replaced.as_mut().filter(|it| it.origin != raft.store_id()) {
+                    replaced.hear_loan(io.now, from, loan.clone());
+                }
                 _ = self.borrower.as_mut().map(|it| it.hear_loan(io, raft, from, goal, loan))
             }
         }
@@ -131,16 +156,19 @@ impl Mender {
     pub fn settle(&mut self, io: &mut Io, raft: &mut Consensus, exec: &mut Executor) {
         let store = raft.store_id().filter(|_| exec.opened().is_some());
         if store != self.store {
-            *self =
-                Mender { store, edition: io.start ^ io.now, mended: self.mended, is_due: true, ..Mender::default() };
+            let mut stored = io.stored.lock().unwrap();
+            _ = if store.is_some() { stored.insert(raft.group) } else { stored.remove(&raft.group) };
+            let (edition, mended, replaced) = (io.start ^ io.now, self.mended, self.replaced.take());
+            *self = Mender { store, edition, mended, replaced, is_due: true, ..Mender::default() };
         }
         self.lender.poll(io, raft);
         let Some(state) = exec.state() else { return };
+        self.poll_replaced(io, raft, state);
         if !state.erased.is_empty() {
             self.erased.add(&state.erased.drain(..).collect());
             (self.fetch, self.erased_at, self.is_due) = (None, state.written(), true);
         }
-        if !self.is_due && self.fetch.is_none() && self.source.is_idle() {
+        if !self.is_due && self.fetch.is_none() && self.source.is_idle() && self.heirs.is_empty() {
             return;
         }
         match self.advance(io, raft, state) {
@@ -153,9 +181,48 @@ impl Mender {
         }
     }
 
+    /// Whether a snapshot must wait to be installed, while the store is set aside for a log that may come back.
+    pub fn sets_store_aside(&mut self, io: &mut Io, raft: &Consensus, exec: &mut Executor, is_receiving: bool) -> bool {
+        if !is_receiving {
+            self.replaced.take_if(|it| it.origin == raft.store_id()).into_iter().for_each(|it| it.discard(io));
+        } else if let (None, Some(old)) = (&self.replaced, exec.state())
+            && self.borrower.as_ref().is_some_and(|it| it.prospect(io, raft) != Prospect::Stranded)
+        {
+            if !old.has_replayed() {
+                return true;
+            }
+            self.replaced = Replaced::fork(io, raft, old).ok().map(Box::new);
+        }
+        self.replaced.as_ref().is_some_and(|it| it.is_syncing())
+    }
+
+    /// After a restart: whether it has a use for this store, which no record names.
+    pub fn adopts(&mut self, io: &mut Io, state: &State, id: StoreId) -> bool {
+        if self.replaced.is_some() || state.store.holes().is_empty() {
+            return false;
+        }
+        self.replaced = io.disk.open(id).and_then(|opened| Replaced::open(io, id, None, opened)).ok().map(Box::new);
+        self.replaced.is_some()
+    }
+
+    /// Returns the store that it leaves behind.
+    pub fn close(self, io: &Io, group: GroupId) -> Option<StoreId> {
+        io.stored.lock().unwrap().remove(&group);
+        self.replaced.map(|it| it.id)
+    }
+
+    fn poll_replaced(&mut self, io: &mut Io, raft: &mut Consensus, state: &State) {
+        let Some(mut replaced) = self.replaced.take_if(|it| it.origin != self.store) else { return };
+        let is_spent = replaced.poll(io, raft).is_err()
+            || self.is_due && replaced.prospect(io, raft) == Prospect::Stranded
+            || self.is_due && !self.may_fill_later(io.id) && !self.needs_store_of(io.id, state, &RangeSet::default());
+        if is_spent { replaced.discard(io) } else { self.replaced = Some(replaced) }
+    }
+
     /// Returns whether the calls that have met damage should try again.
     fn advance(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State) -> Result<bool, StoreError> {
-        self.source.poll(io, raft, state)?;
+        self.source.poll(io, raft, state)?.into_iter().for_each(|(to, message)| message.send(raft, to));
+        self.give_to_heirs(io, raft, state)?;
         if let Some(fetch) = &mut self.fetch
             && let Poll::Ready(end) = fetch.poll(io, raft, state, self.wanted.as_ref())
         {
@@ -189,7 +256,8 @@ impl Mender {
             self.peers = Peers::default();
             false
         } else {
-            self.peers.probe(io, raft, self.fetch.as_ref().map(|fetch| fetch.id), !self.holes.is_empty())
+            let has_replaced = self.replaced.as_ref().is_some_and(|it| it.origin != self.store);
+            self.peers.probe(io, raft, self.fetch.as_ref().map(|fetch| fetch.id), !self.holes.is_empty(), has_replaced)
         };
         self.watch_move(io, raft, state, under_way);
         self.begin_fetch(io, raft, state);

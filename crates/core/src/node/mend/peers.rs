@@ -64,7 +64,9 @@ impl Peer {
 
     /// `None` unless it has a store that its leader's log cannot bring up to date.
     fn prospect(&self) -> Option<Prospect> {
-        self.report.filter(|report| self.is_old && report.applied.is_some()).map(|report| report.prospect)
+        self.report
+            .filter(|report| report.replays || self.is_old && report.applied.is_some())
+            .map(|report| report.prospect)
     }
 
     /// Whether it may yet catch up from another log, and then have more than it has given.
@@ -111,14 +113,22 @@ fn needs_snapshot(raft: &Consensus, id: NodeId) -> bool {
 
 impl Peers {
     /// Returns whether it was time.
-    pub fn probe(&mut self, io: &Io, raft: &mut Consensus, fetching: Option<u64>, has_holes: bool) -> bool {
+    pub fn probe(
+        &mut self,
+        io: &Io,
+        raft: &mut Consensus,
+        fetching: Option<u64>,
+        has_holes: bool,
+        has_replaced: bool,
+    ) -> bool {
         if io.now < self.probe_at {
             return false;
         }
         self.probe_at = io.now + PROBE;
         let others = raft.others(io);
-        self.peers.retain(|id, _| others.contains(id));
-        for &id in &others {
+        let probed = Vec::from_iter(others.iter().copied().chain(has_replaced.then_some(io.id)));
+        self.peers.retain(|id, _| probed.contains(id));
+        for id in probed {
             let peer = self.peers.entry(id).or_insert_with(|| Peer { heard_at: io.now, ..Peer::default() });
             if io.health.vitals.is_waking(io.now) {
                 peer.heard_at = io.now;

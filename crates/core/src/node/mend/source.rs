@@ -52,7 +52,8 @@ impl Source {
         }
     }
 
-    pub fn hear_fetch(&mut self, now: u64, raft: &mut Consensus, from: NodeId, ask: Ask, number: u64) {
+    /// Returns a refusal, if it does not take the request.
+    pub fn hear_fetch(&mut self, now: u64, from: NodeId, ask: Ask, number: u64) -> Option<Message> {
         let is_valid = ask.ranges.iter().all(|range| range.start < range.end && range.part == ask.ranges[0].part);
         match self.0.get_mut(&from).filter(|giving| giving.ask.start == ask.start) {
             Some(giving) if giving.ask.id == ask.id => {
@@ -62,22 +63,33 @@ impl Source {
             _ if number == 0 && is_valid && !ask.ranges.is_empty() => {
                 self.0.insert(from, Giving { ask, heard_at: now, asked: Some(0), reading: None, send_at: now });
             }
-            _ => Message::Refused(ask.id).send(raft, from),
+            _ => return Some(Message::Refused(ask.id)),
         }
+        None
     }
 
-    pub fn poll(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State) -> Result<(), StoreError> {
+    /// Returns what to send to whom.
+    pub fn poll(
+        &mut self,
+        io: &mut Io,
+        raft: &Consensus,
+        state: &mut State,
+    ) -> Result<Vec<(NodeId, Message)>, StoreError> {
         self.0.retain(|_, giving| io.now < giving.heard_at + SILENCE);
-        self.0.iter_mut().try_for_each(|(&to, giving)| giving.poll(io, raft, state, to))
+        let mut answers = Vec::new();
+        for (&to, giving) in &mut self.0 {
+            answers.extend(giving.poll(io, raft, state)?.map(|message| (to, message)));
+        }
+        Ok(answers)
     }
 }
 
 impl Giving {
-    fn poll(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State, to: NodeId) -> Result<(), StoreError> {
-        let (Ask { id, ranges, since, .. }, Some(number)) = (&self.ask, self.asked) else { return Ok(()) };
+    fn poll(&mut self, io: &mut Io, raft: &Consensus, state: &mut State) -> Result<Option<Message>, StoreError> {
+        let (Ask { id, ranges, since, .. }, Some(number)) = (&self.ask, self.asked) else { return Ok(None) };
         let reading = match &mut self.reading {
             Some(reading) => reading,
-            None if !state.has_replayed() || Some(state.applied()) < *since => return Ok(()),
+            None if !state.has_replayed() || Some(state.applied()) < *since => return Ok(None),
             None => {
                 let ranges = RangeSet::from_iter(ranges.iter().cloned());
                 let shard = state.machine.shard().filter(|_| since.is_none());
@@ -90,25 +102,25 @@ impl Giving {
         };
         if io.now < self.send_at {
             io.wake_at(self.send_at, raft.group);
-            return Ok(());
+            return Ok(None);
         }
         if number == reading.count && (number == 0 || reading.piece.batch.is_some()) {
             let Poll::Ready(batch) = reading.batches.next_batch()? else {
                 io.poll_soon(raft.group);
-                return Ok(());
+                return Ok(None);
             };
             reading.piece.mark.take_if(|_| number > 0);
             (reading.count, reading.piece.number, reading.piece.batch) = (number + 1, number, batch);
         }
         self.asked = None;
         if number > reading.piece.number || reading.count == 0 {
-            Message::Refused(*id).send(raft, to);
+            return Ok(Some(Message::Refused(*id)));
         } else if number == reading.piece.number {
             if number > 0 {
                 self.send_at = io.throttle.charge(io.now, encoded_size(&reading.piece) as u64);
             }
-            Message::Piece(reading.piece.clone()).send(raft, to);
+            return Ok(Some(Message::Piece(reading.piece.clone())));
         }
-        Ok(())
+        Ok(None)
     }
 }

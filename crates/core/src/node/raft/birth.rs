@@ -1,14 +1,18 @@
 //! What Raft passes from a parent to the [child](crate::node::split) of a split.
+//!
+//! A repair may go on from a disk that has missed a whole split. The parent then splits again, and the child is *reborn*. That
+//! log begins in the first term, so it loses to any log of the first birth, and serves only where none is left.
 
-use super::{Consensus, Known};
+use super::{Consensus, Known, Recovery};
 use crate::node::io::Io;
 use crate::node::record::{LogEnd, Members, RecoveryState, ReplicaRecord};
-use leasehold_proto::NodeId;
+use leasehold_proto::{ClusterMap, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// The child's first replicas, as the parent's leader has logged them.
 #[derive(Debug, Serialize, Deserialize)]
-pub(in crate::node) struct Founders {
+pub(crate) struct Founders {
+    /// Zero at a rebirth.
     leader: NodeId,
     voters: Vec<NodeId>,
     /// Of a map that has the plan.
@@ -20,7 +24,28 @@ pub(in crate::node) struct Founders {
 }
 
 impl Founders {
-    pub fn record(self, at: LogEnd, recovery: RecoveryState) -> ReplicaRecord {
+    pub fn of_rebirth(map: &ClusterMap, child: GroupId) -> Founders {
+        Founders {
+            leader: 0,
+            voters: map.replicas(child).to_vec(),
+            epoch: map.epoch,
+            incarnations: Known::new(),
+            risked: 0,
+        }
+    }
+
+    /// Where the child's log begins, after the parent's entry `at`. Two repairs must not give it the same beginning.
+    pub fn start(&self, at: LogEnd) -> LogEnd {
+        if self.leader == 0 { LogEnd { index: at.index + at.term, ..LogEnd::FOUNDING } } else { at }
+    }
+
+    pub(in crate::node) fn record(self, at: LogEnd, recovery: RecoveryState) -> ReplicaRecord {
+        if self.leader == 0 {
+            let mut record = ReplicaRecord::founding(&self.voters);
+            (record.recovery, record.terms, record.members.epoch) =
+                (RecoveryState::Bad, vec![self.start(at)], self.epoch);
+            return record;
+        }
         let Founders { leader, voters, epoch, risked, .. } = self;
         let members = Members { index: at.index, term: at.term, epoch, voters, learners: Vec::new() };
         ReplicaRecord {
@@ -66,6 +91,37 @@ impl Consensus {
         self.incarnations.pass(self.risked(), &io.wal, &mut io.rng);
         self.stable.changed = true;
         self.persist(io);
+    }
+
+    /// The map makes an empty, unproven replica where a split has ended without its node. If that disk has lost nothing since
+    /// before the split, there has been no earlier one.
+    pub fn trust_if_unborn(&mut self, io: &mut Io, birth: &ReplicaRecord) {
+        let is_unborn = self.log_end() == LogEnd::default() && self.recovery.state() == RecoveryState::Unproven;
+        if is_unborn && !self.takes_part() && birth.recovery == RecoveryState::Proven && self.risked() <= birth.risked {
+            self.enter_term_of_birth(io, birth);
+            (self.recovery, self.stable.changed) =
+                (Recovery::new(RecoveryState::Proven, birth.risked, &mut io.rng), true);
+        }
+    }
+
+    /// For an empty replica that the map has made.
+    pub fn enter_term_of_birth(&mut self, io: &mut Io, birth: &ReplicaRecord) {
+        self.recovery.raise_risked(birth.risked);
+        if self.term() < birth.term {
+            self.become_follower(io, birth.term, 0);
+        }
+        if (self.term(), self.raft.vote) == (birth.term, 0) {
+            self.raft.vote = birth.vote;
+        }
+    }
+
+    /// Before it stands. A reborn child has lost commits, even if none of its disks has shown that.
+    pub(super) fn repair_if_reborn(&mut self, io: &mut Io) {
+        let LogEnd { term, index } = self.log_end();
+        if term == LogEnd::FOUNDING.term && index > LogEnd::FOUNDING.index && self.risked() == 0 {
+            // That index is past the term of the parent's repair.
+            self.begin_anew(io, index.max(self.term()));
+        }
     }
 
     /// For a replica that has just been born. All its voters have voted for it, or will be born so.

@@ -30,7 +30,7 @@ mod stable;
 mod succession;
 mod transfer;
 
-pub(super) use birth::Founders;
+pub(crate) use birth::Founders;
 pub(super) use bond::Bond;
 pub(crate) use bond::BondId;
 pub(super) use catch_up::{MESSAGE_BYTES, Reader};

@@ -43,6 +43,7 @@ impl Consensus {
             return;
         }
         if self.may_lead(io) && self.persisted() == self.log_end().index && io.wal.is_synced(self.stable.last_write()) {
+            self.repair_if_reborn(io);
             let pre = self.election.campaign(io.now, &mut io.rng);
             self.raft.campaign(if pre { CAMPAIGN_PRE_ELECTION } else { CAMPAIGN_ELECTION });
             self.note_role(io);

@@ -71,7 +71,7 @@ impl Receiver {
         let is_known = self.receiving.as_ref().is_some_and(|receiving| receiving.transfer == transfer);
         let ack = match chunk {
             _ if is_known => self.take_chunk(io, number, chunk),
-            Chunk::Begin { at, members } if number == 0 => {
+            Chunk::Begin { at, members, .. } if number == 0 => {
                 self.begin(io, raft, (from, transfer), at, members).map(Some)
             }
             _ if raft.execution.applied.is_some() && self.installed == Some(transfer) => Ok(Some(ChunkAck::Done)),

@@ -51,12 +51,14 @@ impl Stream {
     /// A leader need not be serving: it may have no majority until the snapshot has arrived.
     fn begin(io: &mut Io, raft: &Consensus, state: &mut State) -> Stream {
         let (at, checkpoint) = state.checkpoint(io, raft);
+        let (layout, birth) =
+            (state.layout(), state.machine.shard().and_then(|it| it.last_birth().cloned().map(Box::new)));
         Stream {
             transfer: io.rng.random(),
             index: at.index,
             rows: Some(state.store.read_out(None, io.tuning.snapshot_chunk_bytes)),
             checkpoint: Some((checkpoint, Bytes::new())),
-            window: Window::new(Chunk::Begin { at, members: raft.members().clone() }, io.now),
+            window: Window::new(Chunk::Begin { at, members: raft.members().clone(), layout, birth }, io.now),
             send_at: io.now,
         }
     }

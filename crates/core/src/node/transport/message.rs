@@ -152,6 +152,11 @@ pub(in crate::node) enum Part {
         sent_at: u64,
         bytes: u32,
     },
+    /// For the replica of `group`, from another on the same node.
+    Referral {
+        group: GroupId,
+        referral: Box<mend::Referral>,
+    },
 }
 
 /// What every message between replicas spreads.
@@ -351,7 +356,7 @@ pub(in crate::node) struct Report {
 /// A snapshot is `Begin`, rows, the checkpoint in pieces, and `End`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) enum Chunk {
-    Begin { at: LogEnd, members: Members },
+    Begin { at: LogEnd, members: Members, layout: Layout, birth: Option<Box<crate::shard::Birth>> },
     Rows(Batch),
     Checkpoint(Bytes),
     End,
@@ -401,7 +406,7 @@ impl Part {
             Part::Notice { notice: Notice::Reply(Reply { response: Response::Renewed { .. }, .. }), .. } => Lane::Pulse,
             Part::AskTerm { .. } | Part::Term { .. } | Part::AskTimestamp { .. } | Part::Timestamp { .. } => Lane::Work,
             Part::ForLeader { .. } | Part::Notice { .. } | Part::Closed { .. } => Lane::Work,
-            Part::Trial { .. } | Part::Tried { .. } | Part::Piece { .. } => Lane::Work,
+            Part::Trial { .. } | Part::Tried { .. } | Part::Piece { .. } | Part::Referral { .. } => Lane::Work,
         }
     }
 }

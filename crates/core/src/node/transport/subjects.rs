@@ -22,7 +22,7 @@ impl PeerMessage {
     pub fn kind(&self) -> &'static str {
         match self.parts.first() {
             None | Some(Part::Ping | Part::Padding(_) | Part::Trial { .. } | Part::Tried { .. }) => "echo",
-            Some(Part::Replica { .. } | Part::Piece { .. } | Part::PieceAck { .. }) => "raft",
+            Some(Part::Replica { .. } | Part::Piece { .. } | Part::PieceAck { .. } | Part::Referral { .. }) => "raft",
             Some(Part::Leaders(_) | Part::LeaderExceptions(_) | Part::Usage(_) | Part::GiveWay { .. }) => "greeting",
             Some(Part::Map { .. } | Part::MapDeltas(_)) => "map",
             Some(Part::Witnessed(_)) => "receipt",

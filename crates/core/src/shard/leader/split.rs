@@ -3,7 +3,9 @@
 //! Invariant: a carried value is dropped only on the word of the shard that owns its key.
 
 use super::Leader;
+use crate::format;
 use crate::machine::Context;
+use crate::node::Founders;
 use crate::shard::Result;
 use crate::shard::table::carried;
 use crate::shard::table::effect::Effect;
@@ -49,13 +51,14 @@ impl Leader {
         cx.map.children(self.id, self.state.lineage.layout..layout).next()
     }
 
-    /// A repair may have lost the entries of splits whose children live. They get no second birth. Nor does the planned child
-    /// of a shard that was abandoned, which would replace any rows that it has with none.
+    /// A repair may have lost the entries of splits that have ended. Their children are reborn, in case they have no disk left.
+    /// Those of a shard that was abandoned are not, nor is its planned child born, since it has no rows for them.
     pub(super) fn repeat_lost_splits(&mut self, cx: &Context) {
         let is_abandoned = self.state.verdicts_erased == Timestamp(u64::MAX);
         let layout = if is_abandoned { cx.map.shards.len() as Layout } else { cx.map.layout };
         while let Some(child) = self.next_child(cx, layout) {
-            self.log_split(cx, child, None);
+            let founders = (!is_abandoned).then(|| format::encode(&Founders::of_rebirth(cx.map, child)).into());
+            self.log_split(cx, child, founders);
         }
     }
 

@@ -77,20 +77,37 @@ fn a_parents_old_store_that_is_kept_for_a_lost_row_does_not_hold_up_the_child() 
 
 /// Node 3 has missed the split, and the logs no longer reach it. Returns a row of the child that only its store can read.
 fn strand_the_last_copy_in_a_parent(cluster: &mut Cluster) -> Key {
+    leave_the_last_copy_in_a_parent(
+        cluster,
+        |cluster| {
+            (0..300).for_each(|number| _ = sell(cluster, 1, SHARD, &format!("later {number} ")));
+            cluster.pass(5_000);
+        },
+        |_| (),
+    )
+}
+
+/// Node 3 is down for the split, and for what happens `before` and `after` the damage.
+fn leave_the_last_copy_in_a_parent(cluster: &mut Cluster, before: fn(&mut Cluster), after: fn(&mut Cluster)) -> Key {
+    // A restart takes a store back to its checkpoint.
+    let loaded = cluster.replica(3, SHARD).unwrap().applied;
+    assert!(cluster.put(1, &"long".repeat(1_000)));
+    cluster.wait_for(2_000, |cluster| cluster.replica(3, SHARD).unwrap().checkpointed >= loaded);
     plan(cluster, 2);
     cluster.pass(100);
     cluster.kill(3);
     let planned = map(cluster, 1);
     let row = rows().find(|key| planned.owner(key, 2) == CHILD).unwrap();
     await_birth(cluster);
-    cluster.layout = 2;
-    (0..300).for_each(|number| _ = sell(cluster, 1, SHARD, &format!("later {number} ")));
-    cluster.pass(5_000);
+    sell(cluster, 1, CHILD, "first");
+    before(cluster);
     for id in 1..=2 {
         let rot = Rot { range: Hole::of_key(Space::Rows, &row), spared: 0, found_at: 0 };
         cluster.host(id).disk.medium().damage_range(CHILD, rot);
     }
     cluster.pass(100);
+    after(cluster);
+    cluster.start(3);
     assert_eq!(stores_with(cluster, &row), [(3, SHARD)]);
     row
 }
@@ -101,11 +118,79 @@ fn stores_with(cluster: &mut Cluster, row: &Key) -> Vec<(NodeId, GroupId)> {
 }
 
 #[test]
-#[should_panic(expected = "the last copy has been deleted")]
 fn a_parents_snapshot_spares_the_last_copy_of_a_childs_row() {
     let mut cluster = patient(11);
     let row = strand_the_last_copy_in_a_parent(&mut cluster);
-    cluster.start(3);
     cluster.pass(10_000);
     assert!(!stores_with(&mut cluster, &row).is_empty(), "the last copy has been deleted");
+    assert_eq!(stores_with(&mut cluster, &row), [1, 2, 3].map(|id| (id, CHILD)));
+    let get = Request::Get(Get { at: Timestamp::NONE, keys: vec![row.clone()] });
+    assert!(matches!(cluster.call(1, CHILD, get), Some(Response::Values { values, .. }) if values == [Some(row)]));
+    assert!(cluster.replica(3, SHARD).unwrap().is_current);
+}
+
+#[test]
+fn a_parents_old_store_is_kept_until_a_childs_row_that_nothing_vouches_for_is_given_up() {
+    let mut cluster = patient(12);
+    let row = strand_the_last_copy_in_a_parent(&mut cluster);
+    for id in 1..=2 {
+        let range = Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 25].into() };
+        cluster.host(id).disk.medium().damage_range(CHILD, Rot { range, spared: 0, found_at: 0 });
+    }
+    cluster.pass(10_000);
+    let leader = cluster.leader(CHILD).unwrap();
+    assert_eq!(stores_with(&mut cluster, &row), [(3, SHARD)]);
+    assert_eq!(cluster.replica(leader, CHILD).unwrap().integrity.older_copy, Some(3));
+    [SHARD, CHILD].into_iter().for_each(|shard| _ = sell(&mut cluster, 1, shard, "sold"));
+
+    let give_up = Command::GiveUp(DamagedRange { contents: Contents::Rows, start: Key::new(), end: None });
+    cluster.call(leader, CHILD, Request::Command(Box::new(give_up)));
+    cluster.wait_for(10_000, |cluster| [SHARD, CHILD].iter().all(|&it| cluster.replica(3, it).unwrap().is_current));
+}
+
+#[test]
+fn a_parent_that_has_moved_away_still_gives_the_last_copy_of_a_childs_row() {
+    let mut cluster = loaded(13);
+    let row = leave_the_last_copy_in_a_parent(
+        &mut cluster,
+        |cluster| await_end(cluster, 1, 2),
+        |cluster| {
+            let address = cluster.add_host();
+            assert_eq!(cluster.command(1, Command::AddNode { address, zone: String::new() }), Some(Response::Done));
+            cluster.wait_for(20_000, |cluster| !map(cluster, 1).replicas(SHARD).contains(&3));
+        },
+    );
+    cluster.pass(10_000);
+    let stores = stores_with(&mut cluster, &row);
+    assert!(stores.contains(&(1, CHILD)) || stores.contains(&(2, CHILD)), "the last copy has been deleted");
+    assert!(!stores.contains(&(3, SHARD)));
+}
+
+#[test]
+fn a_parent_that_applies_a_split_after_its_end_gives_the_child_the_last_copy_of_a_row() {
+    let mut cluster = loaded(14);
+    let row = leave_the_last_copy_in_a_parent(&mut cluster, |cluster| await_end(cluster, 1, 2), |_| ());
+    // Without the change log, only a store that catches up can give the row.
+    for id in 1..=2 {
+        let range = Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 25].into() };
+        cluster.host(id).disk.medium().damage_range(CHILD, Rot { range, spared: 0, found_at: 0 });
+    }
+    cluster.pass(5_000);
+    assert_eq!(stores_with(&mut cluster, &row), [1, 2, 3].map(|id| (id, CHILD)));
+    assert_eq!(cluster.said("shard 0: installed a snapshot"), 0);
+}
+
+#[test]
+fn both_halves_serve_with_a_node_that_missed_the_split_while_another_is_dead_or_wiped() {
+    for (has_ended, is_wiped) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = if has_ended { loaded(15) } else { patient(15) };
+        strand_the_last_copy_in_a_parent(&mut cluster);
+        assert_eq!(map(&mut cluster, 1).planned().is_none(), has_ended);
+        if is_wiped {
+            cluster.wipe(2)
+        } else {
+            cluster.kill(2)
+        }
+        [SHARD, CHILD].into_iter().for_each(|shard| _ = sell(&mut cluster, 1, shard, "sold"));
+    }
 }
