@@ -24,6 +24,7 @@ The first test was wrong. It looked at a dead node's store, which still showed r
 
 Refusing the parent's snapshot had a further cost. Where the split had ended, the child's empty replica had no proof, so beside a dead or wiped node both
 halves waited for an operator. The refused snapshot now names the birth. If the parent's disk has lost nothing since then, the child's replica is trusted.
+That also ends a deadlock, which five of about 1,700 `splitting` and `rebooting` seeds seem to have met: only a leader that served told of a birth, and it needed the snapshot to serve.
 
 A replica that no log reaches gives nothing that is only in its own log. That is so without a split too.
 

@@ -23,6 +23,9 @@ advance 3s
 accept risk at account1
 accept risk at account2
 advance 4s
+pause account3
+advance 1s
+resume account3
 let through
 advance 8s
 kill account3
