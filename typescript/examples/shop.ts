@@ -1,9 +1,14 @@
 /**
  * A web checkout whose payment is confirmed by a webhook, which may reach any copy of this server, any number of times.
  *
- *   POST /checkout?seat=A-17&buyer=ann   holds the seat, and gives the reference for the payment provider
- *   POST /paid                           the provider's webhook, with that reference as its body
- *   GET  /seats                          the seats that are sold or held
+ *   POST /checkout?buyer=ann&count=4   holds the best adjacent seats, and gives them and a reference
+ *   POST /remove?seat=A-02             takes a seat out of that basket, and gives its new reference
+ *   POST /extend                       gives the payment more time, under the same reference
+ *   POST /paid                         the payment provider's webhook
+ *   GET  /tickets?buyer=ann            the buyer's last ten seats, newest first
+ *   GET  /seats                        the seats that are sold or held
+ *
+ * The body of a call about a basket is its reference.
  *
  * A real one must check the webhook's signature, and keep the reference from the buyer: whoever has it can commit.
  */
@@ -16,22 +21,36 @@ import * as leasehold from "leasehold";
 type Reply = [status: number, body: unknown];
 
 const SEATS = "seat/{show42}/";
+const ROW = Array.from({ length: 40 }, (_, index) => `A-${String(index + 1).padStart(2, "0")}`);
+const HOLD_MS = 15 * 60_000;
+const ticketsOf = (buyer: string): string => `ticket/{${encodeURIComponent(buyer)}}/`;
 const db = new leasehold.Client(undefined, { name: "shop" });
 
-async function checkout(seat: string | null, buyer: string | null, signal: AbortSignal): Promise<Reply> {
-  if (!seat || !buyer) return [400, "give a seat and a buyer"];
-  const hold = async (txn: leasehold.Transaction): Promise<string> => {
-    await txn.lockIf({ [SEATS + seat]: leasehold.ABSENT }, { waitMs: 0 });
-    txn.put(SEATS + seat, buyer);
-    return txn.detach(15 * 60_000);
+async function checkout(buyer: string, count: number, signal: AbortSignal): Promise<Reply> {
+  if (!buyer || !Number.isInteger(count) || count < 1) return [400, "give a buyer and a number of seats"];
+  const blocks = ROW.map((_, first) => ROW.slice(first, first + count)).filter((block) => block.length === count);
+  const unsold = blocks.map(
+    (block): leasehold.Expectations => new Map(block.map((seat) => [SEATS + seat, leasehold.ABSENT])),
+  );
+  const hold = async (txn: leasehold.Transaction): Promise<Reply> => {
+    const seats = blocks[(await txn.lockFirst(unsold)) ?? -1];
+    if (!seats) return [409, "there are not so many seats side by side"];
+    for (const seat of seats) {
+      const ticket = `${ticketsOf(buyer)}${new Date().toISOString()}/${seat}`;
+      txn.put(SEATS + seat, ticket);
+      txn.put(ticket, seat);
+    }
+    return [200, { seats, reference: await txn.detach(HOLD_MS) }];
   };
-  try {
-    return [200, { reference: await db.run(hold, { signal }) }];
-  } catch (error) {
-    if (error instanceof leasehold.Unexpected) return [409, "sold"];
-    if (error instanceof leasehold.Locked) return [409, "in another basket"];
-    throw error;
-  }
+  return db.run(hold, { signal });
+}
+
+function remove(reference: string, seat: string): Promise<Reply> {
+  return db.resume(reference, async (txn): Promise<Reply> => {
+    const ticket = await txn.get(SEATS + seat);
+    if (ticket) await txn.unlock([SEATS + seat, ticket]);
+    return [200, { reference: await txn.detach(HOLD_MS) }];
+  });
 }
 
 /** After any other error the provider sends the webhook again, and that finds out. */
@@ -40,9 +59,15 @@ async function paid(reference: string): Promise<Reply> {
     await db.resume(reference);
   } catch (error) {
     if (error instanceof leasehold.RolledBack) return [200, "too late, so refund the card"];
+    if (error instanceof leasehold.HandleReplaced) return [200, "the basket has changed, so refund the card"];
     if (!(error instanceof leasehold.AlreadyCommitted)) throw error;
   }
   return [200, "bought"];
+}
+
+async function tickets(buyer: string): Promise<Reply> {
+  const rows = await db.run((txn) => txn.scan({ prefix: ticketsOf(buyer), reverse: true, limit: 10 }));
+  return [200, rows.map(({ value }) => value.toString())];
 }
 
 async function seats(): Promise<Reply> {
@@ -57,7 +82,13 @@ async function route(request: IncomingMessage, signal: AbortSignal): Promise<Rep
   const { pathname, searchParams: query } = new URL(request.url ?? "", "http://shop");
   switch (`${request.method ?? ""} ${pathname}`) {
     case "POST /checkout":
-      return checkout(query.get("seat"), query.get("buyer"), signal);
+      return checkout(query.get("buyer") ?? "", Number(query.get("count") ?? 1), signal);
+    case "POST /remove":
+      return remove(await text(request), query.get("seat") ?? "");
+    case "POST /extend":
+      return [200, { leftMs: await db.extend(await text(request), HOLD_MS) }];
+    case "GET /tickets":
+      return tickets(query.get("buyer") ?? "");
     case "POST /paid":
       return paid(await text(request));
     case "GET /seats":
@@ -67,11 +98,17 @@ async function route(request: IncomingMessage, signal: AbortSignal): Promise<Rep
   }
 }
 
+function statusOf(error: unknown): number {
+  const gone = [leasehold.RolledBack, leasehold.HandleReplaced, leasehold.AlreadyCommitted];
+  if (gone.some((kind) => error instanceof kind && !error.transient)) return 410;
+  return error instanceof leasehold.Invalid ? 400 : 503;
+}
+
 const server = createServer((request, response) => {
   const gone = new AbortController();
   response.on("close", () => gone.abort());
   void route(request, gone.signal)
-    .catch((error: unknown): Reply => [error instanceof leasehold.Invalid ? 400 : 503, String(error)])
+    .catch((error: unknown): Reply => [statusOf(error), String(error)])
     .then(([status, body]) =>
       response.writeHead(status, { "content-type": "application/json" }).end(JSON.stringify(body)),
     );

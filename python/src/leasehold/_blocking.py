@@ -19,10 +19,11 @@ from leasehold import _process, aio, errors
 from leasehold._retry import Retries
 from leasehold._scan import PagedScan
 from leasehold._transaction import Transaction as _Inner
-from leasehold._values import Data, Outcome, scan_of
+from leasehold._values import Data, scan_of
 from leasehold._watch import Committed
 
 T = TypeVar("T")
+W = TypeVar("W")
 P = ParamSpec("P")
 
 _STUCK_SECONDS = 10
@@ -164,6 +165,22 @@ def _blocking(
         return _finish(method(self._inner, *map(_evaluated, args), **named), self._inner)
 
     return call
+
+
+def _opening(
+    method: Callable[Concatenate[aio.Client, P], Coroutine[Any, Any, T]], wrap: Callable[[T], W]
+) -> Callable[Concatenate["Client", P], W]:
+    @functools.wraps(method)
+    def call(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> W:
+        return wrap(_finish(method(self._inner, *args, **kwargs)))
+
+    return call
+
+
+def _of_client(
+    method: Callable[Concatenate[aio.Client, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Client", P], T]:
+    return _opening(method, lambda result: result)
 
 
 class Transaction:
@@ -345,13 +362,6 @@ class Client:
         """Sends nothing until its first call."""
         return Transaction(self._inner.transaction(name=name, lease=lease, pinned=pinned, max_hold=max_hold))
 
-    def resume(self, handle: str) -> Transaction:
-        """Takes over a detached transaction. Meanwhile others raise `AlreadyResumed`, and should try again later.
-
-        Unless it commits, rolls back or detaches, the hold is given back and the handle works again.
-        """
-        return Transaction(_finish(self._inner.resume(handle)))
-
     def run(self, work: Callable[[Transaction], T], *, attempts: int = 10) -> T:
         """Runs `work` and commits, again after transient errors, but never after `CommitUnknown`."""
         retries = Retries(attempts)
@@ -365,68 +375,16 @@ class Client:
                 if not _finish(retries.prepare(txn._inner, error)):
                     raise
 
-    def get(self, key: Data) -> bytes | None:
-        """Reads the latest committed value."""
-        return _finish(self._inner.get(key))
-
-    def extend(self, handle: str, ttl: float) -> float:
-        """Keeps a detached transaction for at least `ttl` seconds from now, at most a day, under the same handle.
-
-        Gives the seconds that it has left. Those are well under `ttl` only if its `max_hold` ends sooner.
-        """
-        return _finish(self._inner.extend(handle, ttl))
-
-    def held(
-        self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None
-    ) -> list[bytes]:
-        """The keys of a range, as in `scan`, that are locked. For a seat map, ask this first and scan afterwards."""
-        return _finish(self._inner.held(start, end, prefix=prefix, limit=limit))
-
-    def watch(
-        self,
-        start: Data = b"",
-        end: Data | None = None,
-        *,
-        prefix: Data | None = None,
-        since: str | int | None = None,
-        part: int = 0,
-        parts: int = 1,
-        name: str | None = None,
-        keep: float | None = None,
-        manual_ack: bool = False,
-    ) -> Watch:
-        """The commits to a range, as in `scan`: from now, or `since` a cursor or a transaction's `start_ts`.
-
-        Consumers that each take one `part` of `parts` share the transactions, and order holds only within a share.
-
-        The cluster remembers how far a consumer with a `name` has come, and without `since` it goes on from there. Its
-        history is kept until it is `keep` seconds behind, or a day. Asking for more acknowledges all that came before,
-        unless `manual_ack` leaves that to `Watch.acknowledge`.
-        """
-        opening = self._inner.watch(
-            start, end, prefix=prefix, since=since, part=part, parts=parts, name=name, keep=keep, manual_ack=manual_ack
-        )
-        return Watch(_finish(opening))
-
-    def put(self, key: Data, value: Data) -> None:
-        """Writes one row in a transaction of its own."""
-        _finish(self._inner.put(key, value))
-
-    def delete(self, key: Data) -> None:
-        """Deletes one row in a transaction of its own."""
-        _finish(self._inner.delete(key))
-
-    def add(self, key: Data, amount: int) -> None:
-        """Adds to one counter in a transaction of its own."""
-        _finish(self._inner.add(key, amount))
-
-    def outcome(self, token: str) -> Outcome:
-        """What became of a transaction, whichever client ran it."""
-        return _finish(self._inner.outcome(token))
-
-    def settle(self, token: str) -> Outcome:
-        """Like `outcome`, but rolls an undecided transaction back, so the answer is final."""
-        return _finish(self._inner.settle(token))
+    get = _of_client(aio.Client.get)
+    put = _of_client(aio.Client.put)
+    delete = _of_client(aio.Client.delete)
+    add = _of_client(aio.Client.add)
+    extend = _of_client(aio.Client.extend)
+    held = _of_client(aio.Client.held)
+    outcome = _of_client(aio.Client.outcome)
+    settle = _of_client(aio.Client.settle)
+    resume = _opening(aio.Client.resume, Transaction)
+    watch = _opening(aio.Client.watch, Watch)
 
     def close(self) -> None:
         """Open transactions are rolled back."""
