@@ -41,6 +41,14 @@ Only the stream knew a hold's other shards. `Finish` therefore tells all shards 
 Naming every member in every echo would be simpler still, but a client written for 0.3.0 would lose its leases without a word.
 A stream's own pings stay: they are the whole duty of a small client, and show that a stuck connection works again.
 
+Python had three pieces of code around it: shared pings, which began on four different conditions, detours over new connections, and a probe with a
+malformed `GetOutcome` that showed whether a new connection works. Now one session opens `KeepAlive` whenever a transaction is open, and
+opens the same on a new connection while one is stuck. That the gateway takes it there is the probe.
+
+To drop the probe, and begin any stream again after 2 s without word, would be shorter still. But a connection that needs longer to come about, as behind a slow resolver, would never be used.
+
+The package did not get shorter by this: it has about 3,200 lines, with [`Multiplex`](multiplex.md). The retry loop has 41 and the way to a gateway about 170. The rest is the API in two styles, watches, TLS and forks.
+
 ## What stayed
 
 Rust's `run` still finds the store's error inside the application's by printing it. A trait would be exact, but every error type that works today

@@ -24,14 +24,13 @@ None of these alternatives was built, so they have no numbers.
 | Revocation | Issuer and serial number, checked in `checkServerIdentity` | Node's `crl` option wants a list from every authority, and in a change of authority the new one has none. |
 | A failed connection | Always replaced | Telling silence from other failures, as Python does, saves a dial but keeps gRPC's back-off. |
 
-`KeepAlive` is left out. Python needs it because each message costs turns at the GIL. Its other uses, slow links and cuts that
-lose packets, apply here too, and `docs/typescript.md` states the weaker promise.
+`KeepAlive` was left out at first, since only Python seemed to need it, for the GIL. But slow links and cuts that lose packets are the same in any language, so it now has Python's session.
 
 ## What was measured
 
 `examples/rate.ts` with 128 buyers made 2,458 and 3,205 checkouts a second in two runs of 8 s, at 438 and 379 µs of the process's CPU
 each. The cluster was a debug build, and the machine's load was 85 on 32 cores, so the rate says little. The profile is flat: the
-collector has 8%, and the stack trace that `grpc-js` takes for each stream 4%. Nothing has been tuned.
+collector has 8%, and the stack trace that `grpc-js` takes for each stream 4%. That was a checkout of one row, before [`Multiplex`](multiplex.md).
 
 For 42 s, 64 buyers ran checkouts and holds on skewed keys, three in ten under a signal of up to 60 ms, while two gateways were killed,
 paused and stopped in turn. All 10,596 that succeeded were stored and watched once, none of the 1,310 that were cancelled was, and no lock was left.
