@@ -6,7 +6,7 @@ import * as tls from "node:tls";
 import type { Endpoint } from "./connection.js";
 import { Countdown } from "./time.js";
 
-const PATIENCE_MS = 1000;
+const PATIENCE_MS = 3000;
 const HTTP2_PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const SETTINGS_FRAME = 4;
 const TLS_ALERT = Buffer.of(0x15, 3);

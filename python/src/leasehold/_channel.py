@@ -33,7 +33,7 @@ _OPTIONS: list[tuple[str, int | str]] = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.service_config_disable_resolution", 1),
 ]
-_DIAGNOSIS_SECONDS = 1.0
+_DIAGNOSIS_SECONDS = 3.0
 _DIALS = (1, 4, 16)
 """A load balancer may show one gateway's certificate, and then send gRPC to another. So each try dials more often."""
 
@@ -199,8 +199,8 @@ class Channel:
         return self._channel
 
     async def _diagnose(self, seconds: float) -> str | None:
-        """Calls that fail together share one diagnosis."""
-        if self._diagnosis is None or now() - self._diagnosed_at > _DIAGNOSIS_SECONDS:
+        """Calls that fail within a second share one diagnosis."""
+        if self._diagnosis is None or now() > self._diagnosed_at + 1:
             self._diagnosis = asyncio.create_task(self.endpoint.diagnose(_DIAGNOSIS_SECONDS))
             self._diagnosed_at = now()
         done, _ = await asyncio.wait([self._diagnosis], timeout=min(seconds, _DIAGNOSIS_SECONDS))

@@ -252,7 +252,7 @@ class Watch:
         patience = max(self._gateways.timeout, 1)
         stream = self._open or await self._connect(channel, self._handled if self._owes_ack else "")
         if self._reading is None:
-            self._reading = asyncio.create_task(_read(*stream, patience, 0 if self._request.cursor else 1))
+            self._reading = asyncio.create_task(_read(*stream, patience, 0 if self._request.cursor else patience))
         await asyncio.wait([reading := self._reading])
         if reading is not self._reading:
             raise errors.Unavailable("the stream was closed")
