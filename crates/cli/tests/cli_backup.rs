@@ -2,8 +2,11 @@
 
 mod cli_support;
 
-use cli_support::{Site, run, timestamp};
+use cli_support::{BINARY, Site, Talk, eventually, run, timestamp};
+use leasehold_backup::{Archive, Begun, Entries, Manifest, Position, Store};
+use leasehold_local::{Cluster, Options};
 use std::fmt::Write;
+use std::time::Duration;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Enough rows for several pages and blocks, with binary, empty and large ones.
@@ -94,4 +97,140 @@ fn the_keys_to_skip_may_begin_with_a_dash() {
     assert_eq!(site.script("put --a 1\nput -b 2\nput c 3\n").code, 0);
     site.ok(&["backup", "--skip", "0", "--a", "-b", "rest"]);
     assert_eq!(site.report(&["restore", "rest", "--check"])["rows"], 1);
+}
+
+/// 12 MiB, which takes as many seconds at the lowest rate.
+fn load_slow(site: &Site) {
+    let batch = |batch| String::from_iter((0..24).map(|row| format!("put row/{batch}/{row} {}\n", "x".repeat(1 << 16))));
+    assert_eq!(site.script(String::from_iter((0..8).map(|it| format!("begin\n{}commit\n", batch(it))))).code, 0);
+}
+
+/// A folder that the nodes write to themselves.
+fn shared(site: &Site, name: &str) -> String {
+    format!("file://{}/{name}", site.folder.path().display())
+}
+
+fn ask<T>(store: Store, question: impl AsyncFnOnce(Archive) -> Option<T>) -> Option<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    runtime.block_on(async { question(Archive::find(store, None).await.ok()??).await })
+}
+
+/// The snapshot's timestamp, once the first base has some rows.
+fn begun(store: impl Fn() -> Option<Store>) -> u64 {
+    let summary = async |archive| {
+        let entries = Entries::after(&archive, "base", Position::default()).await.ok()?;
+        Begun::replay(entries.read.into_iter().map(|(entry, _)| entry)).map(|it| it.summary())
+    };
+    eventually(|| ask(store()?, summary), |it| it.is_some_and(|it| it.rows > 0)).unwrap().timestamp.0
+}
+
+fn restored(backup: &str, flags: &[&str]) -> String {
+    let target = Site::start(1, 3);
+    target.ok(&[&["restore", backup], flags].concat());
+    target.ok(&["scan"])
+}
+
+#[test]
+fn a_file_and_a_followers_base_go_on_where_they_were_killed() {
+    let site = Site::start(1, 2);
+    load_slow(&site);
+    let [file, partial, folder] = ["night", "night.partial", "kept"].map(|name| site.folder.path().join(name));
+    let slowly = |args: &[&str]| Talk::start(site.command(&[&["backup", "--rate-mib", "1"], args].concat()));
+    let (rows, mut saver, mut follower) = (site.ok(&["scan"]), slowly(&["night"]), slowly(&["--follow", "kept"]));
+    let saved_at = begun(|| std::fs::File::open(&partial).ok().map(Store::file));
+    saver.process.pause();
+    let followed_at = begun(|| Some(Store::Folder(folder.clone())));
+    follower.process.kill();
+    assert!(site.refused(&["backup", "night"]).contains("another backup"));
+    saver.process.kill();
+    for unfinished in ["night", "night.partial", "kept"] {
+        site.refused(&["restore", unfinished, "--check"]);
+    }
+
+    site.ok(&["put", "z", "later"]);
+    assert_eq!(timestamp(&site.report(&["backup", "night"])["timestamp"]), saved_at);
+    assert!(!partial.exists() && restored(file.to_str().unwrap(), &[]) == rows);
+    let base = Talk::start(site.command(&["backup", "--follow", "kept", "--json"])).answer();
+    assert_eq!((timestamp(&base["timestamp"]), base["rows"].as_u64()), (followed_at, Some(192)));
+}
+
+#[test]
+fn a_backup_whose_snapshot_has_gone_begins_anew() {
+    let folder = tempfile::tempdir().unwrap();
+    let (binary, history) = (Some(BINARY.into()), Some(Duration::from_secs(3)));
+    let options = Options { binary, history, nodes: 1, shards: 1, ..Options::new(folder.path().join("cluster")) };
+    let site = Site { cluster: Cluster::start(options).unwrap(), folder };
+    let (old, url) = (timestamp(&site.report(&["put", "seat", "ann"])["commit_ts"]), shared(&site, "night"));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let cluster = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap().map().cluster;
+        let unread = vec![leasehold_backup::Unread { shard: 0, layout: 1, origin: 0, start: "".into() }];
+        let begun = Begun { cluster, at: leasehold::Timestamp(old), skipped: vec![], parts: vec![], unread, slots: None };
+        let (archive, start) = (Archive::new(Store::bucket_to_write(&url).unwrap(), None), Position::default());
+        let journal = leasehold_backup::Journal::open(&archive, "base", start).unwrap();
+        journal.append(start, journal.entry(start, &leasehold_backup::BaseEntry::Begin(begun)).unwrap()).await.unwrap();
+    });
+    site.ok(&["put", "seat", "bob"]);
+    let watch = || Talk::start(site.command(&["watch", "--from", &old.to_string()]));
+    eventually(|| watch().process.wait(Duration::from_millis(500)), Option::is_some);
+    assert!(site.run(&["backup", &url]).err.contains("begins anew"));
+    assert_eq!(restored(&url, &[]), "seat\tbob\n");
+}
+
+#[test]
+fn the_nodes_save_every_row_once_through_a_split_a_kill_and_a_pause() {
+    let mut site = Site::start(3, 1);
+    load_slow(&site);
+    let (rows, url) = (site.ok(&["scan"]), shared(&site, "night"));
+    let mut backup = Talk::start(site.command(&["backup", &url, "--rate-mib", "1", "--json"]));
+    begun(|| Store::bucket(&url).ok());
+    backup.process.pause();
+    site.script("put row/7/9 later\ndelete row/7/8\n");
+    site.ok(&["split", "--to", "3"]);
+    backup.process.resume();
+    let leader = |site: &Site| eventually(|| site.cluster.leader(0), Option::is_some).unwrap();
+    let killed = leader(&site);
+    site.cluster.kill(killed);
+    site.cluster.restart(killed).unwrap();
+    eventually(|| site.run(&["status"]).code, |&code| code == 0);
+    site.cluster.pause(leader(&site));
+    assert_eq!(backup.answer()["rows"], 192);
+    assert!(restored(&url, &[]) == rows);
+}
+
+#[test]
+fn a_continuous_backup_takes_new_bases_and_drops_only_what_is_not_retained() {
+    let site = Site::start(1, 2);
+    let (path, put) = (site.folder.path().join("kept"), |value| timestamp(&site.report(&["put", "price", value])["commit_ts"]));
+    let manifest = || ask(Store::Folder(path.clone()), async |it| Manifest::read(&it).await.ok()?).unwrap_or_default();
+    let follow = |flags: &[&str]| Talk::start(site.command(&[&["backup", "--follow", "kept"], flags].concat()));
+    let mut follower = follow(&["--base-every", "1s"]);
+    follower.line();
+    let [early, late] = ["80", "8"].map(|value| {
+        let at = put(value);
+        eventually(manifest, |it| it.bases.last().unwrap().summary.timestamp.0 > at && it.followed.unwrap().cursor.complete_through().0 > at);
+        at
+    });
+    follower.process.kill();
+    let until = |at: u64| restored(path.to_str().unwrap(), &["--until", &at.to_string()]);
+    assert_eq!([until(early), until(late - 1), until(late)], ["price\t80\n", "price\t80\n", "price\t8\n"]);
+
+    let mut follower = follow(&["--retain", "1s", "--base-every", "1h"]);
+    let journals = || path.read_dir().unwrap().filter(|it| leasehold_backup::Generation::of(it.as_ref().unwrap().file_name().to_str().unwrap()).is_some()).count();
+    eventually(journals, |&count| count == 2);
+    follower.process.kill();
+    assert!(site.refused(&["restore", "kept", "--check", "--until", &early.to_string()]).contains("it covers"));
+    assert_eq!(restored(path.to_str().unwrap(), &[]), "price\t8\n");
+}
+
+#[test]
+fn an_encrypted_file_needs_its_key() {
+    let site = Site::start(1, 1);
+    site.ok(&["put", "card", "4111"]);
+    let [key, file] = ["key", "night"].map(|name| site.folder.path().join(name).display().to_string());
+    std::fs::write(&key, "password").unwrap();
+    assert!(site.refused(&["backup", &file, "--key-file", &key]).contains("32"));
+    std::fs::write(&key, [200; 32]).unwrap();
+    site.ok(&["backup", &file, "--key-file", &key]);
+    assert!(site.refused(&["restore", &file, "--check"]).contains("--key-file"));
+    assert_eq!(restored(&file, &["--key-file", &key]), "card\t4111\n");
 }

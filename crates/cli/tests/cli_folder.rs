@@ -224,7 +224,8 @@ fn restores_and_is_continued(release: &str, cluster: &str, last_commit: &str) {
     };
     let check = || run(command(&["restore", "folder", "--check", "--json"]), b"").lines().remove(0);
     assert_eq!(restored(&dir.path().join("file"), &[]), "a\t1\nb\t1\n");
-    assert_eq!(restored(&folder, &["--until", check()["time"].as_str().unwrap()]), "a\t2\nn\t7\n");
+    let old_end = check()["time"].as_str().unwrap().to_owned();
+    assert_eq!(restored(&folder, &["--until", &old_end]), "a\t2\nn\t7\n");
 
     let whole = fs::read(folder.join("changes")).unwrap();
     fs::write(folder.join("changes"), &whole[..whole.len() - 1]).unwrap();
@@ -237,7 +238,11 @@ fn restores_and_is_continued(release: &str, cluster: &str, last_commit: &str) {
         Talk::start(command(&["node", "--dir", "node", "--listen", &address, "--advertise", "127.0.0.1:17461"]));
     node.listening_on();
     let at = timestamp(&run(command(&["put", "c", "3", "--json"]), b"").lines()[0]["commit_ts"]);
-    let _follower = Talk::start(command(&["backup", "--follow", "folder"]));
+    let mut follower = Talk::start(command(&["backup", "--follow", "folder"]));
+    assert!(follower.line().starts_with("Following"));
     eventually(check, |report| timestamp(&report["timestamp"]) >= at);
     assert_eq!(restored(&folder, &[]), "a\t2\nc\t3\nn\t7\n");
+    eventually(|| folder.join("changes").exists(), |is_left| !is_left);
+    assert_eq!(restored(&folder, &["--before", last_commit]), "a\t2\nb\t1\n");
+    assert_eq!(restored(&folder, &["--until", &old_end]), "a\t2\nn\t7\n");
 }
