@@ -48,7 +48,7 @@ impl fmt::Display for Part {
 #[derive(Clone)]
 pub struct Archive {
     pub store: Store,
-    pub(crate) seal: Seal,
+    pub seal: Seal,
 }
 
 /// Lets a node open an archive. It holds credentials and the backup's key, and so cannot be printed.
@@ -110,11 +110,5 @@ impl Archive {
             Ok(body.into())
         };
         read.await.with_context(|| part.to_string())
-    }
-
-    /// Compresses and encrypts a part.
-    pub async fn seal(&self, body: Vec<u8>) -> Result<Frame> {
-        let seal = self.seal;
-        blocking(move || seal.close(Kind::Part, &body)).await
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! Invariant: at each entry of a base's journal, every row is either in one listed part or in one range that is still unread.
 
-use crate::frame::ENDS_EARLY;
-use crate::{Entries, Part};
+use crate::frame::{ENDS_EARLY, Frame, Kind, Seal};
+use crate::{Entries, Part, blocking};
 use anyhow::{Result, anyhow};
-use leasehold_proto::{GroupId, Key, Layout, Slots, Timestamp, Value};
+use leasehold_proto::{GroupId, Key, Layout, Slots, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -113,10 +113,18 @@ impl Base {
     }
 }
 
+/// A plain slice would be written a byte at a time.
+struct Whole<'a>(&'a [u8]);
+
+impl Serialize for Whole<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
 /// Gathers a [`RowPart`].
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Rows {
-    /// For [`Archive::seal`](crate::Archive::seal).
     pub body: Vec<u8>,
     first: Key,
     last: Vec<u8>,
@@ -129,13 +137,19 @@ impl Rows {
     pub const FULL_BYTES: usize = 8 << 20;
 
     /// Keys must come in order.
-    pub fn push(&mut self, key: &Key, value: &Value, ttl: Option<NonZeroU32>) {
+    pub fn push(&mut self, key: &[u8], value: &[u8], ttl: Option<NonZeroU32>) {
         if self.rows == 0 {
             self.first = Key::copy_from_slice(key);
         }
-        key[..].clone_into(&mut self.last);
+        key.clone_into(&mut self.last);
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + (key.len() + value.len()) as u64);
-        postcard::to_io(&(key, value, ttl), &mut self.body).expect("writing to memory cannot fail");
+        postcard::to_io(&(Whole(key), Whole(value), ttl), &mut self.body).expect("writing to memory cannot fail");
+    }
+
+    /// Compresses and encrypts its rows, and takes them out.
+    pub async fn seal(&mut self, seal: Seal) -> Result<Frame> {
+        let body = std::mem::take(&mut self.body);
+        blocking(move || seal.close(Kind::Part, &body)).await
     }
 
     pub fn stored(self, part: Part, source: (GroupId, Layout)) -> RowPart {

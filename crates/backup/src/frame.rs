@@ -101,7 +101,7 @@ impl Header {
 }
 
 /// Ready to be stored.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Frame {
     pub(crate) id: u128,
     pub(crate) bytes: Bytes,

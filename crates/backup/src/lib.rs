@@ -29,7 +29,7 @@ pub use base::{Base, BaseEntry, Begun, Row, RowPart, Rows, Skipped, Summary, Unr
 pub use bucket::Unreachable;
 pub use changes::{ChangePart, LANES, Segment, Synced, Write, writes};
 pub use contents::{Contents, Plan};
-pub use frame::{Frame, Secret};
+pub use frame::{Frame, Seal, Secret};
 pub use journal::{Entries, Journal, Position};
 pub use manifest::{Followed, Generation, Kept, MANIFEST, Manifest};
 pub use store::{Location, Store, create_private};

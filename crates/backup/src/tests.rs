@@ -35,8 +35,8 @@ async fn write_base(archive: &Archive, generation: Generation, at: u64) -> Resul
     end = journal.append(end, journal.entry(end, &BaseEntry::Begin(begun))?).await?;
     for key in ["a", "b"] {
         let mut rows = Rows::default();
-        rows.push(&key.into(), &value, None);
-        let part = journal.put(vec![archive.seal(rows.body.clone()).await?]).await?.remove(0);
+        rows.push(key.as_bytes(), &value, None);
+        let part = journal.put(vec![rows.seal(archive.seal).await?]).await?.remove(0);
         let saved = BaseEntry::Saved { parts: vec![rows.stored(part, (0, 1))], unread: vec![] };
         end = journal.append(end, journal.entry(end, &saved)?).await?;
     }

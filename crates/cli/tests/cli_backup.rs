@@ -6,8 +6,8 @@ use cli_support::{BINARY, Site, Talk, eventually, run, timestamp};
 use leasehold_backup::{Archive, Begun, Entries, Manifest, Position, Store};
 use leasehold_local::{Cluster, Options};
 use std::fmt::Write;
-use std::time::Duration;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 /// Enough rows for several pages and blocks, with binary, empty and large ones.
 fn load(site: &Site) {
@@ -101,7 +101,8 @@ fn the_keys_to_skip_may_begin_with_a_dash() {
 
 /// 12 MiB, which takes as many seconds at the lowest rate.
 fn load_slow(site: &Site) {
-    let batch = |batch| String::from_iter((0..24).map(|row| format!("put row/{batch}/{row} {}\n", "x".repeat(1 << 16))));
+    let batch =
+        |batch| String::from_iter((0..24).map(|row| format!("put row/{batch}/{row} {}\n", "x".repeat(1 << 16))));
     assert_eq!(site.script(String::from_iter((0..8).map(|it| format!("begin\n{}commit\n", batch(it))))).code, 0);
 }
 
@@ -164,7 +165,8 @@ fn a_backup_whose_snapshot_has_gone_begins_anew() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let cluster = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap().map().cluster;
         let unread = vec![leasehold_backup::Unread { shard: 0, layout: 1, origin: 0, start: "".into() }];
-        let begun = Begun { cluster, at: leasehold::Timestamp(old), skipped: vec![], parts: vec![], unread, slots: None };
+        let begun =
+            Begun { cluster, at: leasehold::Timestamp(old), skipped: vec![], parts: vec![], unread, slots: None };
         let (archive, start) = (Archive::new(Store::bucket_to_write(&url).unwrap(), None), Position::default());
         let journal = leasehold_backup::Journal::open(&archive, "base", start).unwrap();
         journal.append(start, journal.entry(start, &leasehold_backup::BaseEntry::Begin(begun)).unwrap()).await.unwrap();
@@ -200,14 +202,17 @@ fn the_nodes_save_every_row_once_through_a_split_a_kill_and_a_pause() {
 #[test]
 fn a_continuous_backup_takes_new_bases_and_drops_only_what_is_not_retained() {
     let site = Site::start(1, 2);
-    let (path, put) = (site.folder.path().join("kept"), |value| timestamp(&site.report(&["put", "price", value])["commit_ts"]));
+    let (path, put) =
+        (site.folder.path().join("kept"), |value| timestamp(&site.report(&["put", "price", value])["commit_ts"]));
     let manifest = || ask(Store::Folder(path.clone()), async |it| Manifest::read(&it).await.ok()?).unwrap_or_default();
     let follow = |flags: &[&str]| Talk::start(site.command(&[&["backup", "--follow", "kept"], flags].concat()));
     let mut follower = follow(&["--base-every", "1s"]);
     follower.line();
     let [early, late] = ["80", "8"].map(|value| {
         let at = put(value);
-        eventually(manifest, |it| it.bases.last().unwrap().summary.timestamp.0 > at && it.followed.unwrap().cursor.complete_through().0 > at);
+        eventually(manifest, |it| {
+            it.bases.last().unwrap().summary.timestamp.0 > at && it.followed.unwrap().cursor.complete_through().0 > at
+        });
         at
     });
     follower.process.kill();
@@ -215,7 +220,12 @@ fn a_continuous_backup_takes_new_bases_and_drops_only_what_is_not_retained() {
     assert_eq!([until(early), until(late - 1), until(late)], ["price\t80\n", "price\t80\n", "price\t8\n"]);
 
     let mut follower = follow(&["--retain", "1s", "--base-every", "1h"]);
-    let journals = || path.read_dir().unwrap().filter(|it| leasehold_backup::Generation::of(it.as_ref().unwrap().file_name().to_str().unwrap()).is_some()).count();
+    let journals = || {
+        path.read_dir()
+            .unwrap()
+            .filter(|it| leasehold_backup::Generation::of(it.as_ref().unwrap().file_name().to_str().unwrap()).is_some())
+            .count()
+    };
     eventually(journals, |&count| count == 2);
     follower.process.kill();
     assert!(site.refused(&["restore", "kept", "--check", "--until", &early.to_string()]).contains("it covers"));

@@ -105,6 +105,10 @@ impl Dialer {
         })
     }
 
+    pub fn role(&self) -> Option<leasehold_net::Role> {
+        self.trust.as_ref().map(|trust| trust.tls.own().access.role)
+    }
+
     /// Those of its certificate, if they are limited.
     pub fn permissions(&self) -> Option<Arc<Permissions>> {
         self.trust

@@ -44,6 +44,12 @@ impl Client {
         Ok(Called::Divided(shards.map(|shard| Portion { shard, layout }).collect()))
     }
 
+    /// Whether its certificate allows an operator's calls. Without TLS all are allowed.
+    #[doc(hidden)]
+    pub fn is_operator(&self) -> bool {
+        self.pool().drivers[0].dialer.role().is_none_or(|role| role >= leasehold_net::Role::Operator)
+    }
+
     /// One call to one node, on a connection of its own. It waits for as long as that stays open.
     #[doc(hidden)]
     pub async fn call_node(&self, node: NodeId, request: Request) -> Result<Response> {

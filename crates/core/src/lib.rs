@@ -2,6 +2,7 @@
 //! and the simulator drive the same code.
 
 mod format;
+pub mod frozen;
 pub mod machine;
 pub mod meta;
 mod migrate;

@@ -417,7 +417,7 @@ pub struct Get {
     pub keys: Vec<Key>,
 }
 
-/// Reads `start..end` of one shard, with `at` as in [`Get`].
+/// Reads `start..end` of one shard, with `at` as in [`Get`]. With a `limit` of zero it only waits for the whole range's writers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scan {
     pub at: Timestamp,

@@ -2,10 +2,11 @@
 //!
 //! Invariant: a job never runs on a reactor, and ends when its connection does.
 //!
-//! What a job means is the program's business. It reaches the shards as any client does.
+//! What a job means is the program's business. It reaches the shards as any client does, but may read their tables by itself.
 
 use crate::mailbox::Letter;
 use crate::shared::Shared;
+use leasehold_proto::wire::reactor_of;
 use leasehold_proto::{Bytes, Job, META, Notice, Reply, Response};
 use rustc_hash::FxHashMap;
 use rustix::process::{getpriority_process, setpriority_process};
@@ -13,19 +14,42 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
+
+pub use leasehold_core::frozen::{Frozen, Settled};
 
 /// More wait for their turn.
 const JOBS_AT_ONCE: usize = 8;
 const NICER_BY: i32 = 5;
+const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How a job reaches its own node.
 pub struct Home {
     pub advertised: String,
     pub bound: SocketAddr,
     pub tls: Option<PathBuf>,
+    pub(crate) shared: Arc<Shared>,
+}
+
+impl Home {
+    /// `None` unless this node leads the shard, and soon has the snapshot in sound tables.
+    pub async fn freeze(&self, settled: Settled) -> Option<Frozen> {
+        let (mailboxes, began) = (&self.shared.mailboxes, Instant::now());
+        while began.elapsed() < FLUSH_PATIENCE {
+            let (answer, answered) = oneshot::channel();
+            let visit = Letter::Visit(Box::new(move |node| _ = answer.send(node.freeze(settled))));
+            mailboxes[reactor_of(settled.shard, mailboxes.len())].post(&mut vec![visit]);
+            if let Poll::Ready(frozen) = answered.await.ok()? {
+                return frozen;
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        None
+    }
 }
 
 /// Does a job, and returns the answer.
@@ -33,22 +57,21 @@ pub type Worker = fn(Arc<Home>, Job) -> Pin<Box<dyn Future<Output = Bytes> + Sen
 
 /// Those of one reactor's connections.
 pub(crate) struct Jobs {
-    shared: Arc<Shared>,
     home: Arc<Home>,
     worker: Worker,
     running: FxHashMap<u64, JoinHandle<()>>,
 }
 
 impl Jobs {
-    pub fn new(shared: Arc<Shared>, home: Arc<Home>, worker: Worker) -> Jobs {
-        Jobs { shared, home, worker, running: FxHashMap::default() }
+    pub fn new(home: Arc<Home>, worker: Worker) -> Jobs {
+        Jobs { home, worker, running: FxHashMap::default() }
     }
 
     /// It takes the place of the connection's last.
     pub fn start(&mut self, connection: u64, id: u64, job: Job) {
         static TURNS: Semaphore = Semaphore::const_new(JOBS_AT_ONCE);
         self.cancel(connection);
-        let (shared, work) = (self.shared.clone(), (self.worker)(self.home.clone(), job));
+        let (shared, work) = (self.home.shared.clone(), (self.worker)(self.home.clone(), job));
         let answer = move |response| {
             let reply = Reply { id, group: META, term: 0, clock: 0, issued: Default::default(), ways: None, response };
             let mailbox = &shared.mailboxes[connection as usize % shared.mailboxes.len()];

@@ -8,7 +8,7 @@
 use crate::callers::Connection;
 use crate::mailed_calls::MailedCall;
 use crate::metrics::Probe;
-use leasehold_core::node::Mail;
+use leasehold_core::node::{Mail, Node};
 use leasehold_proto::frames::Size;
 use leasehold_proto::{NodeId, Notice};
 use mio::{Events, Poll, Token, Waker};
@@ -35,6 +35,8 @@ pub enum Letter {
     PeerClosed(NodeId),
     PeerAppeared(NodeId),
     Probe(Probe),
+    /// From a job.
+    Visit(Box<dyn FnOnce(&mut Node) + Send>),
 }
 
 impl From<Mail> for Letter {

@@ -165,6 +165,7 @@ impl Reactor {
                 // After the sockets, and so after what the peer sent before it died.
                 Letter::PeerClosed(peer) => self.intake.node.peer_closed(now, peer),
                 Letter::PeerAppeared(peer) => self.peers.appeared(peer),
+                Letter::Visit(visit) => visit(&mut self.intake.node),
                 Letter::Probe(probe) => _ = probe.send(self.report()),
             }
         }

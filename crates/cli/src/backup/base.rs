@@ -5,7 +5,7 @@
 //! The snapshot is pinned under the base's own id, and let go only at the end. So it outlasts the command by 11 minutes.
 
 use super::Progress;
-use super::export::{self, Done, Task};
+use super::export::{Done, Task};
 use super::jobs::{self, Job};
 use super::pace::Pace;
 use super::patience::{Outage, may_pass};
@@ -165,7 +165,7 @@ impl Writer {
         Ok(())
     }
 
-    /// One task, on the shard's leader. If that fails, every other attempt is on any replica's node.
+    /// One task, on the shard's leader. If that fails, every other attempt is on any replica's node, or for a file in this process.
     async fn read_some(&self, journal: &Journal, pace: &Pace, at: Timestamp, unread: Unread) -> Result<Done> {
         let (start, end) = next_stretch(unread.origin, unread.start, &self.skipped);
         let (unread, end, mut attempts) = (&Unread { start, ..unread }, &end, 0);
@@ -177,13 +177,19 @@ impl Writer {
                 turn = (node == awaited).then_some(granted);
             }
             let turn = turn.expect("it has just been granted");
-            let task = Task { at, unread: unread.clone(), end: end.clone(), bytes_per_sec: turn.bytes_per_sec() };
-            let done: Done = if self.archive.store.is_shared() {
-                let job = Job::Save { grant: self.archive.grant().await?, journal: journal.name.clone(), task };
-                jobs::run_on(&self.db, node, &job).await?
+            let (bytes_per_sec, seal) = (turn.bytes_per_sec(), self.archive.seal);
+            let task = Task { at, unread: unread.clone(), end: end.clone(), bytes_per_sec, seal };
+            let mut done: Done = if self.archive.store.is_shared() {
+                let to = Some((self.archive.grant().await?, journal.name.clone()));
+                jobs::run_on(&self.db, node, &Job::Save { to, task }).await?
+            } else if is_for_leader && self.db.is_operator() {
+                jobs::run_on(&self.db, node, &Job::Save { to: None, task }).await?
             } else {
-                export::run(&self.db, journal, task).await?
+                task.run(&self.db, None, None).await?
             };
+            if let Some(sealed) = done.sealed.take() {
+                done.parts.push(sealed.store(journal).await?);
+            }
             turn.end(done.parts.iter().map(|it| it.bytes).sum());
             Ok(done)
         };

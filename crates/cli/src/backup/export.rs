@@ -1,14 +1,19 @@
-//! Turns a stretch of one shard's rows into parts. This runs in a node, or in the command if the nodes cannot reach the store.
+//! Turns a stretch of one shard's rows into parts.
 //!
 //! Invariant: each row of the task's range is either in a part that it returns, or in a range that it returns as unread.
+//!
+//! In the node that leads the shard it reads the tables by itself, which costs the shard's thread nothing. Anywhere else, and where
+//! tables are damaged, it asks the shard for pages.
 
 use anyhow::{Result, bail};
 use leasehold::{Called, Client, Error, Key, Portion};
-use leasehold_backup::{Journal, RowPart, Rows, Unread};
-use leasehold_proto::{Order, Request, Response, Scan, Timestamp};
+use leasehold_backup::{Frame, Journal, RowPart, Rows, Seal, Unread};
+use leasehold_proto::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use leasehold_proto::{GroupId, Layout, Order, Request, Response, Scan, Timestamp};
+use leasehold_server::jobs::{Frozen, Home, Settled};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place, yield_now};
 use tokio::time::{Instant, sleep_until};
 
 /// A task ends after this, so that little is lost with it, and the next follows the shard's leader.
@@ -16,6 +21,10 @@ const TASK_TIME: Duration = Duration::from_secs(2);
 /// A shard reads a page in slices, but encodes and sends it in one step, while other requests wait.
 const PAGE_BYTES: usize = 256 << 10;
 const FIRST_PAGE_ROWS: u32 = 64;
+/// The same goes for a part that is sent to the caller.
+const SENT_PART_BYTES: usize = 2 << 20;
+/// One connection to S3 carries less than a shard can give.
+const UPLOADS_AT_ONCE: usize = 4;
 /// How far a task that has fallen behind its pace may catch up.
 const CATCH_UP: Duration = Duration::from_millis(20);
 
@@ -26,90 +35,128 @@ pub struct Task {
     /// Where skipped rows begin.
     pub end: Option<Key>,
     pub bytes_per_sec: u64,
+    pub seal: Seal,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Done {
     /// In the order of their keys.
     pub parts: Vec<RowPart>,
+    /// For the caller to store.
+    pub sealed: Option<Sealed>,
     pub unread: Vec<Unread>,
 }
 
-pub async fn run(db: &Client, journal: &Journal, Task { at, unread, end, bytes_per_sec }: Task) -> Result<Done> {
-    let (portion, began) = (Portion { shard: unread.shard, layout: unread.layout }, Instant::now());
-    let rest = |Portion { shard, layout }, start| Unread { shard, layout, origin: unread.origin, start };
-    let mut scan = Scan { at, start: unread.start.clone(), end, limit: FIRST_PAGE_ROWS, order: Order::Ascending };
-    let (mut parts, mut due) = (Parts::new(journal, portion), began);
-    let unread = loop {
-        let (rows, resume) = match db.call_portion(portion, Request::Scan(scan.clone())).await? {
-            Called::Divided(heirs) => break heirs.into_iter().map(|heir| rest(heir, scan.start.clone())).collect(),
-            Called::Answered(response) => match *response {
-                Response::Rows { rows, resume, .. } => (rows, resume),
-                // What has been read is kept, and the next task meets the refusal.
-                _ if scan.start != unread.start => break vec![rest(portion, scan.start)],
-                refusal => bail!(Error::from(refusal)),
-            },
-        };
-        rows.iter().for_each(|(key, value)| parts.open.push(key, value, None));
-        let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-        if let Some(fitting) = (rows.len() * PAGE_BYTES).checked_div(bytes) {
-            scan.limit = fitting.max(1) as u32;
-        }
-        if parts.open.body.len() >= Rows::FULL_BYTES {
-            parts.end_one().await?;
-        }
-        due =
-            (due + Duration::from_secs_f64(bytes as f64 / bytes_per_sec.max(1) as f64)).max(Instant::now() - CATCH_UP);
-        if due > Instant::now() {
-            sleep_until(due).await;
-        }
-        match resume {
-            Some(next) if began.elapsed() < TASK_TIME => scan.start = next,
-            _ => break Vec::from_iter(resume.or(scan.end).map(|next| rest(portion, next))),
-        }
-    };
-    Ok(Done { parts: parts.finish().await?, unread })
+#[derive(Serialize, Deserialize)]
+pub struct Sealed {
+    rows: Rows,
+    frame: Frame,
+    source: (GroupId, Layout),
 }
 
-/// Stores parts while the next is gathered.
-struct Parts<'a> {
-    journal: &'a Journal,
-    portion: Portion,
-    open: Rows,
-    storing: JoinSet<Result<RowPart>>,
-    stored: Vec<RowPart>,
-}
-
-impl Parts<'_> {
-    fn new(journal: &Journal, portion: Portion) -> Parts<'_> {
-        Parts { journal, portion, open: Rows::default(), storing: JoinSet::new(), stored: Vec::new() }
+impl Sealed {
+    async fn of(mut rows: Rows, seal: Seal, Portion { shard, layout }: Portion) -> Result<Sealed> {
+        Ok(Sealed { frame: rows.seal(seal).await?, rows, source: (shard, layout) })
     }
 
-    async fn end_one(&mut self) -> Result<()> {
-        // One connection to S3 carries less than a shard can give.
-        self.wait_until_at_most(if self.journal.archive.store.is_shared() { 3 } else { 0 }).await?;
-        let (mut rows, journal, source) =
-            (std::mem::take(&mut self.open), self.journal.clone(), (self.portion.shard, self.portion.layout));
-        self.storing.spawn(async move {
-            let frame = journal.archive.seal(std::mem::take(&mut rows.body)).await?;
-            Ok(rows.stored(journal.put(vec![frame]).await?.remove(0), source))
+    pub async fn store(self, journal: &Journal) -> Result<RowPart> {
+        Ok(self.rows.stored(journal.put(vec![self.frame]).await?.remove(0), self.source))
+    }
+}
+
+/// What follows a page.
+enum Next {
+    From(Key),
+    End,
+    Divided(Vec<Portion>),
+}
+
+impl Task {
+    /// Without a `journal` it ends after one part, which it does not store.
+    pub async fn run(self, db: &Client, home: Option<&Home>, journal: Option<&Journal>) -> Result<Done> {
+        let Task { at, unread: Unread { shard, layout, origin, start }, end, bytes_per_sec, seal } = self;
+        let (portion, mut due) = (Portion { shard, layout }, Instant::now());
+        let rest = |Portion { shard, layout }, start| Unread { shard, layout, origin, start };
+        let mut scan = Scan { at, start: start.clone(), end, limit: FIRST_PAGE_ROWS, order: Order::Ascending };
+        let mut frozen = if let Some(home) = home { freeze(db, home, portion, &scan).await? } else { None };
+
+        let part_bytes = if journal.is_some() { Rows::FULL_BYTES } else { SENT_PART_BYTES };
+        let (mut rows, mut storing, mut done, began) =
+            (Rows::default(), JoinSet::new(), Done::default(), Instant::now());
+        loop {
+            let before = rows.body.len();
+            rows.body.reserve_exact(part_bytes + PAGE_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES - before);
+            let next = match frozen.is_some() {
+                true => block_in_place(|| read_tables(&mut frozen, &scan, &mut rows)),
+                false => ask_shard(db, portion, &mut scan, &mut rows).await?,
+            };
+            due += Duration::from_secs_f64((rows.body.len() - before) as f64 / bytes_per_sec.max(1) as f64);
+            let unread = match next {
+                Next::From(key)
+                    if began.elapsed() < TASK_TIME && (journal.is_some() || rows.body.len() < part_bytes) =>
+                {
+                    scan.start = key;
+                    None
+                }
+                Next::From(key) => Some(vec![rest(portion, key)]),
+                Next::End => Some(Vec::from_iter(scan.end.take().map(|skipped| rest(portion, skipped)))),
+                Next::Divided(heirs) => Some(heirs.into_iter().map(|heir| rest(heir, scan.start.clone())).collect()),
+            };
+            if rows.body.len() >= if unread.is_some() { 1 } else { part_bytes } {
+                let sealing = Sealed::of(std::mem::take(&mut rows), seal, portion);
+                match journal.cloned() {
+                    Some(journal) => _ = storing.spawn(async move { sealing.await?.store(&journal).await }),
+                    None => done.sealed = Some(sealing.await?),
+                }
+            }
+            while storing.len() >= if unread.is_some() { 1 } else { UPLOADS_AT_ONCE } {
+                done.parts.push(storing.join_next().await.expect("it is not empty")??);
+            }
+            due = due.max(Instant::now() - CATCH_UP);
+            if due > Instant::now() {
+                sleep_until(due).await
+            } else {
+                yield_now().await
+            }
+            if let Some(unread) = unread {
+                done.parts.sort_by(|a, b| a.keys.start().cmp(b.keys.start()));
+                return Ok(Done { unread, ..done });
+            }
+        }
+    }
+}
+
+async fn freeze(db: &Client, home: &Home, Portion { shard, layout }: Portion, scan: &Scan) -> Result<Option<Frozen>> {
+    let reply = db.call_planned(shard, layout, Request::Scan(Scan { limit: 0, ..scan.clone() })).await?;
+    let Response::Rows { at, .. } = reply.response else { return Ok(None) };
+    Ok(home.freeze(Settled { shard, layout, term: reply.term, at }).await)
+}
+
+/// Drops the tables if they fail. The rows before that are good.
+fn read_tables(frozen: &mut Option<Frozen>, scan: &Scan, rows: &mut Rows) -> Next {
+    let (full, mut rest) = (rows.body.len() + PAGE_BYTES, scan.start.to_vec());
+    frozen.take_if(|tables| {
+        let read = tables.scan(&scan.start, scan.end.as_deref(), |key, value, ttl| {
+            rows.push(key, value, ttl);
+            key.clone_into(&mut rest);
+            rest.push(0);
+            rows.body.len() < full
         });
-        Ok(())
-    }
+        read.is_err()
+    });
+    if frozen.is_some() && rows.body.len() < full { Next::End } else { Next::From(rest.into()) }
+}
 
-    async fn wait_until_at_most(&mut self, storing: usize) -> Result<()> {
-        while self.storing.len() > storing {
-            self.stored.push(self.storing.join_next().await.expect("it is not empty")??);
-        }
-        Ok(())
+async fn ask_shard(db: &Client, portion: Portion, scan: &mut Scan, part: &mut Rows) -> Result<Next> {
+    let response = match db.call_portion(portion, Request::Scan(scan.clone())).await? {
+        Called::Divided(heirs) => return Ok(Next::Divided(heirs)),
+        Called::Answered(response) => *response,
+    };
+    let Response::Rows { rows, resume, .. } = response else { bail!(Error::from(response)) };
+    let before = part.body.len();
+    rows.iter().for_each(|(key, value)| part.push(key, value, None));
+    if let Some(fitting) = (rows.len() * PAGE_BYTES).checked_div(part.body.len() - before) {
+        scan.limit = fitting.max(1) as u32;
     }
-
-    async fn finish(mut self) -> Result<Vec<RowPart>> {
-        if !self.open.body.is_empty() {
-            self.end_one().await?;
-        }
-        self.wait_until_at_most(0).await?;
-        self.stored.sort_by(|a, b| a.keys.start().cmp(b.keys.start()));
-        Ok(self.stored)
-    }
+    Ok(resume.map_or(Next::End, Next::From))
 }

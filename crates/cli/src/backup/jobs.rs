@@ -4,7 +4,7 @@
 //!
 //! Each has a connection of its own, whose closing cancels it. In the node it gets a client with the node's certificate.
 
-use super::export::{self, Task};
+use super::export;
 use super::patience::may_pass;
 use super::restore;
 use crate::output;
@@ -29,8 +29,8 @@ const LINGER: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub enum Job {
-    /// Answered with [`export::Done`].
-    Save { grant: Grant, journal: String, task: Task },
+    /// Stores its parts in that journal of a bucket, or else returns one. Answered with [`export::Done`].
+    Save { to: Option<(Grant, String)>, task: export::Task },
     /// Answered with nothing.
     Load { grant: Grant, task: restore::task::Task },
     /// Answered as by [`restore::task::check`].
@@ -38,13 +38,13 @@ pub enum Job {
 }
 
 impl Job {
-    async fn run(self, db: &Client) -> Result<Vec<u8>> {
+    async fn run(self, db: &Client, home: &Home) -> Result<Vec<u8>> {
         Ok(match self {
             Job::Load { grant, task } => postcard::to_stdvec(&task.run(db, &grant.open()?).await?)?,
             Job::Check { grant, parts } => postcard::to_stdvec(&restore::task::check(&grant.open()?, parts).await?)?,
-            Job::Save { grant, journal, task } => {
-                let journal = Journal::open(&grant.open()?, &journal, Position::default())?;
-                postcard::to_stdvec(&export::run(db, &journal, task).await?)?
+            Job::Save { to, task } => {
+                let open = |(grant, name): (Grant, String)| Journal::open(&grant.open()?, &name, Position::default());
+                postcard::to_stdvec(&task.run(db, Some(home), to.map(open).transpose()?.as_ref()).await?)?
             }
         })
     }
@@ -91,7 +91,7 @@ pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, By
     let run = async move {
         let ((cluster, job), db) = (postcard::from_bytes::<(u64, Job)>(&job.0)?, client(&home).await?);
         ensure!(cluster == db.map().cluster, Error::Unavailable("its address leads to another cluster".into()));
-        job.run(&db).await
+        job.run(&db, &home).await
     };
     let outcome = run.map(|outcome| match outcome {
         Ok(answer) => Outcome::Done(answer.into()),

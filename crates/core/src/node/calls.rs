@@ -4,8 +4,10 @@ use super::io::{Helpers, Io};
 use super::oracle_client::{FEW_NODES, Waiter};
 use super::transport::message::{Part, Work};
 use super::{Mail, Node, PeerMessage};
+use crate::frozen::{Frozen, Settled};
 use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::*;
+use std::task::Poll;
 
 impl PeerMessage {
     /// The group of the first call that it relays, and where the replies go.
@@ -93,6 +95,16 @@ impl Node {
 
     pub fn leads(&self, group: GroupId) -> bool {
         self.io.place.owns(group) && self.leader_of(group) == Some(self.io.id)
+    }
+
+    /// On the shard's own reactor. `None` if its rows must be scanned in the usual way.
+    pub fn freeze(&mut self, settled: Settled) -> Poll<Option<Frozen>> {
+        let replica = self.wake(settled.shard).filter(|(replica, _)| replica.raft.term() == settled.term);
+        let Some(state) = replica.and_then(|(replica, _)| replica.exec.state()) else { return Poll::Ready(None) };
+        state
+            .machine
+            .shard()
+            .map_or(Poll::Ready(None), |shard| shard.freeze(settled, || state.store.freeze(settled.at)))
     }
 
     /// For each of the node's reactors.

@@ -195,6 +195,12 @@ pub trait Store: Rows + Holes + Send {
         Err(StoreError::Fatal("this store cannot be forked".into()))
     }
 
+    /// Tables that another thread can read, with every version up to `at`. The caller has written all of those. `Pending` while
+    /// they are being flushed, and `None` if some are damaged.
+    fn freeze(&mut self, _at: leasehold_proto::Timestamp) -> std::task::Poll<Option<Box<dyn Rows + Send>>> {
+        std::task::Poll::Ready(None)
+    }
+
     /// The store may drop the rows of all other slots. It is told each time that it is opened. A reading that has begun keeps them.
     fn set_slots(&mut self, _slots: &leasehold_proto::Slots) {}
 

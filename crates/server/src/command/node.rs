@@ -127,9 +127,9 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
     let mut listener = Some(mio::net::TcpListener::from_std(listener));
     let parts = polls.into_iter().zip(nodes).zip(read_aheads);
-    let home = Arc::new(Home { advertised: address, bound, tls: args.security.tls });
+    let home = Arc::new(Home { advertised: address, bound, tls: args.security.tls, shared: shared.clone() });
     let reactors = parts.map(|((poll, node), ahead)| {
-        let jobs = Jobs::new(shared.clone(), home.clone(), worker);
+        let jobs = Jobs::new(home.clone(), worker);
         Reactor::new(shared.clone(), poll, listener.take(), Intake { node, ahead, jobs })
     });
     run_all(&shared, reactors.collect::<Result<_>>()?);

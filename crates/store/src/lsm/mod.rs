@@ -11,6 +11,7 @@ mod fitting;
 mod flush_plan;
 mod flusher;
 mod fork;
+mod frozen;
 mod gaps;
 mod garbage;
 mod hash_index;

@@ -7,6 +7,7 @@ use super::deletions::Deletions;
 use super::flush_plan::FlushPlan;
 use super::flusher::Sealed;
 use super::fork::Birth;
+use super::frozen::FrozenTables;
 use super::memtable::Memtable;
 use super::mend::Mend;
 use super::part::Part;
@@ -33,6 +34,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Sender, channel};
+use std::task::Poll;
 
 /// What scans have earned is passed on in amounts of this size.
 const EARNED_BYTES: u64 = 1 << 20;
@@ -52,6 +54,8 @@ pub struct TableStore {
     /// The sizes of the flushes whose memtables are still here, oldest first.
     sealed_bytes: RefCell<VecDeque<usize>>,
     flushes: u64,
+    /// So many flushes hold every version up to that timestamp.
+    frozen: (u64, Timestamp),
     /// The flushes below this number go into the hash index.
     indexed_until: Cell<u64>,
     visible: u64,
@@ -81,6 +85,7 @@ impl TableStore {
             shared,
             sealed_bytes: RefCell::default(),
             flushes: 0,
+            frozen: (0, Timestamp::NONE),
             indexed_until: Cell::new(0),
             visible: 0,
             logged: None,
@@ -504,6 +509,15 @@ impl Store for TableStore {
         fork.logged = self.logged.map(|_| LogEnd::default());
         self.submit(Task::Fork(Birth::new(self.scheduler.clone(), fork.scheduler.clone(), fork.flushes)));
         Ok(Box::new(fork))
+    }
+
+    fn freeze(&mut self, at: Timestamp) -> Poll<Option<Box<dyn Rows + Send>>> {
+        if at > self.frozen.1 {
+            self.flush(None);
+            self.frozen = (self.flushes, at);
+        }
+        let is_flushed = self.scheduler.flushed.load(SeqCst) >= self.frozen.0;
+        if is_flushed { Poll::Ready(FrozenTables::of(&self.scheduler)) } else { Poll::Pending }
     }
 
     fn set_slots(&mut self, slots: &Slots) {

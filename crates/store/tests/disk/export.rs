@@ -106,3 +106,28 @@ fn a_copy_that_is_given_up_leaves_nothing() {
     eventually("the folder has gone", || std::fs::read_dir(&stores).unwrap().count() == 0);
     assert!(node.events.try_recv().is_err());
 }
+
+#[test]
+fn frozen_tables_have_every_earlier_write_through_later_writes_and_merges() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let mut store = node.disk.open(STORE).unwrap().store;
+    let all = |rows: &dyn leasehold_core::rows::Rows| {
+        let mut all = Vec::new();
+        let mut visit = |key: &[u8], value: &[u8]| {
+            all.push([key, value].concat());
+            true
+        };
+        rows.scan(Space::Rows, &[], None, &mut visit).unwrap();
+        all
+    };
+    let mut frozen = Vec::new();
+    for round in 1..=4 {
+        (round * 100 - 99..=round * 100).for_each(|index| store.write(index, entry(SEED, index)));
+        eventually("it is flushed", || store.freeze(Timestamp(round)).is_ready());
+        let std::task::Poll::Ready(Some(tables)) = store.freeze(Timestamp(round)) else { panic!("it has no hole") };
+        frozen.push((tables, all(&*store)));
+    }
+    checkpoint(&mut *store, 400);
+    assert!(frozen.iter().all(|(tables, rows)| !rows.is_empty() && all(&**tables) == *rows));
+}

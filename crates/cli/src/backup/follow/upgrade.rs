@@ -53,7 +53,7 @@ async fn rewrite_base(old: &contents::Contents, cluster: u64, archive: &Archive)
         }
         gathered.sort();
         gathered.iter().for_each(|(key, value)| rows.push(key, value, None));
-        let frame = archive.seal(std::mem::take(&mut rows.body)).await?;
+        let frame = rows.seal(archive.seal).await?;
         parts.push(rows.stored(journal.put(vec![frame]).await?.remove(0), (parts.len() as u32, 0)));
         progress.note(|| format!("{} of {} rows", parts.iter().map(|it| it.rows).sum::<u64>(), old.summary.rows));
     }

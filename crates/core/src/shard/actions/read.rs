@@ -23,6 +23,7 @@ use crate::shard::table::Keys;
 use crate::shard::waits::{Call, Until};
 use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
+use std::ops::Bound;
 
 /// A read of more rows than this is not served as it arrives, but takes its turn.
 const AT_ONCE: usize = 16;
@@ -63,6 +64,9 @@ pub fn scan(s: &Snapshot, call: &Call, scan: &Scan, waited: Option<Until>, fx: &
         return Err(Until::Ordered(in_doubt).into());
     } else if scan.end.as_ref().is_some_and(|end| scan.start >= end) {
         return Ok(Outcome::Read(at, Response::Rows { at, rows: Vec::new(), resume: None }));
+    } else if scan.limit == 0 {
+        await_range(s, in_doubt, bounds(&scan.start, scan.end.as_deref()), at)?;
+        return Ok(Outcome::Read(at, Response::Rows { at, rows: Vec::new(), resume: None }));
     } else if waited.is_none() && scan.limit as usize > AT_ONCE {
         return Err(Until::FirstSlice.into());
     }
@@ -82,8 +86,7 @@ pub fn scan(s: &Snapshot, call: &Call, scan: &Scan, waited: Option<Until>, fx: &
     }
     let (start, end) = scan.order.passed(rest, page.next.as_deref());
     let covered = bounds(start, end);
-    let adders = s.state.counters.range(covered).flat_map(|(_, counter)| counter.in_doubt(at));
-    match await_writers(s, s.state.table.holders(in_doubt, covered), adders, at) {
+    match await_range(s, in_doubt, covered, at) {
         Ok(()) if page.next.is_some() && page.has_room(s, scan, 0, 0) && s.parked.has_room_for_unfinished() => {
             return Err(Unfinished::Scan(page).into());
         }
@@ -94,6 +97,11 @@ pub fn scan(s: &Snapshot, call: &Call, scan: &Scan, waited: Option<Until>, fx: &
         awaited => awaited?,
     }
     Ok(Outcome::Read(at, Response::Rows { at, rows: page.rows, resume: page.next }))
+}
+
+fn await_range(s: &Snapshot, in_doubt: Keys, covered: (Bound<&[u8]>, Bound<&[u8]>), at: Timestamp) -> Act<()> {
+    let adders = s.state.counters.range(covered).flat_map(|(_, counter)| counter.in_doubt(at));
+    await_writers(s, s.state.table.holders(in_doubt, covered), adders, at)
 }
 
 /// The timestamp to read at.

@@ -5,6 +5,7 @@
 
 mod apply;
 mod damage;
+mod freeze;
 mod intake;
 mod packed;
 mod repair;

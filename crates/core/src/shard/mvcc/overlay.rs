@@ -116,6 +116,12 @@ impl Overlay {
         puts.filter(|put| range.contains(Part::of(put.space, put.key), put.key)).map(Put::from)
     }
 
+    /// Whether it has a row that was committed at or below `at`.
+    pub fn has_row_by(&self, at: Timestamp) -> bool {
+        let mut puts = self.writes.iter().map(|write| self.put(write));
+        puts.any(|put| put.space == Space::Rows && put.space.version(put.value) <= at)
+    }
+
     /// The keys of the rows that the writes after this number are to.
     fn rows_after(&self, number: u64) -> impl Iterator<Item = &[u8]> {
         let puts = self.writes.range(self.index(number + 1).unwrap_or(0)..).map(|write| self.put(write));
