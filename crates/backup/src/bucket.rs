@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The storage failed in a way that may pass.
 #[derive(Debug)]
@@ -146,13 +146,13 @@ impl Bucket {
 
     /// The names and sizes under `folder` that come after `after`.
     pub async fn list(&self, folder: &str, after: &str) -> Result<BTreeMap<String, u64>> {
-        let found = self.objects.list_with_offset(Some(&folder.into()), &after.into());
-        self.explained(found.map_ok(|it| (it.location.into(), it.size)).try_collect().await).await
+        let found = || self.objects.list_with_offset(Some(&folder.into()), &after.into());
+        self.listing(|| found().map_ok(|it| (it.location.into(), it.size)).try_collect()).await
     }
 
     /// The objects and folders at its top.
     pub async fn names(&self) -> Result<Vec<String>> {
-        let top = self.explained(self.objects.list_with_delimiter(None).await).await?;
+        let top = self.listing(|| self.objects.list_with_delimiter(None)).await?;
         Ok(top.objects.into_iter().map(|it| it.location).chain(top.common_prefixes).map(String::from).collect())
     }
 
@@ -164,6 +164,17 @@ impl Bucket {
             }
         }
         Ok(())
+    }
+
+    /// `object_store` does not repeat one whose answer breaks off.
+    async fn listing<T, F: Future<Output = object_store::Result<T>>>(&self, list: impl Fn() -> F) -> Result<T> {
+        let (began, mut attempts) = (Instant::now(), 1);
+        loop {
+            match list().await {
+                Err(_) if attempts < 5 && began.elapsed() < Duration::from_secs(5) => attempts += 1,
+                outcome => return self.explained(outcome).await,
+            }
+        }
     }
 
     async fn explained<T>(&self, outcome: object_store::Result<T>) -> Result<T> {

@@ -164,12 +164,14 @@ impl Tail {
 }
 
 impl Journal {
-    /// To go on after `end`. In a folder, what follows that is cut off. A [`Store::File`] must stand there already.
+    /// To go on after `end`. In a file, what follows that is cut off.
     pub fn open(archive: &Archive, name: &str, end: Position) -> Result<Journal> {
         let journal = |sink| Journal { archive: archive.clone(), name: name.into(), sink };
         let file = match &archive.store {
             Store::Bucket(bucket) => return Ok(journal(Sink::Bucket(bucket.clone()))),
-            Store::File(file) => file.clone(),
+            // It may be a pipe.
+            Store::File(file) if end.offset == 0 => file.clone(),
+            Store::File(file) => Journal::cut(file, end).map(|()| file.clone())?,
             Store::Folder(folder) => {
                 let path = folder.join(name);
                 let file = if end.offset == 0 { create_private(&path) } else { File::options().write(true).open(path) };
