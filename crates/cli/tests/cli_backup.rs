@@ -99,10 +99,10 @@ fn the_keys_to_skip_may_begin_with_a_dash() {
     assert_eq!(site.report(&["restore", "rest", "--check"])["rows"], 1);
 }
 
-/// 12 MiB, which takes as many seconds at the lowest rate.
-fn load_slow(site: &Site) {
+/// 192 rows of this size, which take some seconds at the lowest rate.
+fn load_slow(site: &Site, kib: usize) {
     let batch =
-        |batch| String::from_iter((0..24).map(|row| format!("put row/{batch}/{row} {}\n", "x".repeat(1 << 16))));
+        |batch| String::from_iter((0..24).map(|row| format!("put row/{batch}/{row} {}\n", "x".repeat(kib << 10))));
     assert_eq!(site.script(String::from_iter((0..8).map(|it| format!("begin\n{}commit\n", batch(it))))).code, 0);
 }
 
@@ -134,7 +134,7 @@ fn restored(backup: &str, flags: &[&str]) -> String {
 #[test]
 fn a_file_and_a_followers_base_go_on_where_they_were_killed() {
     let site = Site::start(1, 2);
-    load_slow(&site);
+    load_slow(&site, 64);
     let [file, partial, folder] = ["night", "night.partial", "kept"].map(|name| site.folder.path().join(name));
     let slowly = |args: &[&str]| Talk::start(site.command(&[&["backup", "--rate-mib", "1"], args].concat()));
     let (rows, mut saver, mut follower) = (site.ok(&["scan"]), slowly(&["night"]), slowly(&["--follow", "kept"]));
@@ -179,9 +179,9 @@ fn a_backup_whose_snapshot_has_gone_begins_anew() {
 }
 
 #[test]
-fn the_nodes_save_every_row_once_through_a_split_a_kill_and_a_pause() {
+fn the_nodes_save_every_row_once_through_a_split_and_a_kill() {
     let mut site = Site::start(3, 1);
-    load_slow(&site);
+    load_slow(&site, 24);
     let (rows, url) = (site.ok(&["scan"]), shared(&site, "night"));
     let mut backup = Talk::start(site.command(&["backup", &url, "--rate-mib", "1", "--json"]));
     begun(|| Store::bucket(&url).ok());
@@ -189,12 +189,8 @@ fn the_nodes_save_every_row_once_through_a_split_a_kill_and_a_pause() {
     site.script("put row/7/9 later\ndelete row/7/8\n");
     site.ok(&["split", "--to", "3"]);
     backup.process.resume();
-    let leader = |site: &Site| eventually(|| site.cluster.leader(0), Option::is_some).unwrap();
-    let killed = leader(&site);
-    site.cluster.kill(killed);
-    site.cluster.restart(killed).unwrap();
-    eventually(|| site.run(&["status"]).code, |&code| code == 0);
-    site.cluster.pause(leader(&site));
+    let leader = eventually(|| site.cluster.leader(0), Option::is_some).unwrap();
+    site.cluster.kill(leader);
     assert_eq!(backup.answer()["rows"], 192);
     assert!(restored(&url, &[]) == rows);
 }

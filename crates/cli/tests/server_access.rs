@@ -630,6 +630,12 @@ async fn only_an_operator_moves_the_oracle_and_any_client_restores_an_earlier_ba
     assert_eq!(skip("operator"), Response::Done);
     let (folder, backup) = (shop.certs.join("client"), shop.certs.join("backup"));
     let flags = ["--endpoints", &shop.cluster.node(0).address, "--tls", folder.to_str().unwrap()];
+    let shared = |name| {
+        let (url, tls) = (format!("file://{}/shared", shop.certs.display()), shop.certs.join(name));
+        run(&["backup", &url, flags[0], flags[1], "--tls", tls.to_str().unwrap()])
+    };
+    assert!(String::from_utf8_lossy(&shared("client").stderr).contains("operator's certificate"));
+    assert!(shared("operator").status.success());
     for command in ["backup", "restore"] {
         assert!(run(&[&[command, backup.to_str().unwrap()][..], &flags].concat()).status.success(), "{command}");
     }

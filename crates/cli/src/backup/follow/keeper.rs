@@ -1,6 +1,8 @@
 //! Lists the segments that have been stored, takes new bases, and drops old generations.
 //!
 //! Invariant: a generation is deleted only after a manifest without it is durable, and the next base is whole.
+//!
+//! Deleting also waits for one more entry in the journal. If that is stored, no other writer has taken over with the older manifest.
 
 use super::super::base::Writer;
 use super::super::patience::Outage;
@@ -75,13 +77,11 @@ impl Keeper {
         if self.bases.last().is_none_or(|base| base.generation < self.followed.generation) {
             self.begin_base();
         }
-        let (mut batch, mut is_whole) = (Vec::new(), false);
+        let (mut batch, mut is_whole, mut has_said, mut has_dropped) = (Vec::new(), false, false, false);
         loop {
-            let was_whole = is_whole;
             tokio::select! {
-                count = cuts.recv_many(&mut batch, super::SEGMENTS_AT_ONCE / 2) => match count {
-                    0 => return Ok(()),
-                    _ => self.list(std::mem::take(&mut batch)).await?,
+                count = cuts.recv_many(&mut batch, super::SEGMENTS_AT_ONCE / 2) => if count == 0 {
+                    return Ok(());
                 },
                 Some(base) = self.base.join_next() => {
                     self.bases.push(base??);
@@ -89,6 +89,15 @@ impl Keeper {
                 }
                 Some(checked) = self.check.join_next() => is_whole = checked?.map(|()| true)?,
             }
+            if batch.is_empty() {
+                continue;
+            }
+            self.list(std::mem::take(&mut batch)).await?;
+            if std::mem::take(&mut has_dropped) {
+                let store = self.writer.archive.store.clone();
+                self.deleting = JoinSet::from_iter([delete_before(store, self.bases[0].generation)]);
+            }
+
             let now = jiff::Timestamp::now().as_microsecond();
             let unneeded = if is_whole {
                 self.schedule.unneeded(&self.bases, self.followed.cursor.complete_through(), now)
@@ -101,14 +110,14 @@ impl Keeper {
             self.consumer.acknowledge_later(self.followed.cursor)?;
 
             let Some(&last) = self.bases.last().filter(|_| is_whole) else { continue };
-            if !was_whole {
-                output::line(report("Following the commits after a copy of", last.summary, json))?;
-            }
-            if !was_whole || unneeded > 0 {
+            // An earlier run may not have finished deleting.
+            has_dropped = !has_said || unneeded > 0;
+            if has_dropped {
                 // A check that is under way would miss what is deleted.
                 self.check = JoinSet::from_iter([checks::repeat(self.writer.archive.clone())]);
-                self.deleting =
-                    JoinSet::from_iter([delete_before(self.writer.archive.store.clone(), self.bases[0].generation)]);
+            }
+            if !std::mem::replace(&mut has_said, true) {
+                output::line(report("Following the commits after a copy of", last.summary, json))?;
             }
             if last.generation == self.newest && self.schedule.is_base_due(&last, now) {
                 self.newest = self.newest.next();

@@ -83,6 +83,8 @@ impl Place {
             caught_up => caught_up?,
         };
         let journal = Journal::open(&archive, &followed.generation.changes(), followed.end)?;
+        // A writer that still runs may have dropped some meanwhile.
+        let bases = Manifest::read(&archive).await?.context(BROKEN)?.bases;
         Ok(Opened { archive, journal, bases, followed, check })
     }
 
