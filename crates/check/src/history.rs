@@ -65,6 +65,9 @@ pub enum Event {
         pinned: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         max_hold_ms: Option<u32>,
+        /// It is a snapshot at this timestamp of the past.
+        #[serde(default, skip_serializing_if = "Option::is_none", with = "json::optional_timestamp")]
+        as_of: Option<u64>,
     },
     /// A client is about to resume the detached transaction `of`, which goes on under the new name if it succeeds.
     Resume {

@@ -2,11 +2,12 @@
 
 use crate::file::FileArg;
 use crate::output;
+use crate::snapshots::{self, AsOf};
 use crate::spelling::{self, spell};
 use crate::target::Target;
 use anyhow::{Context, Result, ensure};
 use leasehold::limits::MAX_VALUE_BYTES;
-use leasehold::{Client, Key, Outcome, Range, Timestamp, Token, Value};
+use leasehold::{Client, Key, Outcome, Range, Snapshot, Timestamp, Token, Value};
 use leasehold_flags as flags;
 use serde_json::json;
 use std::io::{self, Read, Write};
@@ -27,6 +28,8 @@ pub enum Data {
         /// Write the value's exact bytes, with no escapes and no newline
         #[arg(long, conflicts_with = "json")]
         raw: bool,
+        #[command(flatten)]
+        as_of: AsOf,
         #[command(flatten)]
         common: Common,
     },
@@ -71,6 +74,36 @@ pub enum Data {
         /// Stop after this many
         #[arg(long)]
         limit: Option<usize>,
+        /// Begin at the highest key
+        #[arg(long)]
+        reverse: bool,
+        #[command(flatten)]
+        as_of: AsOf,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Keep a snapshot under a name, for `get --snapshot` and `scan --snapshot`, and print its timestamp
+    Snapshot {
+        #[arg(value_parser = snapshots::name)]
+        name: String,
+        /// Take it as of a timestamp, or a time such as 00:00, within the history window
+        #[arg(long, value_name = "TIME")]
+        at: Option<crate::backup::restore::until::Until>,
+        /// How long to keep it, up to 30 days
+        #[arg(long, default_value = "24h", value_parser = flags::duration, value_name = "TIME")]
+        keep: Duration,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// List the named snapshots
+    Snapshots {
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Let go of a named snapshot
+    DropSnapshot {
+        #[arg(value_parser = snapshots::name)]
+        name: String,
         #[command(flatten)]
         common: Common,
     },
@@ -102,6 +135,9 @@ pub fn run(command: Data) -> Result<ExitCode> {
     let builder = Client::builder().name("leasehold command");
     let (common, builder) = match &command {
         Data::Get { common, .. } | Data::Scan { common, .. } | Data::Outcome { common, .. } => (common, builder),
+        Data::Snapshot { common, .. } | Data::Snapshots { common } | Data::DropSnapshot { common, .. } => {
+            (common, builder)
+        }
         Data::Put { common, wait, .. } | Data::Delete { common, wait, .. } => {
             (common, builder.lock_wait(wait.lock_wait))
         }
@@ -123,7 +159,7 @@ pub fn run(command: Data) -> Result<ExitCode> {
 async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
     let committed = |at: Timestamp| if json { output::json(&json!({ "ok": true, "commit_ts": at })) } else { Ok(()) };
     match command {
-        Data::Get { key, raw, .. } => match db.begin().await?.get(&key).await? {
+        Data::Get { key, raw, as_of, .. } => match get(db, &key, as_of).await? {
             value if json => output::json(&json!({ "ok": true, "value": value.map(spell) }))?,
             Some(value) if raw => io::stdout().write_all(&value).and_then(|()| io::stdout().flush())?,
             Some(value) => output::line(spell(value))?,
@@ -140,10 +176,13 @@ async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
             crate::bulk::delete::run(db, prefix.unwrap_or_default(), rate_mib, json).await?
         }
         Data::Delete { key: Some(key), .. } => committed(one_write(db, &key, None).await?.commit().await?)?,
-        Data::Scan { start, end, prefix, limit, .. } => {
+        Data::Scan { start, end, prefix, limit, reverse, as_of, .. } => {
             let range = prefix.map_or(Range { start: start.unwrap_or_default(), end }, Range::prefix);
-            scan(db, range, limit.unwrap_or(usize::MAX), json).await?;
+            scan(&as_of.open(db).await?, range, reverse, limit.unwrap_or(usize::MAX), json).await?;
         }
+        Data::Snapshot { name, at, keep, .. } => snapshots::keep(db, &name, at, keep, json).await?,
+        Data::Snapshots { .. } => snapshots::list(db, json).await?,
+        Data::DropSnapshot { name, .. } => snapshots::remove(db, &name, json).await?,
         Data::Outcome { token, .. } => {
             let (outcome, at) = match db.outcome(token).await? {
                 Outcome::Committed(at) => ("committed", Some(at)),
@@ -169,8 +208,13 @@ pub async fn one_write(db: &Client, key: &Key, value: Option<&Value>) -> leaseho
     Ok(txn)
 }
 
-async fn scan(db: &Client, range: Range, mut left: usize, json: bool) -> Result<()> {
-    let mut pages = db.snapshot().await?.pages(range, left.min(PAGE_ROWS));
+async fn get(db: &Client, key: &Key, as_of: AsOf) -> Result<Option<Value>> {
+    Ok(if as_of.is_now() { db.begin().await?.get(key).await? } else { as_of.open(db).await?.get(key).await? })
+}
+
+async fn scan(snapshot: &Snapshot, range: Range, reverse: bool, mut left: usize, json: bool) -> Result<()> {
+    let pages = if reverse { Snapshot::pages_reverse } else { Snapshot::pages };
+    let mut pages = pages(snapshot, range, left.min(PAGE_ROWS));
     let mut text = Vec::new();
     while left > 0
         && let Some(page) = pages.next().await?

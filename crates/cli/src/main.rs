@@ -13,6 +13,7 @@ mod file;
 mod inspect;
 mod output;
 mod shell;
+mod snapshots;
 mod split;
 mod target;
 mod watch;

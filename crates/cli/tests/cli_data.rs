@@ -242,3 +242,37 @@ fn shells_share_a_counter_and_an_operator_sees_what_each_has_reserved() {
     assert_eq!([&ann.ask("commit")["ok"], &bob.ask("rollback")["ok"]], [true; 2]);
     assert_eq!(site.ok(&["get", "left"]), "2\n");
 }
+
+#[test]
+fn the_past_is_read_by_timestamp_time_and_name_also_after_an_outage() {
+    let mut site = Site::start(1, 2);
+    site.ok(&["put", "order/1", "paid"]);
+    let at = site.report(&["put", "order/2", "paid"])["commit_ts"].as_str().unwrap().to_owned();
+    // Well apart from the commits on both sides, since a new cluster's elections push its oracle ahead.
+    let midnight = jiff::Timestamp::now() + Duration::from_millis(600);
+    eventually(jiff::Timestamp::now, |&now| now > midnight + Duration::from_millis(200));
+    site.ok(&["delete", "order/1"]);
+    assert_eq!(site.ok(&["snapshot", "end of day", "--at", &at]).trim(), at);
+    site.cluster.kill(0);
+    site.cluster.restart(0).unwrap();
+    site.ok(&["put", "order/3", "paid"]);
+    for then in [["--at", &at], ["--at", &midnight.to_string()], ["--snapshot", "end of day"]] {
+        assert_eq!(
+            site.ok(&[&["scan", "--reverse"], &then[..]].concat()),
+            "order/2\tpaid\norder/1\tpaid\n",
+            "{then:?}"
+        );
+        assert_eq!(site.ok(&[&["get", "order/1"], &then[..]].concat()), "paid\n");
+    }
+
+    for (time, kind) in [("2001-01-01 00:00", "too_old"), ("0", "too_old"), ("2999-01-01T00:00Z", "invalid")] {
+        assert_eq!(site.report(&["get", "order/1", "--at", time])["error"], kind, "{time}");
+    }
+    assert!(site.refused(&["scan", "--at", &u64::MAX.to_string()]).contains("in the future"));
+    assert!(site.refused(&["snapshot", "end of day"]).contains("drop it"));
+    assert!(site.refused(&["snapshot", "long", "--keep", "31d"]).contains("30 days"));
+    assert_eq!(site.report(&["snapshots"])["at"], at);
+    assert!(site.run(&["status"]).out.contains("end of day"));
+    site.ok(&["drop-snapshot", "end of day"]);
+    assert!(site.refused(&["get", "order/1", "--snapshot", "end of day"]).contains("no snapshot named"));
+}

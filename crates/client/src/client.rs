@@ -123,7 +123,7 @@ impl Client {
 
     /// A read-only view that shows every commit acknowledged before this call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
-        Snapshot::take(self).await
+        Snapshot::take(self, Op::StartTs).await
     }
 
     /// A new timestamp from the oracle.

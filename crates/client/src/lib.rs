@@ -25,6 +25,7 @@ mod failures;
 mod holds;
 mod link;
 mod load;
+mod past;
 mod pool;
 mod portions;
 mod run;
@@ -45,8 +46,9 @@ pub use client::Client;
 pub use leasehold_coordinator::Retry;
 pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Outcome, Stats, Token};
 pub use leasehold_proto as proto;
-pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, Timestamp, Value, limits};
 pub use load::Loader;
+pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, NamedSnapshot, Timestamp, Value, limits};
+pub use past::At;
 #[doc(hidden)]
 pub use portions::{Called, Portion};
 pub use run::Attempt;

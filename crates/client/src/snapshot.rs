@@ -52,14 +52,14 @@ impl From<std::ops::RangeFull> for Range {
 /// The committed state at one timestamp, which stays readable while a clone of this lives.
 #[derive(Clone)]
 pub struct Snapshot {
-    pin: Arc<Session>,
+    pub(crate) pin: Arc<Session>,
     at: Timestamp,
 }
 
 impl Snapshot {
-    pub(crate) async fn take(client: &Client) -> Result<Snapshot> {
+    pub(crate) async fn take(client: &Client, start: Op) -> Result<Snapshot> {
         let mut session = Session::begin(client, Options { pinned: true, ..Options::default() })?;
-        let at = ask!(session, Op::StartTs, Timestamp)?;
+        let at = ask!(session, start, Timestamp)?;
         Ok(Snapshot { pin: Arc::new(session), at })
     }
 

@@ -113,6 +113,8 @@ pub(crate) fn within(what: &str, bytes: usize, limit: usize) -> Result<(), Error
 pub enum Op {
     /// Takes the start timestamp, if there is none: [`Answer::Timestamp`].
     StartTs,
+    /// The same, with a timestamp of the past.
+    StartAt(Past),
     /// [`Answer::Values`].
     Get(Vec<Key>),
     /// The first `limit` rows of `start..end`, in that order: [`Answer::Rows`].

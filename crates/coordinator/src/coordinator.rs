@@ -253,9 +253,10 @@ impl Coordinator {
             }
             return self.world.router.outputs.push_back(Output::Done { handle, result: Err(Error::clone(error)) });
         }
-        entry.deferred = Some(op);
         // A timestamp of the application's choosing may be about to leave the window.
-        let is_chosen = std::mem::take(&mut entry.txn.options.start_ts) != Timestamp::NONE;
+        let is_chosen =
+            std::mem::take(&mut entry.txn.options.start_ts) != Timestamp::NONE || matches!(op, Op::StartAt(_));
+        entry.deferred = Some(op);
         let due = self.world.now() + if is_chosen { PIN_CHOSEN } else { self.pin_period() };
         self.pin_at = Some(self.pin_at.map_or(due, |at| at.min(due)));
         self.advance(handle);

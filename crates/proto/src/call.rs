@@ -137,6 +137,8 @@ pub enum Request {
     SkipPast(Timestamp),
     /// To [`META`], for a backup that notes the time of day. [`Response::OracleClock`].
     OracleClock,
+    /// To [`META`], with the [`Permissions::owner`] that it is for. A node takes only an unlimited caller's word on that.
+    Snapshot(u64, Box<SnapshotCall>),
     /// The bytes of an [`Envelope`]. The server puts the request that is inside in its place.
     Sealed(Bytes),
     /// To [`META`], on behalf of a shard that has sent [`Notice::Unstamped`]. [`Response::Stamped`].
@@ -437,6 +439,9 @@ pub enum Response {
     /// With a new timestamp.
     Bookmark(Box<Bookmark>, Timestamp),
 
+    /// A timestamp of the past.
+    Readable(Timestamp),
+    Snapshots(Vec<NamedSnapshot>),
     Locks(Vec<LockInfo>),
     Leases(Vec<LeaseInfo>),
     Activity(Box<Activity>),

@@ -65,6 +65,7 @@ pub struct Activity {
     /// From the meta group.
     pub oldest_snapshot: Option<OldestSnapshot>,
     pub consumers: Vec<ConsumerInfo>,
+    pub snapshots: Vec<crate::NamedSnapshot>,
 }
 
 /// The calls that have read, locked or written a shard's rows, over a few seconds.

@@ -127,6 +127,8 @@ impl Permissions {
             }
             // A name belongs to one range and one owner, so nobody moves a bookmark that is not theirs.
             Request::Subscribe(subscriber, _) => self.read_range(&subscriber.start, subscriber.end.as_deref()),
+            // A name belongs to one owner, and gives others only a timestamp.
+            Request::Snapshot(..) => Ok(()),
             Request::Held { start, end, limit: _ } => self.read_range(start, end.as_deref()),
             Request::Locks { prefix, limit: _ } => self.read_range(prefix, prefix_end(prefix).as_deref()),
             Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _, terms }) => {
@@ -203,11 +205,17 @@ impl Permissions {
         self.scope << 1 | u64::from(self.read_only)
     }
 
+    /// Whether an owner has no prefixes, or the same as the other.
+    pub fn may_see(owner: u64, other: u64) -> bool {
+        [0, other >> 1].contains(&(owner >> 1))
+    }
+
     /// A pin replaces its coordinator's last one, and a consumer moves its name's bookmark. So both say whose they are.
     /// A resumer says what it may see, since one without limits may have added any key to its hold.
     pub fn confine(&self, request: &mut Request) {
         match request {
             Request::Pin(Pins { owner, .. }) => *owner = self.owner(),
+            Request::Snapshot(owner, _) if self.is_limited() => *owner = self.owner(),
             Request::Resume(resume) => resume.prefixes.clone_from(&self.prefixes),
             Request::ExtendHold(extend) if !self.prefixes.is_empty() => extend.prefixes.clone_from(&self.prefixes),
             Request::Subscribe(subscriber, _) if self.is_limited() => subscriber.owner = self.owner(),
@@ -280,6 +288,8 @@ impl Permissions {
             | Response::Commits(_)
             | Response::Writes(_)
             | Response::Bookmark(..)
+            | Response::Readable(_)
+            | Response::Snapshots(_)
             | Response::Locks(_) => {}
         }
     }
@@ -293,6 +303,7 @@ impl Permissions {
             handoffs,
             oldest_snapshot,
             consumers,
+            snapshots,
             counters: _,
             load,
             open: _,
@@ -302,6 +313,7 @@ impl Permissions {
     ) {
         oldest_snapshot.take_if(|_| self.scope != 0);
         consumers.retain(|_| self.scope == 0);
+        snapshots.retain(|_| self.scope == 0);
         load.tags.retain(|_| self.prefixes.is_empty());
         hottest.retain(|lock| self.permits(&lock.key));
         oldest.retain(|lock| self.permits(&lock.key));

@@ -61,6 +61,8 @@ pub struct History {
     pub listings: Vec<Listing>,
     pub feeds: Vec<FeedRecord>,
     pub waits: Vec<LockWait>,
+    /// Each named snapshot, and from when until when it is promised.
+    pub named: BTreeMap<String, (Timestamp, Micros, Micros)>,
 }
 
 /// A call that may wait in line.
@@ -90,6 +92,8 @@ pub struct TxnRecord {
     pub began: Micros,
     /// It was given an old start timestamp.
     pub historic: bool,
+    /// It has asked for the snapshot of this name.
+    pub opened: Option<String>,
     pub pinned: bool,
     pub max_hold: Option<Micros>,
     pub attempt: Option<Nonce>,

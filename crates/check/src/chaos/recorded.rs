@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use leasehold::proto::{Request, Response, Txn, Verdict};
 use leasehold::{
-    AbortReason, Bytes, Client, Error, Expect, HoldHandle, Snapshot, Timestamp, Token, Transaction, TxnOptions,
+    AbortReason, At, Bytes, Client, Error, Expect, HoldHandle, Snapshot, Timestamp, Token, Transaction, TxnOptions,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -80,7 +80,7 @@ impl Session {
         format!("{}:{}", self.name, self.count.fetch_add(1, Ordering::Relaxed))
     }
 
-    fn announce(&self, lease: Option<Duration>, start: Start) -> Result<String> {
+    fn announce(&self, lease: Option<Duration>, start: Start, as_of: Option<Timestamp>) -> Result<String> {
         let txn = self.next_name();
         let lease_ms = lease.map(|lease| lease.as_millis() as u32);
         self.recorder.record(&Event::Begin {
@@ -91,12 +91,13 @@ impl Session {
             start_now: start == Start::Now,
             pinned: start == Start::Pinned,
             max_hold_ms: lease.filter(|_| start == Start::Limited).map(|lease| lease.as_millis() as u32),
+            as_of: as_of.map(|at| at.0),
         })?;
         Ok(txn)
     }
 
     pub async fn begin(&self, lease: Duration, start: Start) -> Result<Option<Recorded<'_>>> {
-        let name = self.announce(Some(lease), start)?;
+        let name = self.announce(Some(lease), start, None)?;
         let options = match start {
             Start::Usual => TxnOptions::default(),
             Start::Pinned => TxnOptions::default().pinned(),
@@ -161,8 +162,31 @@ impl Session {
     }
 
     pub async fn snapshot(&self) -> Result<Option<Recorded<'_>>> {
-        let name = self.announce(None, Start::Now)?;
-        Ok(self.db.snapshot().await.ok().map(|view| Recorded {
+        self.open(None, self.db.snapshot()).await
+    }
+
+    /// With `by_name` the cluster is asked for the snapshot that [`Session::keep`] has named.
+    pub async fn snapshot_at(&self, at: Timestamp, by_name: bool) -> Result<Option<Recorded<'_>>> {
+        self.open(Some(at), self.db.snapshot_at(if by_name { At::Name(self.name_of(at)) } else { at.into() })).await
+    }
+
+    /// Has the present kept for a while.
+    pub async fn keep(&self, time: Duration) -> Option<Timestamp> {
+        let snapshot = self.db.snapshot().await.ok()?;
+        snapshot.keep(&self.name_of(snapshot.timestamp()), Some(time)).await.ok().map(|()| snapshot.timestamp())
+    }
+
+    fn name_of(&self, at: Timestamp) -> String {
+        format!("{} at {at}", self.name)
+    }
+
+    async fn open(
+        &self,
+        as_of: Option<Timestamp>,
+        snapshot: impl Future<Output = Result<Snapshot, Error>>,
+    ) -> Result<Option<Recorded<'_>>> {
+        let name = self.announce(None, Start::Now, as_of)?;
+        Ok(snapshot.await.ok().map(|view| Recorded {
             session: self,
             name,
             view: View::Snapshot(view),

@@ -237,7 +237,25 @@ impl<'a> Workload<'a> {
         self.session.begin(lease, start).await
     }
 
+    /// Comes back to a timestamp that nobody has open meanwhile. Without a name it may be too old by then.
+    async fn look_back(&mut self, away: Duration) -> Result<()> {
+        let (session, by_name) = (self.session, !away.is_zero() && self.chance(0.7));
+        let at = if by_name { session.keep(away + LEASE).await } else { session.db().timestamp().await.ok() };
+        let Some(mut at) = at else { return Ok(()) };
+        if !by_name {
+            // One that the oracle never issued will do too.
+            at.0 -= self.rng.random_range(0..at.0.min(leasehold::Timestamp::from_tick(1_000_000).0));
+        }
+        self.pause(away).await;
+        let Some(mut snapshot) = session.snapshot_at(at, by_name).await? else { return Ok(()) };
+        self.read(&mut snapshot).await?;
+        snapshot.rollback(false).await
+    }
+
     async fn snapshot(&mut self, hold: Duration) -> Result<()> {
+        if self.chance(0.3) {
+            self.look_back(hold).await?;
+        }
         let Some(mut snapshot) = self.session.snapshot().await? else { return Ok(()) };
         self.read(&mut snapshot).await?;
         self.pause(hold).await;

@@ -118,7 +118,7 @@ impl Loader {
                 self.history.faults.push((fault, line));
             }
             Event::Calm { t } => self.history.calm = self.history.calm.max(Some(at(t)?)),
-            Event::Begin { t, txn, client, lease_ms, start_now, pinned, max_hold_ms } => {
+            Event::Begin { t, txn, client, lease_ms, start_now, pinned, max_hold_ms, as_of } => {
                 self.begin(
                     txn,
                     client,
@@ -128,6 +128,7 @@ impl Loader {
                         pinned: pinned || lease_ms.is_none(),
                         began: at(t)?,
                         max_hold: max_hold_ms.map(micros),
+                        as_of,
                         ..Txn::default()
                     },
                 )?;

@@ -65,7 +65,12 @@ impl Judge<'_> {
         let (resumed, reads) = (calls[0].resumed, || calls.iter().filter_map(Call::read));
         let started = resumed.unwrap_or(if txn.start_now { txn.began } else { calls[0].sent });
         let earlier = acknowledged.partition_point(|(ack, _)| self.history.before(ack.t, started.t));
-        if let (Some((ack, commit_ts)), Some(first)) = (acknowledged[..earlier].last(), reads().next())
+        if let Some(as_of) = txn.as_of {
+            if let Some(read) = reads().find(|read| read.ts != as_of) {
+                let message = format!("{:?} asked for the snapshot at {as_of}, and read at {}", txn.name, read.ts);
+                self.findings.violation(Kind::WrongAnswer, message, [txn.began.line, read.answered.line]);
+            }
+        } else if let (Some((ack, commit_ts)), Some(first)) = (acknowledged[..earlier].last(), reads().next())
             && first.ts < *commit_ts
         {
             let message =

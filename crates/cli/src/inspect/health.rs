@@ -23,6 +23,7 @@ pub struct Health {
     pub meta: Group,
     pub oldest_snapshot: Option<Snapshot>,
     pub consumers: Vec<Consumer>,
+    pub snapshots: Vec<leasehold::NamedSnapshot>,
     pub moves: Vec<Moving>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub split: Option<Split>,
@@ -224,6 +225,7 @@ impl Health {
             meta,
             oldest_snapshot,
             consumers,
+            snapshots: crate::snapshots::spelled(survey.leader(META).map_or(&[], |(_, meta)| &meta.activity.snapshots)),
             moves: survey.map.moves.iter().filter(|it| it.from != it.to).map(moving).collect(),
             split: survey.splitting.and_then(|child| Some(Split { shard: survey.map.parent(child)?, child })),
         }

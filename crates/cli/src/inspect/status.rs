@@ -66,6 +66,10 @@ fn print(health: &Health) -> Result<()> {
     output::table(["SHARD", "LEADER", "READY", "OPEN", "LOCKS", "WAITERS", "SIZE", "CALLS/S", "HOTTEST TAGS"], groups)?;
 
     super::consumers::print(&health.consumers)?;
+    if !health.snapshots.is_empty() {
+        output::line("")?;
+        crate::snapshots::print(&health.snapshots)?;
+    }
 
     if let Some(Snapshot { age_ms, name, coordinator }) = &health.oldest_snapshot {
         let age = seconds(*age_ms);

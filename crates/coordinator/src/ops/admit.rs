@@ -68,6 +68,7 @@ fn shards_to_enter(op: &Op, txn: &Transaction, World { router, .. }: &World) -> 
         }
         Op::Token | Op::Commit { .. } => txn.written().map(at).collect(),
         Op::StartTs
+        | Op::StartAt(_)
         | Op::Unlock(_)
         | Op::Rollback
         | Op::GiveBack

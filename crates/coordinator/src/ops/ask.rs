@@ -42,6 +42,17 @@ impl Ask {
         Ask::new(Kind::StartTs, world)
     }
 
+    pub fn start_at(txn: &mut Transaction, world: &mut World, past: Past) -> Result<Ask, Error> {
+        if let Past::Name(name) = &past {
+            within("a name", name.len(), limits::MAX_NAME_BYTES)?;
+        }
+        if txn.start_ts == Timestamp::NONE {
+            let find = Request::Snapshot(txn.options.permissions().owner(), Box::new(SnapshotCall::Find(past)));
+            txn.call(world, Target::Leader(META), find);
+        }
+        Ok(Ask::new(Kind::StartTs, world))
+    }
+
     pub fn rollback(txn: &mut Transaction, world: &mut World) -> Ask {
         txn.start_ending();
         if txn.identity.is_some() && txn.verdict().is_none() {
@@ -135,7 +146,7 @@ impl Ask {
                 });
             }
             (kind, Some(reply)) => match (kind, reply.response) {
-                (Kind::StartTs, Response::Timestamp(at)) => txn.set_start_ts(world, at),
+                (Kind::StartTs, Response::Timestamp(at) | Response::Readable(at)) => txn.set_start_ts(world, at),
                 (Kind::Rollback | Kind::BeforeEndHold(_), Response::Decided(verdict))
                     if txn.identity().believes(verdict) =>
                 {

@@ -158,6 +158,7 @@ impl Running {
         }
         Ok(match op {
             Op::StartTs => Running::Ask(Ask::start_ts(txn, world)),
+            Op::StartAt(past) => Running::Ask(Ask::start_at(txn, world, past)?),
             Op::Get(keys) => Running::Read(Read::new(txn, world, keys)?),
             Op::Scan { start, end, limit, order } => {
                 Running::Scan(Merge::new(world, (start, end), order, limit, usize::MAX)?)

@@ -210,6 +210,11 @@ impl Consumers {
         self.log(Update::Repaired(at));
     }
 
+    /// History below this may have gone.
+    pub fn floor(&self) -> Timestamp {
+        self.bookmarks.floor
+    }
+
     /// Some shard has, or will be given, this safe point.
     pub fn collected_below(&mut self, safe_point: Timestamp) {
         if safe_point > self.bookmarks.floor {

@@ -1,11 +1,15 @@
 //! The meta group: timestamps, the cluster map and the GC safe point.
 //!
-//! Only the map, the oracle's bound, the timeline, the coordinators' pins, the shards' absences, the consumers' bookmarks and
-//! the fate of receipts are replicated. The rest is rebuilt by each leader from what the shards keep telling it.
+//! Only the map, the oracle's bound, the timeline, the coordinators' pins, the shards' absences, the consumers' bookmarks, the
+//! named snapshots, the calendar and the fate of receipts are replicated. The rest is
+//! rebuilt by each leader from what the shards keep telling it.
 
+pub(crate) mod calendar;
 mod consumers;
 mod leaders;
+mod named;
 mod oracle;
+mod past;
 mod pins;
 pub(crate) mod placement;
 mod planner;
@@ -24,8 +28,10 @@ use crate::migrate::MapV2;
 use crate::retention::Retention;
 use crate::rows::StoreError;
 use crate::write_batch::WriteBatch;
+use calendar::{Calendar, WallClock};
 use consumers::{Bookmarks, Consumers};
 use leasehold_proto::*;
+use named::Named;
 use oracle::Oracle;
 use pins::AllPinned;
 use receipts::Witness;
@@ -55,6 +61,8 @@ struct MetaState {
     pinned: AllPinned,
     absences: Absences,
     witness: Witness,
+    named: Named,
+    calendar: Calendar,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +75,9 @@ enum Effect<Map = ClusterMap> {
     Pins(pins::Update),
     Absences(Absences),
     Receipts(receipts::Update),
+    Named(named::Update),
+    /// With the timestamp below which no history is left.
+    Calendar(calendar::Reading, Timestamp),
 }
 
 impl MetaState {
@@ -85,6 +96,8 @@ impl MetaState {
                 Effect::Pins(update) => self.pinned.apply(update),
                 Effect::Absences(absences) => self.absences = absences,
                 Effect::Receipts(update) => self.witness.apply(update),
+                Effect::Named(update) => self.named.apply(update),
+                Effect::Calendar(reading, floor) => self.calendar.add(reading, floor),
             }
         }
         Ok(())
@@ -104,6 +117,8 @@ struct Leader {
     repair: Option<Repair>,
     repaired: u64,
     timeline: Timeline,
+    calendar: Calendar,
+    wall_clock: Option<WallClock>,
     safe_point: SafePoint,
     consumers: Consumers,
     splits: Splits,
@@ -115,14 +130,28 @@ struct Leader {
 pub struct Meta {
     applied: MetaState,
     leader: Option<Leader>,
+    wall_clock: Option<WallClock>,
 }
 
 impl Meta {
-    pub fn new(map: ClusterMap) -> Meta {
-        let (bookmarks, marks, pinned, absences, witness) = Default::default();
+    pub fn new(map: ClusterMap, wall_clock: Option<WallClock>) -> Meta {
+        let (bookmarks, marks, pinned, absences, witness, named, calendar) = Default::default();
         Meta {
-            applied: MetaState { map, bound: 1, clock: 0, repaired: 0, bookmarks, marks, pinned, absences, witness },
+            applied: MetaState {
+                map,
+                bound: 1,
+                clock: 0,
+                repaired: 0,
+                bookmarks,
+                marks,
+                pinned,
+                absences,
+                witness,
+                named,
+                calendar,
+            },
             leader: None,
+            wall_clock,
         }
     }
 
@@ -144,7 +173,9 @@ impl Meta {
 
     /// For the leader: some node is short of disk.
     pub(crate) fn disk_nearly_full(&mut self, micros: u64) {
-        self.leader.iter_mut().for_each(|leader| leader.consumers.disk_nearly_full(&leader.timeline, micros / 1000));
+        let Some(leader) = &mut self.leader else { return };
+        leader.consumers.disk_nearly_full(&leader.timeline, micros / 1000);
+        leader.safe_point.named.disk_nearly_full(&leader.timeline, leader.map.history_ms);
     }
 
     /// For the leader.
@@ -228,15 +259,17 @@ impl Machine for Meta {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        let MetaState { map, bound, clock, repaired, bookmarks, marks, pinned, absences, witness } = &self.applied;
-        format::encode(&(map, bound, clock, repaired, bookmarks, marks, pinned, absences, witness)).into()
+        let MetaState { map, bound, clock, repaired, bookmarks, marks, pinned, absences, witness, named, calendar } =
+            &self.applied;
+        format::encode(&(map, bound, clock, repaired, bookmarks, marks, pinned, absences, witness, named, calendar))
+            .into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
         let (map, mut rest) = format::upgraded::<MapV2, _>(checkpoint)?;
-        *self = Meta::new(map);
+        *self = Meta::new(map, self.wall_clock);
         (self.applied.bound, self.applied.clock) = format::take(&mut rest)?;
-        // One from disk format 1 or 2 ends here, one from format 3 after the next field, and one from format 4 before the last.
+        // One from disk format 1 or 2 ends here, one from format 3 after the next field, and one from format 4 before the last three.
         if !rest.is_empty() {
             self.applied.repaired = format::take(&mut rest)?;
         }
@@ -245,7 +278,7 @@ impl Machine for Meta {
             (*bookmarks, *marks, *pinned, *absences) = format::take(&mut rest)?;
         }
         if !rest.is_empty() {
-            self.applied.witness = format::take(&mut rest)?;
+            (self.applied.witness, self.applied.named, self.applied.calendar) = format::take(&mut rest)?;
         }
         Ok(())
     }
@@ -262,7 +295,8 @@ impl Machine for Meta {
         let Some(leader) = &self.leader else { return Activity::default() };
         let (oldest_snapshot, consumers) =
             (leader.safe_point.oldest.clone(), leader.consumers.list(&leader.timeline, now));
-        Activity { oldest_snapshot, consumers, ..Activity::default() }
+        let snapshots = leader.safe_point.named.list(0, &leader.timeline);
+        Activity { oldest_snapshot, consumers, snapshots, ..Activity::default() }
     }
 
     fn waiting(&self) -> Option<String> {
@@ -271,6 +305,9 @@ impl Machine for Meta {
 
     fn lead(&mut self, cx: &Context) {
         let timeline = Timeline::new(self.applied.marks.clone(), cx.micros / 1000);
+        let mut safe_point =
+            SafePoint::new(self.applied.pinned.clone(), self.applied.absences.clone(), timeline.now_ms());
+        safe_point.named.clone_from(&self.applied.named);
         self.leader = Some(Leader {
             map: self.applied.map.clone(),
             oracle: Oracle::new(self.applied.bound, cx.micros),
@@ -279,7 +316,9 @@ impl Machine for Meta {
             balancer: Default::default(),
             repair: None,
             repaired: self.applied.repaired,
-            safe_point: SafePoint::new(self.applied.pinned.clone(), self.applied.absences.clone(), timeline.now_ms()),
+            safe_point,
+            calendar: self.applied.calendar.clone(),
+            wall_clock: self.wall_clock,
             timeline,
             consumers: Consumers::new(self.applied.bookmarks.clone(), self.applied.map.history_ms, cx.now),
             splits: Splits::default(),
@@ -288,6 +327,7 @@ impl Machine for Meta {
             batch: Batch::default(),
         });
         self.leader.iter_mut().for_each(|leader| leader.notice_repair(cx));
+        self.leader.as_mut().and_then(|leader| leader.read_wall_clock(cx));
     }
 
     fn follow(&mut self) {
@@ -317,6 +357,10 @@ impl Machine for Meta {
                 Response::Done
             }
             Request::Pin(pins) => leader.safe_point.coordinators.pin(pins, leader.timeline.now_ms()),
+            Request::Snapshot(owner, call) => match leader.timestamp(cx) {
+                Some(_) => leader.snapshot_call(cx, owner, *call),
+                None => return Ok(()),
+            },
             Request::Subscribe(who, step) => match leader.timestamp(cx) {
                 Some(_) => leader.consumers.subscribe(*who, step, &leader.timeline, cx.now),
                 None => return Ok(()),
@@ -355,6 +399,7 @@ impl Machine for Meta {
                 leader.consumers.collected_below(safe_point);
                 let window_end = leader.consumers.window_end(&leader.timeline, cx.now);
                 if let Some(retention) = leader.safe_point.retention(&self.applied.map, &leader.timeline, window_end) {
+                    leader.safe_point.note_sent(&retention, leader.consumers.floor());
                     leader.consumers.collected_below(retention.safe_point);
                     let retain = match leader.safe_point.unresolved(from) {
                         txns if txns.len() <= limits::MAX_ITEMS => GroupMessage::Retain(retention, txns),
@@ -411,6 +456,8 @@ impl Machine for Meta {
             None => {
                 leader.effects.extend(leader.oracle.reserve(cx.micros).map(Effect::Bound));
                 leader.timeline.advance(cx.micros / 1000, leader.oracle.reading(cx.micros));
+                leader.read_wall_clock(cx);
+                leader.safe_point.named.forget_lapsed(leader.timeline.now_ms());
                 let absences = leader.safe_point.changed_absences(&leader.map, leader.timeline.now_ms());
                 leader.effects.extend(absences.map(Effect::Absences));
             }
@@ -430,6 +477,7 @@ impl Machine for Meta {
         leader.batch.after_commit.extend(leader.splits.replies.drain(..).map(|(to, reply)| Output::Reply(to, reply)));
         leader.effects.extend(leader.consumers.take_updates().into_iter().map(Effect::Consumer));
         leader.effects.extend(leader.safe_point.coordinators.take_updates().into_iter().map(Effect::Pins));
+        leader.effects.extend(leader.safe_point.named.take_updates().into_iter().map(Effect::Named));
         // The oracle's bound makes an entry every half second.
         if !leader.effects.is_empty() && leader.repair.is_none() {
             leader.timeline.advance(cx.micros / 1000, leader.oracle.reading(cx.micros));
@@ -483,7 +531,7 @@ mod tests {
             term: LEAP,
             risked: 0,
         };
-        let (mut meta, last) = (Meta::new(map.clone()), Timestamp::from_tick(3_600_000_000));
+        let (mut meta, last) = (Meta::new(map.clone(), None), Timestamp::from_tick(3_600_000_000));
         meta.applied.bound = last.tick();
         meta.lead(&cx);
         meta.message(&cx, GroupMessage::Highest { from: 0, repair: LEAP, at: last, epoch: map.epoch, layout: 0 })

@@ -10,6 +10,7 @@
 //! then moves on, but stays a lease behind. The shard also holds back verdicts, which its locks may need, and last deletions, which
 //! its transactions' commits are checked against. An absence is logged, so an election does not begin it anew.
 
+use super::named::Named;
 use super::pins::{AllPinned, Coordinators, LET_GO, SILENT_MS, merge};
 use super::timeline::Timeline;
 use crate::retention::Retention;
@@ -36,6 +37,9 @@ pub struct SafePoint {
     absences: Absences,
     shards: BTreeMap<GroupId, Report>,
     pub coordinators: Coordinators,
+    pub named: Named,
+    /// The snapshots that have been pinned ever since the safe point passed them, in order.
+    unbroken: Vec<Timestamp>,
     /// All that coordinators have pinned in the last round and in this one. In a round every shard reports.
     rounds: [Pins; 2],
     round_began: u64,
@@ -76,7 +80,9 @@ impl SafePoint {
             listed_at: Vec::new(),
             absences,
             shards,
+            unbroken: merge(coordinators.heard(0)).snapshots,
             coordinators,
+            named: Named::default(),
             rounds,
             round_began: now_ms,
             summary,
@@ -165,13 +171,24 @@ impl SafePoint {
             .before(window_end, map.history_ms)
             .min(time.before(time.latest(), map.history_ms.saturating_add(unheard_ms)));
         let all = || of_shards().chain(&self.rounds);
-        let Pins { snapshots, from, .. } = Pins::of(all().flat_map(|pins| &pins.snapshots).map(|&at| (at, 0, "")));
+        let pinned = all().flat_map(|pins| &pins.snapshots).copied().chain(self.named.timestamps());
+        let Pins { snapshots, from, .. } = Pins::of(pinned.map(|at| (at, 0, "")));
         let live = live().map(|report| &report.pins).chain(&self.rounds);
         let safe_point = live.filter_map(|pins| pins.from).chain(from).fold(window, Ord::min);
         let unreported = (!all_reported).then_some(Timestamp::NONE);
         let verdicts = all().filter_map(|pins| pins.from).chain(unreported).fold(safe_point, Ord::min);
         let oldest = snapshots.first().map_or(verdicts, |&at| at.min(verdicts));
         Some(Retention { safe_point, snapshots, oldest, verdicts })
+    }
+
+    /// Whether it stays readable when the safe point has passed it.
+    pub fn is_pinned(&self, at: Timestamp) -> bool {
+        self.unbroken.binary_search(&at).is_ok() || self.named.timestamps().any(|named| named == at)
+    }
+
+    /// A shard is to be given this. History below `floor` may have gone before, and no pin brings that back.
+    pub fn note_sent(&mut self, retention: &Retention, floor: Timestamp) {
+        self.unbroken = retention.snapshots.iter().copied().filter(|&at| at >= floor || self.is_pinned(at)).collect();
     }
 
     /// The old transactions whose verdicts `primary` must keep, whatever the last [`SafePoint::retention`] says.

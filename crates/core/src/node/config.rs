@@ -39,6 +39,8 @@ pub struct Tuning {
     pub mesh_nodes: usize,
     /// Leaders send coordinators to followers at random, as well as when they are busy. It costs time, and is for tests.
     pub shuffles_coordinators: bool,
+    /// Without it no snapshot can be found by its time of day.
+    pub wall_clock: Option<crate::meta::calendar::WallClock>,
 }
 
 impl Default for Tuning {
@@ -56,6 +58,7 @@ impl Default for Tuning {
             oracle_askers: 64,
             mesh_nodes: 200,
             shuffles_coordinators: false,
+            wall_clock: None,
         }
     }
 }

@@ -155,6 +155,12 @@ fn run_all(shared: &Shared, mut reactors: Vec<Reactor>) {
     });
 }
 
+/// In microseconds since the Unix epoch, when the monotonic clock showed `micros`.
+fn time_of_day(micros: u64) -> u64 {
+    let ago = crate::clock::Clock.now().saturating_sub(micros);
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64).saturating_sub(ago)
+}
+
 fn config(args: &Args, address: &str, reactors: usize) -> Config {
     let tuning = Tuning {
         dead_after_ms: args.dead_after.as_millis().min(u32::MAX.into()) as u64,
@@ -163,6 +169,7 @@ fn config(args: &Args, address: &str, reactors: usize) -> Config {
         retained_bytes: args.checkpoint_kib << 11,
         lock_table: TableTuning { budget: LockBudget::of((args.memory_mib << 20) as usize), ..TableTuning::default() },
         shuffles_coordinators: args.shuffle_coordinators,
+        wall_clock: Some(time_of_day),
         ..Tuning::default()
     };
     Config {

@@ -8,6 +8,7 @@ mod freed;
 mod guards;
 mod holds;
 mod leases;
+mod named;
 mod order;
 mod outcomes;
 mod resumers;
@@ -90,6 +91,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     outcomes::check(history, findings);
     let versions = versions::Versions::new(history);
     snapshots::check(history, &versions, findings);
+    named::check(history, findings);
     guards::check(history, findings);
     resumers::check(history, &versions, findings);
     counters::check(history, &versions, findings);

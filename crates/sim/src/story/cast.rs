@@ -11,6 +11,7 @@
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes, and `N bytes` so many |
 //! | `reverse [SHARD] [limit:2]` | Scans from the highest key down |
 //! | `load KEY[=VALUE].. [within:3s]` | Commits them as packed rows. A key with no value is deleted. The deadline counts from the last verdict |
+//! | `keep NAME [for:1m]`, `drop NAME`, `open NAME` | The first two are about her snapshot. `open` begins anew |
 //! | `commit`, `rollback`, `give back`, `cancel`, `forget`, `token` | `cancel` gives up the running call. `forget` tells no shard |
 //! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
@@ -25,7 +26,10 @@ use super::words::{self, Words, key, plain};
 use crate::time::{MS, SECOND};
 use crate::world::{Habits, TxnIndex, World};
 use leasehold_coordinator::{Answer, Committed, Error, FEED_PAUSE, HoldHandle, Op, Options, Outcome, Step, Token};
-use leasehold_proto::{AbortReason, Expect, Key, Nonce, Order, Request, Response, Timestamp, TxnId, Value, Verdict};
+use leasehold_proto::{
+    AbortReason, Expect, Key, META, Nonce, Order, Past, Request, Response, SnapshotCall, Timestamp, TxnId, Value,
+    Verdict,
+};
 use rustc_hash::FxHashMap;
 
 pub(super) struct Character {
@@ -73,7 +77,7 @@ impl Story {
             return self.follow(app, rest);
         }
         let txn = match self.cast[app].txn {
-            Some(txn) if !["begin", "resume", "guess"].contains(&words.plain[0]) => txn,
+            Some(txn) if !["begin", "resume", "guess", "open"].contains(&words.plain[0]) => txn,
             _ => self.begin(app, words),
         };
         let wait = words.duration("wait").unwrap_or(60 * SECOND);
@@ -149,6 +153,17 @@ impl Story {
                 let txn = status.and_then(|status| status.identity).expect("a transaction").id;
                 let request = Request::Resolve { txn, verdict: self.world.history.verdicts[&txn].0, carried: None };
                 Op::Raw { group: self.group(shard).expect("a shard"), layout: self.world.newest_map().layout, request }
+            }
+            ["open", name] => Op::StartAt(Past::Name(name.into())),
+            [verb @ ("keep" | "drop"), name] => {
+                let (name, at) = (name.into(), self.world.txn_status(txn).expect("a transaction").start_ts);
+                let keep_ms = words.duration("for").unwrap_or(3_600 * SECOND) / MS;
+                let call = if verb == "keep" {
+                    SnapshotCall::Keep { name, at, keep_ms }
+                } else {
+                    SnapshotCall::Drop { name, at }
+                };
+                Op::Raw { group: META, layout: 0, request: Request::Snapshot(0, call.into()) }
             }
             ["held", shard] => {
                 let request = Request::Held { start: Key::new(), end: None, limit: 100 };

@@ -8,7 +8,7 @@ use crate::check::{GIVEN_BACK, HANDOFF};
 use crate::time::{MS, SECOND};
 use crate::world::TxnIndex;
 use leasehold_coordinator::{Answer, Error, Op, Step};
-use leasehold_proto::{Key, Value};
+use leasehold_proto::{Key, Request, Value};
 use rand::Rng;
 use std::collections::VecDeque;
 
@@ -204,6 +204,10 @@ impl Run {
             }
             (Op::Extend { ttl, .. }, Ok(_)) => self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect),
             (Op::Get(_), Ok(_)) => self.gossip.timestamps.extend(self.world.history.txns[txn].start_ts()),
+            (Op::Raw { request: Request::Snapshot(..), .. }, _) => {
+                self.gossip.named = self.world.history.named.keys().cloned().collect();
+            }
+            (Op::StartAt(_), Err(_)) => worker.steps.clear(),
             (Op::Unlock(_), Ok(_)) => self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect),
             // It may have dropped nothing.
             (Op::Unlock(_), Err(_)) => worker.steps.clear(),

@@ -32,7 +32,7 @@ pub enum Shape {
     Filling,
     /// Machines lose power while a peer is away. In half of the runs, no other fault strikes the nodes.
     Rebooting,
-    /// A small, stormy, echoing, counting or splitting run that also has reverse scans.
+    /// A small, stormy, echoing, counting or splitting run that also has reverse scans and named snapshots.
     Listing,
     /// A small or stormy run whose nodes spare messages as hundreds would.
     Sparing,
@@ -162,7 +162,7 @@ impl Mix {
                 let base = pick(rng, &[Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Counting, Shape::Splitting]);
                 let base = Mix::draw(rng, base);
                 let kinds =
-                    [&base.kinds[..], &[Kind::Reader, Kind::Erratic, Kind::Optimistic, Kind::Historian]].concat();
+                    [&base.kinds[..], &[Kind::Reader, Kind::Erratic, Kind::Optimistic, Kind::Archivist]].concat();
                 Mix { kinds, listing: true, ..base }
             }
             Shape::Customer => Mix {

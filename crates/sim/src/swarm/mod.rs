@@ -4,6 +4,7 @@ mod absences;
 mod finale;
 mod full_disks;
 mod gateway;
+mod lists;
 mod load;
 mod mix;
 mod nemesis;

@@ -42,6 +42,8 @@ pub enum Kind {
     Browsing,
     /// Takes from counters and adds to them, beside a lock or not. Only one shape draws it.
     Counting,
+    /// Names snapshots, and reads them. Only one shape draws it.
+    Archivist,
 }
 
 impl Kind {
@@ -88,6 +90,7 @@ pub struct Gossip {
     pub tokens: Vec<Token>,
     pub handles: Vec<HoldHandle>,
     pub timestamps: Vec<Timestamp>,
+    pub named: Vec<String>,
 }
 
 pub struct Planner<'a> {
@@ -137,6 +140,7 @@ impl Planner<'_> {
                 options.start_ts = self.gossip.timestamps.choose(self.rng).copied().unwrap_or_default();
                 vec![self.read(), self.read()]
             }
+            Kind::Archivist => return (options, self.archivist().into()),
             Kind::Inquirer => self.inquiry().into_iter().collect(),
             Kind::Webhook => {
                 // Some are taken for repeats of each other.
@@ -284,7 +288,7 @@ impl Planner<'_> {
         self.rng.random_ratio(1, 8).then_some(impatient).into_iter().chain([Action::Run(op)]).collect()
     }
 
-    fn read(&mut self) -> Action {
+    pub(super) fn read(&mut self) -> Action {
         let (key, limit) = (pick(self.rng, &self.mix.keys), pick(self.rng, &[1, 3, 100]));
         let order = Order::reversed_if(self.mix.listing && self.rng.random_ratio(2, 3));
         let op = match (self.rng.random_range(0..4), key.iter().position(|&byte| byte == b'}')) {

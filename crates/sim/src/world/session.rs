@@ -4,7 +4,7 @@ use super::{Happening, World};
 use crate::history::{Asked, Grant, Listing, LockWait, Read, Refusal, Seen, Told, TxnRecord};
 use crate::time::{MS, Micros, NEVER};
 use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step};
-use leasehold_proto::{AbortReason, Key, Request, Response, Timestamp, TxnId, Value, Verdict};
+use leasehold_proto::{AbortReason, Key, Past, Request, Response, SnapshotCall, Timestamp, TxnId, Value, Verdict};
 
 /// A transaction's place in [`crate::history::History::txns`].
 pub type TxnIndex = usize;
@@ -92,6 +92,16 @@ impl World {
             Op::Unlock(ref keys) => self.history.txns[txn].unlock(keys, self.now),
             Op::Detach { ttl, .. } => self.detach_asked(txn, ttl),
             Op::Resume(handle) => self.resume_asked(txn, handle),
+            Op::StartAt(ref past) => {
+                let record = &mut self.history.txns[txn];
+                (record.historic, record.opened) =
+                    (true, if let Past::Name(name) = past { Some(name.clone()) } else { None });
+            }
+            Op::Raw { request: Request::Snapshot(_, ref call), .. }
+                if let SnapshotCall::Drop { name, .. } = &**call =>
+            {
+                self.history.named.entry(name.clone()).and_modify(|(.., until)| *until = self.now.min(*until));
+            }
             _ => {}
         }
         if let Op::Commit { .. } = op {
@@ -282,6 +292,11 @@ impl World {
                 }
                 (Request::Abort { txn }, Response::Decided(Verdict::RolledBack { reason, .. })) => {
                     self.heard_of(txn, Outcome::RolledBack(reason))
+                }
+                (Request::Snapshot(_, call), Response::Done) => {
+                    if let SnapshotCall::Keep { name, at, keep_ms } = *call {
+                        self.history.named.entry(name).or_insert((at, self.now, started + keep_ms * MS));
+                    }
                 }
                 (Request::Held { .. }, Response::Held { keys, resume: None }) => {
                     self.history.listings.push(Listing {

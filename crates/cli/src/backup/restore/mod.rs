@@ -17,7 +17,7 @@ mod range;
 mod source;
 mod stages;
 pub mod task;
-mod until;
+pub mod until;
 mod wanted;
 
 use super::patience::Outage;

@@ -1,4 +1,4 @@
-//! The value of `restore --until`.
+//! The value of `restore --until`, and of `--at`.
 //!
 //! Invariant: a time is read in the zone that it names, or else in this machine's. No other zone ever stands in.
 
@@ -45,6 +45,15 @@ impl FromStr for Until {
 }
 
 impl Until {
+    /// Takes a time of day for the last moment at which this machine's zone showed it.
+    pub fn dated(self) -> Result<Until> {
+        let Until::TimeOfDay(time) = self else { return Ok(self) };
+        let zone = local_zone()?;
+        let now = zone.to_datetime(jiff::Timestamp::now());
+        let date = if time <= now.time() { now.date() } else { now.date().yesterday()? };
+        Ok(Until::Moment(in_zone(&zone, date.to_datetime(time))?))
+    }
+
     /// In a backup that ends at `last`.
     pub fn timestamp(self, readings: &Readings, last: Timestamp) -> Result<Timestamp> {
         match self {

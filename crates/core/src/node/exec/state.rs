@@ -111,7 +111,10 @@ impl State {
         checkpoint: Option<&[u8]>,
     ) -> Result<(State, LogEnd), StoreError> {
         let mut machine: Box<dyn Replicated> = match group {
-            META => Box::new(Meta::new(io.founding.as_ref().map_or(&*io.map, |founding| &founding.map).clone())),
+            META => Box::new(Meta::new(
+                io.founding.as_ref().map_or(&*io.map, |founding| &founding.map).clone(),
+                io.tuning.wall_clock,
+            )),
             _ => Box::new(Shard::new(group, io.tuning.lock_table.clone())),
         };
         let mut at = LogEnd::FOUNDING;

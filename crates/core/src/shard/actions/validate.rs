@@ -189,7 +189,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::Check { .. } | Request::Reserve { .. } | Request::Unreserve { .. } | Request::Activity => {
             Timestamp::NONE
         }
-        Request::Pin(_) | Request::Subscribe(..) | Request::Command(_) => Timestamp::NONE,
+        Request::Pin(_) | Request::Subscribe(..) | Request::Snapshot(..) | Request::Command(_) => Timestamp::NONE,
         Request::SkipPast(_) | Request::OracleClock | Request::Stamp(_) | Request::Sealed(_) => Timestamp::NONE,
     })
 }

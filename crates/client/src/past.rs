@@ -1,0 +1,83 @@
+//! Snapshots of the past, and those that the cluster keeps under a name.
+
+use crate::{Client, Error, NamedSnapshot, Result, Snapshot, Timestamp};
+use leasehold_coordinator::Op;
+use leasehold_proto::limits::MAX_NAME_BYTES;
+use leasehold_proto::{DEFAULT_KEEP_MS, META, Past, Request, Response, SnapshotCall};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+/// Which snapshot to read. Also made from a [`Timestamp`] or a [`SystemTime`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum At {
+    Timestamp(Timestamp),
+    /// By the clock of the node that led the meta group then.
+    Time(SystemTime),
+    /// As given to [`Snapshot::keep`].
+    Name(String),
+}
+
+impl From<Timestamp> for At {
+    fn from(at: Timestamp) -> At {
+        At::Timestamp(at)
+    }
+}
+
+impl From<SystemTime> for At {
+    fn from(time: SystemTime) -> At {
+        At::Time(time)
+    }
+}
+
+impl Client {
+    /// The committed state as it was. It fails with [`Error::TooOld`] if that is no longer kept, and with [`Error::Invalid`]
+    /// for the future or an unknown name.
+    pub async fn snapshot_at(&self, at: impl Into<At>) -> Result<Snapshot> {
+        let past = match at.into() {
+            At::Timestamp(at) => Past::Timestamp(at),
+            At::Time(time) => Past::Time(
+                time.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_micros().try_into().unwrap_or(u64::MAX)),
+            ),
+            At::Name(name) => Past::Name(name),
+        };
+        Snapshot::take(self, Op::StartAt(past)).await
+    }
+
+    /// By name. A certificate with prefixes sees only those that were named under the same prefixes.
+    pub async fn snapshots(&self) -> Result<Vec<NamedSnapshot>> {
+        match self.snapshot_call(SnapshotCall::List).await? {
+            Response::Snapshots(all) => Ok(all),
+            refusal => Err(refusal.into()),
+        }
+    }
+
+    /// Frees a name that [`Client::snapshots`] lists, and says whether there was one. Whoever has it open can read on.
+    pub async fn drop_snapshot(&self, name: &str) -> Result<bool> {
+        let found = self.snapshots().await?.into_iter().find(|snapshot| snapshot.name == name);
+        let Some(NamedSnapshot { name, at, .. }) = found else { return Ok(false) };
+        self.change_names(SnapshotCall::Drop { name, at }).await.map(|()| true)
+    }
+
+    async fn change_names(&self, call: SnapshotCall) -> Result<()> {
+        match self.snapshot_call(call).await? {
+            Response::Done => Ok(()),
+            refusal => Err(refusal.into()),
+        }
+    }
+
+    async fn snapshot_call(&self, call: SnapshotCall) -> Result<Response> {
+        let owner = self.permissions.as_ref().map_or(0, |permissions| permissions.owner());
+        Ok(self.call_leader(META, Request::Snapshot(owner, Box::new(call))).await?.response)
+    }
+}
+
+impl Snapshot {
+    /// Has the cluster keep this under a name, for a day unless told otherwise, and for at most 30. Call it again for more
+    /// time. A name that another snapshot has is refused.
+    pub async fn keep(&self, name: &str, keep: Option<Duration>) -> Result<()> {
+        if name.len() > MAX_NAME_BYTES {
+            return Err(Error::Invalid(format!("a snapshot's name has 1 to {MAX_NAME_BYTES} bytes")));
+        }
+        let keep_ms = keep.map_or(DEFAULT_KEEP_MS, |keep| keep.as_millis().try_into().unwrap_or(u64::MAX));
+        self.pin.client.change_names(SnapshotCall::Keep { name: name.into(), at: self.timestamp(), keep_ms }).await
+    }
+}

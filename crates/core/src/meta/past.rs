@@ -1,0 +1,58 @@
+//! Answers the calls about snapshots of the past.
+
+use super::calendar::Reading;
+use super::{Effect, Leader};
+use crate::machine::Context;
+use leasehold_proto::*;
+
+/// A caller's clock may be this far ahead. Such a time stands for the present.
+const SKEW_MICROS: u64 = 500_000;
+
+impl Leader {
+    pub(super) fn read_wall_clock(&mut self, cx: &Context) -> Option<u64> {
+        let reading = Reading { wall: self.wall_clock?(cx.micros), at: self.oracle.reading(cx.micros) };
+        if self.repair.is_none() && !self.calendar.predicts(reading) {
+            self.calendar.add(reading, self.consumers.floor());
+            self.effects.push(Effect::Calendar(reading, self.consumers.floor()));
+        }
+        Some(reading.wall)
+    }
+
+    /// The timeline's latest timestamp is a new one.
+    pub(super) fn snapshot_call(&mut self, cx: &Context, owner: u64, call: SnapshotCall) -> Response {
+        let done = |result: Result<(), String>| result.map_or_else(Response::Invalid, |()| Response::Done);
+        match call {
+            SnapshotCall::Find(Past::Timestamp(at)) => self.unless_unreadable(at),
+            SnapshotCall::Find(Past::Name(name)) => self.safe_point.named.find(&name),
+            SnapshotCall::Find(Past::Time(wall)) => match wall.saturating_sub(self.read_wall_clock(cx).unwrap_or(wall))
+            {
+                ahead @ SKEW_MICROS.. => Response::Invalid(format!(
+                    "that time is {:.1} s in the future, by the cluster's clock",
+                    ahead as f64 / 1e6
+                )),
+                _ => self
+                    .calendar
+                    .place(wall, self.timeline.latest())
+                    .map_or(Response::TooOld, |at| self.unless_unreadable(at)),
+            },
+            SnapshotCall::Keep { name, at, keep_ms } => match self.unless_unreadable(at) {
+                Response::Readable(_) => {
+                    done(self.safe_point.named.keep(owner, name, at, keep_ms, self.timeline.now_ms()))
+                }
+                refusal => refusal,
+            },
+            SnapshotCall::Drop { name, at } => done(self.safe_point.named.remove(owner, name, at)),
+            SnapshotCall::List => Response::Snapshots(self.safe_point.named.list(owner, &self.timeline)),
+        }
+    }
+
+    fn unless_unreadable(&self, at: Timestamp) -> Response {
+        if at > self.timeline.latest().last_step() {
+            Response::Invalid(format!("the timestamp {at} is in the future: this cluster has not issued it"))
+        } else if at != Timestamp::NONE && (at >= self.consumers.floor() || self.safe_point.is_pinned(at)) {
+            Response::Readable(at)
+        } else {
+            Response::TooOld
+        }
+    }
+}
