@@ -172,6 +172,8 @@ pub enum Event {
         key: String,
         #[serde(deserialize_with = "Option::deserialize")]
         value: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ttl_ms: Option<u32>,
     },
     /// A buffered change to a counter.
     Add {

@@ -587,3 +587,22 @@ fn lock_first_takes_a_whole_group_and_passes_no_free_one() {
     asked(held()).failed("bob", "busy").shows(&[Kind::WrongAnswer]);
     asked(held().lock("ann", 1, "z", "")).rows("bob", 2, &[("y", "")]).shows(&[Kind::WrongAnswer]);
 }
+
+#[test]
+fn a_row_may_go_only_once_its_own_ttl_has_passed() {
+    let put = || {
+        Story::new().step("ann", json!({"type": "write", "key": "k", "value": "ann", "ttl_ms": 5000})).commit("ann", 10)
+    };
+    put().at(5_000).get("bob", 20, "k", "").shows(&[Kind::LostCommit]);
+    put().at(7_000).get("bob", 20, "k", "").shows(&[]);
+    let fed = |story: Story, after: u64, ms: u64| {
+        let deletion =
+            json!({"type": "fed", "t": ms * 1000, "consumer": "c", "commit_ts": 30, "writes": [["k", null]]});
+        story.line(json!({"type": "watch", "consumer": "c", "from": "a", "to": "z", "after": after})).line(deletion)
+    };
+    assert_eq!(fed(put(), 10, 7_000).shows(&[]).judged.expired, 1);
+    fed(put(), 10, 5_000).shows(&[Kind::LostCommit]);
+    fed(put().get("bob", 30, "k", ""), 10, 7_000).shows(&[Kind::LostCommit]);
+    fed(put().put("bob", "k").commit("bob", 20), 20, 7_000).shows(&[Kind::LostCommit]);
+    fed(put().lock("bob", 20, "k", "ann").commit("bob", 40), 10, 7_000).shows(&[Kind::LostUpdate]);
+}

@@ -42,6 +42,9 @@ pub enum Data {
         /// Take the value's exact bytes from a file, or with - from standard input
         #[arg(long, conflicts_with = "value")]
         file: Option<FileArg>,
+        /// Have the row deleted after this long, unless it is written again
+        #[arg(long, value_parser = flags::duration, value_name = "TIME")]
+        ttl: Option<Duration>,
         #[command(flatten)]
         wait: LockWait,
         #[command(flatten)]
@@ -168,14 +171,14 @@ async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
                 return Ok(ABSENT.into());
             }
         },
-        Data::Put { key, value, file, .. } => {
+        Data::Put { key, value, file, ttl, .. } => {
             let value = file.map_or(Ok(value), |file| read_value(&file).map(Some))?;
-            committed(one_write(db, &key, value.as_ref()).await?.commit().await?)?;
+            committed(one_write(db, &key, value.as_ref(), ttl).await?.commit().await?)?;
         }
         Data::Delete { key: None, prefix, rate_mib, .. } => {
             crate::bulk::delete::run(db, prefix.unwrap_or_default(), rate_mib, json).await?
         }
-        Data::Delete { key: Some(key), .. } => committed(one_write(db, &key, None).await?.commit().await?)?,
+        Data::Delete { key: Some(key), .. } => committed(one_write(db, &key, None, None).await?.commit().await?)?,
         Data::Scan { start, end, prefix, limit, reverse, as_of, .. } => {
             let range = prefix.map_or(Range { start: start.unwrap_or_default(), end }, Range::prefix);
             scan(&as_of.open(db).await?, range, reverse, limit.unwrap_or(usize::MAX), json).await?;
@@ -197,11 +200,17 @@ async fn execute(db: &Client, command: Data, json: bool) -> Result<ExitCode> {
 }
 
 /// A transaction of one write, ready to commit. `None` deletes.
-pub async fn one_write(db: &Client, key: &Key, value: Option<&Value>) -> leasehold::Result<leasehold::Transaction> {
+pub async fn one_write(
+    db: &Client,
+    key: &Key,
+    value: Option<&Value>,
+    ttl: Option<Duration>,
+) -> leasehold::Result<leasehold::Transaction> {
     let mut txn = db.begin().await?;
-    match value {
-        Some(value) => txn.try_put(key, value)?,
-        None => txn.try_delete(key)?,
+    match (value, ttl) {
+        (Some(value), Some(ttl)) => txn.try_put_with_ttl(key, value, ttl)?,
+        (Some(value), None) => txn.try_put(key, value)?,
+        (None, _) => txn.try_delete(key)?,
     }
     // Locking first makes it wait its turn behind other writers, where a bare commit could conflict with them.
     txn.lock([key]).await?;

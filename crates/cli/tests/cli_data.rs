@@ -276,3 +276,17 @@ fn the_past_is_read_by_timestamp_time_and_name_also_after_an_outage() {
     site.ok(&["drop-snapshot", "end of day"]);
     assert!(site.refused(&["get", "order/1", "--snapshot", "end of day"]).contains("no snapshot named"));
 }
+
+#[test]
+fn a_row_with_a_ttl_goes_by_itself_also_after_a_restart() {
+    let mut site = Site::start(1, 2);
+    let ran = site.script("begin\nput again 1 ttl 1s\nput key paid ttl 1s\nput later 1 ttl 1h\nput own 1 ttl 1s\nput own 2\ncommit\nput again 2");
+    let at = ran.lines()[6]["commit_ts"].as_str().unwrap().to_owned();
+    for ttl in ["0s", "3651d"] {
+        assert!(site.refused(&["put", "refused", "1", "--ttl", ttl]).contains("3650 days"));
+    }
+    site.cluster.kill(0);
+    site.cluster.restart(0).unwrap();
+    eventually(|| site.ok(&["scan"]), |rows| rows == "again\t2\nlater\t1\nown\t2\n");
+    assert_eq!(site.ok(&["get", "key", "--at", &at]), "paid\n");
+}

@@ -81,7 +81,7 @@ fn reads(key: &'static str) -> Vec<Request> {
 
 fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
     let (start_ts, keys) = (Timestamp::NONE, vec![(Key::from(key), Expect::Any)]);
-    let writes = vec![Mutation { key: key.into(), value: None, delta: None, held: false }];
+    let writes = vec![Mutation { key: key.into(), value: None, delta: None, held: false, ttl: None }];
     vec![
         Request::Lock(Lock {
             txn,

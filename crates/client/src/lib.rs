@@ -46,8 +46,8 @@ pub use client::Client;
 pub use leasehold_coordinator::Retry;
 pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Outcome, Stats, Token};
 pub use leasehold_proto as proto;
-pub use load::Loader;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, NamedSnapshot, Timestamp, Value, limits};
+pub use load::Loader;
 pub use past::At;
 #[doc(hidden)]
 pub use portions::{Called, Portion};

@@ -190,20 +190,30 @@ impl Transaction {
 
     /// Buffers a write until the commit. If it breaks a limit the commit fails, and nothing is sent.
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
-        self.write(owned(key), Some(owned(value)));
+        self.write(owned(key), Some(owned(value)), None);
+    }
+
+    /// Like [`Transaction::put`], and the cluster deletes the row once `ttl` has passed since the commit: never sooner, and
+    /// normally within a minute. Any later write of the row replaces the ttl, and a lock on it puts the deletion off.
+    pub fn put_with_ttl(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, ttl: Duration) {
+        self.write(owned(key), Some(owned(value)), Some(ttl));
     }
 
     pub fn delete(&mut self, key: impl AsRef<[u8]>) {
-        self.write(owned(key), None);
+        self.write(owned(key), None, None);
     }
 
     /// Like [`Transaction::put`], but a write that breaks a limit is refused now, and changes nothing.
     pub fn try_put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
-        self.try_write(owned(key), Some(owned(value)))
+        self.try_write(owned(key), Some(owned(value)), None)
+    }
+
+    pub fn try_put_with_ttl(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, ttl: Duration) -> Result<()> {
+        self.try_write(owned(key), Some(owned(value)), Some(ttl))
     }
 
     pub fn try_delete(&mut self, key: impl AsRef<[u8]>) -> Result<()> {
-        self.try_write(owned(key), None)
+        self.try_write(owned(key), None, None)
     }
 
     /// Adds to a row that holds a decimal 64-bit integer, at the commit and without reading it. An absent row is zero.
@@ -236,17 +246,18 @@ impl Transaction {
         self.note(result)
     }
 
-    fn write(&mut self, key: Key, value: Option<Value>) {
+    fn write(&mut self, key: Key, value: Option<Value>, ttl: Option<Duration>) {
         self.failures.carry_on();
         let (handle, driver) = (self.session.handle, self.session.client.driver(self.session.handle));
         let small = key.len() + value.as_ref().map_or(0, Value::len) <= MAX_POSTED_BYTES;
-        let write = move |state: &mut State, _| state.coordinator.write_or_fail_commit(handle, key, value);
+        let write = move |state: &mut State, _| state.coordinator.write_or_fail_commit(handle, key, value, ttl);
         if small { driver.post(write) } else { driver.update(write) }
     }
 
-    fn try_write(&mut self, key: Key, value: Option<Value>) -> Result<()> {
+    fn try_write(&mut self, key: Key, value: Option<Value>, ttl: Option<Duration>) -> Result<()> {
         let handle = self.session.handle;
-        let result = self.session.client.driver(handle).update(|state, _| state.coordinator.write(handle, key, value));
+        let result =
+            self.session.client.driver(handle).update(|state, _| state.coordinator.write_for(handle, key, value, ttl));
         self.note(result)
     }
 

@@ -16,6 +16,7 @@ use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The coordinator's own time starts here, so that zero means "long ago".
 const EPOCH: Micros = 3_600_000 * MS;
@@ -163,7 +164,18 @@ impl Coordinator {
 
     /// Buffers a write. `None` deletes.
     pub fn write(&mut self, handle: Handle, key: Key, value: Option<Value>) -> Result<(), Error> {
-        self.buffer(handle, |txn| txn.write(key, value))
+        self.write_for(handle, key, value, None)
+    }
+
+    /// The same for a value that is to be deleted after `ttl`.
+    pub fn write_for(
+        &mut self,
+        handle: Handle,
+        key: Key,
+        value: Option<Value>,
+        ttl: Option<Duration>,
+    ) -> Result<(), Error> {
+        self.buffer(handle, |txn| txn.put(key, value, ttl))
     }
 
     /// Buffers a change to a counter until the commit.
@@ -180,9 +192,9 @@ impl Coordinator {
         change(&mut entry.txn).map_err(|error| entry.txn.commit_error().unwrap_or(error))
     }
 
-    /// Like [`Coordinator::write`], but if it is refused then so is the commit.
-    pub fn write_or_fail_commit(&mut self, handle: Handle, key: Key, value: Option<Value>) {
-        self.buffer_or_fail_commit(handle, |txn| txn.write(key, value));
+    /// Like [`Coordinator::write_for`], but if it is refused then so is the commit.
+    pub fn write_or_fail_commit(&mut self, handle: Handle, key: Key, value: Option<Value>, ttl: Option<Duration>) {
+        self.buffer_or_fail_commit(handle, |txn| txn.put(key, value, ttl));
     }
 
     /// Buffers many writes at once. The transaction's next operation must be its commit.

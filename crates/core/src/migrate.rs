@@ -170,7 +170,8 @@ fn apply(state: &mut State, effect: EffectV1, puts: &mut Puts) {
         EffectV1::Prewrite { txn, min_commit, writes } => {
             // Of an intent's version it matters only whether there is one.
             let version = |write: &IntentV1| Timestamp(write.replaces.is_some().into());
-            let writes = writes.iter().map(|it| Write { row: target(txn, it.key, version(it)), value: it.value });
+            let writes =
+                writes.iter().map(|it| Write { row: target(txn, it.key, version(it)), value: it.value, ttl: None });
             (txn, Change::Prewrite { min_commit, writes: writes.collect() })
         }
         EffectV1::Finish { txn, verdict, primary } => {

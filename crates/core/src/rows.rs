@@ -14,7 +14,8 @@ use leasehold_proto::{Timestamp, TxnId};
 pub enum Space {
     /// A key has a version for each timestamp. Point reads, often of absent keys, and short scans.
     Rows,
-    /// A key has one version. Keyed by coordinator and a growing number. Point reads, nearly all absent. All expire.
+    /// A key has one version. Keyed by coordinator and a growing number. Point reads, nearly all absent. All expire,
+    /// but for the records that list the rows with a ttl.
     Verdicts,
 }
 
@@ -104,6 +105,9 @@ pub const REPLACES: u8 = 2;
 
 /// Beside [`REPLACES`]: the row was loaded without a look at its key, so it may well replace nothing.
 pub const BLIND: u8 = 8;
+
+/// The flag of a row whose header is followed by a big-endian [`leasehold_proto::Ttl`].
+pub const HAS_TTL: u8 = 4;
 
 pub fn header(value: &[u8]) -> Option<(u8, Timestamp)> {
     let (&flags, rest) = value.split_first()?;

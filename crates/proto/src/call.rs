@@ -426,6 +426,8 @@ pub enum Response {
     Rows {
         at: Timestamp,
         rows: Vec<(Key, Value)>,
+        /// Each with its row's position, for a backup.
+        ttls: Vec<(u32, Ttl)>,
         resume: Option<Key>,
     },
 

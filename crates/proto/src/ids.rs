@@ -6,6 +6,9 @@ use std::fmt;
 pub type Key = bytes::Bytes;
 pub type Value = bytes::Bytes;
 
+/// For how many seconds a version of a row lasts, unless it is replaced.
+pub type Ttl = std::num::NonZeroU32;
+
 /// A node's number. Never zero, and never reused within a cluster.
 pub type NodeId = u64;
 
@@ -91,6 +94,11 @@ impl fmt::Display for TxnId {
 }
 
 impl TxnId {
+    /// Of the commit by which a shard deletes the rows whose ttl is up.
+    pub fn of_expiry(shard: GroupId, at: Timestamp) -> TxnId {
+        TxnId { coordinator: 0xeeee_eeee << 32 | u64::from(shard), number: at.0 }
+    }
+
     /// Reads what it prints as.
     pub fn parse(text: &str) -> Option<TxnId> {
         let (coordinator, number) = text.split_once('-').filter(|(coordinator, _)| coordinator.len() == 16)?;

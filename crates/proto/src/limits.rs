@@ -35,6 +35,7 @@ pub const DEFAULT_LEASE_MS: u32 = 5_000;
 pub const MAX_LEASE_MS: u32 = 600_000;
 /// Of a detach or an extension.
 pub const MAX_TTL_MS: u32 = 86_400_000;
+pub const MAX_ROW_TTL_DAYS: u32 = 3_650;
 
 /// Keys and values are split into messages of about this size. One row may take a message past it.
 pub const CHUNK_BYTES: usize = 1 << 20;

@@ -1,6 +1,6 @@
 //! The requests of a transaction. Each is harmless when it arrives late, twice or after the verdict.
 
-use crate::{GroupId, Key, LeaseTime, Terms, Timestamp, TxnId, Value};
+use crate::{GroupId, Key, LeaseTime, Terms, Timestamp, Ttl, TxnId, Value};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -318,7 +318,7 @@ pub struct Unlock {
     pub terms: Terms,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Mutation {
     pub key: Key,
     /// `None` deletes.
@@ -327,6 +327,23 @@ pub struct Mutation {
     pub delta: Option<i64>,
     /// The coordinator has been granted this key. Other keys are locked now, without waiting.
     pub held: bool,
+    /// Of the value.
+    pub ttl: Option<Ttl>,
+}
+
+/// The ttl shares a number with `held`. So a write without one has the bytes that earlier releases have stored.
+impl Serialize for Mutation {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let last = u64::from(self.ttl.map_or(0, Ttl::get)) << 1 | u64::from(self.held);
+        (&self.key, &self.value, self.delta, last).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Mutation {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Mutation, D::Error> {
+        let (key, value, delta, last): (_, _, _, u64) = Deserialize::deserialize(deserializer)?;
+        Ok(Mutation { key, value, delta, held: last & 1 == 1, ttl: Ttl::new((last >> 1) as u32) })
+    }
 }
 
 impl Mutation {

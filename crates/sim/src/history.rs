@@ -61,6 +61,8 @@ pub struct History {
     pub listings: Vec<Listing>,
     pub feeds: Vec<FeedRecord>,
     pub waits: Vec<LockWait>,
+    /// The deletions of expired rows that were logged: by which shard, when, and of which keys.
+    pub expiries: BTreeMap<TxnId, (GroupId, Micros, Vec<Key>)>,
     /// Each named snapshot, and from when until when it is promised.
     pub named: BTreeMap<String, (Timestamp, Micros, Micros)>,
 }
@@ -121,6 +123,7 @@ pub struct TxnRecord {
     /// When each call began and ended, if it had no lock to wait for.
     pub prompt_calls: Vec<(Micros, Micros)>,
     pub writes: Writes,
+    pub ttls: BTreeMap<Key, Micros>,
     /// What it adds to the rows that it has not written, less what it takes.
     pub deltas: BTreeMap<Key, i64>,
     pub added_to: Vec<Key>,
@@ -250,6 +253,26 @@ pub struct Inspection {
 }
 
 impl History {
+    /// Those deletions, as the transactions that they are.
+    pub fn expiry_records(&self) -> impl Iterator<Item = TxnRecord> {
+        self.expiries.iter().map(|(&id, &(shard, began, ref keys))| {
+            let writes = keys.iter().map(|key| (key.clone(), None)).collect();
+            TxnRecord { began, identities: vec![(id, shard)], writes, ..TxnRecord::default() }
+        })
+    }
+
+    /// The rows whose last commit so far has given them a ttl.
+    pub fn yet_to_expire(&self) -> Vec<Key> {
+        let (expiries, mut last) = (Vec::from_iter(self.expiry_records()), BTreeMap::new());
+        for (at, txn) in self.txns.iter().chain(&expiries).filter_map(|txn| Some((self.committed_at(txn)?, txn))) {
+            for key in txn.writes.keys().chain(txn.deltas.keys()) {
+                let last: &mut (Timestamp, bool) = last.entry(key).or_default();
+                *last = (at, txn.ttls.contains_key(key)).max(*last);
+            }
+        }
+        last.into_iter().filter(|(_, (_, has_ttl))| *has_ttl).map(|(key, _)| key.clone()).collect()
+    }
+
     /// Whether a repair may have ended what began then.
     pub fn is_before_repair(&self, began: Micros, now: Micros) -> bool {
         self.repairs.iter().any(|&(from, until)| from <= now && began < until)
@@ -354,6 +377,7 @@ impl TxnRecord {
         self.unlocked.extend(locks.map(|(key, since)| Unlocked { key, since, until }));
         for key in keys {
             self.writes.remove(key);
+            self.ttls.remove(key);
             self.deltas.remove(key);
             self.inherited.locks.remove(key);
             self.inherited.blind_writes.remove(key);

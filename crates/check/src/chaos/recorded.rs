@@ -338,12 +338,24 @@ impl Recorded<'_> {
 
     /// Puts `value`, or deletes the row. The history leaves out a value's trailing spaces, and counts them.
     pub fn write(&mut self, key: &str, value: Option<String>) -> Result<()> {
-        self.record(|_, txn| Event::Write { txn, key: key.to_owned(), value: value.as_ref().map(spell) })?;
+        self.record(|_, txn| Event::Write {
+            txn,
+            key: key.to_owned(),
+            value: value.as_ref().map(spell),
+            ttl_ms: None,
+        })?;
         self.needs_token |= value.is_none();
         match value {
             Some(value) => self.txn()?.put(key, value),
             None => self.txn()?.delete(key),
         }
+        Ok(())
+    }
+
+    pub fn put_with_ttl(&mut self, key: &str, value: String, ttl: Duration) -> Result<()> {
+        let ttl_ms = Some(ttl.as_millis() as u32);
+        self.record(|_, txn| Event::Write { txn, key: key.to_owned(), value: Some(spell(&value)), ttl_ms })?;
+        self.txn()?.put_with_ttl(key, value, ttl);
         Ok(())
     }
 

@@ -39,6 +39,8 @@ const COUNTERS: Table = ("counter/", 3);
 /// Locked and never written. Whoever has one may change the tickets of its number.
 const GUARDS: Table = ("guard/", 4);
 const TICKETS: Table = ("ticket/", 16);
+/// Mostly written with a ttl, and deleted by no client.
+const REQUESTS: Table = ("request/", 200);
 const BUSY: [Table; 5] = [ACCOUNTS, HOT, NOTES, SHOWS[0], SHOWS[1]];
 
 /// All the keys of a run start with this.
@@ -96,6 +98,7 @@ impl<'a> Workload<'a> {
             return self.finish(txn, Some(Vec::new())).await;
         }
         let to_write = match shape {
+            _ if self.chance(0.08) => self.idempotent(&mut txn).await?,
             ..34 => self.payment(&mut txn).await?,
             34..40 => self.guarded(&mut txn).await?,
             40..47 => self.basket(&mut txn).await?,
@@ -287,6 +290,14 @@ impl<'a> Workload<'a> {
         Ok(txn.lock(&keys, self.mode()).await?.map(keys_of))
     }
 
+    /// A payment under an idempotency key, with a look at other such keys.
+    async fn idempotent(&mut self, txn: &mut Recorded<'_>) -> Result<Option<Vec<String>>> {
+        let Some(request) = txn.lock(&self.keys(REQUESTS, 1), self.mode()).await? else { return Ok(None) };
+        let Some(paid) = self.payment(txn).await? else { return Ok(None) };
+        txn.get(&self.keys(REQUESTS, 10)).await?;
+        Ok(Some([keys_of(request), paid].concat()))
+    }
+
     async fn checkout(&mut self, txn: &mut Recorded<'_>) -> Result<Option<Vec<String>>> {
         let show = self.pick(&SHOWS);
         let (count, mode) = if self.chance(0.4) { (8, Mode::SkipLocked(2)) } else { (2, self.mode()) };
@@ -444,6 +455,13 @@ impl<'a> Workload<'a> {
         let padded = self.chance(if key.contains("/archive") { 0.3 } else { 0.05 });
         let padding = if padded { self.rng.random_range(1..30_000) } else { 0 };
         let value = format!("{}.{}{}", txn.name(), self.values, " ".repeat(padding));
+        if key.contains(REQUESTS.0) {
+            return if self.chance(0.9) {
+                txn.put_with_ttl(key, value, self.millis(1..5_000))
+            } else {
+                txn.write(key, Some(value))
+            };
+        }
         let delete = self.chance(if key.contains("/seat/") { 0.6 } else { 0.05 });
         txn.write(key, (!delete).then_some(value))
     }

@@ -192,9 +192,9 @@ impl Loader {
                 Some(resume) => resume.answer = Some((at(t)?, Some(error))),
                 None => self.reply(&txn, at(t)?, Reply::Failed(error))?,
             },
-            Event::Write { txn, key, value } => {
+            Event::Write { txn, key, value, ttl_ms } => {
                 let (key, value) = (self.keys.number(key), hash(value));
-                self.idle(&txn)?.writes.push(Write { key, value, delta: None, line });
+                self.idle(&txn)?.writes.push(Write { key, value, delta: None, ttl: ttl_ms.map(micros), line });
                 let id = self.txns[&txn];
                 if let Some(other) = value.and_then(|value| self.writers.insert((key, value), id)) {
                     let name = &self.history.txn(other).name;
@@ -203,7 +203,7 @@ impl Loader {
             }
             Event::Add { txn, key, amount } => {
                 let (key, delta) = (self.keys.number(key), Some(Delta { amount: amount.into(), taken: false }));
-                self.idle(&txn)?.writes.push(Write { key, value: None, delta, line });
+                self.idle(&txn)?.writes.push(Write { key, value: None, delta, ttl: None, line });
             }
             Event::Take { t, txn, key, amount } => {
                 let key = self.keys.number(key);
@@ -216,7 +216,7 @@ impl Loader {
                     bail!("{txn:?} has no take under way");
                 };
                 let delta = Some(Delta { amount: -i128::from(amount), taken: true });
-                taker.writes.push(Write { key, value: None, delta, line });
+                taker.writes.push(Write { key, value: None, delta, ttl: None, line });
             }
             Event::Commit { t, txn, .. } => self.idle(&txn)?.commit = Some(at(t)?),
             Event::Rollback { t, txn, keeps_hold } => {

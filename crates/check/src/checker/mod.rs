@@ -6,6 +6,7 @@
 mod baskets;
 mod conditions;
 mod counters;
+mod expiry;
 mod feed;
 mod guards;
 mod handoff;
@@ -29,7 +30,8 @@ use versions::Versions;
 
 /// Checks the history that these files make up together. A folder stands for its `.jsonl` files.
 pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
-    let history = load::load(paths)?;
+    let mut history = load::load(paths)?;
+    let deletions = expiry::add_deletions(&mut history);
     let mut findings = Findings::default();
     let versions = Versions::new(&history);
     let conditions = Conditions::new(&history);
@@ -38,6 +40,7 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     reads::check(&history, &versions, &counters, &mut findings);
     counters::check(&history, &counters, &mut findings);
     feed::check(&history, &counters, &mut findings);
+    expiry::check(&history, &versions, deletions, &mut findings);
     writes::check(&history, &versions, &mut findings);
     baskets::check(&history, &mut findings);
     guards::check(&history, &versions, &mut findings);

@@ -210,6 +210,7 @@ pub struct Write {
     pub value: Value,
     /// In place of a value.
     pub delta: Option<Delta>,
+    pub ttl: Option<Micros>,
     pub line: Line,
 }
 
@@ -434,6 +435,11 @@ impl Txn {
         writes.sort_by_key(|write| write.key);
         writes.dedup_by_key(|write| write.key);
         writes
+    }
+
+    /// When the row may be deleted, if its commit gives that a ttl.
+    pub fn due(&self, key: Key) -> Option<Micros> {
+        Some(self.commit?.t + self.writes.iter().rfind(|write| write.key == key)?.ttl?)
     }
 
     /// The writes that a commit makes visible.

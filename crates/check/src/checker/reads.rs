@@ -194,7 +194,9 @@ impl Judge<'_> {
             self.read_back.insert((key, current.txn));
         }
         let mut due = current.into_iter().chain(versions.unsettled(key));
-        let missed = due.find(|due| due.value != value && written_by < due.earliest && due.latest <= ts)?;
+        let has_expired = |due| value.is_none() && super::expiry::may_be_gone(history, key, due, ts, read.answered.t);
+        let missed =
+            due.find(|&due| due.value != value && !has_expired(due) && written_by < due.earliest && due.latest <= ts)?;
         let saw_the_rest = txn.reads().find(|other| {
             other.rows.iter().any(|&(key, value)| versions.writer(key, value).is_some_and(|(id, _)| id == missed.txn))
         });

@@ -74,6 +74,8 @@ pub struct Judged {
     pub takes: u64,
     /// Commits that a consumer got from the feed.
     pub fed: u64,
+    /// Rows that were deleted for their ttl.
+    pub expired: u64,
     /// Restored backups whose rows were compared with the committed state.
     pub restores: u64,
     /// One if the history says when the faults stopped.
@@ -206,6 +208,7 @@ impl fmt::Display for Report {
             ("Counters", judged.counts, format!("sums read, and {} takes committed", judged.takes)),
             ("Abort", judged.aborts, "holds ended on purpose".to_owned()),
             ("Feed", judged.fed, "commits consumed".to_owned()),
+            ("Ttl", judged.expired, "rows expired".to_owned()),
             ("Restore", judged.restores, "to a moment of the run".to_owned()),
             ("Recovery", judged.recoveries, "after the last fault".to_owned()),
         ] {

@@ -137,8 +137,11 @@ impl Session {
             }
             (_, State::BeginFailed) => bail!("the transaction did not begin or resume: try again, or roll back"),
 
-            (Statement::Put(key, value), State::Idle) => self.write_alone(key, Some(value)).await,
-            (Statement::Delete(key), State::Idle) => self.write_alone(key, None).await,
+            (Statement::Put(key, value), State::Idle) => self.write_alone(key, Some(value), None).await,
+            (Statement::PutWithTtl(key, value, ttl), State::Idle) => {
+                self.write_alone(key, Some(value), Some(ttl)).await
+            }
+            (Statement::Delete(key), State::Idle) => self.write_alone(key, None, None).await,
             (statement @ (Statement::Add(..) | Statement::Take(..)), State::Idle) => {
                 let mut txn = self.db.begin().await?;
                 count(&mut txn, statement).await?;
@@ -147,6 +150,9 @@ impl Session {
 
             (statement @ (Statement::Add(..) | Statement::Take(..)), State::Open(txn)) => count(txn, statement).await,
             (Statement::Put(key, value), State::Open(txn)) => Ok(txn.try_put(key, value).map(|()| Answer::Done)?),
+            (Statement::PutWithTtl(key, value, ttl), State::Open(txn)) => {
+                Ok(txn.try_put_with_ttl(key, value, ttl).map(|()| Answer::Done)?)
+            }
             (Statement::Delete(key), State::Open(txn)) => Ok(txn.try_delete(key).map(|()| Answer::Done)?),
             (Statement::Get(key), State::Open(txn)) => Ok(Answer::Value(txn.get(key).await?)),
             (Statement::Scan(start, end), State::Open(txn)) => scan(txn, Range { start, end }, Order::Ascending).await,
@@ -205,8 +211,13 @@ impl Session {
         self.finish(txn).await
     }
 
-    async fn write_alone(&mut self, key: Key, value: Option<Value>) -> Result<Answer> {
-        let txn = one_write(&self.db, &key, value.as_ref()).await?;
+    async fn write_alone(
+        &mut self,
+        key: Key,
+        value: Option<Value>,
+        ttl: Option<std::time::Duration>,
+    ) -> Result<Answer> {
+        let txn = one_write(&self.db, &key, value.as_ref(), ttl).await?;
         self.finish(txn).await
     }
 

@@ -12,6 +12,8 @@ lock-first KEY... | KEY...
 unlock KEY...      free the keys, and drop their writes
 get KEY            show a value
 put KEY VALUE      write a value
+put KEY VALUE ttl TIME
+                   the same, and have the row deleted after TIME
 delete KEY         delete a row
 add KEY N          add N to a number at the commit, without a lock; an absent row is 0
 take KEY N         reserve N of a number now, unless it could fall below 0; the commit subtracts it
@@ -64,6 +66,7 @@ pub enum Statement {
     Unlock(Vec<Bytes>),
     Get(Bytes),
     Put(Bytes, Bytes),
+    PutWithTtl(Bytes, Bytes, Duration),
     Delete(Bytes),
     Add(Bytes, i64),
     Take(Bytes, u64),
@@ -82,7 +85,14 @@ pub enum Statement {
 
 impl Statement {
     pub fn writes(&self) -> bool {
-        matches!(self, Statement::Put(..) | Statement::Delete(_) | Statement::Add(..) | Statement::Take(..))
+        matches!(
+            self,
+            Statement::Put(..)
+                | Statement::PutWithTtl(..)
+                | Statement::Delete(_)
+                | Statement::Add(..)
+                | Statement::Take(..)
+        )
     }
 }
 
@@ -142,6 +152,10 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("unlock", [_, ..]) => Statement::Unlock(arguments.to_vec()),
         ("get", [key]) => Statement::Get(key.clone()),
         ("put", [key, value]) => Statement::Put(key.clone(), value.clone()),
+        ("put", [key, value, word, ttl @ ..]) if word.eq_ignore_ascii_case(b"ttl") && !ttl.is_empty() => {
+            let ttl = leasehold_flags::duration(&Vec::from_iter(ttl.iter().map(spell)).join(" "));
+            Statement::PutWithTtl(key.clone(), value.clone(), ttl.map_err(anyhow::Error::msg)?)
+        }
         ("delete", [key]) => Statement::Delete(key.clone()),
         ("add", [key, amount]) => Statement::Add(key.clone(), number(amount, "a whole number of 64 bits")?),
         ("take", [key, amount]) => Statement::Take(key.clone(), number(amount, "a whole number from 0 up")?),
@@ -168,7 +182,7 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("lock" | "unlock", _) => bail!("usage: {verb} KEY..."),
         ("lock-first", _) => bail!("usage: lock-first KEY... | KEY..."),
         ("get" | "delete", _) => bail!("usage: {verb} KEY"),
-        ("put", _) => bail!("usage: put KEY VALUE (quote a value that has spaces)"),
+        ("put", _) => bail!("usage: put KEY VALUE [ttl TIME] (quote a value that has spaces)"),
         ("add" | "take", _) => bail!("usage: {verb} KEY N"),
         ("scan" | "rscan" | "held", _) => bail!("usage: {verb} START [END]"),
         ("extend", _) => bail!("usage: extend HANDLE TIME"),

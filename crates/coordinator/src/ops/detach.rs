@@ -134,7 +134,7 @@ impl Detaching {
     fn prepare(&mut self, txn: &mut Transaction, world: &mut World) {
         (self.stage, self.must_prepare_again) = (Stage::Preparing, false);
         let (id, terms) = (txn.identity().txn, txn.terms());
-        let row = |key: &Key, delta| Mutation { key: key.clone(), value: None, delta, held: true };
+        let row = |key: &Key, delta| Mutation { key: key.clone(), value: None, delta, held: true, ttl: None };
         // The hold is to get a resumer's own locks, so none may have been lost.
         let held = txn.held.keys().filter(|key| terms.resumes.is_some() && txn.delta(key).is_none());
         let rows = held.map(|key| row(key, None)).chain(txn.deltas().map(|(key, delta)| row(key, Some(delta))));

@@ -41,9 +41,15 @@ pub(super) fn writes(txn: &Transaction, world: &World) -> Vec<Chunk> {
         value: value.clone(),
         delta: None,
         held: false,
+        ttl: txn.ttls.get(key).copied(),
     };
-    let deltas =
-        txn.deltas().map(|(key, delta)| Mutation { key: key.clone(), value: None, delta: Some(delta), held: false });
+    let deltas = txn.deltas().map(|(key, delta)| Mutation {
+        key: key.clone(),
+        value: None,
+        delta: Some(delta),
+        held: false,
+        ttl: None,
+    });
     by_shard(world, txn.writes.iter().map(mutation).chain(deltas), |write| &write.key)
 }
 

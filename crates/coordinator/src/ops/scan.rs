@@ -119,7 +119,7 @@ impl Merge {
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match (reply.response, self.cursors.iter_mut().find(|cursor| cursor.shard == reply.group)) {
-            (Response::Rows { at, mut rows, resume }, Some(cursor)) => {
+            (Response::Rows { at, mut rows, resume, ttls: _ }, Some(cursor)) => {
                 self.reading.answered(txn, world, at);
                 cursor.rows.append(&mut rows);
                 cursor.rest = cursor.rest.take().zip(resume).map(|(asked, edge)| self.order.rest(asked, edge));

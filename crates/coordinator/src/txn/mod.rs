@@ -7,6 +7,7 @@ mod packed;
 mod read_set;
 mod replan;
 mod saved;
+mod ttls;
 mod unheard;
 mod unlocked;
 mod votes;
@@ -72,6 +73,7 @@ pub(crate) struct Transaction {
     pub packed: Option<Box<PackedRows>>,
     /// That of its packed rows, even once they are unpacked.
     pub deadline: Option<Timestamp>,
+    pub ttls: BTreeMap<Key, Ttl>,
     write_bytes: usize,
     /// Keys that are written and not held.
     unheld_writes: usize,
@@ -120,6 +122,7 @@ impl Transaction {
             writes: BTreeMap::new(),
             packed: None,
             deadline: None,
+            ttls: BTreeMap::new(),
             write_bytes: 0,
             unheld_writes: 0,
             counters: BTreeMap::new(),

@@ -39,6 +39,7 @@ impl Transaction {
         rows.iter().try_for_each(|row| {
             let key = owned(row.key);
             self.options.permissions().write([&key])?;
+            self.set_ttl(key.clone(), row.ttl);
             self.add_write(key, row.value.map(owned))
         })
     }

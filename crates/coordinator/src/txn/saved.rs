@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-/// A [`Footprint`] follows it. Releases up to 0.3.0 wrote none, and used `pinned` and `reads` instead.
+/// A [`Footprint`] and the ttls follow it. Releases up to 0.3.0 wrote neither, and used `pinned` and `reads` instead.
 #[derive(Serialize, Deserialize)]
 struct Saved<'a> {
     start_ts: Timestamp,
@@ -48,7 +48,7 @@ impl Transaction {
         postcard::serialize_with_flavor(&self.saved(), postcard::ser_flavors::Size::default()).expect("it only counts")
     }
 
-    fn saved(&self) -> (Saved<'_>, Footprint) {
+    fn saved(&self) -> (Saved<'_>, Footprint, Vec<Option<Ttl>>) {
         let &Transaction {
             start_ts,
             ref reads,
@@ -60,6 +60,7 @@ impl Transaction {
             ref counters,
             met_holder,
             ref identity,
+            ttls: _,
             // These belong to the owner, or are known to the record.
             locked_bytes: _,
             handle: _,
@@ -105,7 +106,7 @@ impl Transaction {
             met_holder,
             secondaries: identity.as_ref().expect("it is established").all_secondaries(),
         };
-        (saved, footprint)
+        (saved, footprint, self.saved_ttls())
     }
 
     /// For a transaction that has done nothing but take the identity over. `own_ts` is as in [`Resumed::start_ts`].
@@ -125,9 +126,9 @@ impl Transaction {
             met_holder,
             secondaries,
         } = saved;
-        let mut footprint = match rest {
-            [] if pinned => Footprint::unkept(),
-            [] => Footprint::default(),
+        let (mut footprint, ttls) = match rest {
+            [] if pinned => (Footprint::unkept(), Vec::new()),
+            [] => Default::default(),
             rest => postcard::from_bytes(rest).map_err(unreadable)?,
         };
         footprint.add_all(&reads);
@@ -144,6 +145,7 @@ impl Transaction {
         self.set_start_ts(world, start_ts.max(floor));
         (self.phase, self.met_holder) = (Phase::Established, met_holder);
         (self.held, self.writes) = (held, writes.into_owned());
+        self.restore_ttls(ttls);
         (self.write_bytes, self.unheld_writes, self.counters) = (write_bytes, unheld_writes, counters.into_owned());
         let secondaries = self.shards_of_hold(world, secondaries);
         self.identity().resumes.as_mut().expect("it has resumed a hold").secondaries = secondaries;

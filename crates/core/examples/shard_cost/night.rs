@@ -44,7 +44,13 @@ pub fn timestamp(now: LeaseTime) -> Timestamp {
 }
 
 fn put(key: String, bytes: usize, held: bool) -> Mutation {
-    Mutation { key: key.into(), value: Some(Value::from_static(&[7; ACCOUNT_BYTES][..bytes])), delta: None, held }
+    Mutation {
+        key: key.into(),
+        value: Some(Value::from_static(&[7; ACCOUNT_BYTES][..bytes])),
+        delta: None,
+        held,
+        ttl: None,
+    }
 }
 
 impl Night {

@@ -185,9 +185,10 @@ impl Machine for Shard {
         };
         self.applied.header.clock = self.applied.header.clock.max(clock);
         self.applied.header.change_log.end_record(&mut self.puts);
+        self.applied.expiry_queue.add_records(&mut self.puts);
         self.has_just_split = self.applied.lineage.layout != layout;
         match &mut self.leader {
-            Some(leader) => leader.entry_applied(self.applied.header.change_log),
+            Some(leader) => leader.entry_applied(&self.applied),
             None => self.applied.table.index_if_large(),
         }
         std::mem::swap(puts, &mut self.puts.batch);

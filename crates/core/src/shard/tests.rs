@@ -293,7 +293,7 @@ fn a_coordinator_hears_once_that_its_prewrite_is_awaited_whoever_came_first() {
         if waiter_first {
             rig.lock(txn(2, 0), Expect::Any);
         }
-        rig.prewrite(holder, vec![Mutation { key: SEAT, value: None, delta: None, held: true }]);
+        rig.prewrite(holder, vec![Mutation { key: SEAT, value: None, delta: None, held: true, ttl: None }]);
         assert_eq!(awaited(&mut rig), usize::from(waiter_first));
         (3..9).for_each(|id| rig.send(id, Request::Get(Get { at: Timestamp::NONE, keys: vec![SEAT] })));
         assert_eq!(awaited(&mut rig), usize::from(!waiter_first));

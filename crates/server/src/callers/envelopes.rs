@@ -142,7 +142,7 @@ mod tests {
     }
 
     fn answer() -> Box<CarriedAnswer> {
-        let values = vec![Mutation { key: SECRET.into(), value: None, delta: None, held: true }];
+        let values = vec![Mutation { key: SECRET.into(), value: None, delta: None, held: true, ttl: None }];
         let fate = Fate::Decided(Verdict::Committed(Timestamp(1)), values);
         Box::new(CarriedAnswer { shard: 1, txn: TxnId { coordinator: 1, number: 1 }, fate })
     }

@@ -3,6 +3,7 @@
 mod attempts;
 mod counters;
 mod deadlocks;
+mod expiry;
 mod feed;
 mod freed;
 mod guards;
@@ -92,6 +93,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     let versions = versions::Versions::new(history);
     snapshots::check(history, &versions, findings);
     named::check(history, findings);
+    expiry::check(history, &versions, findings);
     guards::check(history, findings);
     resumers::check(history, &versions, findings);
     counters::check(history, &versions, findings);

@@ -8,7 +8,7 @@
 //! | `take N of KEY..` | Skips locked rows |
 //! | `first of KEY.. or KEY..`, `unlock KEY..` | The first locks the first free group |
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
-//! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE`, `delete KEY` | The value `a page` has 2,000 bytes, and `N bytes` so many |
+//! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE [ttl:5s]`, `delete KEY` | The value `a page` has 2,000 bytes, and `N bytes` so many |
 //! | `reverse [SHARD] [limit:2]` | Scans from the highest key down |
 //! | `load KEY[=VALUE].. [within:3s]` | Commits them as packed rows. A key with no value is deleted. The deadline counts from the last verdict |
 //! | `keep NAME [for:1m]`, `drop NAME`, `open NAME` | The first two are about her snapshot. `open` begins anew |
@@ -105,7 +105,9 @@ impl Story {
                 return self.world.write(txn, key(name), Some(vec![b'.'; length.parse().expect("a number")].into()));
             }
             ["put", name, "a", "page"] => return self.world.write(txn, key(name), Some(vec![b'.'; 2_000].into())),
-            ["put", name, value] => return self.world.write(txn, key(name), Some(Value::from(value.to_owned()))),
+            ["put", name, value] => {
+                return self.world.write_for(txn, key(name), Some(Value::from(value.to_owned())), words.duration("ttl"));
+            }
             ["delete", name] => return self.world.write(txn, key(name), None),
             ["load", ref rows @ ..] => {
                 let row = |word: &&str| match word.split_once('=') {

@@ -51,6 +51,9 @@ impl Run {
                 .filter_map(|txn| txn.family())
                 .all(|it| verdicts.contains_key(&it))
         });
+        self.await_that("every row with a ttl has expired", 30 * SECOND, |run| {
+            !run.mix.listing || run.world.history.yet_to_expire().is_empty() || !run.lost_ranges().is_empty()
+        })?;
         let audit = self.audit()?;
         self.await_feeds()?;
         self.await_mended()?;

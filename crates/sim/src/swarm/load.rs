@@ -154,7 +154,9 @@ impl Run {
     /// Every value but a counter's is unique, so that a wrong read names its writer.
     fn write(&mut self, txn: TxnIndex, key: Key) {
         let value = self.value(txn);
-        self.world.write(txn, key, value);
+        let has_ttl = self.mix.listing && value.is_some() && rng.random_ratio(2, 3);
+        let ttl = has_ttl.then(|| pick(rng, &[1, SECOND, 4 * SECOND]));
+        self.world.write_for(txn, key, value, ttl);
     }
 
     /// Packs this write with those that follow it.

@@ -32,7 +32,7 @@ pub enum Shape {
     Filling,
     /// Machines lose power while a peer is away. In half of the runs, no other fault strikes the nodes.
     Rebooting,
-    /// A small, stormy, echoing, counting or splitting run that also has reverse scans and named snapshots.
+    /// A small, stormy, echoing, counting or splitting run that also has reverse scans, named snapshots and rows with a ttl.
     Listing,
     /// A small or stormy run whose nodes spare messages as hundreds would.
     Sparing,
@@ -163,7 +163,8 @@ impl Mix {
                 let base = Mix::draw(rng, base);
                 let kinds =
                     [&base.kinds[..], &[Kind::Reader, Kind::Erratic, Kind::Optimistic, Kind::Archivist]].concat();
-                Mix { kinds, listing: true, ..base }
+                // On a few keys a row is nearly always written again before it expires.
+                Mix { kinds, keys: keys(pick(rng, &[4, 10, 40, 100]), 2), listing: true, ..base }
             }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },

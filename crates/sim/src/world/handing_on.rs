@@ -54,7 +54,7 @@ impl World {
         old.detach.iter_mut().for_each(|detach| detach.resumers.push(txn));
         let (writes, inherited, locks) = (old.writes.clone(), old.bequest(), old.locks.clone());
         let (deltas, added_to, reservations) = (old.deltas.clone(), old.added_to.clone(), old.reservations.clone());
-        let TxnRecord { lease_ms, max_hold, .. } = *old;
+        let (ttls, &mut TxnRecord { lease_ms, max_hold, .. }) = (old.ttls.clone(), old);
         let new = &mut self.history.txns[txn];
         let resumed = Some(self.now);
         *new = TxnRecord {
@@ -63,6 +63,7 @@ impl World {
             max_hold,
             resumed,
             writes,
+            ttls,
             inherited,
             locks,
             deltas,

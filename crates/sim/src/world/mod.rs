@@ -235,7 +235,9 @@ impl World {
             self.stops_waiting(txn);
         }
         self.nodes().for_each(|node| self.tally_node(node));
+        self.history.txns.extend(Vec::from_iter(self.history.expiry_records()));
         check::judge(&self.history, &self.timeline, &mut self.findings);
+        self.history.txns.truncate(self.sessions.len());
         self.history.inspections = inspections;
     }
 

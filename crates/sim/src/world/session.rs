@@ -42,8 +42,12 @@ impl World {
 
     pub fn write(&mut self, txn: TxnIndex, key: Key, value: Option<Value>) {
         let Session { app, handle, .. } = self.sessions[txn];
-        self.note(format_args!("c{app} t{txn} writes {key:?} {value:?}"));
-        if self.coordinate(app, |coordinator, _| coordinator.write(handle, key.clone(), value.clone())).is_ok() {
+        self.note(format_args!("c{app} t{txn} writes {key:?} {value:?} for {ttl:?}"));
+        let time = ttl.map(std::time::Duration::from_micros);
+        if self
+            .coordinate(app, |coordinator, _| coordinator.write_for(handle, key.clone(), value.clone(), time))
+            .is_ok()
+        {
             self.written(txn, key, value);
         }
     }
@@ -71,6 +75,8 @@ impl World {
     fn written(&mut self, txn: TxnIndex, key: Key, value: Option<Value>) {
         self.history.txns[txn].note_write(&key);
         self.history.txns[txn].deltas.remove(&key);
+        self.history.txns[txn].ttls.remove(&key);
+        self.history.txns[txn].ttls.extend(ttl.map(|ttl| (key.clone(), ttl)));
         self.history.txns[txn].writes.insert(key, value);
     }
 

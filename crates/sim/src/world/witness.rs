@@ -97,7 +97,15 @@ impl World {
                 Shard::new(*group, Default::default())
                     .apply(&entry.data, &mut puts)
                     .expect("a leader logs sound entries");
-                Logged { decides: puts.iter().filter_map(|put| verdict_in(&put.into())).collect(), first_disk: None }
+                let decides = Vec::from_iter(puts.iter().filter_map(|put| verdict_in(&put.into())));
+                for (txn, at) in decides.iter().map(|(txn, verdict)| (*txn, verdict.timestamp())) {
+                    if txn == TxnId::of_expiry(*group, at) {
+                        let rows = puts.iter().filter(|put| put.space.version(put.value) == at);
+                        let keys = rows.map(|put| Key::copy_from_slice(put.key)).collect();
+                        self.history.expiries.insert(txn, (*group, self.now, keys));
+                    }
+                }
+                Logged { decides, first_disk: None }
             });
         }
         for (group, entry) in synced {

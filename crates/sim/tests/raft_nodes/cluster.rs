@@ -242,7 +242,7 @@ impl Cluster {
     pub fn writing(&mut self, key: &str) -> Request {
         let txn = Txn { id: TxnId { coordinator: 1, number: self.calls }, primary: SHARD, lease_ms: 2_000 };
         let key = Bytes::from(key.to_owned());
-        let writes = vec![Mutation { value: Some(key.clone()), key, delta: None, held: false }];
+        let writes = vec![Mutation { value: Some(key.clone()), key, delta: None, held: false, ttl: None }];
         let start_ts = Timestamp::from_tick(1);
         Request::Commit(Commit {
             txn,

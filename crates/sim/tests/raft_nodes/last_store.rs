@@ -269,7 +269,8 @@ fn die_in_commit(cluster: &mut Cluster, is_carried: bool, meanwhile: impl FnOnce
         let answer = ask(cluster, shard, Request::Lock(lock));
         assert!(matches!(answer, Some(Response::Granted(_))), "{answer:?}");
     }
-    let write = |key: &Key| vec![Mutation { key: key.clone(), value: Some("ann".into()), delta: None, held: true }];
+    let write =
+        |key: &Key| vec![Mutation { key: key.clone(), value: Some("ann".into()), delta: None, held: true, ttl: None }];
     if !is_carried {
         let prewrite = Prewrite { txn: ANN, terms: Terms::default(), start_ts, writes: write(&seat) };
         assert!(matches!(ask(cluster, OTHER, Request::Prewrite(prewrite)), Some(Response::Prewritten { .. })));

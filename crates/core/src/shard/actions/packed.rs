@@ -20,7 +20,6 @@ pub(super) fn validate(commit: &Commit, rows: &PackedRows, key: impl Fn(&[u8]) -
     while let Some(row) = PackedRow::take(&mut rest) {
         key(row.key)?;
         at_most("bytes in a value", row.value.map_or(0, <[u8]>::len), MAX_VALUE_BYTES)?;
-        require(row.ttl.is_none(), "a packed row cannot have a ttl")?;
         require(last.replace(row.key) < Some(row.key), "packed rows must be in order, each key once")?;
         count += 1;
     }

@@ -59,7 +59,7 @@ pub fn check_writes<'a>(
     let mut size = holder(slot).map(|holder| holder.locks.size()).unwrap_or_default();
     let mut writes = List::with_capacity(mutations.len());
     let (table, hold) = (&s.state.table, s.state.holds.hold_of(txn));
-    for Mutation { key, value, held, .. } in mutations.iter().filter(|write| write.delta.is_none()) {
+    for Mutation { key, value, held, ttl, .. } in mutations.iter().filter(|write| write.delta.is_none()) {
         let (row, version) = match slot.and_then(|_| table.held_by(txn, key)) {
             Some(own) if own.lock.has_intent() => continue,
             Some(own) => (Target::Held(own.number), own.lock.version),
@@ -86,7 +86,7 @@ pub fn check_writes<'a>(
         }
         size.held += usize::from(matches!(row, Target::Free(..)));
         size.write_bytes += key.len() + value.as_ref().map_or(0, Value::len);
-        writes.push(Write { row, value: value.as_deref() });
+        writes.push(Write { row, value: value.as_deref(), ttl: *ttl });
     }
     validate::at_most("locks", size.held, MAX_LOCKS).map_err(invalid)?;
     validate::at_most("bytes written", size.write_bytes, MAX_WRITE_BYTES).map_err(invalid)?;

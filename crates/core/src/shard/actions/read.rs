@@ -63,10 +63,10 @@ pub fn scan(s: &Snapshot, call: &Call, scan: &Scan, waited: Option<Until>, fx: &
     if !s.state.table.is_in_order(in_doubt) {
         return Err(Until::Ordered(in_doubt).into());
     } else if scan.end.as_ref().is_some_and(|end| scan.start >= end) {
-        return Ok(Outcome::Read(at, Response::Rows { at, rows: Vec::new(), resume: None }));
+        return Ok(Outcome::Read(at, Response::Rows { at, rows: Vec::new(), ttls: Vec::new(), resume: None }));
     } else if scan.limit == 0 {
         await_range(s, in_doubt, bounds(&scan.start, scan.end.as_deref()), at)?;
-        return Ok(Outcome::Read(at, Response::Rows { at, rows: Vec::new(), resume: None }));
+        return Ok(Outcome::Read(at, Response::Rows { at, rows: Vec::new(), ttls: Vec::new(), resume: None }));
     } else if waited.is_none() && scan.limit as usize > AT_ONCE {
         return Err(Until::FirstSlice.into());
     }
@@ -92,11 +92,12 @@ pub fn scan(s: &Snapshot, call: &Call, scan: &Scan, waited: Option<Until>, fx: &
         }
         Err(_) if edge.is_some() => {
             page.rows.truncate(first);
+            page.ttls.retain(|&(row, _)| (row as usize) < first);
             page.next = edge;
         }
         awaited => awaited?,
     }
-    Ok(Outcome::Read(at, Response::Rows { at, rows: page.rows, resume: page.next }))
+    Ok(Outcome::Read(at, Response::Rows { at, rows: page.rows, ttls: page.ttls, resume: page.next }))
 }
 
 fn await_range(s: &Snapshot, in_doubt: Keys, covered: (Bound<&[u8]>, Bound<&[u8]>), at: Timestamp) -> Act<()> {
@@ -140,6 +141,7 @@ pub fn await_writers(
 #[derive(Default)]
 pub struct ScanPage {
     rows: Vec<(Key, Value)>,
+    ttls: Vec<(u32, Ttl)>,
     /// The [edge](Order) to go on from.
     next: Option<Key>,
     /// Rows, also those that the snapshot does not show.
@@ -192,8 +194,11 @@ impl ScanPage {
                 self.next = Some(scan.order.edge_before(&key));
                 return Ok(());
             }
-            let value = s.rows.value_at(&key, &Row::parse(buffer.split_to(stored_length))?, at);
-            if let Some(value) = value.inspect_err(|_| self.next = Some(scan.order.edge_before(&key)))? {
+            let row = s.rows.row_at(&key, Row::parse(buffer.split_to(stored_length))?, at);
+            if let Some(row) = row.inspect_err(|_| self.next = Some(scan.order.edge_before(&key)))?
+                && let Some(value) = row.value()
+            {
+                self.ttls.extend(row.ttl().map(|ttl| (self.rows.len() as u32, ttl)));
                 self.bytes += key.len() + value.len();
                 self.rows.push((key, value));
             }

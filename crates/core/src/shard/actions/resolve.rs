@@ -108,14 +108,18 @@ pub fn without_votes<'a>(
         return Ok(false);
     }
     let mut writes = List::new();
-    for Mutation { key, value, .. } in carried {
+    for Mutation { key, value, ttl, .. } in carried {
         let newest = s.rows.newest(key)?.map(|row| row.version);
         // A row that is absent may have been deleted since, if that is long enough ago.
         if newest.unwrap_or(s.state.header.retention.oldest) < at {
             let sharers = s.state.counters.get(key).into_iter().flat_map(|counter| counter.shares());
             fx.in_the_way.extend(s.state.table.find(key).map(|held| held.holder.txn.id));
             fx.in_the_way.extend(sharers.map(|(&sharer, _)| sharer));
-            writes.push(Write { row: Target::Free(key, newest.unwrap_or_default()), value: value.as_deref() });
+            writes.push(Write {
+                row: Target::Free(key, newest.unwrap_or_default()),
+                value: value.as_deref(),
+                ttl: *ttl,
+            });
         }
     }
     if fx.in_the_way.is_empty() && !writes.is_empty() {

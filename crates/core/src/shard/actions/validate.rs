@@ -46,6 +46,10 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
     };
     let is_other = |&other: &GroupId| other != shard && (other as usize) < map.shards.len();
     if let Some(txn) = txn_of(request) {
+        require(
+            txn.id.coordinator != TxnId::of_expiry(shard, Timestamp::NONE).coordinator,
+            "that id is the shard's own",
+        )?;
         require((txn.primary as usize) < map.shards.len(), "the primary is not a shard")?;
         require((MIN_LEASE_MS..=MAX_LEASE_MS).contains(&txn.lease_ms), "the lease must be from 2 s to 10 min")?;
     }

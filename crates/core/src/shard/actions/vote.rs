@@ -35,7 +35,7 @@ pub(super) fn voted<'a>(holder: &TxnState, verdict: Verdict, carried: &'a [Mutat
     let Verdict::Committed(at) = verdict else { return List::new() };
     let write = |mutation: &'a Mutation| {
         let (number, lock) = holder.locks.from(0).take(MAX_VOTES).find(|(_, lock)| *lock.key == *mutation.key)?;
-        let write = Write { row: Target::Held(number as u32), value: mutation.value.as_deref() };
+        let write = Write { row: Target::Held(number as u32), value: mutation.value.as_deref(), ttl: mutation.ttl };
         (lock.is_vote() && lock.floor <= at && !lock.has_intent()).then_some(write)
     };
     carried.iter().take(MAX_VOTES).filter_map(write).collect()

@@ -215,7 +215,7 @@ impl Leader {
         let (table, queues) = (&self.state.table, &mut self.queues);
         let holder = table.get(txn);
         if let Verdict::Committed(at) = verdict {
-            for (key, _, value) in committed(holder, &values.writes, keep) {
+            for (key, _, value, _) in committed(holder, &values.writes, keep) {
                 answers.extend(queues.turn_away(key, value, at, usize::MAX));
                 queues.released(key);
             }

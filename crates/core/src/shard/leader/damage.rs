@@ -31,11 +31,16 @@ pub struct Damage {
 }
 
 impl Damage {
+    pub(super) fn lost_range(&self, error: &StoreError) -> Option<&Hole> {
+        let StoreError::Hole { part, key, .. } = error else { return None };
+        let next = self.lost.get(self.lost.partition_point(|range| (range.part, &range.end) <= (*part, key)));
+        next.filter(|range| range.contains(*part, key))
+    }
+
     /// Whether the read has met a hole that may yet be mended. That is then asked for.
     pub(super) fn awaits(&mut self, error: &StoreError) -> bool {
         let StoreError::Hole { part, key, .. } = error else { return false };
-        let next = self.lost.get(self.lost.partition_point(|range| (range.part, &range.end) <= (*part, key)));
-        let is_lost = next.is_some_and(|range| range.contains(*part, key));
+        let is_lost = self.lost_range(error).is_some();
         if !is_lost {
             self.wanted = Some((*part, key.clone()));
         }

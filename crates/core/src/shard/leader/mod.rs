@@ -5,6 +5,7 @@
 
 mod apply;
 mod damage;
+mod expiry;
 mod freeze;
 mod intake;
 mod packed;
@@ -12,6 +13,7 @@ mod repair;
 mod split;
 mod status;
 
+use super::Result;
 use super::actions::inspect::{self, Handoffs};
 use super::actions::verdict::{self, TxnStatus};
 use super::actions::{self, Effects, Outcome, Snapshot, lock, resolve, validate};
@@ -35,7 +37,6 @@ use super::waits::parked::{Event, Parked};
 use super::waits::queues::WaitQueues;
 use super::waits::{Call, Until};
 use super::withdrawn::Withdrawn;
-use super::{Result, mvcc};
 use crate::machine::*;
 use crate::prefetch::BATCH;
 use crate::retention::Retention;
@@ -71,6 +72,7 @@ pub struct Leader {
     questions: Questions,
     answers: Answers,
     reports: Reports,
+    expiry: expiry::Expiry,
     repair: Option<repair::Repair>,
     splitting: split::Splitting,
     handoffs: Handoffs,
@@ -112,6 +114,7 @@ impl Leader {
             questions: Questions::new(cx, id),
             answers: Answers::default(),
             reports: Reports::default(),
+            expiry: Default::default(),
             repair: None,
             splitting: Default::default(),
             handoffs: Handoffs::default(),
@@ -573,10 +576,10 @@ impl Leader {
         self.oracle.ask();
     }
 
-    /// The first of this leader's unapplied entries has committed, and left the change log so.
-    pub fn entry_applied(&mut self, change_log: mvcc::change_log::ChangeLog) {
+    /// The first of this leader's unapplied entries has committed, and left this state.
+    pub fn entry_applied(&mut self, applied: &State) {
         self.out.entry_applied();
-        self.state.header.change_log = change_log;
+        (self.state.header.change_log, self.state.expiry_queue) = (applied.header.change_log, applied.expiry_queue);
         self.parked.wake(Event::Applied(self.out.applied()));
     }
 
@@ -634,6 +637,7 @@ impl Leader {
             self.parked.wake(Event::TableReady);
         }
         self.lease_step(cx)?;
+        self.expiry_step(cx)?;
         if let Some(report) = self.reports.step(cx, self.id, &self.state, &self.timestamps) {
             self.out.send(Output::Group(META, Route::Leader, report));
         }
@@ -656,7 +660,11 @@ impl Leader {
 
     fn has_background_work(&self, now: LeaseTime) -> bool {
         let table = &self.state.table;
-        self.has_lease_work(now) || self.reports.is_sweeping() || table.is_indexing() || table.decided().is_some()
+        self.expiry.has_more
+            || self.has_lease_work(now)
+            || self.reports.is_sweeping()
+            || table.is_indexing()
+            || table.decided().is_some()
     }
 
     /// Gives reads a few slices. Those that have had none come first, but cannot starve the long ones.
@@ -683,6 +691,8 @@ impl Leader {
         self.read_slice(cx)?;
         self.answers.take(self.id, cx.map, &self.state.carried, |answer| self.out.send(answer))?;
         self.overlay.retire(cx.rows);
+        // Only the applied state queues them.
+        self.puts.expiring.clear();
         self.counters.renewal_entries += u64::from(self.leases.log_in_turn(cx, &mut self.out));
         let [table, carried] = self.state.memory();
         self.charge.set(&[table, carried, self.queues.memory()]);

@@ -157,6 +157,11 @@ impl Overlay {
         self.logged.push_back(index);
     }
 
+    /// How many of the leader's entries the store shows.
+    pub fn shown(&self) -> u64 {
+        self.shown
+    }
+
     fn retired(&self) -> u64 {
         self.count - self.writes.len() as u64
     }

@@ -2,16 +2,18 @@
 //!
 //! | Space | Key | Timestamp in the header | Rest of the value |
 //! |---|---|---|---|
-//! | `Rows` | the row's key | when it was committed | the value; a deletion has none, and expires |
+//! | `Rows` | the row's key | when it was committed | its ttl, if any, and the value; a deletion has none, and expires |
 //! | `Verdicts` | coordinator, number | the verdict's | the reason for a rollback |
 //! | `Verdicts` | 16 bytes of ones, a number | the highest commit's so far | a record of the [change log](super::change_log) |
+//! | `Verdicts` | 15 bytes of ones, 254, a time, a number | none until it is struck out | a record of the [expiry queue](super::expiry_queue) |
 //!
 //! The newest version costs one point read however often the row has changed, and an older one costs a second.
 
 use super::overlay::View;
 use crate::format;
-use crate::rows::{self, EXPIRES, HEADER_BYTES, Hole, NEWEST, Put, REPLACES, Space, verdict_key};
+use crate::rows::{self, EXPIRES, HAS_TTL, HEADER_BYTES, Hole, NEWEST, Put, REPLACES, Space, verdict_key};
 use crate::shard::Result;
+use crate::shard::table::Blob;
 use crate::write_batch::WriteBatch;
 use leasehold_proto::*;
 
@@ -26,15 +28,24 @@ pub struct Row {
 impl Row {
     pub fn parse(stored: Bytes) -> Result<Row> {
         let (flags, version) = header(&stored)?;
-        Ok(Row { flags, version, stored })
+        let row = Row { flags, version, stored };
+        if row.stored.len() < row.value_start() { Err(format::malformed("a ttl is cut short")) } else { Ok(row) }
+    }
+
+    fn value_start(&self) -> usize {
+        HEADER_BYTES + if self.flags & HAS_TTL == 0 { 0 } else { size_of::<Ttl>() }
+    }
+
+    pub fn ttl(&self) -> Option<Ttl> {
+        Ttl::new(u32::from_be_bytes(self.stored[HEADER_BYTES..self.value_start()].try_into().ok()?))
     }
 
     pub fn bytes(&self) -> Option<&[u8]> {
-        (self.flags & EXPIRES == 0).then(|| &self.stored[HEADER_BYTES..])
+        (self.flags & EXPIRES == 0).then(|| &self.stored[self.value_start()..])
     }
 
     pub fn value(&self) -> Option<Value> {
-        (self.flags & EXPIRES == 0).then(|| self.stored.slice(HEADER_BYTES..))
+        (self.flags & EXPIRES == 0).then(|| self.stored.slice(self.value_start()..))
     }
 }
 
@@ -54,21 +65,34 @@ pub struct Puts {
     pub batch: WriteBatch,
     /// The change log's record that is being written.
     pub(super) changes: Vec<u8>,
+    /// The versions that have yet to join the expiry queue.
+    pub expiring: Vec<(Ttl, Timestamp, Blob)>,
     /// To be erased before them.
     pub erased: Option<Hole>,
 }
 
 impl Puts {
     /// `replaced` is the version that the key had, or `NONE`.
-    pub fn row(&mut self, key: &[u8], replaced: Timestamp, value: Option<&[u8]>, at: Timestamp) {
+    pub fn row(&mut self, key: &[u8], replaced: Timestamp, value: Option<&[u8]>, ttl: Option<Ttl>, at: Timestamp) {
         let flags = if value.is_some() { 0 } else { EXPIRES } | if replaced == Timestamp::NONE { 0 } else { REPLACES };
-        self.add(Space::Rows, key, flags, at, value.unwrap_or_default());
+        self.add_row(key, flags, value, ttl, at);
+    }
+
+    fn add_row(&mut self, key: &[u8], flags: u8, value: Option<&[u8]>, ttl: Option<Ttl>, at: Timestamp) {
+        let Some((value, ttl)) = value.zip(ttl) else {
+            return self.add(Space::Rows, key, flags, at, value.unwrap_or_default());
+        };
+        let mut header = [flags | HAS_TTL; HEADER_BYTES + size_of::<Ttl>()];
+        header[1..HEADER_BYTES].copy_from_slice(&at.0.to_be_bytes());
+        header[HEADER_BYTES..].copy_from_slice(&ttl.get().to_be_bytes());
+        self.batch.push(Space::Rows, key, &header, value);
+        self.expiring.push((ttl, at, key.into()));
     }
 
     /// Whatever version the key had.
-    pub fn loaded_row(&mut self, PackedRow { key, value, ttl: _ }: PackedRow, at: Timestamp) {
+    pub fn loaded_row(&mut self, PackedRow { key, value, ttl }: PackedRow, at: Timestamp) {
         let flags = REPLACES | if value.is_some() { rows::BLIND } else { EXPIRES };
-        self.add(Space::Rows, key, flags, at, value.unwrap_or_default());
+        self.add_row(key, flags, value, ttl, at);
     }
 
     pub fn verdict(&mut self, txn: TxnId, verdict: Verdict) {
@@ -92,7 +116,7 @@ impl Puts {
         self.erased = Some(range.clone());
     }
 
-    fn add(&mut self, space: Space, key: &[u8], flags: u8, at: Timestamp, rest: &[u8]) {
+    pub(super) fn add(&mut self, space: Space, key: &[u8], flags: u8, at: Timestamp, rest: &[u8]) {
         let mut header = [flags; HEADER_BYTES];
         header[1..].copy_from_slice(&at.0.to_be_bytes());
         self.batch.push(space, key, &header, rest);
@@ -129,9 +153,22 @@ impl View<'_> {
         self.version_at(key, at)
     }
 
-    /// The same in one read, where it is likely to have changed since.
+    /// The same, with its ttl.
+    pub fn row_at(&self, key: &[u8], newest: Row, at: Timestamp) -> Result<Option<Row>> {
+        match newest {
+            Row { version, .. } if version <= at => Ok(Some(newest)),
+            Row { flags, .. } if flags & REPLACES == 0 => Ok(None),
+            _ => self.stored_at(key, at),
+        }
+    }
+
+    pub fn stored_at(&self, key: &[u8], at: Timestamp) -> Result<Option<Row>> {
+        self.get(Space::Rows, key, at)?.map(Row::parse).transpose()
+    }
+
+    /// The value in one read, where it is likely to have changed since.
     pub fn version_at(&self, key: &[u8], at: Timestamp) -> Result<Option<Value>> {
-        Ok(self.get(Space::Rows, key, at)?.map(Row::parse).transpose()?.and_then(|old| old.value()))
+        Ok(self.stored_at(key, at)?.and_then(|old| old.value()))
     }
 
     pub fn verdict(&self, txn: TxnId) -> Result<Option<Verdict>> {

@@ -11,7 +11,8 @@ use super::unwritten::Unwritten;
 use super::{Lease, RowLock, START, TxnState};
 use crate::format;
 use crate::shard::Result;
-use leasehold_proto::{GroupId, LeaseTime, Nonce, Timestamp, TxnId};
+use crate::shard::mvcc::expiry_queue::ExpiryQueue;
+use leasehold_proto::{GroupId, LeaseTime, Nonce, Timestamp, Ttl, TxnId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +30,9 @@ enum Item<'a, T, L> {
     VerdictsErased(Timestamp),
     Lineage(Box<Lineage>),
     ExtendedUntil(LeaseTime),
+    /// Of the next lock.
+    Ttl(Ttl),
+    ExpiryQueue(ExpiryQueue),
 }
 
 /// Each piece is one step's work.
@@ -45,7 +49,10 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
                 let extended = slot.state.detached().map(|it| it.extended_until).filter(|&until| until > 0);
                 extended.into_iter().for_each(|until| add(Item::ExtendedUntil(until)));
             }
-            slot.state.locks.range(numbers).for_each(|lock| add(Item::Lock(lock)));
+            for lock in slot.state.locks.range(numbers) {
+                lock.ttl.into_iter().for_each(|ttl| add(Item::Ttl(ttl)));
+                add(Item::Lock(lock));
+            }
         });
         Some(piece)
     });
@@ -61,6 +68,7 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         Item::Unwritten(state.unwritten.clone()),
         Item::VerdictsErased(state.verdicts_erased),
         Item::Lineage(state.lineage.clone().into()),
+        Item::ExpiryQueue(state.expiry_queue),
     ];
     let (mut items, step_bytes) = (holds.chain(last), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
@@ -83,7 +91,7 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
 
 /// Reads a checkpoint, without its version, into an empty state.
 pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
-    let mut txn = None;
+    let (mut txn, mut ttl) = (None, None);
     state.header = format::take(&mut body)?;
     state.counters = format::take(&mut body)?;
     for item in format::sequence::<Item<TxnState, RowLock>>(body) {
@@ -109,9 +117,11 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             Item::Unwritten(unwritten) => state.unwritten = unwritten,
             Item::VerdictsErased(at) => state.verdicts_erased = at,
             Item::Lineage(lineage) => state.lineage = *lineage,
+            Item::ExpiryQueue(queue) => state.expiry_queue = queue,
+            Item::Ttl(of_next) => ttl = Some(of_next),
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;
-                state.table.edit(txn, |edit| edit.push(lock));
+                state.table.edit(txn, |edit| edit.push(RowLock { ttl: ttl.take(), ..lock }));
             }
         }
     }

@@ -17,7 +17,7 @@ use super::Blob;
 use super::effect::{Change, Delta, Number, Record, Target, Values, Write};
 use crate::format;
 use crate::shard::Result;
-use leasehold_proto::{Timestamp, TxnId, Verdict};
+use leasehold_proto::{Timestamp, Ttl, TxnId, Verdict};
 use serde::Deserialize;
 use smallvec::{Array, SmallVec};
 use std::borrow::Cow;
@@ -183,7 +183,17 @@ field!(for Target<'a>: |&target, to| match target {
 field!(for Box<super::holds::Detached>: |detached, to| format::append(detached, to), |from| from.postcard().unwrap_or_default());
 field!(Timestamp { 0 });
 field!(Record { name, start_ts, address, hold_until, detached });
-field!(Write<'a> { row, value });
+field!(for Write<'a>: |write, to| {
+    write.row.put(to);
+    match (write.value, write.ttl) {
+        (Some(value), Some(ttl)) => ([2], (value, ttl.get())).put(to),
+        (value, _) => value.put(to),
+    }
+}, |from| {
+    let (row, [kind]): (_, [u8; 1]) = Field::take(from);
+    let value = if kind > 0 { Some(Field::take(from)) } else { None };
+    Write { row, value, ttl: if kind > 1 { Ttl::new(Field::take(from)) } else { None } }
+});
 field!(Number { value, version });
 field!(Delta<'a> { key, amount, stored });
 field!(Values<'a> { writes, deltas, carried, others });
@@ -240,7 +250,11 @@ mod tests {
             Change::Enter { primary: 254, lease_ms: 255, since: 3, oldest: Timestamp(4), record: Some((record, 5)) }
         };
         let rows = [Target::Held(70_000), Target::Free(b"seat", at)];
-        let writes = [Write { row: rows[0], value: None }, Write { row: rows[1], value: Some(&long) }];
+        let writes = [
+            Write { row: rows[0], value: None, ttl: None },
+            Write { row: rows[1], value: Some(&long), ttl: None },
+            Write { row: rows[0], value: Some(b"key"), ttl: Ttl::new(900) },
+        ];
         let finish = |verdict| {
             let deltas = vec![Delta { key: b"left", amount: -1, stored: Some(Number { value: -2, version: at }) }];
             let carried = [(3, long[..].into())].into_iter().collect();

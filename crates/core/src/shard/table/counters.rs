@@ -221,7 +221,7 @@ impl Number {
     /// The leader has checked that the result fits, though a sum of deltas by itself need not.
     fn add(&mut self, key: &[u8], delta: i64, at: Timestamp, puts: &mut Puts) {
         self.value = self.value.wrapping_add(delta);
-        puts.row(key, std::mem::replace(&mut self.version, at), Some(&counter::spell(self.value)), at);
+        puts.row(key, std::mem::replace(&mut self.version, at), Some(&counter::spell(self.value)), None, at);
     }
 }
 

@@ -15,6 +15,7 @@ use crate::format;
 use crate::retention::Retention;
 use crate::rows::Hole;
 use crate::shard::Result;
+use crate::shard::mvcc::expiry_queue::Position;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -66,6 +67,12 @@ pub enum Effect<'a> {
         shard: GroupId,
         txn: TxnId,
         values: Blob,
+    },
+    /// Strikes these records out of the expiry queue. Their rows that were `in_use` join it again.
+    Dequeue {
+        records: Vec<Position>,
+        head: Position,
+        in_use: Vec<(Ttl, Timestamp, Blob)>,
     },
 }
 
@@ -228,6 +235,9 @@ pub struct Write<'a> {
     /// `None` deletes.
     #[serde(with = "serde_bytes")]
     pub value: Option<&'a [u8]>,
+    /// Only the [`codec`] has it. Version 2, which used postcard, had none.
+    #[serde(skip)]
+    pub ttl: Option<Ttl>,
 }
 
 /// What a commit writes without its having been prewritten.

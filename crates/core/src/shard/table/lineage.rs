@@ -66,6 +66,9 @@ impl State {
     /// It takes time in proportion to the table.
     pub(super) fn split(&mut self, Split { child, kept, given, founders }: &Split, puts: &mut Puts) {
         self.header.change_log.end_record(puts);
+        if self.logs_changes {
+            self.expiry_queue.add_records(puts);
+        }
         if let Some(founders) = founders.clone().filter(|_| self.logs_changes) {
             self.child = Some(Box::new(Child { id: *child, founders, state: self.heir(*child, given) }));
         }

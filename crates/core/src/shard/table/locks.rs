@@ -6,7 +6,7 @@
 
 use super::blob::Blob;
 use crate::prefetch::prefetch;
-use leasehold_proto::Timestamp;
+use leasehold_proto::{Timestamp, Ttl};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -27,6 +27,9 @@ pub struct RowLock {
     /// Unless this is `NONE` the lock is a vote, which a commit at or above it may use.
     pub floor: Timestamp,
     pub kind: Kind,
+    /// Of its intent.
+    #[serde(skip)]
+    pub ttl: Option<Ttl>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ pub enum Kind {
 
 impl RowLock {
     pub fn new(key: &[u8], version: Timestamp, kind: Kind) -> RowLock {
-        RowLock { key: key.into(), seq: 0, version, floor: Timestamp::NONE, kind }
+        RowLock { key: key.into(), seq: 0, version, floor: Timestamp::NONE, kind, ttl: None }
     }
 
     pub fn released() -> RowLock {

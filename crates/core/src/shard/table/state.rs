@@ -20,6 +20,7 @@ use crate::retention::Retention;
 use crate::rows::Part;
 use crate::shard::Result;
 use crate::shard::mvcc::change_log::ChangeLog;
+use crate::shard::mvcc::expiry_queue::ExpiryQueue;
 use crate::shard::mvcc::versions::Puts;
 use crate::{format, migrate};
 use leasehold_proto::*;
@@ -71,6 +72,8 @@ pub struct State {
     pub holds: Holds,
     pub unwritten: Unwritten,
     pub lineage: Lineage,
+    /// A speculative state is given the applied one's.
+    pub expiry_queue: ExpiryQueue,
     /// From a split until the node takes it.
     pub child: Option<Box<Child>>,
     /// The one that changes are to.
@@ -91,6 +94,7 @@ impl State {
             holds: Holds::default(),
             unwritten: Unwritten::default(),
             lineage: Lineage::default(),
+            expiry_queue: ExpiryQueue::default(),
             child: None,
             selected: None,
             logs_changes: true,
@@ -109,6 +113,7 @@ impl State {
             holds: self.holds.clone(),
             unwritten: self.unwritten.clone(),
             lineage: self.lineage.clone(),
+            expiry_queue: self.expiry_queue,
             child: None,
             selected: None,
             logs_changes: false,
@@ -136,6 +141,7 @@ impl State {
         let (clock, [mut reader, mut txns]) = (LeaseTime::from_le_bytes(*clock), [effects, txns].map(Reader::new));
         let (mut batch, mut left) = ([TxnId { coordinator: 0, number: 0 }; BATCH], 0..0);
         let mut unfetched = effects;
+        self.expiry_queue.advance(clock);
         self.table.postpone_indexing();
         while let [first, rest @ ..] = reader.rest {
             // The entry was received a round or more ago.
@@ -205,6 +211,11 @@ impl State {
             }
             Effect::Split(ref split) => self.split(split, puts),
             Effect::CommitLayout(layout) => self.lineage.commit_layout = layout,
+            Effect::Dequeue { ref records, head, ref in_use } if self.logs_changes => {
+                self.expiry_queue.strike_out(records, head, header.high, puts);
+                puts.expiring.extend_from_slice(in_use);
+            }
+            Effect::Dequeue { .. } => {}
             Effect::Carry { shard, txn, ref values } => {
                 if self.carried.has(shard, txn) {
                     self.carried.remove(shard, &[txn]);
@@ -226,8 +237,13 @@ impl State {
         let mut new: FxHashSet<&[u8]> = own().map(|lock| &*lock.key).collect();
         to.locks.from(0).take(if new.is_empty() { 0 } else { usize::MAX }).for_each(|(_, it)| _ = new.remove(&*it.key));
         // No late release has a higher number.
-        let inherit =
-            |lock: &RowLock| RowLock { seq: u32::MAX, floor: Timestamp::NONE, kind: Kind::Locked, ..lock.clone() };
+        let inherit = |lock: &RowLock| RowLock {
+            seq: u32::MAX,
+            floor: Timestamp::NONE,
+            kind: Kind::Locked,
+            ttl: None,
+            ..lock.clone()
+        };
         let locks = Vec::from_iter(own().filter(|lock| new.contains(&*lock.key)).map(inherit));
         let (keys, counters) = (from.counters.clone(), &mut self.counters);
         self.table.edit(hold, |edit| {
@@ -311,11 +327,11 @@ impl State {
                 if edit.txn.min_commit == Timestamp::NONE {
                     edit.txn.min_commit = min_commit;
                 }
-                for &Write { row, value } in writes {
+                for &Write { row, value, ttl } in writes {
                     let kind = Kind::Intent(value.map(Blob::from));
                     match row {
-                        Target::Held(number) => edit.update(number, |lock| lock.kind = kind),
-                        Target::Free(key, version) => edit.push(RowLock::new(key, version, kind)),
+                        Target::Held(number) => edit.update(number, |lock| (lock.kind, lock.ttl) = (kind, ttl)),
+                        Target::Free(key, version) => edit.push(RowLock { ttl, ..RowLock::new(key, version, kind) }),
                     }
                 }
             }),
@@ -348,7 +364,8 @@ impl State {
                         self.header.change_log.add((at, id), others, keys, step, &self.lineage, puts);
                     }
                     if let Some(at) = commit_ts {
-                        committed(holder, writes, keep).for_each(|(key, old, value)| puts.row(key, old, value, at));
+                        committed(holder, writes, keep)
+                            .for_each(|(key, old, value, ttl)| puts.row(key, old, value, ttl, at));
                         deltas.iter().for_each(|delta| counters.commit(id, delta, at, puts));
                     }
                     for key in shares {
@@ -439,23 +456,26 @@ pub fn bequeaths(verdict: Verdict) -> bool {
     matches!(verdict, Verdict::RolledBack { reason: AbortReason::Detached | AbortReason::NeverOpened, .. })
 }
 
-/// The rows that one [`Change::Finish`] of a commit writes: each key, the version that it had, and its new value.
+/// The rows that one [`Change::Finish`] of a commit writes: each key, the version that it had, its new value
+/// and the ttl of that.
 pub fn committed<'a>(
     holder: Option<&'a TxnState>,
     writes: &'a [Write<'a>],
     keep: u32,
-) -> impl Iterator<Item = (&'a [u8], Timestamp, Option<&'a [u8]>)> {
+) -> impl Iterator<Item = (&'a [u8], Timestamp, Option<&'a [u8]>, Option<Ttl>)> {
     let with_intents = holder.filter(|holder| holder.locks.size().intents > 0);
     let (mut numbers, mut writes) = (keep as usize..with_intents.map_or(0, |it| it.locks.end()), writes.iter());
     std::iter::from_fn(move || {
         for number in numbers.by_ref() {
-            if let Some(RowLock { key, version, kind: Kind::Intent(value), .. }) = holder?.locks.get(number) {
-                return Some((&**key, *version, value.as_deref()));
+            if let Some(RowLock { key, version, kind: Kind::Intent(value), ttl, .. }) = holder?.locks.get(number) {
+                return Some((&**key, *version, value.as_deref(), *ttl));
             }
         }
         writes.find_map(|write| match write.row {
-            Target::Free(key, version) => Some((key, version, write.value)),
-            Target::Held(number) => holder?.locks.get(number as usize).map(|it| (&*it.key, it.version, write.value)),
+            Target::Free(key, version) => Some((key, version, write.value, write.ttl)),
+            Target::Held(number) => {
+                holder?.locks.get(number as usize).map(|it| (&*it.key, it.version, write.value, write.ttl))
+            }
         })
     })
 }

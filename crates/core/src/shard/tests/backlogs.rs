@@ -129,7 +129,7 @@ fn large_requests_that_wait_are_bounded_in_bytes_and_leave_room_for_small_ones()
 #[test]
 fn so_are_small_reads_that_wait_for_many_writers() {
     let (mut rig, writers) = (Rig::new(), (1..=2_000).map(|number| txn(number, 1)));
-    let add = Mutation { key: SEAT, value: None, delta: Some(1), held: false };
+    let add = Mutation { key: SEAT, value: None, delta: Some(1), held: false, ttl: None };
     writers.clone().for_each(|writer| rig.prewrite(writer, vec![add.clone()]));
     rig.advance(10);
     (1..=2_000).for_each(|id| rig.send(id, Request::Get(Get { at: rig.timestamp(), keys: vec![SEAT] })));

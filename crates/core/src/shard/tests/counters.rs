@@ -3,7 +3,7 @@
 use super::*;
 
 fn adding(amount: i64) -> Vec<Mutation> {
-    vec![Mutation { key: SEAT, value: None, delta: Some(amount), held: false }]
+    vec![Mutation { key: SEAT, value: None, delta: Some(amount), held: false, ttl: None }]
 }
 
 /// Adds one in each of these transactions.

@@ -4,7 +4,7 @@ use super::*;
 use leasehold_proto::limits::*;
 
 fn write(key: impl Into<Key>, bytes: usize) -> Mutation {
-    Mutation { key: key.into(), value: Some(vec![0; bytes].into()), delta: None, held: true }
+    Mutation { key: key.into(), value: Some(vec![0; bytes].into()), delta: None, held: true, ttl: None }
 }
 
 type Way = fn(TxnId, Verdict, Vec<Mutation>) -> Request;

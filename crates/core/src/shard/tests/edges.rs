@@ -44,7 +44,7 @@ fn a_collected_deletion_does_not_hide_a_conflict() {
     rig.advance(10);
     rig.rows.entries.retain(|_, all| !crate::rows::expired(&all[all.len() - 1], safe_point));
 
-    let writes = vec![Mutation { key: SEAT, value: Some("lost update".into()), delta: None, held: false }];
+    let writes = vec![Mutation { key: SEAT, value: Some("lost update".into()), delta: None, held: false, ttl: None }];
     rig.send(1, Request::Commit(Commit { start_ts, ..rig.commit_request(late, writes, false) }));
     assert_eq!(only_reply(&mut rig), Response::TooOld);
 }
@@ -87,8 +87,13 @@ fn a_lock_request_that_fills_a_frame_makes_no_entry_too_large_to_replicate() {
 fn nor_does_a_prewrite() {
     let mut rig = Rig::new();
     let value = Some(Value::from(vec![0; MAX_VALUE_BYTES - 100]));
-    let write =
-        |number: usize| Mutation { key: number.to_string().into(), value: value.clone(), delta: None, held: false };
+    let write = |number: usize| Mutation {
+        key: number.to_string().into(),
+        value: value.clone(),
+        delta: None,
+        held: false,
+        ttl: None,
+    };
     for (number, rows) in [(1, 0..1), (2, 1..1 + MAX_FRAME_BYTES / MAX_VALUE_BYTES)] {
         rig.prewrite(txn(number, 1), rows.map(write).collect());
     }

@@ -20,7 +20,7 @@ fn lock(rig: &mut Rig, txn: Txn, keys: impl Iterator<Item = Key>) -> Option<Resp
 }
 
 fn prewrite(rig: &mut Rig, txn: Txn) {
-    let write = |number| Mutation { key: key(number), value: Some("new".into()), delta: None, held: false };
+    let write = |number| Mutation { key: key(number), value: Some("new".into()), delta: None, held: false, ttl: None };
     for writes in Vec::from_iter((0..ROWS).map(write)).chunks(1_000) {
         rig.prewrite(txn, writes.into());
         assert!(matches!(only_reply(rig), Response::Prewritten { .. }));
@@ -54,7 +54,7 @@ fn a_lock_that_would_not_wait_is_not_refused_for_a_commit_that_is_being_applied(
 fn start_large_commit(rig: &mut Rig, written: usize) {
     let large = txn(1, 0);
     assert_eq!(lock(rig, large, (0..12_000).map(key)), None);
-    let write = |number| Mutation { key: key(number), value: Some("new".into()), delta: None, held: true };
+    let write = |number| Mutation { key: key(number), value: Some("new".into()), delta: None, held: true, ttl: None };
     for writes in Vec::from_iter((1_000..written).map(write)).chunks(1_000) {
         rig.prewrite(large, writes.into());
         rig.settle();
