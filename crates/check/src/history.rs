@@ -63,6 +63,8 @@ pub enum Event {
         /// Its start timestamp never moves, as a snapshot's does not.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pinned: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        serializable: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         max_hold_ms: Option<u32>,
         /// It is a snapshot at this timestamp of the past.

@@ -606,3 +606,16 @@ fn a_row_may_go_only_once_its_own_ttl_has_passed() {
     fed(put().put("bob", "k").commit("bob", 20), 20, 7_000).shows(&[Kind::LostCommit]);
     fed(put().lock("bob", 20, "k", "ann").commit("bob", 40), 10, 7_000).shows(&[Kind::LostUpdate]);
 }
+
+#[test]
+fn write_skew_is_a_violation_only_between_serializable_transactions() {
+    let begin = |mut story: Story, txn: &str| {
+        story.begun.push(txn.into());
+        story.step(txn, json!({"type": "begin", "client": txn, "lease_ms": 5000, "serializable": true}))
+    };
+    let work = |story: Story| story.scan("ann", 5, 9, &[]).scan("bob", 5, 9, &[]).put("ann", "k1").put("bob", "k2");
+    let at_once = |story| work(story).step("bob", json!({"type": "commit"})).commit("ann", 10).committed("bob", 11);
+    at_once(begin(begin(Story::new(), "ann"), "bob")).shows(&[Kind::WriteSkew]);
+    assert_eq!(at_once(begin(Story::new(), "bob")).shows(&[]).judged.serializable, 1);
+    work(begin(Story::new(), "bob")).commit("ann", 10).commit("bob", 11).shows(&[Kind::WriteSkew]);
+}

@@ -240,3 +240,25 @@ async fn run_does_not_repeat_work_whose_commit_was_cut_short() {
     let result = result.await;
     assert!(matches!((&result, attempts.get()), (Err(Error::Unknown { .. }), 1)), "{result:?}");
 }
+
+#[tokio::test]
+async fn serializable_buyers_keep_a_ticket_limit_with_no_guard() {
+    let store = Store::small().await;
+    let mut buyers = tokio::task::JoinSet::new();
+    for (buyer, db) in std::iter::repeat_n(store.db.clone(), 12).enumerate() {
+        buyers.spawn(async move {
+            loop {
+                let mut txn = db.begin_with(TxnOptions::default().serializable()).await.unwrap();
+                if txn.scan(Range::prefix("ticket/"), 100).await.unwrap().len() < 4 {
+                    txn.put(format!("ticket/{buyer}"), "ann");
+                }
+                match txn.commit().await {
+                    Err(Error::Conflict { .. }) => {}
+                    result => break result.unwrap(),
+                }
+            }
+        });
+    }
+    buyers.join_all().await;
+    assert_eq!(store.db.snapshot().await.unwrap().scan(.., 100).await.unwrap().len(), 4);
+}

@@ -25,6 +25,7 @@ pub struct TxnOptions {
     address: Option<SocketAddr>,
     nonce: Option<Nonce>,
     pinned: bool,
+    serializable: bool,
     start_now: bool,
 }
 
@@ -61,6 +62,12 @@ impl TxnOptions {
         TxnOptions { pinned: true, ..self }
     }
 
+    /// The commit fails with [`Error::Conflict`] if anything that was read or scanned has changed, so write skew cannot occur.
+    /// Such a transaction cannot be detached.
+    pub fn serializable(self) -> Self {
+        TxnOptions { serializable: true, ..self }
+    }
+
     /// Takes the start timestamp in `begin_with`, at the cost of a round trip.
     pub fn start_now(self) -> Self {
         TxnOptions { start_now: true, ..self }
@@ -74,6 +81,7 @@ impl TxnOptions {
             address: self.address,
             nonce: self.nonce,
             pinned: self.pinned,
+            serializable: self.serializable,
             ..Options::default()
         }
     }

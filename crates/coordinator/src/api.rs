@@ -44,6 +44,8 @@ pub struct Options {
     pub name: String,
     /// The start timestamp never moves once it is taken.
     pub pinned: bool,
+    /// The commit fails unless all that was read is still so.
+    pub serializable: bool,
     /// A start timestamp that the oracle has issued, or `NONE` to take one when it is first needed.
     pub start_ts: Timestamp,
     /// Its primary rolls it back this long after its first lock request.
@@ -62,6 +64,7 @@ impl Default for Options {
             lease_ms: limits::DEFAULT_LEASE_MS,
             name: String::new(),
             pinned: false,
+            serializable: false,
             start_ts: Timestamp::NONE,
             max_hold_ms: None,
             address: None,

@@ -173,7 +173,7 @@ fn a_transaction_takes_no_room_after_a_refused_write_has_failed_its_commit() {
     let mut rig = Rig::new();
     let full: Vec<_> = (0..MAX_CLIENT_LOCKED_BYTES / MAX_LOCKED_BYTES).map(|_| rig.begin()).collect();
     full.iter().for_each(|&txn| rig.lock(txn, 0..MOST_ROWS).unwrap());
-    rig.coordinator.write_or_fail_commit(full[0], vec![0; MAX_KEY_BYTES + 1].into(), None);
+    rig.coordinator.write_or_fail_commit(full[0], vec![0; MAX_KEY_BYTES + 1].into(), None, None);
     rig.run(full[0], Op::Commit { wait: 0 }).unwrap_err();
     let late = rig.begin();
     rig.lock(late, 0..MOST_ROWS).unwrap();

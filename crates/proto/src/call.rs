@@ -107,6 +107,7 @@ pub enum Request {
     ExtendHold(Box<ExtendHold>),
     Get(Get),
     Scan(Scan),
+    Verify(Box<Verify>),
     /// [`Response::Commits`].
     ListCommits(ListCommits),
     /// [`Response::Writes`].
@@ -164,7 +165,7 @@ impl Request {
         match self {
             Lock(lock) => !lock.keys.is_empty(),
             Release(_) | Prewrite(_) | Commit(_) | Resolve { .. } | Prepare(_) => true,
-            Get(_) | Scan(_) | ListCommits(_) | ListWrites(_) | Locks { .. } | Held { .. } => true,
+            Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Locks { .. } | Held { .. } => true,
             _ => false,
         }
     }
@@ -177,6 +178,7 @@ impl Request {
             Request::ListCommits(ListCommits { ranges, .. }) | Request::ListWrites(ListWrites { ranges, .. }) => {
                 ranges.0.iter().map(|(start, end)| longer_bound(start, end)).max().unwrap_or(0)
             }
+            Request::Verify(it) => it.ranges.0.iter().map(|(start, end)| longer_bound(start, end)).max().unwrap_or(0),
             _ => 0,
         }
     }
@@ -431,6 +433,11 @@ pub enum Response {
         resume: Option<Key>,
     },
 
+    /// No commit up to `at` changes the ranges, as far as `resume`.
+    Verified {
+        at: Timestamp,
+        resume: Option<Key>,
+    },
     /// Keys in order, with `resume` as in [`Response::Rows`].
     Held {
         keys: Vec<Key>,

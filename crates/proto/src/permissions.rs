@@ -125,6 +125,11 @@ impl Permissions {
             | Request::ListWrites(ListWrites { ranges, txns: _, page: _, resume: _ }) => {
                 ranges.0.iter().try_for_each(|(start, end)| self.read_range(start, end.as_deref()))
             }
+            Request::Verify(verify) => {
+                let Verify { txn, ranges, start_ts: _, at: _ } = &**verify;
+                txn.iter().try_for_each(|&txn| self.observe(txn))?;
+                ranges.0.iter().try_for_each(|(start, end)| self.read_range(start, end.as_deref()))
+            }
             // A name belongs to one range and one owner, so nobody moves a bookmark that is not theirs.
             Request::Subscribe(subscriber, _) => self.read_range(&subscriber.start, subscriber.end.as_deref()),
             // A name belongs to one owner, and gives others only a timestamp.
@@ -285,6 +290,7 @@ impl Permissions {
             | Response::Renewed { .. }
             | Response::Values { .. }
             | Response::Rows { .. }
+            | Response::Verified { .. }
             | Response::Commits(_)
             | Response::Writes(_)
             | Response::Bookmark(..)

@@ -443,3 +443,16 @@ pub struct Scan {
     pub limit: u32,
     pub order: crate::Order,
 }
+
+/// Checks what a serializable transaction has read on one shard, once all its writes are prewritten.
+///
+/// [`crate::Response::Conflict`] if a row has had a commit since, and [`crate::Response::Blocked`] if another is committing one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Verify {
+    /// `None` if it has locked and written nothing.
+    pub txn: Option<TxnId>,
+    pub start_ts: Timestamp,
+    /// As in [`Get`]. It must have been issued after the prewrites.
+    pub at: Timestamp,
+    pub ranges: crate::Ranges,
+}

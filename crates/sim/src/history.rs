@@ -97,6 +97,7 @@ pub struct TxnRecord {
     /// It has asked for the snapshot of this name.
     pub opened: Option<String>,
     pub pinned: bool,
+    pub serializable: bool,
     pub max_hold: Option<Micros>,
     pub attempt: Option<Nonce>,
     /// If it began with a resume: when that succeeded, or `NEVER`.

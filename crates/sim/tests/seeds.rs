@@ -69,7 +69,13 @@ fn counters_keep_every_promise() {
 #[test]
 fn the_calls_for_lists_keep_every_promise() {
     let tally = run_all(Shape::Listing, 0..30);
-    for what in ["judged: reverse scans", "judged: expired rows", "judged: named snapshots", "splits"] {
+    for what in [
+        "judged: reverse scans",
+        "judged: serializable commits",
+        "judged: expired rows",
+        "judged: named snapshots",
+        "splits",
+    ] {
         assert!(tally.get(what) > 0, "no seed has any of: {what}");
     }
 }

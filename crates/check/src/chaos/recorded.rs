@@ -36,6 +36,8 @@ pub enum Start {
     Usual,
     Pinned,
     Now,
+    /// As usual, and its commit checks its reads.
+    Serializable,
     /// As usual, with a `max_hold` of one lease.
     Limited,
     /// As usual, as this attempt of this run.
@@ -90,6 +92,7 @@ impl Session {
             lease_ms,
             start_now: start == Start::Now,
             pinned: start == Start::Pinned,
+            serializable: start == Start::Serializable,
             max_hold_ms: lease.filter(|_| start == Start::Limited).map(|lease| lease.as_millis() as u32),
             as_of: as_of.map(|at| at.0),
         })?;
@@ -101,6 +104,7 @@ impl Session {
         let options = match start {
             Start::Usual => TxnOptions::default(),
             Start::Pinned => TxnOptions::default().pinned(),
+            Start::Serializable => TxnOptions::default().serializable(),
             Start::Now => TxnOptions::default().start_now(),
             Start::Attempt(run, attempt) => TxnOptions::default().attempt(run, attempt),
             Start::Limited => TxnOptions::default().max_hold(lease),

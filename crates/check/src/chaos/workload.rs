@@ -41,6 +41,8 @@ const GUARDS: Table = ("guard/", 4);
 const TICKETS: Table = ("ticket/", 16);
 /// Mostly written with a ttl, and deleted by no client.
 const REQUESTS: Table = ("request/", 200);
+/// Read in fours by serializable transactions, which then write one of those.
+const ROTAS: [Table; 2] = [("rota/", 8), ("rota{r}/", 8)];
 const BUSY: [Table; 5] = [ACCOUNTS, HOT, NOTES, SHOWS[0], SHOWS[1]];
 
 /// All the keys of a run start with this.
@@ -82,6 +84,9 @@ impl<'a> Workload<'a> {
 
     /// Runs one transaction that holds nothing for long.
     pub async fn short(&mut self) -> Result<()> {
+        if self.chance(0.06) {
+            self.on_call().await?;
+        }
         let shape = self.rng.random_range(0..100);
         if shape < 3 {
             return self.webhook().await;
@@ -116,6 +121,31 @@ impl<'a> Workload<'a> {
             (1, keys) => self.finish_while_aborted(txn, keys).await,
             (_, keys) => self.finish(txn, keys).await,
         }
+    }
+
+    /// Two serializable transactions read the same rows, write different ones, and commit at once.
+    async fn on_call(&mut self) -> Result<()> {
+        let (rota, from) = (self.pick(&ROTAS), self.pick(&[0, 4]));
+        let (rows, mut txns) = (Vec::from_iter((from..=from + 4).map(|row| self.key(rota, row))), Vec::new());
+        for own in rand::seq::index::sample(&mut self.rng, 4, 2) {
+            let Some(mut txn) = self.session.begin(LEASE, Start::Serializable).await? else { continue };
+            if self.chance(0.5) {
+                txn.scan(&rows[0], &rows[4], 100).await?
+            } else {
+                txn.get(&rows[..4]).await?
+            };
+            if self.chance(0.3) {
+                txn.lock(&rows[own..=own], self.mode()).await?;
+            }
+            let value = self.chance(0.5).then(|| txn.name().to_owned());
+            txn.write(&rows[own], value)?;
+            txns.push(txn);
+        }
+        let commit = async |txn: Option<Recorded<'_>>, with_token| match txn {
+            Some(txn) => txn.commit(with_token, None).await.map(drop),
+            None => Ok(()),
+        };
+        tokio::try_join!(commit(txns.pop(), true), commit(txns.pop(), self.chance(0.7))).map(drop)
     }
 
     /// An attempt is lost with its rows, and the next asks for the same.

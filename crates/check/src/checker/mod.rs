@@ -17,6 +17,7 @@ mod outcomes;
 mod owners;
 mod reads;
 mod report;
+mod serial;
 mod versions;
 mod writes;
 
@@ -42,6 +43,7 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     feed::check(&history, &counters, &mut findings);
     expiry::check(&history, &versions, deletions, &mut findings);
     writes::check(&history, &versions, &mut findings);
+    serial::check(&history, &versions, &mut findings);
     baskets::check(&history, &mut findings);
     guards::check(&history, &versions, &mut findings);
     holders::check(&history, &versions, &conditions, &mut findings);

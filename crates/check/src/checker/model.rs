@@ -104,6 +104,7 @@ pub struct Txn {
     /// Whether it took its start timestamp when it began, or only with its first call.
     pub start_now: bool,
     pub pinned: bool,
+    pub serializable: bool,
     pub as_of: Option<Ts>,
     pub began: Moment,
     pub calls: Vec<Call>,

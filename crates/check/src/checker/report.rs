@@ -28,6 +28,7 @@ pub enum Kind {
     WrongFeed,
     Oversold,
     LostUpdate,
+    WriteSkew,
     TwoHolders,
     LateHandoff,
     LostLiveLock,
@@ -76,6 +77,8 @@ pub struct Judged {
     pub fed: u64,
     /// Rows that were deleted for their ttl.
     pub expired: u64,
+    /// Serializable transactions that committed.
+    pub serializable: u64,
     /// Restored backups whose rows were compared with the committed state.
     pub restores: u64,
     /// One if the history says when the faults stopped.
@@ -209,6 +212,7 @@ impl fmt::Display for Report {
             ("Abort", judged.aborts, "holds ended on purpose".to_owned()),
             ("Feed", judged.fed, "commits consumed".to_owned()),
             ("Ttl", judged.expired, "rows expired".to_owned()),
+            ("Serializable", judged.serializable, "commits put in a serial order".to_owned()),
             ("Restore", judged.restores, "to a moment of the run".to_owned()),
             ("Recovery", judged.recoveries, "after the last fault".to_owned()),
         ] {

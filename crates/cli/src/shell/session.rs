@@ -107,7 +107,7 @@ impl Session {
             (Statement::Begin { .. } | Statement::Resume(_), State::Open(_)) => {
                 bail!("a transaction is open already: commit or roll back first")
             }
-            (Statement::Begin { pinned }, _) => self.begin(pinned).await,
+            (Statement::Begin { pinned, serializable }, _) => self.begin(pinned, serializable).await,
             (Statement::Resume(handle), _) => self.resume(&handle).await,
             (Statement::Extend(handle, ttl), _) => Ok(Answer::Extended(self.db.extend(handle.parse()?, ttl).await?)),
             (Statement::Held(start, end), _) => held(&self.db, Range { start, end }).await,
@@ -183,8 +183,9 @@ impl Session {
         }
     }
 
-    async fn begin(&mut self, pinned: bool) -> Result<Answer> {
+    async fn begin(&mut self, pinned: bool, serializable: bool) -> Result<Answer> {
         let options = TxnOptions::default().start_now();
+        let options = if serializable { options.serializable() } else { options };
         self.open(async |db| db.begin_with(if pinned { options.pinned() } else { options }).await).await
     }
 

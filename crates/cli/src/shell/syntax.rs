@@ -6,6 +6,7 @@ use bytes::Bytes;
 use std::time::Duration;
 
 pub const HELP: &str = r#"begin [pinned]     start a transaction, which reads the state as of now
+begin serializable the same, and its commit fails if anything that it has read has changed
 lock KEY...        lock the keys, wait in line if need be, and show their values
 lock-first KEY... | KEY...
                    lock the first of these groups whose keys are all unlocked and absent
@@ -60,6 +61,7 @@ const OTHER_BREAKS: [char; 5] = ['\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{202
 pub enum Statement {
     Begin {
         pinned: bool,
+        serializable: bool,
     },
     Lock(Vec<Bytes>),
     LockFirst(Vec<Vec<Bytes>>),
@@ -132,8 +134,13 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
     let verb = spell(verb.to_ascii_lowercase());
     let rest = || arguments.iter().map(spell).collect::<Vec<_>>().join(" ");
     Ok(Some(match (verb.as_str(), arguments) {
-        ("begin", []) => Statement::Begin { pinned: false },
-        ("begin", [option]) if option.eq_ignore_ascii_case(b"pinned") => Statement::Begin { pinned: true },
+        ("begin", []) => Statement::Begin { pinned: false, serializable: false },
+        ("begin", [option]) if option.eq_ignore_ascii_case(b"pinned") => {
+            Statement::Begin { pinned: true, serializable: false }
+        }
+        ("begin", [option]) if option.eq_ignore_ascii_case(b"serializable") => {
+            Statement::Begin { pinned: false, serializable: true }
+        }
         ("lock" | "lock-first" | "unlock", _) if line.split_ascii_whitespace().any(|word| word == "#") => {
             bail!("a comment needs a line of its own (write the key # as \\x23)")
         }
@@ -176,7 +183,7 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("rollback", []) => Statement::Rollback,
         ("help" | "?", [] | [_]) => Statement::Help,
         ("exit" | "quit", []) => Statement::Exit,
-        ("begin", _) => bail!("usage: begin [pinned]"),
+        ("begin", _) => bail!("usage: begin [pinned | serializable]"),
         ("commit" | "rollback" | "exit" | "quit", _) => bail!("{verb} takes no arguments"),
         ("help" | "?", _) => bail!("usage: help"),
         ("lock" | "unlock", _) => bail!("usage: {verb} KEY..."),

@@ -14,12 +14,15 @@
 //! locks them in order beforehand: it could otherwise deadlock with a single lock call. So does a resumer whose blind writes are
 //! guarded, since only a lock request carries an expectation.
 //!
+//! A serializable transaction prewrites everything, and has its reads [verified](super::verify) before its commit request.
+//!
 //! An idle primary would first ask the oracle, to keep commits in order. So a quiet coordinator does that beside its prewrites.
 //! It never waits for the answer.
 
 use super::acquire::Acquire;
 use super::prewrite::{self, Prewrites};
 use super::read::Reading;
+use super::verify::Verifying;
 use super::{Advance, Progress, pending, refusal};
 use crate::replan::Splits;
 use crate::router::Target;
@@ -46,6 +49,8 @@ enum Stage {
 pub(crate) struct Committing {
     stage: Stage,
     prewrites: Prewrites,
+    /// Until its reads have passed.
+    verifying: Option<Box<Verifying>>,
     reading: Reading,
     /// `None` if it does not wait.
     wait_until: Option<Micros>,
@@ -76,6 +81,7 @@ impl Committing {
         let mut commit = Committing {
             stage: Stage::Starting,
             prewrites: Prewrites::default(),
+            verifying: None,
             reading: Reading::new(world, Timestamp::NONE),
             wait_until: (wait > 0).then(|| world.now().saturating_add(wait)),
             one_shot: false,
@@ -111,6 +117,11 @@ impl Committing {
             }
             return;
         }
+        let reply = match &mut self.verifying {
+            Some(verifying) => verifying.reply(txn, world, reply),
+            None => Some(reply),
+        };
+        let Some(reply) = reply else { return self.reading.give_up_at = world.give_up_at() };
         match (&mut self.stage, reply.response) {
             (_, Response::Leader { .. } | Response::Decided(_)) => return,
             // A resumer must hear whether its hold has ended, and only the primary knows.
@@ -260,10 +271,17 @@ impl Committing {
                 return Ok(None);
             }
             Stage::Starting if txn.written().next().is_none() && txn.identity.is_none() => {
+                if self.verifying.is_none() && txn.phase != Phase::CommittedEmpty {
+                    self.verifying = Verifying::new(txn, world, self.wait_until.is_some())?;
+                }
+                if let Some(progress) = self.verify(txn, world)? {
+                    return Ok(Some(progress));
+                }
                 txn.phase = Phase::CommittedEmpty;
                 return Ok(Some(Progress::Done(txn.start_ts)));
             }
             Stage::Starting => {
+                self.verifying = Verifying::new(txn, world, self.wait_until.is_some())?;
                 if self.start(txn, world) {
                     return Ok(None);
                 }
@@ -302,6 +320,9 @@ impl Committing {
                         return Ok(None);
                     }
                     txn.check_deadline()?;
+                    if let Some(progress) = self.verify(txn, world)? {
+                        return Ok(Some(progress));
+                    }
                     if self.commit_or_stop(txn, world) {
                         return Ok(FROZEN);
                     }
@@ -310,6 +331,21 @@ impl Committing {
             Stage::Checking(_) | Stage::Committing | Stage::Settling(_) => {}
         }
         pending(world, self.reading.give_up_at).map(Some)
+    }
+
+    /// `None` once the reads have passed, or if they need no check.
+    fn verify(&mut self, txn: &mut Transaction, world: &mut World) -> Result<Option<Progress<Timestamp>>, Error> {
+        match self.verifying.as_mut().map(|verifying| verifying.advance(txn, world)).transpose()? {
+            Some(Progress::Until(wake)) => {
+                pending::<()>(world, self.reading.give_up_at)?;
+                return Ok(Some(Progress::Until(wake.min(self.reading.give_up_at))));
+            }
+            Some(Progress::Done(at)) => {
+                (self.verifying, self.is_dated, self.above_date) = (None, true, Timestamp(at.0 + 1))
+            }
+            None => {}
+        }
+        Ok(None)
     }
 
     /// Plans the writes, and takes an identity if there is none. Returns false while that needs a reading.
@@ -323,6 +359,7 @@ impl Committing {
             // Nor does it carry a nonce, so an earlier attempt's reservation could refuse it.
             let is_repeat = txn.options.nonce.is_some_and(|it| it.attempt > 0);
             self.one_shot = !(txn.is_old(world, world.now()) || is_repeat && txn.deltas().any(|(_, delta)| delta < 0))
+                && self.verifying.is_none()
                 && matches!(&shards[..], [(_, writes)] if chunk::first(writes).len() == writes.len());
             if self.one_shot {
                 txn.identify(world, primary);
@@ -338,6 +375,9 @@ impl Committing {
             return true;
         }
         (self.prewrites, self.stage) = (Prewrites::new(txn, world, shards), Stage::Prewriting);
+        if self.verifying.is_some() {
+            self.prewrites.include_all(txn.identity().txn.primary);
+        }
         true
     }
 

@@ -47,7 +47,11 @@ pub(crate) struct Detaching {
 impl Detaching {
     pub fn new(txn: &mut Transaction, world: &World, ttl: Micros, secret: u128, wait: Micros) -> Result<Self, Error> {
         let ttl_ms = ttl_ms(ttl)?;
-        if txn.phase != Phase::Established {
+        if txn.options.serializable {
+            return Err(Error::Invalid(
+                "a serializable transaction cannot be detached, since a hold must be able to commit: make its last resumer serializable".into(),
+            ));
+        } else if txn.phase != Phase::Established {
             return Err(Error::Invalid("only a transaction that has a lock or a token can be detached".into()));
         }
         let unlocked = txn.writes.keys().filter(|key| !txn.held.contains_key(*key));

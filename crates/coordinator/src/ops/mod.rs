@@ -20,6 +20,7 @@ mod scan;
 mod skip;
 mod stamp;
 mod unlock;
+mod verify;
 
 use crate::replan::Splits;
 use crate::router::Target;

@@ -129,6 +129,12 @@ impl Prewrites {
         self.waiting.extend(self.carried.drain(..));
     }
 
+    /// Before anything has been sent: leaves no write for the commit request.
+    pub fn include_all(&mut self, primary: GroupId) {
+        self.demoted();
+        self.waiting.extend(Some((primary, std::mem::take(&mut self.last))).filter(|(_, writes)| !writes.is_empty()));
+    }
+
     pub fn is_busy(&self) -> bool {
         !self.waiting.is_empty() || !self.sent.is_empty()
     }

@@ -1,4 +1,5 @@
-//! Which rows a transaction's owners have read, and when. It guards a resumer's blind writes, and nothing else.
+//! Which rows a transaction's owners have read, and when. It guards a resumer's blind writes, and stands in for
+//! the read set of a serializable transaction that has none.
 //!
 //! Invariant: a row that an earlier owner has read is guarded until the present owner has read or locked it.
 //!
@@ -15,7 +16,7 @@ use super::read_set::ReadSet;
 use crate::Error;
 use crate::world::World;
 use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
-use leasehold_proto::{Expect, Key, Timestamp};
+use leasehold_proto::{Expect, Key, Ranges, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -161,6 +162,21 @@ impl Transaction {
                 self.footprint.is_full = true;
             }
         }
+    }
+
+    /// The keys and the ranges that its present owner has read without a lock.
+    pub fn own_reads(&self) -> Result<(Vec<&Key>, Ranges), Error> {
+        let Footprint { keys, ranges, forgotten, is_full, .. } = &self.footprint;
+        if !self.needs_footprint() {
+            let ranges = self.reads.ranges.iter().map(|it| (it.start.clone(), it.end.clone()));
+            return Ok((self.reads.keys.keys().collect(), Ranges::union(ranges)));
+        } else if *is_full && forgotten.is_some() {
+            return Err(Error::Invalid(format!(
+                "a serializable transaction has read too much to check: the limits are {MAX_RANGES} scans and {MAX_READ_SET_BYTES} bytes of keys"
+            )));
+        }
+        let ranges = ranges.iter().filter(|it| it.at == OWN).map(|it| (it.start.clone(), it.end.clone()));
+        Ok((keys.iter().filter(|(_, (at, _))| *at == OWN).map(|(key, _)| key).collect(), Ranges::union(ranges)))
     }
 
     /// What to expect when locking a row that is written, and not held.

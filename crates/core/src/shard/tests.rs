@@ -236,7 +236,8 @@ impl Rig {
     }
 
     fn commit(&mut self, txn: Txn, value: Option<&'static str>, one_shot: bool) {
-        let writes = vec![Mutation { key: SEAT, value: value.map(Value::from), delta: None, held: !one_shot }];
+        let writes =
+            vec![Mutation { ttl: None, key: SEAT, value: value.map(Value::from), delta: None, held: !one_shot }];
         self.send(txn.id.number, Request::Commit(self.commit_request(txn, writes, one_shot)));
     }
 
@@ -336,7 +337,12 @@ fn every_snapshot_sees_its_own_version_after_a_restore() {
     for (at, value) in expected {
         rig.send(1, Request::Get(Get { at, keys: vec![SEAT] }));
         rig.send(2, Request::Scan(Scan { at, start: Key::new(), end: None, limit: 1, order: Order::Ascending }));
-        let rows = Response::Rows { at, rows: value.iter().map(|value| (SEAT, value.clone())).collect(), resume: None };
+        let rows = Response::Rows {
+            at,
+            rows: value.iter().map(|value| (SEAT, value.clone())).collect(),
+            ttls: Vec::new(),
+            resume: None,
+        };
         assert_eq!(replies(&rig.settle()), [(1, &Response::Values { at, values: vec![value] }), (2, &rows)]);
     }
 }

@@ -13,6 +13,7 @@ mod named;
 mod order;
 mod outcomes;
 mod resumers;
+mod serial;
 mod service;
 mod snapshots;
 mod strays;
@@ -94,6 +95,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     snapshots::check(history, &versions, findings);
     named::check(history, findings);
     expiry::check(history, &versions, findings);
+    serial::check(history, &versions, findings);
     guards::check(history, findings);
     resumers::check(history, &versions, findings);
     counters::check(history, &versions, findings);

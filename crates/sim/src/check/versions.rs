@@ -10,7 +10,7 @@ pub struct Versions<'a>(pub BTreeMap<&'a Key, Vec<Version<'a>>>);
 pub struct Version<'a> {
     pub at: Timestamp,
     pub value: Option<Value>,
-    delta: Option<i64>,
+    pub delta: Option<i64>,
     pub writer: &'a TxnRecord,
 }
 

@@ -3,7 +3,7 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `begin [pinned] [lease:2s] [hold:9s] [attempt:1] [run:8] [as of bob]` | Drops the last transaction, and begins another. Attempts are of one run unless they name another |
+//! | `begin [pinned] [serializable] [lease:2s] [hold:9s] [attempt:1] [run:8] [as of bob]` | Drops the last transaction, and begins another. Attempts are of one run unless they name another |
 //! | `lock KEY[=VALUE\|=free].. [wait:3s]` | Waits a minute unless told otherwise |
 //! | `take N of KEY..` | Skips locked rows |
 //! | `first of KEY.. or KEY..`, `unlock KEY..` | The first locks the first free group |
@@ -106,7 +106,12 @@ impl Story {
             }
             ["put", name, "a", "page"] => return self.world.write(txn, key(name), Some(vec![b'.'; 2_000].into())),
             ["put", name, value] => {
-                return self.world.write_for(txn, key(name), Some(Value::from(value.to_owned())), words.duration("ttl"));
+                return self.world.write_for(
+                    txn,
+                    key(name),
+                    Some(Value::from(value.to_owned())),
+                    words.duration("ttl"),
+                );
             }
             ["delete", name] => return self.world.write(txn, key(name), None),
             ["load", ref rows @ ..] => {
@@ -132,7 +137,7 @@ impl Story {
                 if ask == "settle" { Op::Settle(token) } else { Op::Outcome(token) }
             }
             ["detach", ttl] => Op::Detach { ttl: words::duration(ttl), secret: 1 + txn as u128, wait },
-            [verb @ ("resume" | "guess"), other] => {
+            [verb @ ("resume" | "guess"), other, ..] => {
                 let other = self.character(other);
                 let handle = self.cast[other].handle.expect("a handle");
                 Op::Resume(if verb == "guess" { handle.with_secret(0) } else { handle })
@@ -188,7 +193,11 @@ impl Story {
     }
 
     fn begin(&mut self, app: usize, words: &Words) -> TxnIndex {
-        let mut options = Options { pinned: words.plain.contains(&"pinned"), ..Options::default() };
+        let mut options = Options {
+            pinned: words.plain.contains(&"pinned"),
+            serializable: words.plain.contains(&"serializable"),
+            ..Options::default()
+        };
         options.lease_ms = words.duration("lease").map_or(options.lease_ms, |lease| (lease / MS) as u32);
         options.max_hold_ms = words.duration("hold").map(|hold| hold / MS);
         let attempt = words.number("attempt");

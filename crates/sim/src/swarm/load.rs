@@ -86,6 +86,7 @@ impl Run {
                 Some(Action::Run(op)) => (op, None),
                 Some(Action::Impatiently(op, patience)) => (op, Some(patience)),
                 Some(Action::Sleep(time)) => return self.cue_worker(index, time),
+                Some(Action::Meet(time)) => return self.cue_worker(index, time - self.world.now % time),
                 Some(Action::Write(key)) => {
                     let next = self.workers[index].steps.iter().find(|step| !matches!(step, Action::Write(_)));
                     match next {
@@ -153,7 +154,7 @@ impl Run {
 
     /// Every value but a counter's is unique, so that a wrong read names its writer.
     fn write(&mut self, txn: TxnIndex, key: Key) {
-        let value = self.value(txn);
+        let (value, rng) = (self.value(txn), &mut self.world.rng);
         let has_ttl = self.mix.listing && value.is_some() && rng.random_ratio(2, 3);
         let ttl = has_ttl.then(|| pick(rng, &[1, SECOND, 4 * SECOND]));
         self.world.write_for(txn, key, value, ttl);

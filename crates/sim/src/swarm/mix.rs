@@ -32,7 +32,8 @@ pub enum Shape {
     Filling,
     /// Machines lose power while a peer is away. In half of the runs, no other fault strikes the nodes.
     Rebooting,
-    /// A small, stormy, echoing, counting or splitting run that also has reverse scans, named snapshots and rows with a ttl.
+    /// A small, stormy, echoing, counting or splitting run that also has reverse scans, named snapshots,
+    /// rows with a ttl and serializable transactions.
     Listing,
     /// A small or stormy run whose nodes spare messages as hundreds would.
     Sparing,
@@ -161,8 +162,11 @@ impl Mix {
             Shape::Listing => {
                 let base = pick(rng, &[Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Counting, Shape::Splitting]);
                 let base = Mix::draw(rng, base);
-                let kinds =
-                    [&base.kinds[..], &[Kind::Reader, Kind::Erratic, Kind::Optimistic, Kind::Archivist]].concat();
+                let kinds = [
+                    &base.kinds[..],
+                    &[Kind::Reader, Kind::Erratic, Kind::Optimistic, Kind::Archivist, Kind::OnCall, Kind::OnCall],
+                ]
+                .concat();
                 // On a few keys a row is nearly always written again before it expires.
                 Mix { kinds, keys: keys(pick(rng, &[4, 10, 40, 100]), 2), listing: true, ..base }
             }

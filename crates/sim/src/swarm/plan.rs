@@ -44,6 +44,8 @@ pub enum Kind {
     Counting,
     /// Names snapshots, and reads them. Only one shape draws it.
     Archivist,
+    /// Reads a few rows and writes one of them or none, at the same moment as others. Only one shape draws it.
+    OnCall,
 }
 
 impl Kind {
@@ -79,6 +81,8 @@ pub enum Action {
     /// Writes most of the keys that the transaction holds.
     WriteHeld,
     Sleep(Micros),
+    /// Sleeps until the next multiple of this time.
+    Meet(Micros),
     /// The coordinator forgets the transaction, and tells nobody.
     Lose,
 }
@@ -105,6 +109,7 @@ impl Planner<'_> {
         let lease_ms = if self.rng.random_ratio(1, 20) { 2_500 } else { self.mix.lease_ms };
         let mut options = Options { lease_ms, pinned: self.rng.random_ratio(1, 10), ..Options::default() };
         options.max_hold_ms = self.rng.random_ratio(1, 15).then(|| pick(self.rng, &[30, 300, 3_000]));
+        options.serializable = self.mix.listing && self.rng.random();
         let mut steps = match pick(self.rng, &self.mix.kinds) {
             Kind::Checkout => vec![self.lock(0.5), self.hold(), WriteHeld, self.write(), self.finish()],
             Kind::Payment => vec![self.lock(0.0), WriteHeld, self.finish()],
@@ -141,6 +146,10 @@ impl Planner<'_> {
                 vec![self.read(), self.read()]
             }
             Kind::Archivist => return (options, self.archivist().into()),
+            Kind::OnCall => {
+                options.serializable = true;
+                self.on_call()
+            }
             Kind::Inquirer => self.inquiry().into_iter().collect(),
             Kind::Webhook => {
                 // Some are taken for repeats of each other.
@@ -148,6 +157,8 @@ impl Planner<'_> {
                 let steps = self.webhook();
                 let resumes = matches!(steps[0], Run(Op::Resume(_)) | Impatiently(Op::Resume(_), _));
                 options.nonce = (resumes && attempt < 3).then_some(Nonce { random: 7, attempt });
+                options.serializable &=
+                    !steps.iter().any(|it| matches!(it, Run(Op::Detach { .. }) | Impatiently(Op::Detach { .. }, _)));
                 return (options, steps.into());
             }
             Kind::Operator => vec![self.operation()],
@@ -339,7 +350,7 @@ impl Planner<'_> {
     }
 
     /// A transaction that ends in a nap is dropped without a word.
-    fn finish(&mut self) -> Action {
+    pub(super) fn finish(&mut self) -> Action {
         let op = match self.rng.random_range(0..12) {
             0 => return self.nap(),
             1 => Op::Rollback,

@@ -21,7 +21,7 @@ pub(super) struct Session {
 impl World {
     pub fn begin(&mut self, app: usize, options: Options) -> TxnIndex {
         let (max_hold, historic) = (options.max_hold_ms.map(|ms| ms * MS), options.start_ts != Timestamp::NONE);
-        let (pinned, attempt) = (options.pinned, options.nonce);
+        let (pinned, serializable, attempt) = (options.pinned, options.serializable, options.nonce);
         let handle = self.coordinate(app, |coordinator, _| coordinator.begin(options)).expect("valid options");
         let txn = self.sessions.len();
         self.sessions.push(Session { app, handle, running: None, wait: None, cancels_at_answer: false });
@@ -32,6 +32,7 @@ impl World {
             lease_ms,
             historic,
             pinned,
+            serializable,
             max_hold,
             attempt,
             began: self.now,
@@ -41,6 +42,10 @@ impl World {
     }
 
     pub fn write(&mut self, txn: TxnIndex, key: Key, value: Option<Value>) {
+        self.write_for(txn, key, value, None);
+    }
+
+    pub fn write_for(&mut self, txn: TxnIndex, key: Key, value: Option<Value>, ttl: Option<Micros>) {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} writes {key:?} {value:?} for {ttl:?}"));
         let time = ttl.map(std::time::Duration::from_micros);
@@ -48,7 +53,8 @@ impl World {
             .coordinate(app, |coordinator, _| coordinator.write_for(handle, key.clone(), value.clone(), time))
             .is_ok()
         {
-            self.written(txn, key, value);
+            self.written(txn, key.clone(), value);
+            self.history.txns[txn].ttls.extend(ttl.map(|ttl| (key, ttl)));
         }
     }
 
@@ -76,7 +82,6 @@ impl World {
         self.history.txns[txn].note_write(&key);
         self.history.txns[txn].deltas.remove(&key);
         self.history.txns[txn].ttls.remove(&key);
-        self.history.txns[txn].ttls.extend(ttl.map(|ttl| (key.clone(), ttl)));
         self.history.txns[txn].writes.insert(key, value);
     }
 

@@ -22,6 +22,7 @@ mod release;
 pub mod resolve;
 pub mod validate;
 pub mod verdict;
+mod verify;
 mod vote;
 
 use super::mvcc::overlay::View;
@@ -196,6 +197,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         &Request::EndHold(turn) => detach::end_hold(s, turn, fx),
         Request::Get(get) => read::get(s, call, get, waited, fx),
         Request::Scan(scan) => read::scan(s, call, scan, waited, fx),
+        Request::Verify(verify) => verify::verify(s, call, verify, fx),
         Request::ListCommits(list) => feed::list_commits(s, call, list, waited, fx),
         Request::ListWrites(list) => feed::list_writes(s, list, waited, fx),
         Request::Held { start, end, limit } => inspect::held(s, call, start, end.as_deref(), *limit, waited),

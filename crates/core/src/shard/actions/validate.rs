@@ -115,6 +115,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
         Request::ExtendHold(extend) => ttl(extend.ttl_ms),
         Request::Get(get) => get.keys.iter().try_for_each(key),
         Request::Leases { txns } => at_most("transactions", txns.len(), MAX_ITEMS),
+        Request::Verify(verify) => at_most("ranges", verify.ranges.0.len(), MAX_RANGES),
         Request::ListCommits(list) => at_most("ranges", list.ranges.0.len(), MAX_RANGES),
         Request::ListWrites(list) => at_most("transactions", list.txns.len(), MAX_LISTED),
         _ => Ok(()),
@@ -179,6 +180,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         | Request::ListCommits(ListCommits { after: at, .. })
         | Request::Scan(Scan { at, .. }) => *at,
         Request::ListWrites(list) => list.txns.iter().map(|&(at, _)| at).max().unwrap_or_default(),
+        Request::Verify(verify) => verify.start_ts.max(verify.at),
         Request::Commit(commit) => commit.start_ts.max(commit.min_commit),
         Request::Resolve { verdict, .. } => verdict.timestamp(),
         Request::Answer(answer) => answer.fate.timestamp(),

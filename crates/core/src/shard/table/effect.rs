@@ -25,6 +25,7 @@ use std::net::SocketAddr;
 pub type List<T> = SmallVec<[T; 4]>;
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost each change an allocation")]
 pub enum Effect<'a> {
     /// Only in version 2: the changes that follow in this entry are to this transaction.
     Txn(TxnId),

@@ -55,7 +55,7 @@ fn an_overloaded_shard_refuses_a_commit_that_would_begin_a_transaction() {
     rig.lock(txn(1, 0), Expect::Any);
     rig.settle();
     let commit = |rig: &mut Rig, txn: Txn, one_shot: bool| {
-        let writes = vec![Mutation { key: SEAT, value: Some("ann".into()), delta: None, held: !one_shot }];
+        let writes = vec![Mutation { key: SEAT, value: Some("ann".into()), delta: None, ttl: None, held: !one_shot }];
         let commit = rig.commit_request(txn, writes, one_shot);
         rig.with(|shard, cx| {
             shard.request(&Context { shed: Shed::ALL, ..*cx }, reply_to(1), Request::Commit(commit), 0)

@@ -30,7 +30,7 @@ impl Rig {
 }
 
 fn write(key: Key, delta: Option<i64>) -> Mutation {
-    Mutation { value: delta.is_none().then(|| key.clone()), key, delta, held: delta.is_none() }
+    Mutation { ttl: None, value: delta.is_none().then(|| key.clone()), key, delta, held: delta.is_none() }
 }
 
 #[test]

@@ -57,7 +57,7 @@ fn a_transaction_that_began_in_old_entries_ends_in_new_ones() {
     rig.send(0, Request::Resolve { txn: ann.id, verdict: Verdict::Committed(at), carried: None });
     rig.send(1, Request::Scan(Scan { at, start: Key::new(), end: None, limit: 10, order: Order::Ascending }));
     let rows = vec![("c".into(), "1".into()), ("d".into(), "2".into())];
-    assert_eq!(only_reply(&mut rig), Response::Rows { at, rows, resume: None });
+    assert_eq!(only_reply(&mut rig), Response::Rows { at, rows, ttls: Vec::new(), resume: None });
 }
 
 #[test]

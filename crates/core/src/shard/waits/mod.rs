@@ -150,6 +150,9 @@ impl Call {
 
     pub fn is_read(&self) -> bool {
         use Request::*;
-        matches!(self.request, Get(_) | Scan(_) | ListCommits(_) | ListWrites(_) | Held { .. } | Locks { .. })
+        matches!(
+            self.request,
+            Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Held { .. } | Locks { .. }
+        )
     }
 }
