@@ -117,7 +117,9 @@ impl Hold<'_> {
         for resumer in self.resumers(detach).filter(adds_nothing).filter(|resumer| resumer.detach.is_none()) {
             findings.tally.count("judged: holds that must commit");
             let after_commit = resumer.errors.iter().filter(|(_, when)| resumer.let_go.is_some_and(|it| it < *when));
-            for (error, when) in after_commit {
+            // A serializable one has asked for this refusal.
+            for (error, when) in after_commit.filter(|(error, _)| !(resumer.serializable && error.kind() == "conflict"))
+            {
                 // A rollback asks about the hold, which another resumer may have committed. Its verdict can be collected.
                 let may_be_collected = resumer.commit_began.is_none() && self.verdict().is_some_and(|it| it.1 < *when);
                 if ["conflict", "locked", "lock_timeout", "deadlock", "insufficient"].contains(&error.kind())

@@ -7,7 +7,10 @@ restart order
 advance 40s
 cat: scan
 ---
+ann: committed
+cat: reads order/key=paid
 
 advance 25s
 dan: scan
 ---
+dan: reads nothing

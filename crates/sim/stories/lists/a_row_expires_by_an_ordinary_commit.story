@@ -12,10 +12,22 @@ bob: commit
 advance 9s
 cat: scan
 ---
+ann: holds seat/A1=free
+ann: holds account.key=free
+ann: committed
+eve: is fed account.key=paid order/key=paid seat/A1=ann seat/A2=ann
+bob: committed
+eve: is fed seat/A2=bob
+cat: reads account.key=paid order/key=paid seat/A1=ann seat/A2=bob
 
 # Cat's snapshot stays as it was.
 kill ann
-advance 7s
+advance 8s
 cat: scan
 dan: scan
 ---
+eve: is fed seat/A1=free
+eve: is fed account.key=free
+eve: is fed order/key=free
+cat: reads account.key=paid order/key=paid seat/A1=ann seat/A2=bob
+dan: reads seat/A2=bob

@@ -13,7 +13,13 @@ kill box.leader
 advance 20s
 cat: scan
 ---
+ann: holds order/7=free
+ann: detached
+bob: resumed
+bob: committed
+cat: reads box/key=paid seat/key=paid
 
 advance 10s
 dan: scan
 ---
+dan: reads nothing

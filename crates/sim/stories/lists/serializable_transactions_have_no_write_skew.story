@@ -14,6 +14,12 @@ bob: commit
 advance 2s
 ann: go on
 ---
+dan: committed
+ann: reads seat/ann=on account.bob=on
+bob: reads seat/ann=on account.bob=on
+ann: stops
+bob: fails (conflict)
+ann: committed
 
 # Each finds no order, and adds one at the same moment.
 ann: begin serializable
@@ -27,3 +33,8 @@ bob: commit
 advance 1s
 cat: scan order
 ---
+ann: reads nothing
+bob: reads nothing
+ann: fails (conflict)
+bob: committed
+cat: reads order/2=bob

@@ -10,7 +10,7 @@ use crate::machine::Context;
 use crate::rows::{Space, StoreError};
 use crate::shard::Result;
 use crate::shard::actions::Snapshot;
-use crate::shard::mvcc::expiry_queue::{Position, rows_in};
+use crate::shard::mvcc::expiry_queue::{BEAT_MS, ExpiryQueue, Position, rows_in};
 use crate::shard::mvcc::overlay::LOOKUP_ROWS;
 use crate::shard::table::Blob;
 use crate::shard::table::effect::{Change, Effect, Target, Values, Write};
@@ -29,8 +29,11 @@ const MAX_STEP_ROWS: usize = 1_024;
 pub struct Expiry {
     sweep: Option<Sweep>,
     not_before: LeaseTime,
+    last_beat: LeaseTime,
     /// As of the last sweep: how many records there had been, and when the first that it left is due.
     known: (u64, u64),
+    /// The number of the leader's last entry that is known to write to the queue.
+    written_in: u64,
     /// The next step need wait for nothing.
     pub has_more: bool,
 }
@@ -102,10 +105,23 @@ impl Step {
 }
 
 impl Leader {
+    /// The entry that has just been applied has left it so.
+    pub(super) fn follow_expiry_queue(&mut self, queue: ExpiryQueue) {
+        if std::mem::replace(&mut self.state.expiry_queue, queue).records != queue.records {
+            self.expiry.written_in = self.expiry.written_in.max(self.out.applied());
+        }
+    }
+
     pub(super) fn expiry_step(&mut self, cx: &Context) -> Result {
+        if self.state.expiry_queue.records == 0 {
+            return Ok(());
+        }
         self.expiry.has_more = false;
+        self.keep_time(cx);
         self.begin_sweep_if_due(cx);
-        let Some(sweep) = self.expiry.sweep.as_ref().filter(|sweep| sweep.entry <= self.overlay.shown()) else {
+        let is_shown =
+            |entry: u64| entry <= self.out.applied() && entry.min(self.expiry.written_in) <= self.overlay.shown();
+        let Some(sweep) = self.expiry.sweep.as_ref().filter(|sweep| is_shown(sweep.entry)) else {
             return Ok(());
         };
         // No snapshot from before a row was due may miss it.
@@ -139,14 +155,24 @@ impl Leader {
         }
         if !step.records.is_empty() {
             self.emit(Effect::Dequeue { records: step.records, head, in_use: step.in_use });
+            self.expiry.written_in = self.out.entries();
         }
         Ok(())
+    }
+
+    fn keep_time(&mut self, cx: &Context) {
+        let queue = self.state.expiry_queue;
+        let is_wanted = self.expiry.known != (queue.records, u64::MAX) && cx.fullness.room < Room::Exhausted;
+        if is_wanted && cx.now >= queue.last_entry_at().max(self.expiry.last_beat) + BEAT_MS {
+            self.expiry.last_beat = cx.now;
+            self.emit(Effect::Dequeue { records: Vec::new(), head: queue.head, in_use: Vec::new() });
+        }
     }
 
     fn begin_sweep_if_due(&mut self, cx: &Context) {
         let (queue, Expiry { sweep, not_before, known: (records, next_due), .. }) =
             (&self.state.expiry_queue, &mut self.expiry);
-        if queue.records == 0 || sweep.is_some() || cx.now < *not_before {
+        if sweep.is_some() || cx.now < *not_before {
             return;
         }
         let (due_by, entry) = (queue.time(cx.now), self.out.entries());

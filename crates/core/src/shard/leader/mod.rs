@@ -579,7 +579,8 @@ impl Leader {
     /// The first of this leader's unapplied entries has committed, and left this state.
     pub fn entry_applied(&mut self, applied: &State) {
         self.out.entry_applied();
-        (self.state.header.change_log, self.state.expiry_queue) = (applied.header.change_log, applied.expiry_queue);
+        self.state.header.change_log = applied.header.change_log;
+        self.follow_expiry_queue(applied.expiry_queue);
         self.parked.wake(Event::Applied(self.out.applied()));
     }
 

@@ -5,19 +5,22 @@
 //! They are in the store beside the verdicts, so they take no memory, and are copied, split and mended with those. A record is
 //! only a reminder: the row may have been written again since, or have gone to the other side of a split.
 //!
-//! The queue's time is the lease clock's, without the leap by which that expires all leases once every machine has booted.
+//! The queue's time follows the lease clock from entry to entry, but only over short gaps. A long one is an outage, or a leap: that
+//! clock leaps when every machine has booted, or when one replica's clock does. The two look alike, and late is safer than early.
 
 use super::versions::Puts;
 use crate::format;
 use crate::rows::{self, EXPIRES, HEADER_BYTES, REPLACES, Space};
 use crate::shard::Result;
 use crate::shard::table::Blob;
-use leasehold_proto::limits::MAX_TTL_MS;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
-/// Added to each ttl. After a boot a lease clock can be a little behind, or ahead by a round trip.
-const MARGIN_MS: u64 = 2_000;
+/// While the queue has records, the leader logs an entry at least this often.
+pub const BEAT_MS: u64 = 1_000;
+
+/// It covers an election. It is also added to each ttl, so a leap that passes for a gap makes no row early.
+const LONGEST_GAP_MS: u64 = 3 * BEAT_MS;
 
 const RECORD_ROWS: usize = 32;
 
@@ -59,7 +62,11 @@ pub struct ExpiryQueue {
 
 impl ExpiryQueue {
     pub fn time(&self, now: LeaseTime) -> u64 {
-        self.clock.1 + Some(now.saturating_sub(self.clock.0)).filter(|&ms| ms <= MAX_TTL_MS.into()).unwrap_or(0)
+        self.clock.1 + Some(now.saturating_sub(self.clock.0)).filter(|&ms| ms <= LONGEST_GAP_MS).unwrap_or(0)
+    }
+
+    pub fn last_entry_at(&self) -> LeaseTime {
+        self.clock.0
     }
 
     /// Called before each log entry.
@@ -77,7 +84,7 @@ impl ExpiryQueue {
         for rows in expiring.chunk_by(|one, other| one.0 == other.0).flat_map(|rows| rows.chunks(RECORD_ROWS)) {
             record.clear();
             rows.iter().for_each(|(_, version, key)| format::append(&(version, key), &mut record));
-            let due = self.clock.1 + u64::from(rows[0].0.get()) * 1_000 + MARGIN_MS;
+            let due = self.clock.1 + u64::from(rows[0].0.get()) * 1_000 + LONGEST_GAP_MS;
             puts.add(Space::Verdicts, &Position { due, number: self.records }.key(), 0, Timestamp::NONE, &record);
             self.records += 1;
         }
