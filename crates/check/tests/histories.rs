@@ -337,7 +337,7 @@ fn the_store_does_not_recover() {
 
 #[test]
 fn an_empty_check_says_so() {
-    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 16);
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 18);
     let text = held().at(20_000).commit_is("ann", "expired").text;
     let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
     let report = check_text(&unvouched).unwrap();
@@ -604,7 +604,7 @@ fn a_row_may_go_only_once_its_own_ttl_has_passed() {
     fed(put(), 10, 5_000).shows(&[Kind::LostCommit]);
     fed(put().get("bob", 30, "k", ""), 10, 7_000).shows(&[Kind::LostCommit]);
     fed(put().put("bob", "k").commit("bob", 20), 20, 7_000).shows(&[Kind::LostCommit]);
-    fed(put().lock("bob", 20, "k", "ann").commit("bob", 40), 10, 7_000).shows(&[Kind::LostUpdate]);
+    fed(put().lock("bob", 20, "k", "ann").put("bob", "_").commit("bob", 40), 10, 7_000).shows(&[Kind::LostUpdate]);
 }
 
 #[test]

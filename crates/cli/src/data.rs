@@ -231,6 +231,11 @@ async fn scan(snapshot: &Snapshot, range: Range, reverse: bool, mut left: usize,
         text.clear();
         for (key, value) in page.into_iter().take(left) {
             output::row(&mut text, &key, Some(&value), json);
+            if let Some(ttl) = pages.ttl(&key).filter(|_| json) {
+                // In place of the closing brace.
+                text.pop();
+                write!(text, ",\"ttl\":{}}}", ttl.as_secs())?;
+            }
             text.push(b'\n');
             left -= 1;
         }

@@ -266,7 +266,7 @@ fn the_past_is_read_by_timestamp_time_and_name_also_after_an_outage() {
     }
 
     for (time, kind) in [("2001-01-01 00:00", "too_old"), ("0", "too_old"), ("2999-01-01T00:00Z", "invalid")] {
-        assert_eq!(site.report(&["get", "order/1", "--at", time])["error"], kind, "{time}");
+        assert_eq!(site.report(&["get", "order/1", "--at", time])["kind"], kind, "{time}");
     }
     assert!(site.refused(&["scan", "--at", &u64::MAX.to_string()]).contains("in the future"));
     assert!(site.refused(&["snapshot", "end of day"]).contains("drop it"));
@@ -287,6 +287,7 @@ fn a_row_with_a_ttl_goes_by_itself_also_after_a_restart() {
     }
     site.cluster.kill(0);
     site.cluster.restart(0).unwrap();
+    assert_eq!(site.report(&["scan", "--prefix", "later"]), json!({ "key": "later", "value": "1", "ttl": 3600 }));
     eventually(|| site.ok(&["scan"]), |rows| rows == "again\t2\nlater\t1\nown\t2\n");
     assert_eq!(site.ok(&["get", "key", "--at", &at]), "paid\n");
 }

@@ -5,7 +5,8 @@
 
 use crate::{Client, Key, Page, Range, Result, Value};
 use leasehold_coordinator::{Answer, Handle, Op, Options, PAGE_BYTES, Status};
-use leasehold_proto::Order;
+use leasehold_proto::{Order, Ttl};
+use std::collections::BTreeMap;
 use tokio::sync::oneshot;
 
 pub(crate) struct Session {
@@ -60,12 +61,22 @@ impl Session {
     }
 
     pub async fn scan_page(&mut self, range: Range, limit: usize, order: Order) -> Result<Page> {
-        let rows = ask!(self, Op::Page { start: range.start.clone(), end: range.end.clone(), limit, order }, Rows)?;
+        Ok(self.page_with_ttls(range, limit, order).await?.0)
+    }
+
+    pub async fn page_with_ttls(
+        &mut self,
+        range: Range,
+        limit: usize,
+        order: Order,
+    ) -> Result<(Page, BTreeMap<Key, Ttl>)> {
+        let (rows, ttls) =
+            ask!(self, Op::Page { start: range.start.clone(), end: range.end.clone(), limit, order }, Page)?;
         let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         let full = rows.len() >= limit || bytes >= PAGE_BYTES;
         let past = if order == Order::Ascending { Range::after } else { Range::before };
         let rest = full.then(|| rows.last().map_or(range.clone(), |(last, _)| past(&range, last)));
-        Ok(Page { rows, rest })
+        Ok((Page { rows, rest }, ttls))
     }
 }
 

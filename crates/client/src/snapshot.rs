@@ -3,8 +3,10 @@
 use crate::session::{Session, ask, owned, owned_keys};
 use crate::{Client, Key, Result, Timestamp, Value};
 use leasehold_coordinator::{Op, Options};
-use leasehold_proto::Order;
+use leasehold_proto::{Order, Ttl};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The keys from `start` up to, but not including, `end`. Also made from `a..b`, `a..` and `..`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -88,7 +90,13 @@ impl Snapshot {
 
     /// The whole range, in pages of at most `rows` rows and about 4 MiB.
     pub fn pages(&self, range: impl Into<Range>, rows: usize) -> Pages {
-        Pages { snapshot: self.clone(), rest: Some(range.into()), rows: rows.max(1), order: Order::Ascending }
+        Pages {
+            snapshot: self.clone(),
+            rest: Some(range.into()),
+            rows: rows.max(1),
+            order: Order::Ascending,
+            ttls: BTreeMap::new(),
+        }
     }
 
     /// The last `limit` rows of the range, highest key first.
@@ -124,14 +132,20 @@ pub struct Pages {
     rest: Option<Range>,
     rows: usize,
     order: Order,
+    ttls: BTreeMap<Key, Ttl>,
 }
 
 impl Pages {
+    /// The ttl with which a row of the last page was written.
+    pub fn ttl(&self, key: &[u8]) -> Option<Duration> {
+        self.ttls.get(key).map(|ttl| Duration::from_secs(ttl.get().into()))
+    }
+
     /// The next rows, or `None` at the end. After an error it can be called again.
     pub async fn next(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
         let Some(rest) = &self.rest else { return Ok(None) };
-        let page = self.snapshot.reader()?.scan_page(rest.clone(), self.rows, self.order).await?;
-        self.rest = page.rest;
+        let (page, ttls) = self.snapshot.reader()?.page_with_ttls(rest.clone(), self.rows, self.order).await?;
+        (self.rest, self.ttls) = (page.rest, ttls);
         Ok(Some(page.rows).filter(|rows| !rows.is_empty()))
     }
 }

@@ -3,6 +3,7 @@
 use crate::{Error, HoldHandle, LastCommit, Memory, Token};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Microseconds on the coordinator's own clock. Safety never rests on it.
@@ -122,7 +123,7 @@ pub enum Op {
     Get(Vec<Key>),
     /// The first `limit` rows of `start..end`, in that order: [`Answer::Rows`].
     Scan { start: Key, end: Option<Key>, limit: usize, order: Order },
-    /// Like [`Op::Scan`], but it also stops once it has [`PAGE_BYTES`] of keys and values.
+    /// Like [`Op::Scan`], but it also stops once it has [`PAGE_BYTES`] of keys and values: [`Answer::Page`].
     Page { start: Key, end: Option<Key>, limit: usize, order: Order },
     /// All the keys or none: [`Answer::Values`]. A `wait` of zero never queues.
     Lock { keys: Vec<(Key, Expect)>, wait: Micros },
@@ -167,6 +168,8 @@ pub enum Answer {
     /// One for each key, in the order asked.
     Values(Vec<Option<Value>>),
     Rows(Vec<(Key, Value)>),
+    /// With the ttls that committed rows have.
+    Page((Vec<(Key, Value)>, BTreeMap<Key, Ttl>)),
     /// In the order offered.
     Taken(Vec<(Key, Option<Value>)>),
     /// Its place among those offered, and its values.

@@ -32,8 +32,8 @@ pub enum Error {
     #[error("\"{}\" does not have enough left", .key.escape_ascii())]
     Insufficient { key: Key },
     /// A row changed after a start timestamp that cannot move, because it is pinned or something that was read has
-    /// changed too. Or a serializable transaction has read it. `keys` has that row among others that may have changed, or else
-    /// the start of its range.
+    /// changed too. Or a serializable transaction has read it. `keys` has that row among others that may have changed, unless
+    /// it is empty.
     #[error("write conflict: a row changed after the transaction's start timestamp")]
     Conflict { keys: Vec<Key> },
     /// A resumer has written, without reading or locking it, a row that an earlier owner had read and that has changed since.

@@ -72,7 +72,7 @@ impl Retry {
         self.failures = self.failures.saturating_add(1);
         match error {
             _ if !error.is_transient() => None,
-            Error::Conflict { keys } => {
+            Error::Conflict { keys } if !keys.is_empty() => {
                 self.contested.extend(keys.iter().cloned());
                 Some(0)
             }

@@ -10,7 +10,6 @@ use crate::shard::mvcc::overlay::Overlay;
 use crate::shard::mvcc::versions::{Row, may_show};
 use bytes::BytesMut;
 use leasehold_proto::*;
-use std::num::NonZeroU32;
 
 /// What that scan had, and the term in its answer.
 #[derive(Clone, Copy)]
@@ -34,14 +33,14 @@ impl Frozen {
         &self,
         start: &[u8],
         end: Option<&[u8]>,
-        mut visit: impl FnMut(&[u8], &[u8], Option<NonZeroU32>) -> bool,
+        mut visit: impl FnMut(&[u8], &[u8], Option<Ttl>) -> bool,
     ) -> Result<(), StoreError> {
         let (nothing, mut buffer, mut outcome) = (Overlay::default(), BytesMut::new(), Ok(true));
         let view = nothing.over(&*self.tables);
         let mut show = |key: &[u8], stored: &[u8]| {
             buffer.extend_from_slice(stored);
-            let value = view.value_at(key, &Row::parse(buffer.split().freeze())?, self.at)?;
-            Ok(value.is_none_or(|value| visit(key, &value, None)))
+            let row = view.row_at(key, Row::parse(buffer.split().freeze())?, self.at)?;
+            Ok(row.is_none_or(|row| row.bytes().is_none_or(|value| visit(key, value, row.ttl()))))
         };
         self.tables.scan_at(start, end, self.at, &mut |key, stored| {
             if may_show(stored, self.at) && self.slots.as_ref().is_none_or(|slots| slots.has_key(key)) {

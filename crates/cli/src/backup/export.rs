@@ -152,9 +152,12 @@ async fn ask_shard(db: &Client, portion: Portion, scan: &mut Scan, part: &mut Ro
         Called::Divided(heirs) => return Ok(Next::Divided(heirs)),
         Called::Answered(response) => *response,
     };
-    let Response::Rows { rows, resume, .. } = response else { bail!(Error::from(response)) };
+    let Response::Rows { rows, ttls, resume, .. } = response else { bail!(Error::from(response)) };
     let before = part.body.len();
-    rows.iter().for_each(|(key, value)| part.push(key, value, None));
+    let mut ttls = ttls.into_iter().peekable();
+    for (row, (key, value)) in (0..).zip(&rows) {
+        part.push(key, value, ttls.next_if(|&(of, _)| of == row).map(|(_, ttl)| ttl));
+    }
     if let Some(fitting) = (rows.len() * PAGE_BYTES).checked_div(part.body.len() - before) {
         scan.limit = fitting.max(1) as u32;
     }

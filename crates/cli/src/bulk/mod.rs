@@ -37,6 +37,11 @@ impl Scanner<'_> {
         Scanner { db, rest: range, pages: None, bytes_per_sec, due: Instant::now() }
     }
 
+    /// Of a row of the last page.
+    pub fn ttl(&self, key: &[u8]) -> Option<leasehold::proto::Ttl> {
+        leasehold::proto::Ttl::new(self.pages.as_ref()?.ttl(key)?.as_secs() as u32)
+    }
+
     pub async fn next(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
         sleep_until(self.due).await;
         self.due = Instant::now();

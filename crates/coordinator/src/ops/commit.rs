@@ -117,11 +117,14 @@ impl Committing {
             }
             return;
         }
-        let reply = match &mut self.verifying {
-            Some(verifying) => verifying.reply(txn, world, reply),
-            None => Some(reply),
+        let reply = match self.verifying.as_mut().filter(|verifying| verifying.awaits(reply.id)) {
+            Some(verifying) => match verifying.reply(txn, world, reply) {
+                Ok(Some(refusal)) => refusal,
+                Ok(None) => return self.reading.give_up_at = world.give_up_at(),
+                Err(conflict) => return self.reading.failure = Some(conflict),
+            },
+            None => reply,
         };
-        let Some(reply) = reply else { return self.reading.give_up_at = world.give_up_at() };
         match (&mut self.stage, reply.response) {
             (_, Response::Leader { .. } | Response::Decided(_)) => return,
             // A resumer must hear whether its hold has ended, and only the primary knows.
@@ -190,6 +193,11 @@ impl Committing {
 
     fn explain(&self, txn: &Transaction, reason: AbortReason) -> Error {
         match (reason, &self.stage) {
+            // A call that was cancelled would have gone on under a new identity, and this one only settles that.
+            (
+                AbortReason::Conflict | AbortReason::Blocked,
+                Stage::Settling(cancelled @ Error::RolledBack(AbortReason::Requested)),
+            ) => cancelled.clone(),
             (AbortReason::Conflict, _) => {
                 let keys = unheld(txn, &self.prewrites.last).into_iter().filter(|key| txn.delta(key).is_none());
                 Error::Conflict { keys: keys.collect() }

@@ -164,9 +164,7 @@ impl Running {
             Op::Scan { start, end, limit, order } => {
                 Running::Scan(Merge::new(world, (start, end), order, limit, usize::MAX)?)
             }
-            Op::Page { start, end, limit, order } => {
-                Running::Scan(Merge::new(world, (start, end), order, limit, PAGE_BYTES)?)
-            }
+            Op::Page { start, end, limit, order } => Running::Scan(Merge::page(world, (start, end), order, limit)?),
             Op::Lock { keys, wait } => {
                 let asked = keys.iter().map(|(key, _)| key.clone()).collect();
                 Running::Lock(Acquire::lock(txn, world, keys, wait)?, asked)
@@ -292,7 +290,7 @@ impl Running {
             }),
             Running::Scan(merge) => merge.advance(txn, world)?.map(|rows| {
                 merge.remember(txn, world, &rows);
-                Answer::Rows(rows)
+                if let Some(ttls) = merge.ttls.take() { Answer::Page((rows, ttls)) } else { Answer::Rows(rows) }
             }),
             Running::Lock(acquire, keys) => {
                 acquire.advance(txn, world)?.map(|()| Answer::Values(keys.iter().map(|key| value(txn, key)).collect()))

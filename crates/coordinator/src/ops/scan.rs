@@ -42,6 +42,8 @@ pub(crate) struct Merge {
     rows: Vec<(Key, Value)>,
     /// The committed values of the rows to which the transaction's deltas have been added.
     under_deltas: BTreeMap<Key, Option<Value>>,
+    /// Only for a page.
+    pub ttls: Option<BTreeMap<Key, Ttl>>,
     /// It stopped at `limit`, or for lack of room.
     full: bool,
 }
@@ -52,6 +54,10 @@ impl Merge {
         // One byte more than a key, so that a page can start after the longest.
         [&start].into_iter().chain(&end).try_for_each(|key| within("a scan's bound", key.len(), MAX_KEY_BYTES + 1))?;
         Ok(Merge { own_writes: true, order, ..Merge::committed(world, start, end, limit, room, Timestamp::NONE) })
+    }
+
+    pub fn page(world: &World, range: Range, order: Order, limit: usize) -> Result<Merge, Error> {
+        Ok(Merge { ttls: Some(BTreeMap::new()), ..Merge::new(world, range, order, limit, PAGE_BYTES)? })
     }
 
     pub fn committed(world: &World, start: Key, end: Option<Key>, limit: usize, room: usize, at: Timestamp) -> Merge {
@@ -78,6 +84,7 @@ impl Merge {
             room,
             rows,
             under_deltas,
+            ttls: None,
             full: false,
         }
     }
@@ -119,8 +126,12 @@ impl Merge {
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match (reply.response, self.cursors.iter_mut().find(|cursor| cursor.shard == reply.group)) {
-            (Response::Rows { at, mut rows, resume, ttls: _ }, Some(cursor)) => {
+            (Response::Rows { at, mut rows, resume, ttls }, Some(cursor)) => {
                 self.reading.answered(txn, world, at);
+                let ttls = ttls.into_iter().filter_map(|(row, ttl)| Some((rows.get(row as usize)?.0.clone(), ttl)));
+                if let Some(all) = &mut self.ttls {
+                    all.extend(ttls);
+                }
                 cursor.rows.append(&mut rows);
                 cursor.rest = cursor.rest.take().zip(resume).map(|(asked, edge)| self.order.rest(asked, edge));
                 cursor.asking = None;

@@ -61,11 +61,14 @@ impl Verifying {
             .then(|| Verifying { parts, layout, at: Timestamp::NONE, blocked_since: None, may_wait }.into()))
     }
 
-    /// Gives back what is not its own, or is a refusal.
-    pub fn reply(&mut self, txn: &Transaction, world: &World, mut reply: Reply) -> Option<Reply> {
-        let is_asking = |part: &&mut Part| part.asking.is_some_and(|(call, _)| call == reply.id);
-        let Some(part) = self.parts.iter_mut().find(is_asking) else { return Some(reply) };
-        let (_, asked) = part.asking.take()?;
+    pub fn awaits(&self, call: u64) -> bool {
+        self.parts.iter().any(|part| part.asking.is_some_and(|(asked, _)| asked == call))
+    }
+
+    /// Gives a refusal back. A conflict names its key only if the next attempt may lock that first.
+    pub fn reply(&mut self, txn: &Transaction, world: &World, reply: Reply) -> Result<Option<Reply>, Error> {
+        let part = self.parts.iter_mut().find(|part| part.shard == reply.group);
+        let Some(((_, asked), part)) = part.and_then(|part| Some((part.asking.take()?, part))) else { return Ok(None) };
         match reply.response {
             Response::Verified { at, resume: None } => {
                 self.at = self.at.max(at);
@@ -74,9 +77,12 @@ impl Verifying {
             Response::Verified { at, resume: Some(resume) } => {
                 self.at = self.at.max(at);
                 while part.ranges.pop_front_if(|(_, end)| end.as_ref().is_some_and(|end| *end <= resume)).is_some() {}
-                part.ranges.front_mut()?.0 = resume;
+                part.ranges.front_mut().into_iter().for_each(|(start, _)| start.clone_from(&resume));
             }
-            Response::Blocked { key, holder } => {
+            Response::Conflict { key } => {
+                return Err(Error::Conflict { keys: Vec::from_iter(txn.identity.is_some().then_some(key)) });
+            }
+            Response::Blocked { holder, .. } => {
                 let waited = world.now() - *self.blocked_since.get_or_insert(world.now());
                 let rank = |txn: TxnId| xxh3_64_with_seed(&txn.number.to_le_bytes(), txn.coordinator);
                 let gives_way = txn
@@ -85,14 +91,13 @@ impl Verifying {
                     .and(txn.identity.as_ref())
                     .is_some_and(|own| rank(own.txn.id) < rank(holder.txn));
                 if gives_way || !self.may_wait || waited >= PATIENCE {
-                    reply.response = Response::Conflict { key };
-                    return Some(reply);
+                    return Err(Error::Conflict { keys: Vec::new() });
                 }
                 part.ask_at = world.now() + MS + waited / 4;
             }
-            _ => return Some(reply),
+            _ => return Ok(Some(reply)),
         }
-        None
+        Ok(None)
     }
 
     /// Ends with a timestamp that the commit must land above. Its caller decides when to give up.

@@ -68,6 +68,8 @@ impl Named {
     pub fn keep(&mut self, owner: u64, name: String, at: Timestamp, keep_ms: u64, now_ms: u64) -> Result<(), String> {
         if name.is_empty() || name.len() > limits::MAX_NAME_BYTES {
             return Err(format!("a snapshot's name has 1 to {} bytes", limits::MAX_NAME_BYTES));
+        } else if name.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err("a snapshot's name cannot be a number, which would be taken for a timestamp".into());
         } else if !(1..=MAX_KEEP_MS).contains(&keep_ms) {
             return Err(format!("a snapshot is kept for 1 ms to {} days", MAX_KEEP_MS / DEFAULT_KEEP_MS));
         }
@@ -165,22 +167,22 @@ mod tests {
     #[test]
     fn a_full_disk_costs_the_oldest_first_and_says_so() {
         let mut named = Named::default();
-        [1, 8, 9].into_iter().for_each(|hour| named.keep(0, hour.to_string(), at(hour), HOUR, 0).unwrap());
+        [1, 8, 9].into_iter().for_each(|hour| named.keep(0, format!("n{hour}"), at(hour), HOUR, 0).unwrap());
         (0..2).for_each(|_| named.disk_nearly_full(&time(9), 600_000));
         assert_eq!(Vec::from_iter(named.timestamps()), [at(8), at(9)]);
-        assert!(named.find("1") == Response::TooOld && named.list(0, &time(9))[0].lost);
+        assert!(named.find("n1") == Response::TooOld && named.list(0, &time(9))[0].lost);
     }
 
     #[test]
     fn a_limited_certificate_neither_touches_nor_crowds_out_other_names() {
         let mut named = Named::default();
         let [seats, shows] = ["seat/", "show/"].map(|prefix| Permissions::new(false, vec![prefix.into()]).owner());
-        let accepted = (0..).take_while(|name: &u32| named.keep(seats, name.to_string(), at(1), HOUR, 0).is_ok());
+        let accepted = (0..).take_while(|name: &u32| named.keep(seats, format!("n{name}"), at(1), HOUR, 0).is_ok());
         assert_eq!(accepted.count(), MAX_NAMED_SNAPSHOTS / 4);
         named.keep(shows, "own".into(), at(1), HOUR, 0).unwrap();
         for other in [shows, Permissions::new(true, Vec::new()).owner()] {
-            assert!(named.remove(other, "0".into(), at(1)).is_err());
-            assert!(named.keep(other, "0".into(), at(1), 2 * HOUR, 0).is_err());
+            assert!(named.remove(other, "n0".into(), at(1)).is_err());
+            assert!(named.keep(other, "n0".into(), at(1), 2 * HOUR, 0).is_err());
         }
         assert_eq!([shows, 0].map(|owner| named.list(owner, &time(2)).len()), [1, MAX_NAMED_SNAPSHOTS / 4 + 1]);
     }

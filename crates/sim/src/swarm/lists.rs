@@ -29,7 +29,7 @@ impl Planner<'_> {
             (Some(name), 2..) => Past::Name(name.clone()),
             (_, 0) => Past::Timestamp(at),
             _ => {
-                let keep = SnapshotCall::Keep { name: at.to_string(), at, keep_ms: DEFAULT_KEEP_MS };
+                let keep = SnapshotCall::Keep { name: format!("at {at}"), at, keep_ms: DEFAULT_KEEP_MS };
                 return vec![Action::Run(Op::Raw {
                     group: META,
                     layout: 0,

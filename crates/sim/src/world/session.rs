@@ -368,7 +368,7 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
         (Op::Scan { start, end, limit, order }, Ok(Answer::Rows(rows))) => {
             seen.push(Seen::Range { start, end, order, limit, rows: rows.clone() });
         }
-        (Op::Page { start, end, limit, order }, Ok(Answer::Rows(rows))) => {
+        (Op::Page { start, end, limit, order }, Ok(Answer::Page((rows, _)))) => {
             let full = rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() >= PAGE_BYTES;
             seen.push(Seen::Range {
                 start,

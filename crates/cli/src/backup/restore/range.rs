@@ -70,7 +70,9 @@ pub async fn restore(db: &Client, source: &Source, prefix: &Key, action: Action,
                     change(missing, &mut changed).await?;
                 }
                 match wanted.next_if(|row| *row.key == **key) {
-                    Some(row) if row == PackedRow::new(key, Some(value)) => changed.same += 1,
+                    Some(row) if row == (PackedRow { key, value: Some(value), ttl: scanner.ttl(key) }) => {
+                        changed.same += 1
+                    }
                     row => change(row.unwrap_or(PackedRow::new(key, None)), &mut changed).await?,
                 }
             }
