@@ -8,3 +8,5 @@ ann: cancel
 deliver
 ann: commit
 ---
+bob: committed
+ann: rolled back (on request)
