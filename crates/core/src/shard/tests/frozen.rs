@@ -37,7 +37,7 @@ fn a_snapshot_is_frozen_only_once_the_store_has_every_commit_below_it() {
     rig.send(9, Request::Scan(Scan { at, start: Key::new(), end: None, limit: 0, order: Order::Ascending }));
     assert_eq!(replies(&rig.advance(50)), []);
 
-    let write = Mutation { key: SEAT, value: Some("ann".into()), delta: None, held: true };
+    let write = Mutation { key: SEAT, value: Some("ann".into()), delta: None, ttl: None, held: true };
     rig.resolve(ann, Verdict::Committed(at), Some(vec![write]));
     assert!(matches!(only_reply(&mut rig), Response::Rows { .. }));
     assert_eq!(freeze(&rig, at), Poll::Pending);
