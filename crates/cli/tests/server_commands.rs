@@ -120,6 +120,10 @@ fn metrics_and_the_log_show_a_commit_and_an_expiry() {
     for line in ["commit_seconds_count 1", "commits_total{group=\"0\"} 1", "expiries_total{group=\"0\"} 1"] {
         assert!(metrics.contains(&format!("\nleasehold_{line}\n")), "no {line} in {metrics}");
     }
+    for name in ["log_sync_seconds_count", "resident_bytes", "lock_free_bytes", "purge_timestamp_seconds"] {
+        let value = metrics.lines().find_map(|line| line.strip_prefix(&format!("leasehold_{name} ")));
+        assert!(value.is_some_and(|it| it != "0") || !cfg!(target_os = "linux"), "no {name} in {metrics}");
+    }
     assert!(get("/health").starts_with("HTTP/1.1 200") && get("/ready").starts_with("HTTP/1.1 200"));
     assert!(get("/other").starts_with("HTTP/1.1 404"));
 }
@@ -196,4 +200,56 @@ fn up_knows_that_its_shards_have_split() {
     let mut second = Process::spawn(command).unwrap();
     let mut said = std::io::BufRead::lines(std::io::BufReader::new(second.child.stdout.take().unwrap()));
     assert!(said.next().unwrap().unwrap().starts_with("Serving 3 shards"));
+}
+
+/// The text is in keys, in a small value and in large ones.
+async fn write_rows(db: &Client, text: &str, deletes: bool) {
+    until(async || {
+        let mut txn = db.begin().await.ok()?;
+        for (key, copies) in [(format!("small/{text}"), 1), (format!("large/{text}"), 50), (format!("{{{text}}}"), 50)]
+        {
+            if deletes {
+                txn.delete(key)
+            } else {
+                txn.put(key, text.repeat(copies))
+            };
+        }
+        txn.commit().await.ok()
+    })
+    .await;
+}
+
+async fn a_deleted_row_leaves_every_file(live_nodes: usize, is_busy: bool) {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (history, node_args) = (Some(Duration::from_secs(2)), vec!["--purge-within=2s".to_owned()]);
+    let mut cluster = Cluster::start(Options { history, node_args, ..options(dir.path(), 3) }).unwrap();
+    let (db, ann) = (Client::connect(cluster.endpoints()).await.unwrap(), "ann@example.com");
+    let mut grep = Command::new("grep");
+    grep.env("LC_ALL", "C").args(["-rqsF", ann]).args((0..live_nodes).map(|node| cluster.node(node).dir.clone()));
+    write_rows(&db, "bob", false).await;
+    write_rows(&db, ann, false).await;
+    eventually("it is in a file", || grep.status().unwrap().success());
+
+    (live_nodes..3).for_each(|node| cluster.kill(node));
+    write_rows(&db, ann, true).await;
+    until(async || {
+        for other in (0..20).filter(|_| is_busy) {
+            write_rows(&db, &other.to_string(), false).await;
+        }
+        // It exits with 2 if a file was renamed meanwhile.
+        (grep.status().unwrap().code() == Some(1)).then_some(())
+    })
+    .await;
+    let kept = until(async || db.snapshot().await.ok()?.get("large/bob").await.ok()).await;
+    assert_eq!(kept.unwrap(), "bob".repeat(50));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deleted_row_leaves_a_busy_cluster() {
+    a_deleted_row_leaves_every_file(3, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deleted_row_leaves_an_idle_cluster_that_keeps_log_for_an_absent_node() {
+    a_deleted_row_leaves_every_file(2, false).await;
 }

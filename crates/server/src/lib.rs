@@ -21,6 +21,7 @@ mod metrics;
 mod peers;
 mod polling;
 mod reactor;
+mod resources;
 pub mod security;
 mod shared;
 mod stopwatch;

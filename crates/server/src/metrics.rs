@@ -3,6 +3,7 @@
 use crate::callers::Callers;
 use crate::http::{Page, StatusCode, Visitor};
 use crate::mailbox::Letter;
+use crate::resources::Resources;
 use crate::shared::Shared;
 use leasehold_flags::spelling::spell;
 use leasehold_net::Tls;
@@ -58,6 +59,7 @@ impl Report {
 pub struct Endpoints {
     pub shared: Arc<Shared>,
     pub dir: PathBuf,
+    pub resources: Resources,
     pub tls: Option<Tls>,
 }
 
@@ -91,6 +93,7 @@ impl Endpoints {
         let registry = Registry::new_custom(Some("leasehold".to_owned()), None)?;
         registry.register(Box::new(self.shared.histograms.commits.clone()))?;
         registry.register(Box::new(self.shared.histograms.lock_waits.clone()))?;
+        registry.register(Box::new(self.resources.syncs.clone()))?;
         crate::security::register_expiry(&registry, self.tls.as_ref())?;
 
         let (status, traffic) = (&report.status, report.status.traffic);
@@ -117,6 +120,7 @@ impl Endpoints {
             ("snapshots_installed_total", "Replicas copied from other nodes", traffic.snapshots_installed),
         ];
         whole.extend(&report.of_map);
+        whole.extend(self.resources.gauges());
         whole.extend(
             status.last_split.map(|it| ("last_split_age_seconds", "Time since a split ended", it.ago_ms / 1000)),
         );

@@ -74,10 +74,15 @@ impl Folder {
         Ok(Folder { path, lock, old_format })
     }
 
+    /// The empty file whose name gives the format.
+    pub fn format_file(&self) -> PathBuf {
+        self.path.join(format!("{FORMAT_PREFIX}{FORMAT}"))
+    }
+
     /// Makes older releases refuse the folder. It must come before anything is written in the current format.
     pub fn upgrade(&self) -> Result<(), OpenError> {
         let Some(old) = &self.old_format else { return Ok(()) };
-        let renamed = fs::rename(old, self.path.join(format!("{FORMAT_PREFIX}{FORMAT}")));
+        let renamed = fs::rename(old, self.format_file());
         renamed.and_then(|()| self.lock.sync_all()).map_err(|error| OpenError::Unusable(self.path.clone(), error))
     }
 }

@@ -15,13 +15,16 @@ mod file;
 mod folder;
 mod lsm;
 mod marker;
+mod meter;
 mod os;
+mod purge;
 mod report;
 mod space;
 mod wal;
 
 pub use folder::{FORMAT, OpenError};
 pub use lsm::{Held, ReadAhead, Ready};
+pub use meter::{Meter, Readings};
 pub use os::write_back;
 pub use report::Event;
 
@@ -53,6 +56,8 @@ pub struct Options {
     pub segment_bytes: usize,
     /// How often each store's files, and the WAL, are read and checked.
     pub scrub_period: Duration,
+    /// What no read needs has left the files this much later.
+    pub purge_period: Duration,
 }
 
 impl Default for Options {
@@ -65,6 +70,7 @@ impl Default for Options {
             table_bytes: 32 << 20,
             segment_bytes: 8 << 20,
             scrub_period: Duration::from_secs(24 * 3_600),
+            purge_period: Duration::from_secs(7 * 24 * 3_600),
         }
     }
 }
@@ -93,8 +99,9 @@ impl DataFolder {
         let reporter = Arc::new(Reporter::new(notify));
         let markers = marker::Markers::open(&options.markers, &folder.path)?;
         let (pacer, space) = (Arc::new(lsm::Pacer::default()), Arc::new(DiskSpace::new(folder.path.clone())));
+        let purge = wal::Purge::new(purge::Schedule { period: options.purge_period }, folder.format_file());
         let (wal, mut recovered) =
-            wal::Wal::open(&folder.path.join("log"), &options, pacer.clone(), space.clone(), reporter.clone())?;
+            wal::Wal::open(&folder.path.join("log"), &options, purge, pacer.clone(), space.clone(), reporter.clone())?;
         folder.upgrade()?;
         let stores = lsm::Stores::open(
             folder.path.join("stores"),
@@ -120,6 +127,12 @@ impl DataFolder {
         }
         let folder = folder::Folder::claim(path)?;
         Ok(wal::node_record(&folder.path.join("log"))?)
+    }
+
+    /// `on_sync` is called by the WAL's thread, with how long each write took to become durable. It must not block.
+    pub fn meter(&self, on_sync: impl Fn(Duration) + Send + Sync + 'static) -> Meter {
+        self.wal.time_syncs(on_sync);
+        Meter { stores: self.stores.meter(), stamp: self.folder.format_file() }
     }
 
     /// For one reactor. `wake` is called from others when a call is ready, and must not block.

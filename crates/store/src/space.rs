@@ -127,6 +127,7 @@ pub struct DiskSpace {
     /// What has been claimed.
     compacting: Arc<AtomicU64>,
     flushing: Arc<AtomicU64>,
+    purging: Arc<AtomicU64>,
 }
 
 impl DiskSpace {
@@ -189,6 +190,11 @@ impl DiskSpace {
     pub fn claim(&self, share: Share, bytes: u64) -> Option<Claim> {
         let [shared, alone] = self.budgets(share);
         Claim::on(&self.compacting, bytes, |others| others + bytes <= if others == 0 { alone } else { shared })
+    }
+
+    /// One compaction at a time purges, so that the others keep their room and their threads.
+    pub fn turn_to_purge(&self) -> Option<Claim> {
+        Claim::on(&self.purging, 1, |others| others == 0)
     }
 
     /// What flushes and the WAL may take.

@@ -4,6 +4,7 @@ use crate::intake::Intake;
 use crate::jobs::{Home, Jobs, Worker};
 use crate::metrics::Endpoints;
 use crate::reactor::Reactor;
+use crate::resources::Resources;
 use crate::shared::{Settings, Shared};
 use crate::{cores, http, logging, security, upgrade};
 use anyhow::{Context, Result, ensure};
@@ -57,6 +58,9 @@ pub struct Args {
     #[arg(long, default_value_t = Tuning::default().checkpoint_bytes >> 10, value_name = "KIB")]
     #[arg(value_parser = flags::size(flags::KIB, 1..=1 << 30))]
     pub checkpoint_kib: u64,
+    /// How soon a deleted or overwritten row leaves this node's files, once its history has ended
+    #[arg(long, default_value_t = flags::Time(leasehold_store::Options::default().purge_period), value_name = "TIME")]
+    pub purge_within: flags::Time,
     /// For tests: leaders send coordinators to their followers at random
     #[arg(long, hide = true)]
     pub shuffle_coordinators: bool,
@@ -76,6 +80,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
         args.listen
     );
     ensure!(*args.dead_after >= Duration::from_secs(1), "--dead-after must be at least a second");
+    ensure!(*args.purge_within >= Duration::from_secs(1), "--purge-within must be at least a second");
 
     let knows_no_peer = upgrade::check_peers(&args.dir, tls.as_ref())?;
     let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
@@ -105,7 +110,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     signal_hook::flag::register(SIGUSR1, shared.machine_stops.clone())?;
     signal_hook::flag::register(SIGUSR1, shared.stop.clone())?;
 
-    let options = leasehold_store::Options { memory_bytes, ..Default::default() };
+    let options = leasehold_store::Options { memory_bytes, purge_period: *args.purge_within, ..Default::default() };
     let listening = shared.clone();
     let disk = DataFolder::open(&args.dir, options, move |event| listening.report(event))?;
     let waker = |reactor: usize| {
@@ -114,12 +119,14 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     };
     let mut read_aheads = vec![disk.read_ahead(waker(0))?];
     (1..reactors).for_each(|reactor| read_aheads.push(read_aheads[0].sibling(waker(reactor))));
-    let started = Node::start(config(&args, &address, reactors), Box::new(disk), shared.clock.now());
+    let config = config(&args, &address, reactors);
+    let resources = args.metrics.map(|_| Resources::new(&disk, config.tuning.lock_table.budget.clone()));
+    let started = Node::start(config, Box::new(disk), shared.clock.now());
     shared.check()?;
     let nodes = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
     check_address(&nodes[0], &address, &args)?;
-    if let Some(address) = args.metrics {
-        observe(shared.clone(), address, tls, args.dir.clone())?;
+    if let Some((address, resources)) = args.metrics.zip(resources) {
+        observe(shared.clone(), address, tls, args.dir.clone(), resources)?;
     }
 
     tracing::info!(%bound, dir = ?args.dir, connections, reactors, version = crate::version(), "started");
@@ -211,8 +218,14 @@ fn check_address(node: &Node, address: &str, args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn observe(shared: Arc<Shared>, address: SocketAddr, tls: Option<Tls>, dir: PathBuf) -> Result<()> {
-    let endpoints = Arc::new(Endpoints { shared, dir, tls: tls.clone() });
+fn observe(
+    shared: Arc<Shared>,
+    address: SocketAddr,
+    tls: Option<Tls>,
+    dir: PathBuf,
+    resources: Resources,
+) -> Result<()> {
+    let endpoints = Arc::new(Endpoints { shared, dir, resources, tls: tls.clone() });
     let bound = http::serve(address, tls, move |path, visitor| {
         let endpoints = endpoints.clone();
         async move { endpoints.get(&path, visitor).await }

@@ -14,7 +14,6 @@ use super::fitting::{Fitting, Plan, Victims, Wish};
 use super::fork::is_foreign;
 use super::garbage;
 use super::part::Part;
-use super::policy;
 use super::quarantine::Holes;
 use super::ranges::{Ranges, spanning};
 use super::run::Run;
@@ -24,13 +23,16 @@ use super::value_writer::Tail;
 use super::values::{Pointer, ValueReader};
 use super::version::Version;
 use super::writer::RunWriter;
+use super::{policy, purge};
 use crate::error::{Result, unless_damaged};
+use crate::purge::Schedule;
 use crate::space::{Claim, Share};
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::expired;
 use leasehold_proto::Timestamp;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::SystemTime;
 
 /// Runs of up to this many tables' worth keep their filters and indexes in memory.
 const PINNED_TABLES: u64 = 8;
@@ -44,7 +46,9 @@ struct Compaction {
     merge: Merge,
     residence: Residence,
     victims: Victims,
-    _claim: Claim,
+    /// If it is of the whole part: when the last purge before it began.
+    sweeps: Option<SystemTime>,
+    _claims: Vec<Claim>,
 }
 
 /// Of one part of a tree.
@@ -57,12 +61,23 @@ pub struct Compactor {
     compactions: Vec<Compaction>,
     /// Values that have outlived their file go to files of their own, since they are likely to stay.
     tail: Tail,
+    purges: Schedule,
+    /// Of the last compaction of the whole part.
+    swept: Option<SystemTime>,
 }
 
 impl Compactor {
-    pub fn new(part: Part) -> Compactor {
+    pub fn new(part: Part, purges: Schedule) -> Compactor {
         let flushed_width = rand::random_range(policy::FLUSHED_WIDTHS);
-        Compactor { part, earned: 0, flushed_width, compactions: Vec::new(), tail: Tail::default() }
+        Compactor {
+            part,
+            earned: 0,
+            flushed_width,
+            compactions: Vec::new(),
+            tail: Tail::default(),
+            purges,
+            swept: None,
+        }
     }
 
     /// After work that met damage, and before others change the runs. What has been merged stays merged.
@@ -95,24 +110,23 @@ impl Compactor {
                 && !(space.is_low() && tree.remove_unused()?)
                 && let Some(claim) = space.claim(Share::Collection, plan.bytes)
             {
-                self.start(tree, runs, plan, claim)?;
+                self.start(tree, runs, plan, vec![claim])?;
                 // The runs have changed.
+                return Ok(true);
+            } else if version.passes.purge.is_pending[part] && self.purge(tree, &version, retention)? {
                 return Ok(true);
             }
         }
         let taken = self.compactions.last().map_or(0, |compaction| compaction.below + compaction.inputs + 1);
         let sizes: Vec<u64> = runs[..runs.len().saturating_sub(taken)].iter().map(Run::bytes).collect();
-        let count = match self.part {
-            Part::Verdicts => policy::by_age(&sizes, tree.site.table_bytes),
-            _ => policy::by_size(&sizes, tree.site.table_bytes, self.flushed_width),
-        };
+        let count = policy::due(self.part, &sizes, tree.site.table_bytes, self.flushed_width);
         if let Some(count) = count.or(policy::for_scans(&sizes, self.earned))
             && let [budget, _] = space.budgets(Share::Merge)
             && let Some(plan) = (Fitting { runs, table_bytes: tree.site.table_bytes, budget }).newest(count)
             && let Some(claim) = space.claim(Share::Merge, plan.bytes)
         {
             self.earned = self.earned.saturating_sub(sizes[plan.inputs.clone()].iter().sum());
-            self.start(tree, runs, plan, claim)?;
+            self.start(tree, runs, plan, vec![claim])?;
         }
         drop(version);
         let Some(compaction) = self.compactions.pop() else { return Ok(false) };
@@ -135,7 +149,28 @@ impl Compactor {
         fitting.collection(garbage::worth_collecting(runs, files, settled, is_low, fitting.most_live())?)
     }
 
-    fn start(&mut self, tree: &Tree, runs: &[Run], plan: Plan, _claim: Claim) -> Result<()> {
+    /// Starts the pass's next compaction, or notes that it needs none. Returns whether it has done either.
+    fn purge(&mut self, tree: &Tree, version: &Version, retention: &Retention) -> Result<bool> {
+        let (pass, site, runs) = (&version.passes.purge, &tree.site, &version.runs[self.part as usize]);
+        let stands_back = self.purges.may_wait(pass.began) && site.pacer.as_ref().is_some_and(|pacer| pacer.is_busy());
+        // After a start it has yet to hear what has expired.
+        if stands_back || retention.safe_point < pass.safe_point {
+            return Ok(false);
+        }
+        let Some(wish) = purge::wish(version, self.part, retention.safe_point, self.swept == Some(pass.began)) else {
+            return tree.commit(None, |version| version.passes.purge.end(self.part, pass)).map(|()| true);
+        };
+        let plan = |budget| Fitting { runs, table_bytes: site.table_bytes, budget }.collection(wish.clone());
+        if let Some(turn) = site.space.turn_to_purge()
+            && let Some(plan) = site.space.budgets(Share::Collection).into_iter().find_map(plan)
+            && let Some(claim) = site.space.claim(Share::Collection, plan.bytes)
+        {
+            return self.start(tree, runs, plan, vec![turn, claim]).map(|()| true);
+        }
+        Ok(false)
+    }
+
+    fn start(&mut self, tree: &Tree, runs: &[Run], plan: Plan, _claims: Vec<Claim>) -> Result<()> {
         let (below, inputs, victims) = (runs.len() - plan.inputs.end, &runs[plan.inputs], plan.victims);
         if self.tail.is_in(|file| victims.contains(&file)) {
             self.tail = Tail::default();
@@ -144,7 +179,8 @@ impl Compactor {
         let residence =
             if bytes <= PINNED_TABLES * tree.site.table_bytes { Residence::Pinned } else { Residence::Cached };
         let merge = Merge::new(inputs.iter().flat_map(Run::stream))?;
-        self.compactions.push(Compaction { below, inputs: inputs.len(), merge, residence, victims, _claim });
+        let sweeps = (inputs.len() == runs.len()).then(|| tree.version().passes.purge.began);
+        self.compactions.push(Compaction { below, inputs: inputs.len(), merge, residence, victims, sweeps, _claims });
         let output = Run { stamp: inputs.iter().map(|run| run.stamp).min().unwrap_or_default(), ..Run::default() };
         tree.amend(|version| {
             let runs = &mut version.runs[self.part as usize];
@@ -160,7 +196,7 @@ impl Compactor {
         retention: &Retention,
         may_go_on: &dyn Fn() -> bool,
     ) -> Result<()> {
-        let Compaction { below, inputs, ref mut merge, residence, ref victims, .. } = compaction;
+        let Compaction { below, inputs, ref mut merge, residence, ref victims, sweeps, .. } = compaction;
         // An expired entry may go only if no older run is left for it to uncover.
         let (settled, expiry) = match below {
             0 => (retention.safe_point, retention.expiry(self.part.space())),
@@ -235,6 +271,7 @@ impl Compactor {
                 }
             }
         })?;
+        self.swept = sweeps.filter(|_| merge.key().is_none()).or(self.swept);
         self.compactions.extend(merge.key().is_some().then_some(compaction));
         Ok(())
     }

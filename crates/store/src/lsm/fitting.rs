@@ -15,6 +15,7 @@ use std::ops::Range;
 pub type Victims = BTreeSet<u64>;
 
 /// For a compaction of a whole part that empties the first of `files`, and more until it has moved so many bytes.
+#[derive(Clone)]
 pub struct Wish {
     pub files: Vec<Usage>,
     pub moved_bytes: u64,

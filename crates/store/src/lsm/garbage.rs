@@ -18,7 +18,7 @@ const TOTAL_SHARE: u64 = 6;
 const FILE_SHARE: u64 = 4;
 
 /// A victim's values are on the disk twice until the compaction ends, so it moves at most about this fraction of all.
-const MOVED_SHARE: u64 = 8;
+pub const MOVED_SHARE: u64 = 8;
 
 /// On a disk that is low, this many times less garbage is worth the work.
 const LOW_DISK_EAGERNESS: u64 = 8;

@@ -19,11 +19,13 @@ mod ingest;
 mod manifest;
 mod memtable;
 mod mend;
+mod meter;
 mod migrate;
 mod miss_detector;
 mod pacer;
 mod part;
 mod policy;
+mod purge;
 mod quarantine;
 mod ranges;
 mod read_ahead;
@@ -62,6 +64,7 @@ use std::time::{Duration, Instant};
 use store::TableStore;
 use table::Caches;
 
+pub(crate) use meter::StoresMeter;
 pub(crate) use pacer::Pacer;
 pub use read_ahead::{Held, ReadAhead, Ready};
 pub(crate) use workers::{Priority, Workers};
@@ -142,6 +145,10 @@ impl Stores {
         }
         self.shared.queues.scrubber.unpark();
         Ok(Opened { store: Box::new(TableStore::new(scheduler, self.shared.clone())), checkpoint, logged })
+    }
+
+    pub fn meter(&self) -> StoresMeter {
+        StoresMeter { schedulers: self.shared.schedulers.clone(), caches: self.shared.caches.clone() }
     }
 
     /// The bytes in their files, and in the memtables that have yet to begin their flush.

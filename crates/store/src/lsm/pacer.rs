@@ -34,13 +34,17 @@ const USUAL_SYNCS: u64 = 1_024;
 const LONGEST_YIELD: Duration = Duration::from_millis(32);
 const URGENT_BYTES_PER_SEC: u64 = 8 * QUEUED_BYTES_PER_SEC;
 
+/// The node counts as busy for this long after its WAL has filled a segment.
+const BUSY: Duration = Duration::from_secs(10);
+
 pub struct Pacer {
     bytes_per_sec: AtomicU64,
     /// When the last piece had its turn.
     turn: Mutex<Instant>,
-    /// The WAL's thread takes no lock here, so these are nanoseconds. The second counts from `started`.
+    /// The WAL's thread takes no lock here, so these are nanoseconds. The last two count from `started`.
     usual_sync: AtomicU64,
     slow_until: AtomicU64,
+    busy_until: AtomicU64,
     started: Instant,
 }
 
@@ -55,8 +59,15 @@ pub struct Pressures {
 
 impl Default for Pacer {
     fn default() -> Pacer {
-        let (started, (usual_sync, slow_until)) = (Instant::now(), Default::default());
-        Pacer { bytes_per_sec: BYTES_PER_SEC.into(), turn: Mutex::new(started), usual_sync, slow_until, started }
+        let (started, (usual_sync, slow_until, busy_until)) = (Instant::now(), Default::default());
+        Pacer {
+            bytes_per_sec: BYTES_PER_SEC.into(),
+            turn: Mutex::new(started),
+            usual_sync,
+            slow_until,
+            busy_until,
+            started,
+        }
     }
 }
 
@@ -82,6 +93,14 @@ impl Pacer {
         if took >= SLOW_SYNC && nanos >= usual * SLOW_FACTOR {
             self.slow_until.fetch_max((self.started.elapsed() + 2 * took).as_nanos() as u64, Relaxed);
         }
+    }
+
+    pub fn segment_filled(&self) {
+        self.busy_until.store((self.started.elapsed() + BUSY).as_nanos() as u64, Relaxed);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.started.elapsed() < Duration::from_nanos(self.busy_until.load(Relaxed))
     }
 
     /// For how long background work should stand back.

@@ -6,6 +6,7 @@
 //! A point read skips most runs by their filters, so tiers are wide. A scan seeks in every run, so scans earn compactions in
 //! narrower tiers, as large as the work that they have lost.
 
+use super::part::Part;
 use std::ops::RangeInclusive;
 
 /// Past this many runs in one part, compaction has fallen behind, and the store holds writes back.
@@ -23,13 +24,20 @@ const WINDOW_SHARE: u64 = 4;
 pub const FLUSHED_WIDTHS: RangeInclusive<u64> = 16..=48;
 
 /// How many of the newest runs to compact, given their sizes, newest first.
-pub fn by_size(sizes: &[u64], table_bytes: u64, flushed_width: u64) -> Option<usize> {
+pub fn due(part: Part, sizes: &[u64], table_bytes: u64, flushed_width: u64) -> Option<usize> {
+    match part {
+        Part::Verdicts => by_age(sizes, table_bytes),
+        _ => by_size(sizes, table_bytes, flushed_width),
+    }
+}
+
+fn by_size(sizes: &[u64], table_bytes: u64, flushed_width: u64) -> Option<usize> {
     let width = |size| if (table_bytes / 64..table_bytes / 4).contains(&size) { flushed_width } else { WIDTH };
     full_tiers(sizes, width).last().or((sizes.len() > MAX_RUNS).then_some(MAX_RUNS / 2))
 }
 
-/// The same where every entry expires, oldest first. No run gets more than a share of the window, so each soon goes whole.
-pub fn by_age(sizes: &[u64], table_bytes: u64) -> Option<usize> {
+/// For where every entry expires, oldest first. No run gets more than a share of the window, so each soon goes whole.
+fn by_age(sizes: &[u64], table_bytes: u64) -> Option<usize> {
     let most = (sizes.iter().sum::<u64>() / WINDOW_SHARE).max(table_bytes / 16);
     let fits = |&count: &usize| sizes[..count].iter().sum::<u64>() <= most;
     full_tiers(sizes, |_| WIDTH).take_while(fits).last().or((sizes.len() > MAX_RUNS).then_some(MAX_RUNS / 2))

@@ -12,11 +12,13 @@ use super::memtable::Memtable;
 use super::mend;
 use super::pacer::Pressures;
 use super::part::Part;
+use super::purge;
 use super::reshaping::Reshaping;
 use super::scrubber::Scrubbing;
 use super::tree::Tree;
 use super::workers::Queue;
 use crate::error::{Result, unless_damaged};
+use crate::purge::Schedule;
 use crate::report::Reporter;
 use bytes::Bytes;
 use leasehold_core::machine::Checkpoint;
@@ -52,6 +54,7 @@ pub enum Task {
     /// A fork's first.
     BeBorn(Birth),
     SetSlots(Slots),
+    BeginPurge,
     /// Freeing a large index takes a while.
     Free(#[expect(dead_code, reason = "it is here to be dropped")] Vec<Memtable>),
 }
@@ -74,6 +77,7 @@ pub struct Scheduler {
     /// How often the compactors have been called for since they last found nothing to do. They have a turn unless it is zero.
     calls: AtomicU64,
     reminded_at: Mutex<Instant>,
+    purges: Schedule,
     pub queues: Queues,
     pub reporter: Arc<Reporter>,
     /// How many flushes [`Tree::version`] includes.
@@ -105,12 +109,13 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(tree: Tree, queues: Queues, reporter: Arc<Reporter>) -> Scheduler {
+    pub fn new(tree: Tree, purges: Schedule, queues: Queues, reporter: Arc<Reporter>) -> Scheduler {
         Scheduler {
             tree,
             flusher: Mutex::default(),
             tasks: Mutex::default(),
-            compactors: Mutex::new(Part::ALL.map(Compactor::new)),
+            compactors: Mutex::new(Part::ALL.map(|part| Compactor::new(part, purges))),
+            purges,
             calls: AtomicU64::new(0),
             reminded_at: Mutex::new(Instant::now()),
             scrubbing: Scrubbing::new(queues.scrubber.clone()),
@@ -169,6 +174,9 @@ impl Scheduler {
         let mut reminded_at = self.reminded_at.lock().unwrap();
         if reminded_at.elapsed() >= if self.tree.site.space.is_low() { crate::space::RETRY } else { REMINDER } {
             *reminded_at = Instant::now();
+            if self.tree.has_manifest() && self.tree.version().passes.purge.is_due(self.purges) {
+                self.submit(Task::BeginPurge);
+            }
             self.compact();
         }
     }
@@ -251,6 +259,11 @@ impl Scheduler {
             Task::SetSlots(slots) => {
                 fork::set_slots(&self.tree, slots)?;
                 self.is_tied.store(false, SeqCst);
+                self.compact();
+            }
+            Task::BeginPurge => {
+                let safe_point = self.retention.lock().unwrap().safe_point;
+                purge::begin(&self.tree, self.purges, safe_point)?;
                 self.compact();
             }
             Task::Free(_) => {}

@@ -7,6 +7,7 @@
 //! One thread serves the node. It takes a table whenever a pass falls behind its even pace, and reads that slowly.
 
 use super::part::Part;
+use super::purge::Purge;
 use super::scheduler::Scheduler;
 use super::{Schedulers, examiner, verify};
 use crate::error::{Result, unless_damaged};
@@ -35,12 +36,13 @@ pub struct Passes {
     pub began_at: u64,
     pub ended_at: u64,
     pub is_under_way: bool,
+    pub purge: Purge,
 }
 
 impl Passes {
     /// All that a new store has is freshly written.
     pub fn of_new_store() -> Passes {
-        Passes { began_at: now(), ..Passes::default() }
+        Passes { began_at: now(), purge: Purge::as_of(SystemTime::now()), ..Passes::default() }
     }
 }
 
@@ -164,7 +166,7 @@ impl Rounds {
         if scrubbing.begun.load(SeqCst) < asked || !passes.is_under_way && elapsed >= self.period {
             store.tree.amend(|version| {
                 version.tables().for_each(|table| table.is_due.store(true, SeqCst));
-                version.passes = Passes { began_at: now(), is_under_way: true, ..passes };
+                version.passes = Passes { began_at: now(), is_under_way: true, ..version.passes };
             });
             scrubbing.begun.store(asked, SeqCst);
             return Ok(Duration::ZERO);

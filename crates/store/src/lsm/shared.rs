@@ -48,7 +48,8 @@ impl Shared {
     }
 
     pub fn add(&self, id: StoreId, tree: Tree) -> Arc<Scheduler> {
-        let scheduler = Arc::new(Scheduler::new(tree, self.queues.clone(), self.reporter.clone()));
+        let purges = crate::purge::Schedule { period: self.options.purge_period };
+        let scheduler = Arc::new(Scheduler::new(tree, purges, self.queues.clone(), self.reporter.clone()));
         self.schedulers.lock().unwrap().insert(id, Arc::downgrade(&scheduler));
         self.share_memory();
         scheduler

@@ -480,9 +480,8 @@ impl Store for TableStore {
     fn set_retention(&mut self, retention: &Retention) {
         self.free_flushed();
         self.serve_scans();
-        self.scheduler.remind_compactors();
         if retention.safe_point <= self.safe_point {
-            return;
+            return self.scheduler.remind_compactors();
         }
         self.safe_point = retention.safe_point;
         self.scheduler.retention.lock().unwrap().clone_from(retention);

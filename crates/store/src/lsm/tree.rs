@@ -186,7 +186,7 @@ impl Tree {
             // A writer may take up its last file again until this very moment.
             match Arc::try_unwrap(file) {
                 Ok(file) if file.has_damage() => unfit.push(file.path.clone()),
-                Ok(file) => emptied.push(file.path.clone()),
+                Ok(file) => emptied.push((number, file.path.clone())),
                 Err(file) => _ = files.values.insert(number, file),
             }
         }
@@ -201,6 +201,7 @@ impl Tree {
     }
 
     fn publish(&self, version: Version) {
+        self.site.spares.fence.fetch_max(version.passes.purge.fence, SeqCst);
         let version = Arc::new(version);
         let _freed_after_unlocking = std::mem::replace(&mut *self.version.lock().unwrap(), version);
     }

@@ -16,6 +16,7 @@ use leasehold_core::rows::HEADER_BYTES;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 
 /// A file is full at this fraction of all the store's values, or at the size of a table if that is more.
@@ -30,19 +31,35 @@ fn total_bytes(files: &ValueFiles) -> u64 {
 
 /// Files that nothing points to any more, with their lengths. A restart takes them for litter.
 #[derive(Default)]
-pub struct Spares(Mutex<Vec<(PathBuf, u64)>>);
+pub struct Spares {
+    files: Mutex<Vec<(PathBuf, u64)>>,
+    /// Files up to this number are from before a [purge](super::purge).
+    pub fence: AtomicU64,
+}
 
 impl Spares {
+    /// Removes all, and keeps every file that has been begun from becoming one. Returns the last such number.
+    pub fn fence_off(&self, last_number: &AtomicU64) -> Result<u64> {
+        let mut spares = self.files.lock().unwrap();
+        let (old, fence) = (std::mem::take(&mut *spares), last_number.load(SeqCst));
+        self.fence.store(fence, SeqCst);
+        drop(spares);
+        old.iter().try_for_each(|(path, _)| file::remove(path)).map(|()| fence)
+    }
+
     /// Takes the `emptied` ones, and removes those that are too many beside the files `in_use`.
-    pub fn keep(&self, emptied: Vec<PathBuf>, in_use: &ValueFiles, space: &DiskSpace) -> Result<()> {
+    pub fn keep(&self, emptied: Vec<(u64, PathBuf)>, in_use: &ValueFiles, space: &DiskSpace) -> Result<()> {
         // A file with another link is a fork's too, and so counts as too large for any room.
         let bytes = |about: fs::Metadata| if about.nlink() == 1 { about.len() } else { u64::MAX };
-        let measure =
-            |path: PathBuf| Ok(unless_missing(fs::metadata(&path)).writing(&path)?.map(|it| (bytes(it), path)));
+        let measure = |(number, path): (u64, PathBuf)| {
+            Ok(unless_missing(fs::metadata(&path)).writing(&path)?.map(|it| (number, bytes(it), path)))
+        };
         let emptied = emptied.into_iter().map(measure).collect::<Result<Vec<_>>>()?;
         let mut room = if space.is_low() { 0 } else { total_bytes(in_use) / SPARE_SHARE };
-        let mut spares = self.0.lock().unwrap();
-        spares.extend(emptied.into_iter().flatten().map(|(bytes, path)| (path, bytes)));
+        let mut spares = self.files.lock().unwrap();
+        let fence = self.fence.load(SeqCst);
+        let spare = |(number, bytes, path)| (path, if number > fence { bytes } else { u64::MAX });
+        spares.extend(emptied.into_iter().flatten().map(spare));
         let surplus: Vec<_> = spares
             .extract_if(.., |(_, bytes)| room.checked_sub(*bytes).inspect(|left| room = *left).is_none())
             .collect();
@@ -83,11 +100,13 @@ impl ValueWriter {
         let most = VALUE_FILE_PIECES * site.space.piece_bytes();
         let full = (total_bytes(files) / FILE_SHARE).max(site.table_bytes).min(most).max(tail.allocated);
         // A file that has been lost or damaged takes no more.
-        let takes_more = |file: &Arc<ValueFile>| tail.end < full && !file.has_damage() && file.path.exists();
+        let takes_more = |file: &Arc<ValueFile>| {
+            tail.end < full && file.number > site.spares.fence.load(SeqCst) && !file.has_damage() && file.path.exists()
+        };
         let (file, offset, allocated) = match tail.file.upgrade().filter(takes_more) {
             Some(file) => (file, tail.end, tail.allocated),
             None => {
-                let (file, spare) = (ValueFile::new(site, site.new_number()), site.spares.0.lock().unwrap().pop());
+                let (file, spare) = (ValueFile::new(site, site.new_number()), site.spares.files.lock().unwrap().pop());
                 let reuse = |(path, bytes)| unless_missing(fs::rename(path, &file.path).map(|()| bytes));
                 let allocated = spare.map_or(Ok(None), reuse).writing(&file.path)?;
                 if allocated.is_none() {

@@ -165,6 +165,10 @@ impl Index {
         Some(self.chunks.get(&group)?.last_key_value()?.1.last)
     }
 
+    pub fn last_indexes(&self) -> BTreeMap<GroupId, u64> {
+        self.chunks.keys().filter_map(|&group| Some((group, self.last_index(group)?))).collect()
+    }
+
     /// The oldest segment with entries that are needed, and about how many bytes of them.
     pub fn oldest(&self) -> Option<(u64, u64)> {
         let (&(segment, _), _) = self.live.0.first_key_value()?;

@@ -1,6 +1,7 @@
 //! The WAL that a node's replicas share.
 
 mod index;
+mod purge;
 mod record;
 mod recovery;
 mod recycler;
@@ -27,10 +28,12 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use writer::{Message, Writer};
 
+pub use purge::{Purge, purged_at};
 pub use recovery::node_record;
 
 struct Shared {
@@ -46,6 +49,9 @@ struct Shared {
     /// How many records have ever become durable.
     records: AtomicU64,
     scrubbing: Scrubbing,
+    purged_entries: Mutex<purge::Doomed>,
+    /// Hears how long each record took to become durable.
+    timer: OnceLock<Box<dyn Fn(Duration) + Send + Sync>>,
 }
 
 pub struct Wal {
@@ -60,6 +66,7 @@ impl Wal {
     pub fn open(
         folder: &Path,
         options: &Options,
+        purge: Purge,
         pacer: Arc<Pacer>,
         space: Arc<DiskSpace>,
         reporter: Arc<Reporter>,
@@ -96,6 +103,8 @@ impl Wal {
             newest: Arc::new(tail.segment.number.into()),
             records: tail.last.map_or(0, |head| head.serial + 1).into(),
             scrubbing: Scrubbing::default(),
+            purged_entries: Mutex::default(),
+            timer: OnceLock::new(),
         });
         let ((messages, inbox), (prepared, ready), (nudge, nudges)) =
             (mpsc::channel(), mpsc::channel(), mpsc::sync_channel(1));
@@ -116,6 +125,7 @@ impl Wal {
             writer: messages.clone(),
             nudges,
             space,
+            purge,
         };
         let reader = Workers::start("wal-reader", 1, Priority::Normal).writing(folder)?;
         let mut wal = Wal { shared, writer: messages, threads: Vec::new(), reader };
@@ -143,7 +153,14 @@ impl Wal {
     }
 
     pub fn scrub(&self, group: GroupId) -> LogScrub {
-        self.shared.scrubbing.progress(group)
+        let scrub = self.shared.scrubbing.progress(group);
+        let purged = self.shared.purged_entries.lock().unwrap().get(&group).copied();
+        LogScrub { doomed_through: scrub.doomed_through.max(purged), ..scrub }
+    }
+
+    /// Only the first call counts.
+    pub fn time_syncs(&self, timer: impl Fn(Duration) + Send + Sync + 'static) {
+        self.shared.timer.get_or_init(|| Box::new(timer));
     }
 
     pub fn write(&mut self, write: LogWrite) {

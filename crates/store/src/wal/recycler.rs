@@ -5,7 +5,8 @@
 //!
 //! A quiet group's few entries would keep old segments for ever, so they are copied forward.
 
-use super::segment::{self, Segment};
+use super::purge::Purge;
+use super::segment::{self, Reuse, Segment};
 use super::writer::{Message, Move};
 use super::{Shared, index, read_chunk};
 use crate::error::{At, Result};
@@ -40,6 +41,7 @@ pub struct Recycler {
     pub writer: Sender<Message>,
     pub nudges: Receiver<()>,
     pub space: Arc<DiskSpace>,
+    pub purge: Purge,
 }
 
 impl Recycler {
@@ -53,10 +55,11 @@ impl Recycler {
             let can_reuse = self.files.start < self.shared.oldest.load(SeqCst);
             if lacks_spare && (can_reuse || self.space.allows_segment(self.segment_bytes)) {
                 let reuse = self.take_unneeded(0).filter(|&it| segment::path(&self.shared.folder, it).exists());
+                let reuse = reuse.map(|number| Reuse { number, wipe: number < self.purge.fence });
                 let spare = Segment::prepare(&self.shared.folder, self.files.end, self.segment_bytes, reuse)?;
                 self.files.end += 1;
                 let _ = self.spares.send(spare);
-            } else if let Some(number) = self.take_unneeded(if self.space.is_low() { 1 } else { KEPT }) {
+            } else if let Some(number) = self.take_unneeded(self.kept()) {
                 let path = segment::path(&self.shared.folder, number);
                 file::remove(&path)?;
                 file::sync_parent(&path)?;
@@ -70,13 +73,33 @@ impl Recycler {
                 // The writer may be waiting for one.
                 break;
             } else {
-                if self.space.is_low() {
+                self.go_on_purging(lacks_spare);
+                if self.kept() < KEPT {
                     self.record_oldest();
                 }
                 let _ = self.nudges.recv_timeout(space::RETRY);
             }
         }
         Ok(())
+    }
+
+    fn kept(&self) -> u64 {
+        match self.space.is_low() {
+            _ if self.files.start < self.purge.fence => 0,
+            true => 1,
+            false => KEPT,
+        }
+    }
+
+    /// The writer leaves a segment only while it has all its spares, which a full disk may not replace.
+    fn go_on_purging(&mut self, lacks_spare: bool) {
+        let Shared { index, newest, records, purged_entries, .. } = &*self.shared;
+        let newest = newest.load(SeqCst);
+        let doomed = self.purge.step(index, &self.files, newest);
+        *purged_entries.lock().unwrap() = doomed;
+        if newest < self.purge.fence && !lacks_spare && records.load(SeqCst) > 0 {
+            let _ = self.writer.send(Message::Leave(newest + 1));
+        }
     }
 
     /// Only a later record frees what has been trimmed, and a node that takes no entries writes none.

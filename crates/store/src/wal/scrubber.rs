@@ -58,8 +58,8 @@ impl Scrubbing {
     }
 
     pub fn progress(&self, group: GroupId) -> LogScrub {
-        let damaged_through = self.doomed.lock().unwrap().get(&group).copied();
-        LogScrub { is_hurried: self.is_hurried(), found: self.found.load(SeqCst), damaged_through }
+        let doomed_through = self.doomed.lock().unwrap().get(&group).copied();
+        LogScrub { is_hurried: self.is_hurried(), found: self.found.load(SeqCst), doomed_through }
     }
 }
 

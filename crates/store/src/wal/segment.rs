@@ -42,13 +42,21 @@ fn header(number: u64, salt: Salt, bytes: u64) -> Vec<u8> {
 }
 
 /// Real zeros, because space that is only reserved needs a metadata write when it is first used.
-fn fill(file: &File, bytes: usize) -> std::io::Result<()> {
+fn fill(file: &File, bytes: usize, wipe: bool) -> std::io::Result<()> {
     let zeros = vec![0; FILL_BYTES];
-    for offset in (file.metadata()?.len() as usize..bytes).step_by(FILL_BYTES) {
+    let start = if wipe { 0 } else { file.metadata()?.len() as usize };
+    for offset in (start..bytes).step_by(FILL_BYTES) {
         file.write_all_at(&zeros[..FILL_BYTES.min(bytes - offset)], offset as u64)?;
         os::write_back(file)?;
     }
     Ok(())
+}
+
+/// An unneeded segment, and whether its contents must go.
+#[derive(Clone, Copy)]
+pub struct Reuse {
+    pub number: u64,
+    pub wipe: bool,
 }
 
 /// A segment that is open for writing.
@@ -62,17 +70,18 @@ pub struct Segment {
 
 impl Segment {
     /// Makes an empty segment, from the file of an unneeded one if there is one.
-    pub fn prepare(folder: &Path, number: u64, bytes: usize, reuse: Option<u64>) -> Result<Segment> {
+    pub fn prepare(folder: &Path, number: u64, bytes: usize, reuse: Option<Reuse>) -> Result<Segment> {
         let draft = folder.join("next");
         let file = match reuse {
             Some(old) => {
-                fs::rename(path(folder, old), &draft).writing(&draft)?;
+                fs::rename(path(folder, old.number), &draft).writing(&draft)?;
                 file::sync_parent(&draft)?;
                 File::options().write(true).open(&draft)
             }
             None => File::create(&draft),
         };
-        let file = file.and_then(|file| fill(&file, bytes).map(|()| file)).writing(&draft)?;
+        let wipe = reuse.is_some_and(|old| old.wipe);
+        let file = file.and_then(|file| fill(&file, bytes, wipe).map(|()| file)).writing(&draft)?;
         let salt = rand::random();
         file.write_all_at(&header(number, salt, bytes as u64), 0).writing(&draft)?;
         file.set_len(bytes as u64).and_then(|()| file.sync_all()).writing(&draft)?;

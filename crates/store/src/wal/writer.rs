@@ -106,6 +106,7 @@ impl Writer {
             if !writes.is_empty() || !moves.is_empty() || sound_from > 0 {
                 let began = Instant::now();
                 self.commit(&writes, &moves, sound_from)?;
+                self.shared.timer.get().inspect(|timer| timer(began.elapsed()));
                 let gap = self.spacing.after(began, bytes);
                 if bytes < BATCH_BYTES {
                     self.pacer.synced(began.elapsed());
@@ -120,6 +121,9 @@ impl Writer {
         if Segment::is_full(self.tail.segment.bytes, self.tail.block) || self.tail.segment.number < sound_from {
             // The recycler leaves only after it has reported a failure, or when the node stops on a full disk.
             let Ok(segment) = self.spares.recv() else { return Ok(()) };
+            if self.tail.segment.number >= sound_from {
+                self.pacer.segment_filled();
+            }
             self.tail = Tail { last: self.tail.last, ..Tail::empty(segment) };
             self.shared.newest.store(self.tail.segment.number, SeqCst);
             let _ = self.nudge.try_send(());

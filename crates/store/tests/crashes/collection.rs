@@ -65,5 +65,14 @@ fn flushes_go_on_while_a_compaction_is_stuck() {
     (index + 1..=index + 100).for_each(|index| sell(&mut *store, index));
     checkpoint(&mut *store, index + 100);
     check_sales(&*store, index + 100);
+    let meter = node.disk.meter(drop);
+    index += 100;
+    eventually("the backlog shows", || {
+        index += 1;
+        sell(&mut *store, index);
+        checkpoint(&mut *store, index);
+        meter.read().backlog_bytes > 0 && meter.read().runs > 8
+    });
     drop(stuck);
+    eventually("it has been worked off", || meter.read().backlog_bytes == 0);
 }

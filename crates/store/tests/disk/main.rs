@@ -8,6 +8,7 @@ mod forks;
 mod harness;
 mod holes;
 mod model;
+mod purges;
 mod sales;
 mod small_disks;
 mod stores;

@@ -78,7 +78,7 @@ fn scrub_log(node: &mut Node) -> (u64, Option<u64>) {
     let mut trimmed = None;
     node.disk.scrub_log();
     eventually("the pass has ended", || {
-        if let Some(index) = node.disk.log_scrub(1).damaged_through.filter(|&index| Some(index) > trimmed) {
+        if let Some(index) = node.disk.log_scrub(1).doomed_through.filter(|&index| Some(index) > trimmed) {
             node.write(vec![Change::Trim(1, index + 1)]);
             trimmed = Some(index);
         }
@@ -133,5 +133,5 @@ fn the_log_is_scrubbed_unasked_and_no_write_under_way_is_taken_for_damage() {
     for (path, _) in files(&root.path().join("data/log")) {
         _ = File::options().write(true).open(path).map(|file| file.write_all_at(&[1; 24], 0));
     }
-    eventually("the damage has been found", || node.disk.log_scrub(1).damaged_through.is_some());
+    eventually("the damage has been found", || node.disk.log_scrub(1).doomed_through.is_some());
 }

@@ -62,8 +62,12 @@ impl LockBudget {
         LockBudget { limit, used: Arc::default(), shares: Arc::default() }
     }
 
+    pub fn used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
     pub fn free(&self) -> usize {
-        self.limit.saturating_sub(self.used.load(Relaxed))
+        self.limit.saturating_sub(self.used())
     }
 
     fn shares(&self) -> MutexGuard<'_, FxHashMap<Sharer, NodeShare>> {
