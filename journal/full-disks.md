@@ -73,6 +73,7 @@ On disks of 400 MB, one node had stayed full for other reasons in four runs of f
 |---|---|---|
 | A disk between one reserve and one and a half stayed full for good | No hysteresis, which flaps with each flush. Counting transient bytes as free, which needs a guess at what the WAL will give back | Hysteresis by time: a level ends once the disk has been clear of it for 3 s |
 | The WAL kept up to three stale segments, and a quiet group could hold 16 more | Smaller segments on small disks, which only shrinks the problem | On a low disk the number follows the reserve, down to one. Quiet entries are copied forward, and an empty record frees what has been trimmed |
+| After that the WAL still had up to 89 MiB on the 400 MB disks | | A low disk takes any checkpoint that is smaller than the writes since the last, also after a restart. Its leaders keep no log for a full follower that needs a snapshot |
 | A value file of 46 MB had to be copied into 26 MB | Punching holes, which frees nothing for small rows and breaks files that a split shares | Files are sized by the reserve |
 | Compactions began without room, or counted on the same room | Taking turns, which held a node's merges up behind one long collection | Each claims its worst case first. If a whole part needs too much, some runs are merged first |
 | A snapshot that waited for a full follower held all the leader's files | A refusal, after which the leader would begin again twice a second | None is sent to a full follower, and on a low disk no collection begins while emptied files are held |

@@ -71,3 +71,21 @@ fn it_keeps_a_store_that_has_the_last_sound_copy_of_a_row() {
     cluster.host(3).disk.medium().filled.clear();
     assert!(reads_key(&mut cluster, "kept".into()));
 }
+
+#[test]
+fn a_leader_on_a_low_disk_keeps_no_log_for_one_that_has_no_room_for_its_snapshot() {
+    let mut cluster = Cluster::new(1);
+    cluster.host(1).disk.medium().filled.push(Room::Low);
+    cluster.host(3).disk.medium().filled.push(Room::Full);
+    cluster.kill(3);
+    let first_kept = |cluster: &mut Cluster, name| {
+        cluster.pass(1_000);
+        assert!((0..40).all(|row| cluster.put(1, &format!("{name}/{row:0200}"))));
+        cluster.pass(1_000);
+        cluster.replica(1, SHARD).unwrap().first_index
+    };
+    let before = first_kept(&mut cluster, "early");
+    cluster.start(3);
+    assert!(cluster.replica(3, SHARD).unwrap().last_index < before);
+    assert!(first_kept(&mut cluster, "late") > before + 20);
+}

@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 const STALE_SEGMENTS: u64 = 3;
 const STALE: Duration = Duration::from_secs(8);
 
-/// A store asks for no checkpoint that is larger than this, plus this fraction of the writes since the last.
+/// A store asks for no checkpoint that is larger than this, plus this fraction of the writes since the last. On a low disk
+/// it may be as large as all of them.
 const SMALL_CHECKPOINT_BYTES: usize = 256 << 10;
 const CHECKPOINT_SHARE: usize = 8;
 
@@ -33,6 +34,8 @@ pub struct FlushPlan {
     /// Since the last checkpoint, and the time and the WAL's segment then.
     written_bytes: usize,
     checkpointed: (Instant, u64),
+    /// Until then its writes may have been replayed, from segments of any age.
+    has_checkpointed: bool,
 }
 
 impl FlushPlan {
@@ -45,6 +48,7 @@ impl FlushPlan {
             flushed_at: Instant::now(),
             written_bytes: 0,
             checkpointed,
+            has_checkpointed: false,
         }
     }
 
@@ -58,6 +62,7 @@ impl FlushPlan {
     /// Returns the size of the memtable, and how long it took to fill.
     pub fn flushed(&mut self, with_checkpoint: bool) -> (usize, Duration) {
         if with_checkpoint {
+            self.has_checkpointed = true;
             (self.written_bytes, self.checkpointed) = (0, (Instant::now(), self.gauges.segment.load(Relaxed)));
         }
         if self.memtable_bytes >= self.limit() / 2 {
@@ -70,15 +75,30 @@ impl FlushPlan {
     pub fn wants_checkpoint(&self, last_bytes: usize, spared_segments: Option<u64>) -> bool {
         let (then, segment) = self.checkpointed;
         let behind = self.gauges.segment.load(Relaxed) - segment;
-        let is_stale = match spared_segments {
-            Some(spared) => behind >= STALE_SEGMENTS.min(spared),
-            None => behind >= STALE_SEGMENTS && then.elapsed() >= STALE,
+        let has_replayed = !self.has_checkpointed && self.written_bytes > 0;
+        let (is_stale, share) = match spared_segments {
+            Some(spared) => (behind >= STALE_SEGMENTS.min(spared) || has_replayed, 1),
+            None => (behind >= STALE_SEGMENTS && then.elapsed() >= STALE, CHECKPOINT_SHARE),
         };
-        let is_cheap = last_bytes <= SMALL_CHECKPOINT_BYTES + self.written_bytes / CHECKPOINT_SHARE;
+        let is_cheap = last_bytes <= SMALL_CHECKPOINT_BYTES + self.written_bytes / share;
         is_cheap && (is_stale || self.memtable_bytes >= self.limit() / 16 * 15)
     }
 
     fn limit(&self) -> usize {
         self.gauges.memtable_bytes.load(Relaxed) * self.percent / 100
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_a_restart_on_a_low_disk_any_checkpoint_that_frees_more_than_it_takes_is_wanted() {
+        let gauges = Gauges { memtable_bytes: (1 << 30).into(), segment: Arc::new(40.into()) };
+        let mut plan = FlushPlan::new(Arc::new(gauges));
+        plan.written(10 << 20);
+        let wants = |(mib, spared): (usize, _)| plan.wants_checkpoint(mib << 20, spared);
+        assert_eq!([(3, None), (3, Some(1)), (11, Some(1))].map(wants), [false, true, false]);
     }
 }

@@ -61,7 +61,11 @@ pub(super) struct FullDisks {
 }
 
 impl FullDisks {
-    pub fn room_of(&self, follower: NodeId) -> Room {
+    pub fn takes_entries(&self, raft: &Consensus, follower: &Follower) -> bool {
+        self.room_of(follower.id) < if raft.needs_snapshot(follower) { Room::Full } else { Room::Exhausted }
+    }
+
+    fn room_of(&self, follower: NodeId) -> Room {
         self.followers.iter().find(|it| it.from == follower).map_or(Room::Ample, |it| it.room)
     }
 

@@ -271,7 +271,7 @@ impl Executor {
         let base = raft.log().base().index;
         let Some(state) = self.state.as_mut().ok().filter(|state| state.checkpointed() > base) else { return };
         let live = raft.followers().iter().filter(|follower| follower.is_live(io.now));
-        let live = live.filter(|follower| io.room == Room::Ample || self.disks.room_of(follower.id) < Room::Exhausted);
+        let live = live.filter(|follower| io.room == Room::Ample || self.disks.takes_entries(raft, follower));
         let needed = live.map(|follower| raft.matched(follower.id).max(base)).min().unwrap_or(u64::MAX);
         let retained = io.tuning.retained_bytes;
         // Only whole checkpoints, or every heartbeat would bring a write.
