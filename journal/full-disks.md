@@ -92,6 +92,8 @@ The budget, with a reserve R:
 
 A piece is 0.8 MiB on a disk of up to 1 GB. From 26 GB on, tables have their usual size.
 
+Afterwards the two tests passed 200 runs of 200 in a debug build, eight at a time, on 2, 4 and 32 busy cores. A full disk of 400 MB has 41 MiB of WAL, and takes 264 MiB of rows where it took 225.
+
 ## Left
 
 - If open transactions or another program take half the reserve on most of a shard's disks, deletions are refused too. Only expiring history or an operator then makes room.
