@@ -25,6 +25,8 @@ async fn a_loader_leaves_each_keys_last_write_whatever_their_order() {
     let mut loader = store.db.loader();
     let load = async {
         loader.delete("held").await.unwrap();
+        loader.put("{held}/neighbour", "").await.unwrap();
+        expected.insert("{held}/neighbour".into(), Value::new());
         for write in 0..6_000 {
             let key = Key::from(format!("row/{}", rng.random_range(0..1_500)));
             if rng.random_ratio(1, 5) {
@@ -45,6 +47,7 @@ async fn a_loader_leaves_each_keys_last_write_whatever_their_order() {
             matches!(asked.await.unwrap().response, leasehold::proto::Response::Activity(it) if it.waiters > 0)
         };
         while !waiters().await {}
+        assert!(store.get("{held}/neighbour").await.is_some(), "only the locked row waits");
         holder.put("held", "ann");
         holder.commit().await.unwrap();
     };

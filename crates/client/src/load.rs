@@ -11,6 +11,7 @@ use leasehold_coordinator::{Op, Options};
 use leasehold_proto::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use leasehold_proto::{ClusterMap, PackedRow, PackedRows, PackedWrites, Timestamp};
 use std::cmp::Ordering;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -224,14 +225,34 @@ fn share_a_key(one: &[u8], other: &[u8]) -> bool {
     false
 }
 
-async fn commit(db: &Client, rows: &PackedWrites) -> Result<()> {
+/// A row that is locked waits by itself. A batch that stood in line would in the end have all its keys kept for it, and so hold
+/// up every application that wants one.
+async fn commit(db: &Client, batch: &PackedWrites) -> Result<()> {
+    let mut left = VecDeque::from([(batch.rows.clone(), Duration::ZERO)]);
+    while let Some((rows, lock_wait)) = left.pop_front() {
+        let writes = PackedWrites { rows, deadline: batch.deadline };
+        match commit_whole(db, &writes, lock_wait).await {
+            Err(Error::Locked { key, .. }) if lock_wait.is_zero() => {
+                let (locked, others): (Vec<_>, Vec<_>) = writes.rows.iter().partition(|row| row.key == key);
+                for half in others.chunks(others.len().div_ceil(2).max(1)) {
+                    left.push_front((half.iter().copied().collect(), Duration::ZERO));
+                }
+                left.push_back((locked.into_iter().collect(), PATIENCE));
+            }
+            committed => committed?,
+        }
+    }
+    Ok(())
+}
+
+async fn commit_whole(db: &Client, rows: &PackedWrites, lock_wait: Duration) -> Result<()> {
     let (give_up_at, mut pause) = (Instant::now() + PATIENCE, PAUSES.start);
     // A commit that is left undecided could land after a later write.
     let mut undecided = None;
     loop {
         let outcome = match undecided {
             Some(token) => db.settle(token).await,
-            None => db.commit_packed(rows.clone(), PATIENCE).await.map(Outcome::Committed),
+            None => db.commit_packed(rows.clone(), lock_wait).await.map(Outcome::Committed),
         };
         match outcome {
             Ok(Outcome::Committed(_)) => return Ok(()),

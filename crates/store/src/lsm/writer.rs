@@ -113,8 +113,7 @@ impl RunWriter {
                 let expires = flags & EXPIRES != 0;
                 let replaces = flags & REPLACES != 0 && !self.below.is_empty();
                 let (found, bytes) = if replaces { self.sample_replaced(entry.key(), expires)? } else { (0, 0) };
-                let rows = if flags & BLIND != 0 { found } else { u64::from(replaces) };
-                let replaces = (rows > 0).then_some((at, rows, bytes));
+                let replaces = replaces.then_some((at, if flags & BLIND != 0 { found } else { 1 }, bytes));
                 (&mut self.newest, self.residence, expires.then_some(at), replaces)
             }
         };

@@ -16,7 +16,8 @@ use leasehold::{Client, Error, Timestamp};
 use leasehold_backup::{Archive, Part, Plan};
 use leasehold_proto::{NodeId, Reply, Request, Response};
 use std::cell::{Cell, RefCell};
-use std::time::Duration;
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -29,6 +30,8 @@ const TASK_TIME: Duration = Duration::from_secs(3);
 /// How much further the marker's deadline is set, and so about how often the marker is written.
 const BETWEEN_MARKERS: Duration = Duration::from_millis(500);
 const CHECKS_IN_THE_COMMAND: usize = 4;
+/// After a node has failed a check.
+const AVOIDED_FOR: Duration = Duration::from_secs(60);
 
 struct Restore<'a> {
     db: &'a Client,
@@ -196,13 +199,20 @@ pub async fn check(
         parts.split_off(..count).filter(|parts| !parts.is_empty())
     });
     let (nodes, is_shared) = (&db.map().nodes, archive.store.is_shared());
+    let (failed, is_recent) = (&RefCell::new(HashMap::new()), |at: &Instant| at.elapsed() < AVOIDED_FOR);
     let check = async |(mut turn, parts): (usize, &[Part])| {
         let attempt = || {
             turn += 1;
-            let (node, parts, archive) = (nodes[turn % nodes.len()].id, parts.to_vec(), archive.clone());
+            // One that hangs would hold up every round.
+            let in_turn = nodes.iter().map(|node| node.id).cycle().skip(turn % nodes.len()).take(nodes.len());
+            let node = in_turn
+                .min_by_key(|node| failed.borrow().get(node).copied().filter(is_recent))
+                .expect("a map has nodes");
+            let (parts, archive) = (parts.to_vec(), archive.clone());
             async move {
                 if is_shared {
-                    return jobs::run_on(db, node, &Job::Check { grant: archive.grant().await?, parts }).await;
+                    let checked = jobs::run_on(db, node, &Job::Check { grant: archive.grant().await?, parts }).await;
+                    return checked.inspect_err(|_| _ = failed.borrow_mut().insert(node, Instant::now()));
                 }
                 on_any_thread(async move { task::check(&archive, parts).await }).await
             }
