@@ -95,6 +95,10 @@ def a_certificates_limits_hold(w: World) -> None:
         db.put("seat", "bob")
     with fails("forbidden"):
         db.watch().next()
+    with db.snapshot() as now, db.snapshot(at=now.call("timestamp")) as then:
+        assert then.scan(prefix="seat", reverse=True) == [("seat", "ann")]
+        with fails("forbidden"):
+            then.scan(reverse=True)
     monitor = w.client(cluster.gateway, tls=f"{ours}/monitor")
     # Now and then the refusal crosses the request.
     for _ in range(300):

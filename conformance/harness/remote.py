@@ -246,6 +246,9 @@ class Client(Rows):
     def resume(self, handle: str, **options: object) -> Transaction:
         return self._enter("resume", handle=handle, **options)
 
+    def snapshot(self, **options: object) -> Transaction:
+        return self._enter("snapshot", **options)
+
     def run(self, work: Callable[[Transaction], T], **options: object) -> T:
         block = self.driver.send(self._name, "run", **options)
         results: list[T] = []

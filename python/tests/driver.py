@@ -7,6 +7,7 @@ import asyncio
 import concurrent.futures
 import ctypes
 import dataclasses
+import datetime
 import enum
 import inspect
 import itertools
@@ -44,6 +45,8 @@ def to_json(value: Any) -> object:
         return value.name.lower()
     if isinstance(value, leasehold.Committed):
         return dataclasses.asdict(value) | {"commit_ts": str(value.commit_ts)}
+    if isinstance(value, leasehold.NamedSnapshot):
+        return {"name": value.name, "timestamp": str(value.timestamp), "left_ms": 1000 * value.left, "lost": value.lost}
     objects[name := next(names)] = value
     return name
 
@@ -63,8 +66,10 @@ def from_json(name: str, value: Any) -> Any:
             return [from_json("expected", group) for group in value]
         case "amount":
             return int(value)
-        case "since" if value.isdecimal():
+        case "since" | "at" if value.isdecimal():
             return int(value)
+        case "at" if value.endswith("+00:00"):
+            return datetime.datetime.fromisoformat(value)
     return value / 1000 if name.endswith("_ms") else value
 
 
@@ -84,7 +89,7 @@ def block(number: int, db: Any, call: str, options: dict[str, Any]) -> Any:
 
     async def enter() -> None:
         opened = getattr(db, call)(**options)
-        async with await opened if call == "resume" else opened as txn:
+        async with await opened if call != "transaction" else opened as txn:
             await work(txn)
 
     if call == "run":
@@ -105,7 +110,7 @@ def read(rows: Iterator[Any] | AsyncIterator[Any], count: int | None) -> Any:
 def perform(number: int, on: Any, call: str, options: dict[str, Any]) -> Any:
     target = objects[on]
     match call:
-        case "transaction" | "run" | "resume":
+        case "transaction" | "run" | "resume" | "snapshot":
             return block(number, target, call, options)
         case "leave" if options["error"] is None:
             return endings.pop(on).set_result(None)
@@ -137,7 +142,7 @@ def answer(request: dict[str, Any]) -> None:
         options = {name.removesuffix("_ms"): from_json(name, value) for name, value in request["with"].items()}
         cancel_after = options.pop("cancel_after", None)
         result = finish(lambda: perform(number, request["on"], request["call"], options), cancel_after)
-        is_timestamp = result and request["call"] in ("commit", "start_ts")
+        is_timestamp = result and request["call"] in ("commit", "start_ts", "timestamp")
         say(id=number, ok=str(result) if is_timestamp else 1000 * result if type(result) is float else result)
     except Exception as error:
         errors[number] = error

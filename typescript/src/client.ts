@@ -5,10 +5,11 @@ import { Link } from "./link.js";
 import { noteCommit } from "./order.js";
 import * as pb from "./protocol.js";
 import { randomId } from "./random.js";
+import { type NamedSnapshot, Snapshot, snapshotOf } from "./snapshot.js";
 import { sleep } from "./time.js";
 import { Transaction } from "./transaction.js";
 import { checkOptions, count, flag, milliseconds, RANGE_OPTIONS, rangeOf, refuse, text } from "./values.js";
-import type { Data, ScanOptions } from "./values.js";
+import type { Data, PutOptions, ScanOptions } from "./values.js";
 import { Watch, type WatchOptions } from "./watch.js";
 
 export interface CallOptions {
@@ -33,7 +34,12 @@ export interface ClientOptions extends Settings {
   tls?: string;
 }
 
-export interface TransactionOptions extends Settings, CallOptions {
+export interface ResumeOptions extends CallOptions {
+  /** The commit fails as `Conflict` if what the transaction has read or scanned has changed. */
+  serializable?: boolean;
+}
+
+export interface TransactionOptions extends Settings, ResumeOptions {
   /** The start timestamp never moves. */
   pinned?: boolean;
 }
@@ -43,11 +49,16 @@ export interface RunOptions extends TransactionOptions {
   attempts?: number;
 }
 
+export interface SnapshotOptions extends CallOptions {
+  /** A timestamp, a time, or the name of a snapshot that is kept. The default is now. */
+  at?: bigint | Date | string;
+}
+
 export type Work<T> = (txn: Transaction) => Promise<T> | T;
 export type Outcome = "committed" | "rolled_back" | "undecided";
 
 const SETTINGS = ["name", "leaseMs", "lockWaitMs", "maxHoldMs"];
-const TRANSACTION_OPTIONS = [...SETTINGS, "pinned", "signal"];
+const TRANSACTION_OPTIONS = [...SETTINGS, "pinned", "serializable", "signal"];
 const RUN_OPTIONS = [...TRANSACTION_OPTIONS, "attempts"];
 const OUTCOMES: Partial<Record<pb.Outcome_State, Outcome>> = {
   [pb.Outcome_State.COMMITTED]: "committed",
@@ -110,12 +121,12 @@ export class Client {
    * Takes over a detached transaction, runs `work` and commits.
    * Unless it commits, rolls back or detaches, the hold is given back and the handle works again.
    */
-  resume(handle: string, work?: undefined, options?: CallOptions): Promise<void>;
-  resume<T>(handle: string, work: Work<T>, options?: CallOptions): Promise<T>;
-  async resume(handle: string, work: Work<unknown> = () => undefined, options: CallOptions = {}): Promise<unknown> {
-    checkWork(work, options, ["signal"]);
+  resume(handle: string, work?: undefined, options?: ResumeOptions): Promise<void>;
+  resume<T>(handle: string, work: Work<T>, options?: ResumeOptions): Promise<T>;
+  async resume(handle: string, work: Work<unknown> = () => undefined, options: ResumeOptions = {}): Promise<unknown> {
+    checkWork(work, options, ["serializable", "signal"]);
     const resume = text("a handle", handle);
-    const link = new Link(this.#gateways, this.#optionsOf({}));
+    const link = new Link(this.#gateways, this.#optionsOf(options));
     const txn = new Transaction(link);
     return txn.perform(async () => {
       await txn.call({ resume });
@@ -139,8 +150,10 @@ export class Client {
   }
 
   /** Writes one row in a transaction of its own. */
-  put(key: Data, value: Data, options?: CallOptions): Promise<void> {
-    return this.run((txn) => txn.put(key, value), options);
+  async put(key: Data, value: Data, options: PutOptions & CallOptions = {}): Promise<void> {
+    checkOptions(options, ["ttlMs", "signal"]);
+    const { ttlMs, signal } = options;
+    return this.run((txn) => txn.put(key, value, { ttlMs }), { signal });
   }
 
   delete(key: Data, options?: CallOptions): Promise<void> {
@@ -157,6 +170,28 @@ export class Client {
     const held = rangeOf(options);
     const { rows } = await this.transaction((txn) => txn.call({ held }), { signal: options.signal });
     return rows?.rows.map((row) => row.key) ?? [];
+  }
+
+  /** Calls `read` once, with the committed state at one timestamp. That stays readable until it returns. */
+  async snapshot<T>(read: (snapshot: Snapshot) => Promise<T> | T, options: SnapshotOptions = {}): Promise<T> {
+    checkWork(read, options, ["at", "signal"]);
+    const snapshot = snapshotOf(options.at);
+    const work: Work<T> = async (txn) => read(new Snapshot(txn, (await txn.call({ snapshot })).startTs ?? 0n));
+    // It has no locks, so a pause need not end it.
+    return this.transaction(work, { leaseMs: 600_000, signal: options.signal });
+  }
+
+  /** Those that have been given a name. */
+  async snapshots(options: CallOptions = {}): Promise<NamedSnapshot[]> {
+    checkOptions(options, ["signal"]);
+    const { snapshots } = await this.#gateways.ask(pb.GatewayService.listSnapshots, {}, options);
+    return snapshots.map((one) => ({ ...one, ageMs: Number(one.ageMs), leftMs: Number(one.leftMs) }));
+  }
+
+  /** Says whether there was one of that name. */
+  async dropSnapshot(name: string, options: CallOptions = {}): Promise<boolean> {
+    checkOptions(options, ["signal"]);
+    return (await this.#gateways.ask(pb.GatewayService.dropSnapshot, { name: text("a name", name) }, options)).existed;
   }
 
   /** The commits to a range. Without `since` or a known `name`, those from when this resolves. */
@@ -202,6 +237,7 @@ export class Client {
       lockWaitMs: milliseconds("lockWaitMs", own.lockWaitMs ?? this.#settings.lockWaitMs ?? 30_000),
       maxHoldMs: maxHoldMs === undefined ? undefined : BigInt(milliseconds("maxHoldMs", maxHoldMs)),
       pinned: flag("pinned", own.pinned),
+      serializable: flag("serializable", own.serializable),
       pingMs: Math.ceil(this.#gateways.timeoutMs / 4),
       // It sends nothing ahead of an answer.
       commitDespiteErrors: true,

@@ -40,6 +40,10 @@ export class Link {
     return this.#options.lockWaitMs;
   }
 
+  get isSerializable(): boolean {
+    return this.#options.serializable;
+  }
+
   get leaseLost(): boolean {
     return this.#wasAnswered && now() >= (this.#stream?.goodUntil ?? -Infinity);
   }

@@ -16,7 +16,7 @@ import type * as pb from "./protocol.js";
 import { PagedScan } from "./scan.js";
 import type { Answer } from "./stream.js";
 import * as values from "./values.js";
-import type { Data, Expectations, Keys, Row, ScanOptions } from "./values.js";
+import type { Data, Expectations, Keys, PutOptions, Row, ScanOptions } from "./values.js";
 
 const PART_BYTES = 1 << 20;
 /** At least what a key and its value take in a message, beyond their own bytes. */
@@ -104,8 +104,8 @@ export class Transaction {
   }
 
   /** Buffers a write. */
-  put(key: Data, value: Data): void {
-    this.#write({ key: values.keyOf(key), value: values.valueOf(value) });
+  put(key: Data, value: Data, options: PutOptions = {}): void {
+    this.#write({ key: values.keyOf(key), value: values.valueOf(value), ttlMs: values.ttlOf(options) });
   }
 
   delete(key: Data): void {
@@ -239,7 +239,7 @@ export class Transaction {
       try {
         this.#checkReady();
         this.#scans = [];
-        if (!this.#hasWritten && !this.#link.token) {
+        if (!this.#hasWritten && !this.#link.token && !this.#link.isSerializable) {
           this.#close("committed");
           return;
         }

@@ -34,6 +34,11 @@ export interface ScanOptions extends Range {
   reverse?: boolean;
 }
 
+export interface PutOptions {
+  /** The row is deleted this long after the commit, unless it is written again. */
+  ttlMs?: number;
+}
+
 // The gateway ends a transaction that writes more, so such a write must not get there.
 const MAX_KEY_BYTES = 4 << 10;
 const MAX_VALUE_BYTES = 1 << 20;
@@ -108,6 +113,15 @@ export function keyOf(given: unknown): Buffer {
 /** @internal */
 export function valueOf(given: unknown): Buffer {
   return bytes("a value", given, MAX_VALUE_BYTES);
+}
+
+/** @internal */
+export function ttlOf(options: PutOptions): bigint | undefined {
+  checkOptions(options, ["ttlMs"]);
+  const { ttlMs } = options;
+  if (ttlMs === undefined) return undefined;
+  if (typeof ttlMs === "number" && ttlMs > 0 && ttlMs <= 3650 * 86_400_000) return BigInt(Math.ceil(ttlMs));
+  return refuse("ttlMs", "a number of milliseconds above zero and at most 3,650 days", ttlMs);
 }
 
 function isList(given: unknown): given is Iterable<unknown> {

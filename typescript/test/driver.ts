@@ -7,7 +7,13 @@ type Options = Record<string, unknown>;
 type Pairs = [string, string | boolean][];
 
 const POSITIONAL = ["key", "keys", "expected", "groups", "value", "amount", "handle", "token", "cursor"];
-const LAST_POSITIONAL: Partial<Record<string, string>> = { skipLocked: "limit", detach: "ttlMs", extend: "ttlMs" };
+const LAST_POSITIONAL: Partial<Record<string, string>> = {
+  skipLocked: "limit",
+  detach: "ttlMs",
+  extend: "ttlMs",
+  keep: "name",
+  dropSnapshot: "name",
+};
 const KINDS: Partial<Record<string, string>> = {
   AlreadyCommitted: "committed",
   HandleReplaced: "replaced",
@@ -39,7 +45,9 @@ function fromJson(name: string, value: unknown): unknown {
   if (["key", "value", "start", "end", "prefix"].includes(name)) return bytes(value);
   if (name === "keys") return (value as string[]).map(bytes);
   if (name === "groups") return (value as Pairs[]).map((group) => fromJson("expected", group));
-  if (name === "amount" || (name === "since" && /^\d+$/.test(value as string))) return BigInt(value as string);
+  if (name === "amount" || (["since", "at"].includes(name) && /^\d+$/.test(value as string)))
+    return BigInt(value as string);
+  if (name === "at" && (value as string).endsWith("+00:00")) return new Date(value as string);
   if (name !== "expected") return value;
   const pairs = value as Pairs;
   if (pairs.every(([, one]) => one === true)) return pairs.map(([key]) => bytes(key));
@@ -48,14 +56,20 @@ function fromJson(name: string, value: unknown): unknown {
   );
 }
 
-function block(id: number, db: lh.Client, call: "transaction" | "run" | "resume", { handle, ...rest }: Options) {
+function block(
+  id: number,
+  db: lh.Client,
+  call: "transaction" | "run" | "resume" | "snapshot",
+  { handle, ...rest }: Options,
+) {
   const stop = new AbortController();
   const options = { ...rest, signal: stop.signal };
-  const work = (txn: lh.Transaction) =>
+  const work = (txn: unknown) =>
     new Promise<void>((resolve, reject) => {
       blocks.set(txn, { stop, resolve, reject });
       say({ id, work: txn });
     });
+  if (call === "snapshot") return db.snapshot(work, options);
   return call === "resume" ? db.resume(handle as string, work, options) : db[call](work, options);
 }
 
@@ -75,6 +89,7 @@ function perform(id: number, target: unknown, call: string, { cancelAfterMs, ...
     case "transaction":
     case "run":
     case "resume":
+    case "snapshot":
       return block(id, target as lh.Client, call, options);
     case "leave":
       errors.set("application", new URIError());

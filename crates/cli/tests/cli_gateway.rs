@@ -15,7 +15,10 @@ use tonic::Streaming;
 use tonic::transport::Channel;
 
 fn write(key: &'static str, value: &'static str) -> Request {
-    Request { writes: vec![api::Write { key: key.into(), value: Some(value.into()), add: None }], ..Default::default() }
+    Request {
+        writes: vec![api::Write { key: key.into(), value: Some(value.into()), ..Default::default() }],
+        ..Default::default()
+    }
 }
 
 struct App {

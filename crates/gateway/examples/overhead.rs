@@ -120,7 +120,8 @@ impl Way {
                 let Kind::Rows(rows) = answer(&requests, &mut responses).await? else { bail!("no rows came") };
                 locked = start.elapsed();
                 let writes = writes(keys, rows.rows[0].value.as_ref())?.into_iter();
-                let writes = writes.map(|(key, value)| api::Write { key, value: Some(value), add: None }).collect();
+                let writes =
+                    writes.map(|(key, value)| api::Write { key, value: Some(value), ..Default::default() }).collect();
                 requests
                     .send(Request { writes, call: Some(Call::Commit(api::Empty {})), ..Request::default() })
                     .await?;

@@ -96,7 +96,7 @@ mod tests {
     use crate::api::Write;
 
     fn write(value: &'static [u8]) -> Received {
-        let writes = vec![Write { key: "k".into(), value: Some(value.into()), add: None }];
+        let writes = vec![Write { key: "k".into(), value: Some(value.into()), ..Write::default() }];
         Received { request: Request { writes, ..Request::default() }, echoed: 0 }
     }
 

@@ -1,18 +1,14 @@
 //! Turns each call into the client's, and its result into an answer.
 
 use crate::api::response::Kind;
-use crate::api::{self, Empty, Response, Row, Rows, lock_key, request::Call};
+use crate::api::{self, Empty, Response, lock_key, request::Call};
 use crate::kept::Kept;
 use crate::link::Outbox;
+use crate::reads::{Answer, Reader};
 use leasehold::{Client, Error, Expect, Key, Range, Result, Retry, Token, Transaction, Value};
 use std::time::Duration;
 
-/// One row can take a message past this. A ping waits behind a few of them.
-const MESSAGE_BYTES: usize = 64 << 10;
 const MAX_HELD_KEYS: u64 = 1_000_000;
-const PAGE_ROWS: u64 = 1_024;
-/// A get is passed on in parts, since each key may bring a megabyte.
-const GET_KEYS: usize = 128;
 
 /// The last message of the call's answer. Those before it go to `outbox`.
 pub async fn execute(
@@ -22,31 +18,10 @@ pub async fn execute(
     outbox: &Outbox,
     kept: &mut Kept,
 ) -> Result<Response> {
-    let mut rows = Answer { outbox, rows: Vec::new(), bytes: 0, group: None };
+    let mut rows = Answer::new(outbox);
     Ok(match call {
-        Call::Get(api::Get { keys }) => {
-            for keys in keys.chunks(GET_KEYS).take_while(|_| !outbox.is_closed()) {
-                let values = txn.batch_get(keys).await?;
-                rows.extend(keys.iter().cloned().zip(values)).await;
-            }
-            rows.finish()
-        }
-        Call::Scan(api::Scan { start, end, limit, one_page, reverse }) => {
-            let (mut rest, mut left) = (Some(Range { start, end }), limit.unwrap_or(u64::MAX));
-            while let Some(range) = rest.filter(|_| left > 0 && !outbox.is_closed()) {
-                let most = left.min(PAGE_ROWS) as usize;
-                let page =
-                    if reverse { txn.scan_page_reverse(range, most).await } else { txn.scan_page(range, most).await }?;
-                (rest, left) = (page.rest, left - page.rows.len() as u64);
-                rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
-                if one_page {
-                    let rest =
-                        rest.filter(|_| left > 0).and_then(|rest| if reverse { rest.end } else { Some(rest.start) });
-                    return Ok(Kind::Rows(Rows { rows: rows.rows, rest, ..Rows::default() }).into());
-                }
-            }
-            rows.finish()
-        }
+        Call::Get(call) => Reader::Transaction(txn).get(call, outbox).await?,
+        Call::Scan(call) => Reader::Transaction(txn).scan(call, outbox).await?,
         Call::Lock(call) => {
             kept.begin_lock(&call.keys)?;
             let taken = lock(txn, call, &mut rows.group).await;
@@ -83,6 +58,10 @@ pub async fn execute(
         }
         Call::Resume(_) => return Err(Error::Invalid("a resume belongs in a stream's first message".into())),
         Call::Rerun(_) => return Err(Error::Invalid("a rerun must be a stream's first call, with no writes".into())),
+        Call::Snapshot(_) => {
+            return Err(Error::Invalid("a snapshot must be a stream's first call, with no writes".into()));
+        }
+        Call::Keep(_) => return Err(Error::Invalid("only a snapshot can be kept".into())),
         Call::StartTs(_) => Kind::StartTs(txn.take_start_ts().await?.0).into(),
         Call::Token(_) => Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() },
         Call::Commit(_) | Call::Rollback(_) | Call::GiveBack(_) => unreachable!("the stream runs those that end it"),
@@ -153,33 +132,6 @@ fn groups<'a, T>(mut keys: &'a [T], call: &api::Lock) -> Result<Vec<&'a [T]>> {
     let groups = call.group_sizes.iter().map(|&size| keys.split_off(..size as usize)).collect::<Option<_>>();
     let wrong = || Error::Invalid("`group_sizes` must add up to the number of `keys`".into());
     groups.filter(|_| keys.is_empty()).ok_or_else(wrong)
-}
-
-/// Splits rows into messages that any gRPC library accepts by default.
-struct Answer<'a> {
-    outbox: &'a Outbox,
-    rows: Vec<Row>,
-    bytes: usize,
-    group: Option<u32>,
-}
-
-impl Answer<'_> {
-    async fn extend(&mut self, rows: impl IntoIterator<Item = (Key, Option<Value>)>) {
-        for (key, value) in rows {
-            if self.bytes >= MESSAGE_BYTES {
-                self.bytes = 0;
-                let rows = std::mem::take(&mut self.rows);
-                self.outbox.send(Kind::Rows(Rows { rows, more: true, ..Rows::default() }).into()).await;
-            }
-            let row = Row { key, value };
-            self.bytes += prost::encoding::message::encoded_len(1, &row);
-            self.rows.push(row);
-        }
-    }
-
-    fn finish(self) -> Response {
-        Kind::Rows(Rows { rows: self.rows, group: self.group, ..Rows::default() }).into()
-    }
 }
 
 impl From<Error> for api::Error {

@@ -165,6 +165,27 @@ impl Gateway for Methods {
         }))
     }
 
+    async fn list_snapshots(
+        &self,
+        request: tonic::Request<api::Empty>,
+    ) -> Result<tonic::Response<api::NamedSnapshots>, Status> {
+        let listed = self.on_behalf_of(&request)?.db.snapshots().await.map_err(unanswered)?;
+        let snapshots =
+            listed.into_iter().map(|leasehold::NamedSnapshot { name, at, age_ms, left_ms, lost, .. }| {
+                api::NamedSnapshot { name, timestamp: at.0, age_ms, left_ms, lost }
+            });
+        Ok(tonic::Response::new(api::NamedSnapshots { snapshots: snapshots.collect() }))
+    }
+
+    async fn drop_snapshot(
+        &self,
+        request: tonic::Request<api::DropSnapshotRequest>,
+    ) -> Result<tonic::Response<api::SnapshotDropped>, Status> {
+        let db = self.on_behalf_of(&request)?.db;
+        let existed = db.drop_snapshot(&request.get_ref().name).await.map_err(unanswered)?;
+        Ok(tonic::Response::new(api::SnapshotDropped { existed }))
+    }
+
     async fn get_outcome(
         &self,
         request: tonic::Request<GetOutcomeRequest>,
@@ -188,7 +209,7 @@ fn parse_token(text: &str) -> Result<Token, Status> {
     text.parse().map_err(|_| Status::invalid_argument("that is not a transaction's token"))
 }
 
-/// For a question about a transaction.
+/// For a question about a transaction or a snapshot.
 fn unanswered(error: Error) -> Status {
     match error {
         Error::ForeignToken { .. } | Error::Invalid(_) => Status::invalid_argument(error.to_string()),

@@ -20,6 +20,7 @@ use crate::lease::Lease;
 use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
 use crate::service::Service;
+use crate::snapshot;
 use leasehold::limits::{DEFAULT_LEASE_MS, MIN_LEASE_MS};
 use leasehold::{AbortReason, Client, Error, Retry, Transaction, TxnOptions};
 use std::sync::Arc;
@@ -162,6 +163,11 @@ async fn run(
                     if matches!(call, Call::Rollback(_)) { txn.rollback().await } else { txn.give_back().await };
                 return Some(answer(result.map(|()| Kind::Done(Empty {}).into())));
             }
+            Call::Snapshot(call) if is_first => {
+                // Boxed, or every transaction's task would have room for it.
+                let end = Box::pin(snapshot::serve(service, call, link, outbox)).await;
+                return end.map_or_else(gone, |error| ended(error.into()));
+            }
             Call::Rerun(call) if is_first => {
                 let sent = match link.during(calls::rerun(&mut txn, call, &mut retry, &mut kept)).await {
                     Ok(Ok(done)) => link.send(done).await,
@@ -229,6 +235,7 @@ async fn open(
     let lock_wait = asked.lock_wait_ms.map(|ms| Duration::from_millis(ms.into()));
     let options = lock_wait.into_iter().fold(options, TxnOptions::lock_wait);
     let options = asked.run_id.into_iter().fold(options, |it, run_id| it.attempt(run_id, asked.attempt));
+    let options = if asked.serializable { options.serializable() } else { options };
     let Some(handle) = handle else {
         return Ok((db.begin_with(if asked.pinned { options.pinned() } else { options }).await?, None));
     };
@@ -268,12 +275,14 @@ fn apply_writes(txn: &mut Transaction, request: Request, kept: &mut Kept) -> lea
         return Err(Error::Invalid("options belong in a stream's first message".into()));
     }
     kept.receive(&request)?;
-    for api::Write { key, value, add } in request.writes {
-        match (value, add) {
-            (Some(value), None) => txn.try_put(key, value)?,
-            (None, None) => txn.try_delete(key)?,
-            (None, Some(amount)) => txn.try_add(key, amount)?,
-            (Some(_), Some(_)) => return Err(Error::Invalid("a write has a value or an add, not both".into())),
+    for api::Write { key, value, add, ttl_ms } in request.writes {
+        match (value, add, ttl_ms) {
+            (Some(value), None, None) => txn.try_put(key, value)?,
+            (Some(value), None, Some(ttl)) => txn.try_put_with_ttl(key, value, Duration::from_millis(ttl))?,
+            (None, None, None) => txn.try_delete(key)?,
+            (None, Some(amount), None) => txn.try_add(key, amount)?,
+            (None, _, Some(_)) => return Err(Error::Invalid("only a write with a value can have a ttl".into())),
+            (Some(_), Some(_), _) => return Err(Error::Invalid("a write has a value or an add, not both".into())),
         }
     }
     Ok(request.call)

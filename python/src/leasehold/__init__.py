@@ -8,7 +8,8 @@
 """
 
 from leasehold import aio
-from leasehold._blocking import Client, Transaction, Watch
+from leasehold._blocking import Client, Snapshot, Transaction, Watch
+from leasehold._snapshot import NamedSnapshot
 from leasehold._values import ABSENT, ANY, Data, Expect, Outcome
 from leasehold._watch import Committed
 from leasehold.errors import (
@@ -60,9 +61,11 @@ __all__ = [
     "Invalid",
     "LockTimeout",
     "Locked",
+    "NamedSnapshot",
     "Outcome",
     "Overloaded",
     "RolledBack",
+    "Snapshot",
     "TooOld",
     "Transaction",
     "Unavailable",

@@ -258,9 +258,9 @@ class Transaction:
 
         return rows(self._inner._begin_scan(scan_of(start, end, prefix, limit, reverse)))
 
-    def put(self, key: Data, value: Data) -> None:
-        """Buffers a write."""
-        self._inner.put(key, value)
+    def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
+        """Buffers a write. The row is deleted `ttl` seconds after the commit, unless it is written again."""
+        self._inner.put(key, value, ttl=ttl)
 
     def delete(self, key: Data) -> None:
         self._inner.delete(key)
@@ -278,6 +278,29 @@ class Transaction:
     def lease_lost(self) -> bool:
         """The lease is lost or in doubt, so do not charge the card. This is advice: the commit is what counts."""
         return self._inner.lease_lost
+
+
+class Snapshot:
+    """The committed state at one timestamp, until it is closed or dropped. It takes one call at a time."""
+
+    def __init__(self, inner: aio.Snapshot) -> None:
+        self._inner, self.timestamp = inner, inner.timestamp
+        reader = Transaction(inner._reader)
+        self.get, self.batch_get = reader.get, reader.batch_get
+        self.scan, self.scan_iter = reader.scan, reader.scan_iter
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def keep(self, name: str, keep: float | None = None) -> None:
+        """Has the cluster keep it under this name, for `keep` seconds or else a day."""
+        _finish(self._inner.keep(name, keep))
+
+    def close(self) -> None:
+        _clean_up(self._inner.close())
 
 
 class Watch:
@@ -358,16 +381,19 @@ class Client:
         lease: float | None = None,
         pinned: bool = False,
         max_hold: float | None = None,
+        serializable: bool = False,
     ) -> Transaction:
-        """Sends nothing until its first call."""
-        return Transaction(self._inner.transaction(name=name, lease=lease, pinned=pinned, max_hold=max_hold))
+        """Sends nothing until its first call. With `serializable`, the commit fails if what it has read has changed."""
+        return Transaction(
+            self._inner.transaction(name=name, lease=lease, pinned=pinned, max_hold=max_hold, serializable=serializable)
+        )
 
-    def run(self, work: Callable[[Transaction], T], *, attempts: int = 10) -> T:
+    def run(self, work: Callable[[Transaction], T], *, attempts: int = 10, serializable: bool = False) -> T:
         """Runs `work` and commits, again after transient errors, but never after `CommitUnknown`."""
         retries = Retries(attempts)
         while True:
             try:
-                with self.transaction() as txn:
+                with self.transaction(serializable=serializable) as txn:
                     if retries.has_failed:
                         _finish(retries.follow(txn._inner), txn._inner)
                     return work(txn)
@@ -384,6 +410,9 @@ class Client:
     outcome = _of_client(aio.Client.outcome)
     settle = _of_client(aio.Client.settle)
     resume = _opening(aio.Client.resume, Transaction)
+    snapshots = _of_client(aio.Client.snapshots)
+    drop_snapshot = _of_client(aio.Client.drop_snapshot)
+    snapshot = _opening(aio.Client.snapshot, Snapshot)
     watch = _opening(aio.Client.watch, Watch)
 
     def close(self) -> None:

@@ -111,7 +111,7 @@ class Gateways:
     async def outcome(self, token: str, *, settle: bool) -> pb.Outcome:
         """No error of this is transient: the work may have committed."""
         try:
-            answer = await self._ask("GetOutcome", pb.GetOutcomeRequest(token=token, settle=settle), pb.Outcome)
+            answer = await self.ask("GetOutcome", pb.GetOutcomeRequest(token=token, settle=settle), pb.Outcome)
         except errors.Error as error:
             error.transient = False
             raise
@@ -121,13 +121,13 @@ class Gateways:
         return answer
 
     async def extend(self, handle: str, ttl_ms: int) -> float:
-        answer = await self._ask("ExtendHold", pb.ExtendHoldRequest(handle=handle, ttl_ms=ttl_ms), pb.HoldExtended)
+        answer = await self.ask("ExtendHold", pb.ExtendHoldRequest(handle=handle, ttl_ms=ttl_ms), pb.HoldExtended)
         if answer.HasField("error"):
             raise errors._from_message(answer.error)
         return answer.left_ms / 1000
 
     async def finish(self, request: pb.FinishRequest) -> pb.Response:
-        return await self._ask("Finish", request, pb.Response, _FINISH_PATIENCE)
+        return await self.ask("Finish", request, pb.Response, _FINISH_PATIENCE)
 
     async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> float:
         """Says how soon to do so again. After a failure the next gateway is used."""
@@ -153,7 +153,7 @@ class Gateways:
         task.add_done_callback(self._settling.discard)
         return task
 
-    async def _ask(self, name: str, request: Message, kind: type[Answer], patience: float = math.inf) -> Answer:
+    async def ask(self, name: str, request: Message, kind: type[Answer], patience: float = math.inf) -> Answer:
         """Asks each gateway in turn until the timeout. All but the last of a round get half of what is left.
 
         None gets more than `patience`, which doubles with each that has used it up.

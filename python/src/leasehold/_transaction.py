@@ -33,6 +33,7 @@ from leasehold._values import (
     lock_keys,
     milliseconds,
     scan_of,
+    ttl_ms,
     written_key,
     written_value,
 )
@@ -78,14 +79,7 @@ class Transaction:
     An exception only gives a resumed hold back.
     """
 
-    def __init__(
-        self, gateways: Gateways, name: str, lease: float, lock_wait: float, pinned: bool, max_hold: float | None
-    ) -> None:
-        # To the gateway, zero would mean the default.
-        options = pb.Options(name=name, lease_ms=max(milliseconds(lease), 1), pinned=pinned)
-        if max_hold is not None:
-            options.max_hold_ms = milliseconds(max_hold)
-        options.lock_wait_ms = milliseconds(lock_wait)
+    def __init__(self, gateways: Gateways, options: pb.Options) -> None:
         self._link = Link(gateways, options)
         self._writes: list[pb.Write] = []
         self._writes_sent = 0
@@ -177,9 +171,9 @@ class Transaction:
         for part in _in_parts(encode_keys(keys), len):
             await self._call(pb.Request(unlock=pb.Unlock(keys=part)))
 
-    def put(self, key: Data, value: Data) -> None:
-        """Buffers a write."""
-        self._write(pb.Write(key=written_key(key), value=written_value(value)))
+    def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
+        """Buffers a write. The row is deleted `ttl` seconds after the commit, unless it is written again."""
+        self._write(pb.Write(key=written_key(key), value=written_value(value), ttl_ms=ttl_ms(ttl)))
 
     def delete(self, key: Data) -> None:
         self._write(pb.Write(key=written_key(key)))
@@ -301,7 +295,7 @@ class Transaction:
     async def _send_commit(self) -> None:
         try:
             self._check_open()
-            if not self._wrote and not self._link.token:
+            if not (self._wrote or self._link.token or self._link.options.serializable):
                 return self._close(_State.COMMITTED)
             self._link.gateways.enter()
             self._link.gateways.check_open()

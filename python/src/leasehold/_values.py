@@ -53,6 +53,12 @@ def written_value(value: Data) -> bytes:
     return _at_most(1 << 20, "value", encode(value))
 
 
+def ttl_ms(seconds: float | None) -> int | None:
+    if seconds is not None and not 0 < seconds <= 3650 * 86_400:
+        raise Invalid(f"a row's ttl must be a number of seconds above zero and at most 3,650 days, not {seconds}")
+    return None if seconds is None else math.ceil(1000 * seconds)
+
+
 def _at_most(limit: int, what: str, data: bytes) -> bytes:
     """The gateway ends a transaction that writes more, so such a write must not get there."""
     if len(data) > limit:

@@ -10,11 +10,13 @@ from typing import Self, TypeVar
 from leasehold import errors
 from leasehold._gateways import Gateways
 from leasehold._retry import Retries
+from leasehold._snapshot import At, NamedSnapshot, Snapshot, snapshot_of
 from leasehold._transaction import Transaction
 from leasehold._values import Data, Outcome, milliseconds, scan_of
 from leasehold._watch import Watch, request_of
+from leasehold.v1 import gateway_pb2 as pb
 
-__all__ = ["Client", "Transaction", "Watch"]
+__all__ = ["Client", "Snapshot", "Transaction", "Watch"]
 
 T = TypeVar("T")
 
@@ -49,25 +51,37 @@ class Client:
         lease: float | None = None,
         pinned: bool = False,
         max_hold: float | None = None,
+        serializable: bool = False,
     ) -> Transaction:
-        """Sends nothing until its first call."""
+        """Sends nothing until its first call. With `serializable`, the commit fails if what it has read has changed."""
         name, lease = self._name if name is None else name, self._lease if lease is None else lease
         max_hold = self._max_hold if max_hold is None else max_hold
-        return Transaction(self._gateways, name, lease, self._lock_wait, pinned, max_hold)
+        options = pb.Options(
+            name=name,
+            # To the gateway, zero would mean the default.
+            lease_ms=max(milliseconds(lease), 1),
+            lock_wait_ms=milliseconds(self._lock_wait),
+            max_hold_ms=None if max_hold is None else milliseconds(max_hold),
+            pinned=pinned,
+            serializable=serializable,
+        )
+        return Transaction(self._gateways, options)
 
-    async def resume(self, handle: str) -> Transaction:
+    async def resume(self, handle: str, *, serializable: bool = False) -> Transaction:
         """Takes over a detached transaction. Meanwhile others raise `AlreadyResumed`, and should try again later.
 
         Unless it commits, rolls back or detaches, the hold is given back and the handle works again.
         """
-        return await self.transaction()._resume(handle)
+        return await self.transaction(serializable=serializable)._resume(handle)
 
-    async def run(self, work: Callable[[Transaction], Awaitable[T]], *, attempts: int = 10) -> T:
+    async def run(
+        self, work: Callable[[Transaction], Awaitable[T]], *, attempts: int = 10, serializable: bool = False
+    ) -> T:
         """Runs `work` and commits, again after transient errors, but never after `CommitUnknown`."""
         retries = Retries(attempts)
         while True:
             try:
-                async with self.transaction() as txn:
+                async with self.transaction(serializable=serializable) as txn:
                     if retries.has_failed:
                         await retries.follow(txn)
                     return await work(txn)
@@ -79,6 +93,21 @@ class Client:
         """Reads the latest committed value."""
         async with self.transaction() as txn:
             return await txn.get(key)
+
+    async def snapshot(self, at: At = None) -> Snapshot:
+        """The committed state now, or `at` a timestamp, a time with a zone, or the name of a snapshot that is kept."""
+        # It has no locks, so a pause need not end it.
+        reader = self.transaction(lease=600)
+        return Snapshot(reader, (await reader._call(pb.Request(snapshot=snapshot_of(at))))[0].start_ts)
+
+    async def snapshots(self) -> list[NamedSnapshot]:
+        """Those that have been given a name."""
+        listed = (await self._gateways.ask("ListSnapshots", pb.Empty(), pb.NamedSnapshots)).snapshots
+        return [NamedSnapshot(it.name, it.timestamp, it.age_ms / 1000, it.left_ms / 1000, it.lost) for it in listed]
+
+    async def drop_snapshot(self, name: str) -> bool:
+        """Says whether there was one of that name."""
+        return (await self._gateways.ask("DropSnapshot", pb.DropSnapshotRequest(name=name), pb.SnapshotDropped)).existed
 
     async def extend(self, handle: str, ttl: float) -> float:
         """Keeps a detached transaction for at least `ttl` seconds from now, at most a day, under the same handle.
@@ -122,9 +151,9 @@ class Client:
         await watch._fill()
         return watch
 
-    async def put(self, key: Data, value: Data) -> None:
+    async def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
         """Writes one row in a transaction of its own."""
-        await self._write(lambda txn: txn.put(key, value))
+        await self._write(lambda txn: txn.put(key, value, ttl=ttl))
 
     async def delete(self, key: Data) -> None:
         """Deletes one row in a transaction of its own."""

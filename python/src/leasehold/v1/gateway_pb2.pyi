@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Request(_message.Message):
-    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take", "give_back", "rerun", "unlock", "after")
+    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take", "give_back", "rerun", "unlock", "snapshot", "keep", "after")
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     PONG_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
@@ -25,6 +25,8 @@ class Request(_message.Message):
     GIVE_BACK_FIELD_NUMBER: _ClassVar[int]
     RERUN_FIELD_NUMBER: _ClassVar[int]
     UNLOCK_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    KEEP_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     options: Options
     pong: int
@@ -43,8 +45,10 @@ class Request(_message.Message):
     give_back: Empty
     rerun: Rerun
     unlock: Unlock
+    snapshot: Snapshot
+    keep: Keep
     after: int
-    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., rerun: _Optional[_Union[Rerun, _Mapping]] = ..., unlock: _Optional[_Union[Unlock, _Mapping]] = ..., after: _Optional[int] = ...) -> None: ...
+    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., rerun: _Optional[_Union[Rerun, _Mapping]] = ..., unlock: _Optional[_Union[Unlock, _Mapping]] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., keep: _Optional[_Union[Keep, _Mapping]] = ..., after: _Optional[int] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
@@ -82,6 +86,56 @@ class Rerun(_message.Message):
     state: bytes
     def __init__(self, token: _Optional[str] = ..., state: _Optional[bytes] = ...) -> None: ...
 
+class Snapshot(_message.Message):
+    __slots__ = ("timestamp", "unix_ms", "name")
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    UNIX_MS_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    timestamp: int
+    unix_ms: int
+    name: str
+    def __init__(self, timestamp: _Optional[int] = ..., unix_ms: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
+
+class Keep(_message.Message):
+    __slots__ = ("name", "keep_ms")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    KEEP_MS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    keep_ms: int
+    def __init__(self, name: _Optional[str] = ..., keep_ms: _Optional[int] = ...) -> None: ...
+
+class NamedSnapshots(_message.Message):
+    __slots__ = ("snapshots",)
+    SNAPSHOTS_FIELD_NUMBER: _ClassVar[int]
+    snapshots: _containers.RepeatedCompositeFieldContainer[NamedSnapshot]
+    def __init__(self, snapshots: _Optional[_Iterable[_Union[NamedSnapshot, _Mapping]]] = ...) -> None: ...
+
+class NamedSnapshot(_message.Message):
+    __slots__ = ("name", "timestamp", "age_ms", "left_ms", "lost")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    LEFT_MS_FIELD_NUMBER: _ClassVar[int]
+    LOST_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    timestamp: int
+    age_ms: int
+    left_ms: int
+    lost: bool
+    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., age_ms: _Optional[int] = ..., left_ms: _Optional[int] = ..., lost: bool = ...) -> None: ...
+
+class DropSnapshotRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class SnapshotDropped(_message.Message):
+    __slots__ = ("existed",)
+    EXISTED_FIELD_NUMBER: _ClassVar[int]
+    existed: bool
+    def __init__(self, existed: bool = ...) -> None: ...
+
 class FinishRequest(_message.Message):
     __slots__ = ("token", "commit", "rollback", "give_back", "detach", "resumed")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -99,7 +153,7 @@ class FinishRequest(_message.Message):
     def __init__(self, token: _Optional[str] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ...) -> None: ...
 
 class Options(_message.Message):
-    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "resume_turn")
+    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "resume_turn", "serializable")
     NAME_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     PINNED_FIELD_NUMBER: _ClassVar[int]
@@ -111,6 +165,7 @@ class Options(_message.Message):
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     RESUME_TURN_FIELD_NUMBER: _ClassVar[int]
+    SERIALIZABLE_FIELD_NUMBER: _ClassVar[int]
     name: str
     lease_ms: int
     pinned: bool
@@ -122,7 +177,8 @@ class Options(_message.Message):
     attempt: int
     member: Member
     resume_turn: int
-    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., resume_turn: _Optional[int] = ...) -> None: ...
+    serializable: bool
+    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., resume_turn: _Optional[int] = ..., serializable: bool = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("group", "number")
@@ -158,14 +214,16 @@ class GroupPing(_message.Message):
     def __init__(self, number: _Optional[int] = ..., leases: _Optional[_Mapping[int, Lease]] = ...) -> None: ...
 
 class Write(_message.Message):
-    __slots__ = ("key", "value", "add")
+    __slots__ = ("key", "value", "add", "ttl_ms")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     ADD_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     add: int
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., add: _Optional[int] = ...) -> None: ...
+    ttl_ms: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., add: _Optional[int] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
 
 class Take(_message.Message):
     __slots__ = ("key", "amount", "wait_ms")

@@ -1,0 +1,84 @@
+//! Reads by transactions and snapshots, and answers that have rows.
+
+use crate::api::response::Kind;
+use crate::api::{self, Response, Row, Rows};
+use crate::link::Outbox;
+use leasehold::{Key, Range, Result, Snapshot, Transaction, Value};
+
+/// One row can take a message past this. A ping waits behind a few of them.
+const MESSAGE_BYTES: usize = 64 << 10;
+const PAGE_ROWS: u64 = 1_024;
+/// A get is passed on in parts, since each key may bring a megabyte.
+const GET_KEYS: usize = 128;
+
+/// Each call gives the last message of its answer. Those before it go to `outbox`.
+pub enum Reader<'a> {
+    Transaction(&'a mut Transaction),
+    Snapshot(&'a Snapshot),
+}
+
+impl Reader<'_> {
+    pub async fn get(mut self, call: api::Get, outbox: &Outbox) -> Result<Response> {
+        let mut rows = Answer::new(outbox);
+        for keys in call.keys.chunks(GET_KEYS).take_while(|_| !outbox.is_closed()) {
+            let values = match &mut self {
+                Reader::Transaction(txn) => txn.batch_get(keys).await?,
+                Reader::Snapshot(snapshot) => snapshot.batch_get(keys).await?,
+            };
+            rows.extend(keys.iter().cloned().zip(values)).await;
+        }
+        Ok(rows.finish())
+    }
+
+    pub async fn scan(mut self, call: api::Scan, outbox: &Outbox) -> Result<Response> {
+        let (api::Scan { start, end, limit, one_page, reverse }, mut rows) = (call, Answer::new(outbox));
+        let (mut rest, mut left) = (Some(Range { start, end }), limit.unwrap_or(u64::MAX));
+        while let Some(range) = rest.filter(|_| left > 0 && !outbox.is_closed()) {
+            let most = left.min(PAGE_ROWS) as usize;
+            let page = match &mut self {
+                Reader::Transaction(txn) if reverse => txn.scan_page_reverse(range, most).await?,
+                Reader::Transaction(txn) => txn.scan_page(range, most).await?,
+                Reader::Snapshot(snapshot) if reverse => snapshot.scan_page_reverse(range, most).await?,
+                Reader::Snapshot(snapshot) => snapshot.scan_page(range, most).await?,
+            };
+            (rest, left) = (page.rest, left - page.rows.len() as u64);
+            rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
+            if one_page {
+                let rest = rest.filter(|_| left > 0).and_then(|rest| if reverse { rest.end } else { Some(rest.start) });
+                return Ok(Kind::Rows(Rows { rows: rows.rows, rest, ..Rows::default() }).into());
+            }
+        }
+        Ok(rows.finish())
+    }
+}
+
+/// Splits rows into messages that any gRPC library accepts by default.
+pub struct Answer<'a> {
+    outbox: &'a Outbox,
+    rows: Vec<Row>,
+    bytes: usize,
+    pub group: Option<u32>,
+}
+
+impl Answer<'_> {
+    pub fn new(outbox: &Outbox) -> Answer<'_> {
+        Answer { outbox, rows: Vec::new(), bytes: 0, group: None }
+    }
+
+    pub async fn extend(&mut self, rows: impl IntoIterator<Item = (Key, Option<Value>)>) {
+        for (key, value) in rows {
+            if self.bytes >= MESSAGE_BYTES {
+                self.bytes = 0;
+                let rows = std::mem::take(&mut self.rows);
+                self.outbox.send(Kind::Rows(Rows { rows, more: true, ..Rows::default() }).into()).await;
+            }
+            let row = Row { key, value };
+            self.bytes += prost::encoding::message::encoded_len(1, &row);
+            self.rows.push(row);
+        }
+    }
+
+    pub fn finish(self) -> Response {
+        Kind::Rows(Rows { rows: self.rows, group: self.group, ..Rows::default() }).into()
+    }
+}
