@@ -182,9 +182,10 @@ impl Node {
         };
         // The leader's own node needs no witness: confirming takes it one round trip, with the faster follower.
         let followers = || self.io.map.meta.iter().copied().filter(|&id| id != leader && leader != own);
-        let witness = followers()
-            .find(|&id| id == own)
-            .or_else(|| followers().nth((own as usize + request.turn) % followers().count().max(1)));
+        // One of them may be the last leader, whose death is why this node asks.
+        let in_turn = followers().cycle().skip((own as usize + request.turn) % followers().count().max(1));
+        let is_down = |id| !self.io.transport.delay_of(self.io.now, id).is_finite();
+        let witness = in_turn.take(followers().count()).min_by_key(|&id| (id != own, is_down(id)));
         self.io.send_for(META, leader, Part::ForLeader { group: META, hops: 1, work: work(witness) });
         if let Some(witness) = witness {
             self.send_for_oracle(witness, Part::AskTerm { id });

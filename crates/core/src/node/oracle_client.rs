@@ -122,6 +122,8 @@ pub(super) struct OracleClient {
     halves: [Halves; 2],
     /// The last request may have gone to a leader that is no more.
     lost: bool,
+    /// The last request before the meta group's leader changed.
+    before_change: u64,
     waiters: VecDeque<(u64, Waiter)>,
     calls: usize,
     /// Up to this request, another node waits.
@@ -204,7 +206,8 @@ impl OracleClient {
         // Nodes with different maps must not ask each other in a circle.
         let is_combined = !self.combiners.is_empty() && self.combines_until <= self.answered;
         let patience = (3 * self.round_trip).clamp(*PATIENCE.start() << u8::from(is_combined), *PATIENCE.end());
-        let back_off = (patience << in_flight.saturating_sub(TRIES_FOR_DETOUR).min(8)).min(self.longest_back_off);
+        let tries = self.next - 1 - self.answered.max(self.before_change);
+        let back_off = (patience << tries.saturating_sub(TRIES_FOR_DETOUR).min(8)).min(self.longest_back_off);
         let retry = in_flight > 0 && now >= self.sent_at[(self.next - 1) as usize % 2] + patience.max(back_off);
         let has_room = in_flight < if self.is_one_of_few || is_combined { 2 } else { 1 };
         if !(retry || self.lost || *newest == self.next && has_room) {
@@ -219,11 +222,10 @@ impl OracleClient {
         self.retries += usize::from(retry);
         let combiner = is_combined.then(|| self.combiners[self.retries % self.combiners.len()]);
         // Not within the time that an election of the meta group usually takes.
-        let goes_round = in_flight > TRIES_FOR_DETOUR && in_flight % TRIES_FOR_DETOUR == 1;
+        let goes_round = tries > TRIES_FOR_DETOUR && tries % TRIES_FOR_DETOUR == 1;
         let combiner = combiner.filter(|&it| it == self.own || !goes_round);
         let is_cheap = self.is_one_of_few && !self.is_crowded;
-        let with_helpers =
-            is_cheap || in_flight % TRIES_FOR_DETOUR == if is_combined { 1 } else { TRIES_FOR_DETOUR - 1 };
+        let with_helpers = is_cheap || tries % TRIES_FOR_DETOUR == if is_combined { 1 } else { TRIES_FOR_DETOUR - 1 };
         Some(Request { id: self.next - 1, combiner, detour: retry, with_helpers, turn: self.retries })
     }
 
@@ -233,7 +235,7 @@ impl OracleClient {
     }
 
     pub fn leader_changed(&mut self) {
-        self.lost = true;
+        (self.lost, self.before_change) = (true, self.next - 1);
     }
 
     pub fn issued(&mut self, now: u64, id: u64, term: u64, at: Timestamp) {
@@ -309,7 +311,7 @@ mod tests {
             let asked = (0..70_000).filter(|ms| client.request(ms * MS).is_some() && *ms >= 10_000).count();
             assert!((250..=350).contains(&(asked * shards as usize / 60)), "{asked} a minute with {shards} shards");
             client.leader_changed();
-            assert!(client.request(70_000 * MS).is_some());
+            assert!(client.request(70_000 * MS).is_some() && client.request(70_040 * MS).is_some());
         }
     }
 

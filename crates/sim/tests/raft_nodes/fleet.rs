@@ -155,7 +155,7 @@ fn the_loss_of_the_meta_leader_makes_no_strangers_talk() {
     let shards = fleet.map.shards.len();
     assert!(away.of("timestamp") < 10 * shards);
     assert_eq!(away.new_pairs + back.new_pairs, 0);
-    assert!(back.longest_ms < 400);
+    assert!(back.longest_ms < 370);
 }
 
 #[test]
@@ -164,7 +164,7 @@ fn the_loss_of_a_zone_delays_timestamps_no_longer_than_an_election() {
     let zone = fleet.leader(META).unwrap() % 3;
     fleet.ids().filter(|id| id % 3 == zone).for_each(|id| fleet.kill(id));
     let census = fleet.count("a zone lost", |fleet| fleet.pass(1_500));
-    assert!(census.new_pairs < fleet.map.shards.len() && census.longest_ms < 400);
+    assert!(census.new_pairs < fleet.map.shards.len() && census.longest_ms < 370);
 }
 
 /// One zone's machines boot, and the other nodes only restart. Those that went late have receipts to cancel at the meta group,
