@@ -29,7 +29,7 @@ pub use api::*;
 pub use coordinator::Coordinator;
 pub use cursor::Cursor;
 pub use error::Error;
-pub use feed::{Committed, FEED_IDLE, FEED_PAUSE, Feed};
+pub use feed::{Committed, FEED_IDLE, FEED_PAUSE, Feed, FeedCall};
 pub use heartbeats::SIGN_OF_LIFE;
 pub use hold_handle::HoldHandle;
 pub use last_commit::LastCommit;

@@ -9,7 +9,7 @@ fn a_slow_answer_is_waited_for() {
     let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 60_000).unwrap();
     let mut coordinator = Coordinator::new(Config::new(1), Arc::new(map), 0);
     let (handle, ranges) = (coordinator.begin(Options::default()).unwrap(), Ranges(vec![(Key::new(), None)]));
-    let request = Request::ListWrites(ListWrites { txns: Vec::new(), ranges, page: 1, resume: None });
+    let request = Request::ListWrites(ListWrites { txns: Vec::new(), ranges, page: 1, resume: None, prefetched: None });
     coordinator.submit(0, handle, Op::Raw { group: 0, layout: 0, request });
     let (mut sent, minute) = (Vec::new(), 60_000_000);
     for now in (0..minute).step_by(10_000) {

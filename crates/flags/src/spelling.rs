@@ -4,7 +4,6 @@
 //! on or hides. Printable UTF-8 stands for itself, and a backslash starts an escape.
 
 use bytes::Bytes;
-use std::hint::select_unpredictable;
 use std::sync::LazyLock;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -108,13 +107,13 @@ pub fn parse(text: &str) -> Result<Bytes, BadEscape> {
     Ok(bytes.into())
 }
 
-/// With the length of its spelling. In binary data, plain bytes and `\x` alternate at random, so they share a path.
+/// With the length of its spelling. In binary data, plain bytes and `\x` alternate at random, so no branch chooses.
 fn first_byte([first, second, high, low]: [u8; 4]) -> Result<(u8, usize), BadEscape> {
     let is_hex = u16::from_le_bytes([first, second]) == u16::from_le_bytes(*br"\x");
     let hex = HEX_DIGITS[usize::from(high)] << 4 | HEX_DIGITS[usize::from(low)];
     let plain = u16::from(first) | u16::from(first == b'\\') << 8;
-    match (u8::try_from(select_unpredictable(is_hex, hex, plain)), second) {
-        (Ok(byte), _) => Ok((byte, select_unpredictable(is_hex, 4, 1))),
+    match (u8::try_from(plain ^ ((plain ^ hex) & u16::from(is_hex).wrapping_neg())), second) {
+        (Ok(byte), _) => Ok((byte, 1 + 3 * usize::from(is_hex))),
         (_, b'n') => Ok((b'\n', 2)),
         (_, b'r') => Ok((b'\r', 2)),
         (_, b't') => Ok((b'\t', 2)),

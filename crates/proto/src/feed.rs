@@ -1,8 +1,9 @@
 //! The change feed: what a consumer asks of the shards, and how it has the meta group keep its history.
 
-use crate::{ClusterMap, GroupId, Key, Timestamp, TxnId, Value};
+use crate::{Bytes, ClusterMap, GroupId, Key, Timestamp, TxnId, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// The most transactions in one [`ListWrites`].
 pub const MAX_LISTED: usize = 4_096;
@@ -30,7 +31,8 @@ impl Ranges {
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
-        let begun = &self.0[..self.0.partition_point(|(start, _)| start <= key)];
+        // With AVX-512, `memcmp` takes 100 ns for a slice that is empty and so points nowhere.
+        let begun = &self.0[..self.0.partition_point(|(start, _)| start.is_empty() || start <= key)];
         begun.last().is_some_and(|(_, end)| end.as_ref().is_none_or(|end| end > key))
     }
 
@@ -57,6 +59,8 @@ pub struct ListCommits {
     pub ranges: Ranges,
     /// About how many bytes one reply may take. A shard sends no more than a chunk.
     pub page: u32,
+    #[serde(skip)]
+    pub prefetched: Option<Arc<Prefetched>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,10 +81,44 @@ pub struct ListWrites {
     pub page: u32,
     /// From the last reply, to go on.
     pub resume: Option<LogPlace>,
+    #[serde(skip)]
+    pub prefetched: Option<Arc<Prefetched>>,
+}
+
+impl ListWrites {
+    /// All its commits are above this.
+    pub fn after(&self) -> Option<Timestamp> {
+        self.txns.iter().map(|&(at, _)| Timestamp(at.0.saturating_sub(1))).min()
+    }
+}
+
+/// What a node has read from its own disk for a call, before the shard takes that up. It is never sent.
+#[derive(Debug, Default, PartialEq)]
+pub struct Prefetched {
+    /// Consecutive records of the change log as they are stored, and the number of the first.
+    pub first_record: u64,
+    pub records: Vec<Bytes>,
+    /// The stored versions that the keys at these places stand for, in order.
+    pub rows: Vec<(LogPlace, Bytes)>,
+}
+
+impl Prefetched {
+    pub fn record(&self, number: u64) -> Option<&Bytes> {
+        self.records.get(number.checked_sub(self.first_record)? as usize)
+    }
+
+    pub fn row(&self, place: LogPlace) -> Option<&Bytes> {
+        Some(&self.rows[self.rows.binary_search_by_key(&place, |&(place, _)| place).ok()?].1)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let all = self.records.iter().chain(self.rows.iter().map(|(_, row)| row));
+        all.map(|stored| size_of::<(LogPlace, Bytes)>() + stored.len()).sum()
+    }
 }
 
 /// A place in a shard's change log, which is the same on every replica.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPlace {
     pub record: u64,
     pub item: u32,

@@ -121,8 +121,8 @@ impl Permissions {
             Request::Pin(_) | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
             Request::Get(Get { at: _, keys }) => keys.iter().try_for_each(|key| self.read(key)),
             Request::Scan(Scan { at: _, start, end, limit: _, order: _ }) => self.read_range(start, end.as_deref()),
-            Request::ListCommits(ListCommits { ranges, after: _, page: _ })
-            | Request::ListWrites(ListWrites { ranges, txns: _, page: _, resume: _ }) => {
+            Request::ListCommits(ListCommits { ranges, after: _, page: _, prefetched: _ })
+            | Request::ListWrites(ListWrites { ranges, txns: _, page: _, resume: _, prefetched: _ }) => {
                 ranges.0.iter().try_for_each(|(start, end)| self.read_range(start, end.as_deref()))
             }
             Request::Verify(verify) => {

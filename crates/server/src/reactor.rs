@@ -227,6 +227,7 @@ impl Reactor {
         }
         node.waited(now, wait.max(ahead.wait()));
         ahead.set_shed(node.shed());
+        ahead.set_page_bytes(node.page_bytes());
     }
 
     /// Transfers its groups' leaders, leaves receipts if the machine stops too, and waits for the other reactors to do the same.

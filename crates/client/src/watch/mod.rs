@@ -153,7 +153,7 @@ impl Watch {
             self.member = None;
         }
         let commits = self.reader.next_batch().await?;
-        self.member = self.reader.is_current().then(|| Member::join(&self.reader));
-        Ok((commits, self.member.is_some()))
+        self.member = self.reader.is_light().then(|| Member::join(&self.reader));
+        Ok((commits, self.reader.is_current()))
     }
 }

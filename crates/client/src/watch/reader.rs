@@ -1,16 +1,16 @@
 //! Makes a [`Feed`]'s calls.
 //!
-//! Invariant: a call that is cancelled loses nothing. The next goes on with the round that is under way.
+//! Invariant: a call that is cancelled loses nothing. The next goes on with the calls that are under way.
 
 use super::memory::Share;
 use super::{Stall, WatchMemory};
 use crate::{Client, Committed, Cursor, Error, Result};
-use leasehold_coordinator::{FEED_IDLE, FEED_PAUSE, Feed};
-use leasehold_proto::{GroupId, Ranges, Reply};
+use leasehold_coordinator::{FEED_IDLE, FEED_PAUSE, Feed, FeedCall};
+use leasehold_proto::{Ranges, Reply, Request};
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::task::{JoinError, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 const PAUSE: Duration = Duration::from_micros(FEED_PAUSE);
 const IDLE: Duration = Duration::from_micros(FEED_IDLE);
@@ -23,12 +23,16 @@ pub(super) struct Reader {
     pub ranges: Ranges,
     pub part: (u32, u32),
     pub page: usize,
-    /// Covers the batch that is being fetched, or else the last one.
+    /// Covers the batches that are being fetched, and the last one until the next is asked for.
     pub share: Share,
     feed: Feed,
-    calls: JoinSet<(GroupId, Result<Reply>)>,
-    /// Of one of this round's calls.
-    failure: Option<Error>,
+    calls: JoinSet<(FeedCall, Result<Reply>)>,
+    /// The last round whose calls have been sent.
+    sent: u64,
+    /// Calls that have ended, and are made again after this pause if they still have a request.
+    repeats: Vec<(FeedCall, Duration)>,
+    /// How many batches it has needed to reach the present again, or has given so far on the way there.
+    stretch: usize,
     /// Its place in line for memory.
     wanted_share: JoinSet<Share>,
     news: watch::Receiver<()>,
@@ -57,7 +61,9 @@ impl Reader {
             page,
             share: Share::new(memory),
             calls: JoinSet::new(),
-            failure: None,
+            sent: 0,
+            repeats: Vec::new(),
+            stretch: 0,
             wanted_share: JoinSet::new(),
             next_call_at: Instant::now(),
             idle_until: Instant::now(),
@@ -73,39 +79,53 @@ impl Reader {
         self.feed.is_current()
     }
 
+    /// Whether one batch has brought it to the present. A hub would let go of a member that gets several at a time.
+    pub fn is_light(&self) -> bool {
+        self.is_current() && self.stretch == 1
+    }
+
     /// Lets go of all that it holds or has asked for.
     pub fn seek(&mut self, cursor: Cursor) {
         self.feed.seek(cursor);
         self.share.shrink_to(0);
         (self.calls, self.wanted_share) = Default::default();
-        (self.failure, self.asked_at, self.idle_until) = (None, None, Instant::now());
+        (self.asked_at, self.idle_until, self.stretch) = (None, Instant::now(), 0);
     }
 
     pub fn stall(&self) -> Option<Stall> {
         let waited = self.asked_at?.elapsed();
-        let shards = || self.feed.calls().into_iter().filter(|_| self.wanted_share.is_empty()).map(|call| call.0);
+        let awaited = self.feed.calls(0).filter(|&call| self.wanted_share.is_empty() && self.feed.waits_for(call));
         let silent = waited.min(self.client.pool().drivers[0].dialer.data_at.lock().elapsed());
-        (waited >= STALL).then(|| Stall { waited, silent, shards: shards().collect() })
+        (waited >= STALL).then(|| Stall { waited, silent, shards: awaited.map(|call| call.shard).collect() })
     }
 
     /// It may be empty.
     pub async fn next_batch(&mut self) -> Result<Vec<Committed>> {
         loop {
-            if self.calls.is_empty() {
-                if let Some(batch) = self.feed.take() {
-                    let pause = |lasting, applies| Instant::now() + if applies { lasting } else { Duration::ZERO };
-                    (self.next_call_at, self.idle_until) =
-                        (pause(PAUSE, self.feed.is_current()), pause(IDLE, self.feed.is_idle()));
-                    self.share.shrink_to(self.feed.bytes() + batch.iter().map(Committed::bytes).sum::<usize>());
-                    return Ok(batch);
-                }
-                self.pause().await;
+            while let Some(joined) = self.calls.try_join_next() {
+                unless_transient(self.receive(joined))?;
             }
-            match self.call_shards().await {
-                Err(error) if error.is_transient() => self.next_call_at = Instant::now() + PAUSE,
-                other => other?,
+            let was_current = self.feed.is_current();
+            if let Some(batch) = self.feed.take() {
+                let pause = |lasting, applies| Instant::now() + if applies { lasting } else { Duration::ZERO };
+                self.next_call_at = pause(Duration::from_micros(self.feed.pause()), self.feed.is_current());
+                (self.idle_until, self.asked_at) = (pause(IDLE, self.feed.is_idle()), None);
+                self.stretch = if was_current { 1 } else { self.stretch + 1 };
+                self.fetch_ahead(batch.iter().map(Committed::bytes).sum());
+                return Ok(batch);
             }
+            self.pause().await;
+            unless_transient(self.await_reply().await)?;
         }
+    }
+
+    /// Has the shards work while the application handles a batch of this size, if there is memory for that.
+    fn fetch_ahead(&mut self, given: usize) {
+        let needed = given + self.needed();
+        if !self.feed.is_current() && self.share.try_grow_to(needed) {
+            self.send_new_calls();
+        }
+        self.share.shrink_to(if self.calls.is_empty() { given + self.feed.bytes() } else { needed });
     }
 
     async fn pause(&mut self) {
@@ -119,48 +139,68 @@ impl Reader {
         }
     }
 
-    /// Makes one round of calls, or goes on with the one that is under way. One that meets a split is made again, so every
-    /// shard has served its call.
+    /// Returns once every shard has served a call of a new feed, also those that it has yet to hear of.
     pub async fn call_shards(&mut self) -> Result<()> {
-        self.call_once().await?;
-        while self.feed.is_stale() {
-            self.call_once().await?;
+        while !self.feed.has_listed() {
+            self.await_reply().await?;
         }
         Ok(())
     }
 
-    async fn call_once(&mut self) -> Result<()> {
-        if self.calls.is_empty() {
-            if self.feed.is_stale() {
-                self.feed.follow(&self.client.map());
-            }
-            self.asked_at.get_or_insert_with(Instant::now);
-            self.make_room().await?;
-            self.news.mark_unchanged();
-            for (shard, request) in self.feed.calls() {
-                let (client, layout) = (self.client.clone(), self.feed.layout());
-                self.calls.spawn(async move { (shard, client.call_planned(shard, layout, request).await) });
-            }
-        }
-        while let Some(joined) = self.calls.join_next().await {
-            let (shard, reply) = joined.map_err(shut_down)?;
-            match reply.and_then(|reply| self.feed.answer(shard, reply.response)) {
-                Err(error) if error.is_transient() => self.failure = Some(error),
-                Err(error) => return Err(error),
-                Ok(()) => self.asked_at = Some(Instant::now()),
-            }
-        }
-        self.failure.take().map_or(Ok(()), Err)?;
-        self.asked_at = None;
-        Ok(())
+    async fn await_reply(&mut self) -> Result<()> {
+        self.asked_at.get_or_insert_with(Instant::now);
+        self.make_room().await?;
+        self.send_new_calls();
+        let joined = self.calls.join_next().await;
+        self.receive(joined.expect("a feed without a batch has calls"))
     }
 
-    /// For the next round's replies. If there is none, the batch begins again once it has twice as much.
+    fn send_new_calls(&mut self) {
+        let new = self.feed.calls(std::mem::replace(&mut self.sent, self.feed.rounds())).map(|call| (call, None));
+        for (call, repeated_after) in self.repeats.drain(..).map(|(call, pause)| (call, Some(pause))).chain(new) {
+            let Some(request) = self.feed.request(call) else { continue };
+            if let (Request::ListCommits(_), None) = (&request, repeated_after) {
+                self.news.mark_unchanged();
+            }
+            let (client, layout) = (self.client.clone(), self.feed.layout());
+            self.calls.spawn(async move {
+                if let Some(pause) = repeated_after.filter(|pause| !pause.is_zero()) {
+                    sleep(pause).await;
+                }
+                (call, client.call_planned(call.shard, layout, request).await)
+            });
+        }
+    }
+
+    /// A failure is reported only once the commits before it have been given.
+    fn receive(&mut self, joined: Result<(FeedCall, Result<Reply>), JoinError>) -> Result<()> {
+        let (call, reply) = joined.inspect_err(|_| self.seek(self.cursor())).map_err(shut_down)?;
+        let is_awaited = self.feed.waits_for(call);
+        let answered = reply.and_then(|reply| self.feed.answer(call, reply.response));
+        if self.feed.is_stale() {
+            self.feed.follow(&self.client.map());
+        }
+        let has_advanced = answered.is_ok() && !self.feed.is_stale();
+        self.repeats.push((call, if has_advanced { Duration::ZERO } else { PAUSE }));
+        self.asked_at = self.asked_at.map(|at| if has_advanced { Instant::now() } else { at });
+        if is_awaited { answered } else { Ok(()) }
+    }
+
+    fn needed(&self) -> usize {
+        self.feed.bytes().saturating_add(self.feed.most_in_replies())
+    }
+
+    /// For the replies to all calls, or else to those of the next batch. If there is none, that begins again once it has
+    /// twice as much.
     async fn make_room(&mut self) -> Result<()> {
-        let needed = self.feed.bytes().saturating_add(self.feed.most_in_replies());
-        if self.wanted_share.is_empty() && !self.share.try_grow_to(needed) {
-            self.feed.seek(self.feed.cursor());
-            self.wanted_share.spawn(self.share.exchange(2 * needed));
+        if self.wanted_share.is_empty() && !self.share.try_grow_to(self.needed()) {
+            self.feed.narrow();
+            let needed = self.needed();
+            if !self.share.try_grow_to(needed) {
+                self.feed.seek(self.feed.cursor());
+                self.calls = JoinSet::new();
+                self.wanted_share.spawn(self.share.exchange(2 * needed));
+            }
         }
         if let Some(share) = self.wanted_share.join_next().await {
             (self.share, self.asked_at) = (share.map_err(shut_down)?, Some(Instant::now()));
@@ -169,6 +209,10 @@ impl Reader {
     }
 }
 
-fn shut_down(_: tokio::task::JoinError) -> Error {
+fn unless_transient(result: Result<()>) -> Result<()> {
+    result.or_else(|error| if error.is_transient() { Ok(()) } else { Err(error) })
+}
+
+fn shut_down(_: JoinError) -> Error {
     Error::Unavailable("the client's runtime has shut down".into())
 }

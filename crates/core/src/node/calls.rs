@@ -149,6 +149,11 @@ impl Node {
         }
     }
 
+    /// The size at which reads now end their answers.
+    pub fn page_bytes(&self) -> usize {
+        self.io.reservations.page_bytes()
+    }
+
     pub(super) fn grant_reservations(&mut self) {
         while let Some((group, to)) = self.io.reservations.next(self.io.now) {
             match self.replicas.get_mut(&group).filter(|replica| replica.raft.is_leader()) {

@@ -43,6 +43,7 @@ use crate::write_batch::WriteBatch;
 pub use damage::WriteMark;
 use leader::{Leader, Legacy};
 use leasehold_proto::*;
+pub use mvcc::prefetch::{Tables, feed_start, prefetch_feed};
 use mvcc::versions::Puts;
 pub use mvcc::versions::verdict_in;
 pub use status::{Question, Status};

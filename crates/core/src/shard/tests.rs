@@ -6,6 +6,7 @@ mod counters;
 mod couriers;
 mod deadlocks;
 mod edges;
+mod feed;
 mod frozen;
 mod grace;
 mod large;

@@ -5,6 +5,7 @@
 
 mod holes;
 mod store;
+mod tables;
 
 pub use holes::Rot;
 

@@ -7,12 +7,16 @@ use super::{Event, Happening, World};
 use crate::check::Promise;
 use crate::history::FeedRecord;
 use crate::time::{MS, Micros, SECOND};
-use leasehold_coordinator::{Answer, Committed, Cursor, Error, FEED_IDLE, Feed, Handle, Op, Options, Subscription};
+use leasehold_coordinator::{
+    Answer, Committed, Cursor, Error, FEED_IDLE, Feed, FeedCall, Handle, Op, Options, Subscription,
+};
 use leasehold_proto::{
-    ClusterMap, DEFAULT_KEEP_MS, GroupId, Key, META, NodeId, PIN_MS, Ranges, Request, Response, Subscriber, Timestamp,
+    ClusterMap, DEFAULT_KEEP_MS, Key, META, NodeId, PIN_MS, Ranges, Request, Response, Subscriber, Timestamp,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
+
+const TO_META: FeedCall = FeedCall { shard: META, round: 0 };
 
 /// What a consumer asks for, and how it behaves.
 #[derive(Clone, Debug)]
@@ -47,7 +51,7 @@ pub(super) enum Task {
 #[derive(Default)]
 struct Calls {
     app: usize,
-    open: Vec<(Handle, GroupId)>,
+    open: Vec<(Handle, FeedCall)>,
     sent_at: Micros,
     unanswered: usize,
     failed: bool,
@@ -167,9 +171,9 @@ impl World {
         let calls = match (task, stage) {
             (_, Stage::Ended) => return,
             (Task::Read, Stage::Opening(from)) => {
-                vec![(META, Subscription::open(&self.map, who, *from).expect("a part that exists"))]
+                vec![(TO_META, Subscription::open(&self.map, who, *from).expect("a part that exists"))]
             }
-            (Task::Read, Stage::Refused(_)) => vec![(META, Request::Timestamp)],
+            (Task::Read, Stage::Refused(_)) => vec![(TO_META, Request::Timestamp)],
             (Task::Read, Stage::Following(following)) => match following.0.take() {
                 Some(batch) => return self.hand_to_consumer(index, app, batch),
                 None => {
@@ -177,11 +181,11 @@ impl World {
                         following.0.follow(&map);
                     }
                     layout = following.0.layout();
-                    following.0.calls()
+                    following.0.calls(0).filter_map(|call| Some((call, following.0.request(call)?))).collect()
                 }
             },
             (Task::Keep, Stage::Following(following)) => {
-                Vec::from_iter(following.1.call(self.now).map(|it| (META, it)))
+                Vec::from_iter(following.1.call(self.now).map(|it| (TO_META, it)))
             }
             (Task::Keep, _) => Vec::new(),
         };
@@ -191,10 +195,10 @@ impl World {
         self.consumers[index].has_news &= task == Task::Keep;
         self.consumers[index].calls[task as usize] =
             Calls { app, sent_at: self.now, unanswered: calls.len(), ..Calls::default() };
-        for (group, request) in calls {
+        for (call, request) in calls {
             let handle = self.coordinate(app, |it, _| it.begin(Options::default())).expect("valid options");
-            self.consumers[index].calls[task as usize].open.push((handle, group));
-            self.coordinate(app, |it, now| it.submit(now, handle, Op::Raw { group, layout, request }));
+            self.consumers[index].calls[task as usize].open.push((handle, call));
+            self.coordinate(app, |it, now| it.submit(now, handle, Op::Raw { group: call.shard, layout, request }));
         }
     }
 
@@ -243,11 +247,11 @@ impl World {
         let all = (0..self.consumers.len()).flat_map(|index| [(index, Task::Read), (index, Task::Keep)]);
         let asked = |(index, task): (usize, Task)| {
             let calls = &self.consumers[index].calls[task as usize];
-            calls.open.iter().find(|(it, _)| (calls.app, *it) == (app, handle)).map(|&(_, shard)| (index, task, shard))
+            calls.open.iter().find(|(it, _)| (calls.app, *it) == (app, handle)).map(|&(_, call)| (index, task, call))
         };
-        let (index, task, shard) = all.filter_map(asked).next().expect("a consumer's call");
+        let (index, task, call) = all.filter_map(asked).next().expect("a consumer's call");
         let heard = result.and_then(|answer| match answer {
-            Answer::Reply(reply) => self.consumer_replied(index, task, shard, reply.response),
+            Answer::Reply(reply) => self.consumer_replied(index, task, call, reply.response),
             _ => unreachable!("its calls are raw"),
         });
         let consumer = &mut self.consumers[index];
@@ -271,7 +275,7 @@ impl World {
         }
     }
 
-    fn consumer_replied(&mut self, index: usize, task: Task, shard: GroupId, response: Response) -> Result<(), Error> {
+    fn consumer_replied(&mut self, index: usize, task: Task, call: FeedCall, response: Response) -> Result<(), Error> {
         let Consumer { who, stage, calls, kept_until, subscribed, .. } = &mut self.consumers[index];
         let Calls { app, sent_at, .. } = calls[task as usize];
         if let Response::Bookmark(..) = response {
@@ -284,7 +288,7 @@ impl World {
                 let subscription = Subscription::opened(&self.map, who.clone(), from, response, self.now)?;
                 self.follow(index, subscription);
             }
-            (Task::Read, Stage::Following(following), response) => following.0.answer(shard, response)?,
+            (Task::Read, Stage::Following(following), response) => following.0.answer(call, response)?,
             (Task::Keep, Stage::Following(following), response) => following.1.answer(response)?,
             (Task::Read, &mut Stage::Refused(at), Response::Timestamp(now)) => {
                 if now.tick() - at.tick() < self.map.history_ms * MS

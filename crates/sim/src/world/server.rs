@@ -177,7 +177,8 @@ impl World {
                 Message::Call(connection, call) if self.setup.row_read > 0 && ColdRows::holds(&call) => {
                     server.cold_rows.hold(now + self.rng.random_range(0..self.setup.row_read), connection, call);
                 }
-                Message::Call(connection, call) => {
+                Message::Call(connection, mut call) => {
+                    server.disk.medium().prefetch(&mut call);
                     self.history.note_request(now, call.group, &call.request);
                     node.of_connection(connection).call(micros, connection as u64, call);
                 }

@@ -29,9 +29,10 @@ fn consumed(damaged: [Vec<u8>; 3]) -> Vec<Key> {
     let (all, cursor) = (Ranges(vec![(Key::new(), None)]), Cursor::after(map.cluster, since));
     let (mut feed, mut keys) = (Feed::new(&map, all, (0, 1), cursor).unwrap(), Vec::new());
     for _ in 0..400 {
-        for (shard, request) in feed.calls() {
+        for call in Vec::from_iter(feed.calls(0)) {
+            let (shard, Some(request)) = (call.shard, feed.request(call)) else { continue };
             match cluster.leader(shard).and_then(|leader| cluster.call(leader, shard, request)) {
-                Some(response @ (Response::Commits(_) | Response::Writes(_))) => feed.answer(shard, response).unwrap(),
+                Some(response @ (Response::Commits(_) | Response::Writes(_))) => feed.answer(call, response).unwrap(),
                 _ => cluster.pass(100),
             }
         }

@@ -125,7 +125,8 @@ fn giving_a_range_up_keeps_what_reads_and_ends_the_history() {
         let resold = get(cluster, Timestamp::NONE, 15);
         assert!(matches!(resold, Some(Response::Values { values, .. }) if values == [Some("resold".into())]));
         assert_eq!(get(cluster, before, 12), Some(Response::TooOld));
-        let list = ListCommits { ranges: Ranges(vec![(Key::new(), None)]), after: before, page: 1_000 };
+        let list =
+            ListCommits { ranges: Ranges(vec![(Key::new(), None)]), after: before, page: 1_000, prefetched: None };
         assert_eq!(ask(cluster, SHARD, Request::ListCommits(list)), Some(Response::TooOld));
         cluster.wait_for(1_000, agree);
     };

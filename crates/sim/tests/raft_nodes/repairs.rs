@@ -391,7 +391,7 @@ fn an_unharmed_primary_refuses_a_cursor_from_before_too() {
     cluster.pass(1_000);
     let list = |cluster: &mut Cluster, after| {
         let ranges = Ranges(vec![(Key::new(), None)]);
-        cluster.call(4, 1, Request::ListCommits(ListCommits { after, ranges, page: 1_000 }))
+        cluster.call(4, 1, Request::ListCommits(ListCommits { after, ranges, page: 1_000, prefetched: None }))
     };
     let Some(Response::Commits(Commits { through, .. })) = list(&mut cluster, Timestamp::NONE) else { panic!() };
     [1, 2].into_iter().for_each(|id| cluster.wipe(id));

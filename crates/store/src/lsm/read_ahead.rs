@@ -8,6 +8,7 @@
 //! While the rows are in memory, a call passes straight through. The wait in line counts for admission control, and
 //! what that refuses is not read for.
 
+use super::feed_ahead::{FeedAhead, Wake};
 use super::miss_detector::MissDetector;
 use super::part::Part;
 use super::reorder::{Reorder, Ticket};
@@ -41,10 +42,17 @@ pub enum Held {
 }
 
 impl Held {
-    fn request(&self) -> (GroupId, &Request) {
+    pub(super) fn request(&self) -> (GroupId, &Request) {
         match self {
             Held::Call(_, call) => (call.group, &call.request),
             Held::Relayed(message) => message.relayed().next().expect("it was split off for its call"),
+        }
+    }
+
+    pub(super) fn request_mut(&mut self) -> &mut Request {
+        match self {
+            Held::Call(_, call) => &mut call.request,
+            Held::Relayed(message) => message.relayed_mut().expect("it was split off for its call"),
         }
     }
 
@@ -69,7 +77,7 @@ impl Ready {
 struct Shared {
     schedulers: Schedulers,
     done: mpsc::Sender<(Ticket<Caller>, Ready)>,
-    wake: Box<dyn Fn() + Send + Sync>,
+    wake: Wake,
     shed: Mutex<Shed>,
     /// For how many microseconds the call that a thread took up last had stood in line.
     wait: AtomicU64,
@@ -84,28 +92,25 @@ pub struct ReadAhead {
     held_bytes: usize,
     misses: MissDetector,
     workers: Arc<Workers>,
+    feed: FeedAhead,
 }
 
 impl ReadAhead {
     pub(super) fn start(schedulers: Schedulers, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
-        Ok(ReadAhead::on(Workers::start("read-ahead", THREADS, Priority::Normal)?.into(), schedulers, wake))
+        let workers = Workers::start("read-ahead", THREADS, Priority::Normal)?.into();
+        Ok(ReadAhead::on([workers, FeedAhead::start_workers()?], schedulers, Arc::new(wake)))
     }
 
     /// For another reactor. They share the threads, as they do the disk.
     pub fn sibling(&self, wake: impl Fn() + Send + Sync + 'static) -> ReadAhead {
-        ReadAhead::on(self.workers.clone(), self.shared.schedulers.clone(), wake)
+        ReadAhead::on([self.workers.clone(), self.feed.workers.clone()], self.shared.schedulers.clone(), Arc::new(wake))
     }
 
-    fn on(workers: Arc<Workers>, schedulers: Schedulers, wake: impl Fn() + Send + Sync + 'static) -> ReadAhead {
+    fn on([workers, for_feed]: [Arc<Workers>; 2], schedulers: Schedulers, wake: Wake) -> ReadAhead {
         let (sender, done) = mpsc::channel();
         ReadAhead {
-            shared: Arc::new(Shared {
-                schedulers,
-                done: sender,
-                wake: Box::new(wake),
-                shed: Mutex::default(),
-                wait: 0.into(),
-            }),
+            feed: FeedAhead::new(for_feed, schedulers.clone(), wake.clone()),
+            shared: Arc::new(Shared { schedulers, done: sender, wake, shed: Mutex::default(), wait: 0.into() }),
             done,
             lines: Reorder::default(),
             held_bytes: 0,
@@ -116,7 +121,8 @@ impl ReadAhead {
 
     /// Returns the call, or keeps it for [`ReadAhead::next_ready`]. `micros` is a monotonic clock.
     pub fn admit(&mut self, micros: u64, caller: Caller, connection: u64, call: Call) -> Option<Call> {
-        if !(self.takes_more(micros) && is_worth_holding(&call.request)) {
+        let is_cold = self.takes_more(micros);
+        if !self.wants(is_cold, call.group, &call.request) {
             return Some(call);
         }
         self.hold(ReplyTo { caller, id: call.id }, Held::Call(connection, call));
@@ -130,10 +136,8 @@ impl ReadAhead {
         message: &mut PeerMessage,
         leads: impl Fn(GroupId) -> bool,
     ) -> Vec<(GroupId, ReplyTo)> {
-        if !self.takes_more(micros) {
-            return Vec::new();
-        }
-        let calls = message.split_off(|group, request| leads(group) && is_worth_holding(request));
+        let is_cold = self.takes_more(micros);
+        let calls = message.split_off(|group, request| self.wants(is_cold, group, request) && leads(group));
         let keep = |call: PeerMessage| {
             let (group, from) = call.relayed_for().expect("it was split off for its call");
             self.hold(from, Held::Relayed(call));
@@ -151,8 +155,13 @@ impl ReadAhead {
         *self.shared.shed.lock().unwrap() = shed;
     }
 
+    pub fn set_page_bytes(&mut self, bytes: usize) {
+        self.feed.page_bytes = bytes;
+    }
+
     /// Drops the calls of a connection that has closed.
     pub fn forget(&mut self, caller: Caller) {
+        self.feed.forget(caller);
         self.lines.abandon(caller, |dropped| self.held_bytes -= dropped.bytes());
     }
 
@@ -162,7 +171,7 @@ impl ReadAhead {
                 self.lines.finish(ticket, ready, |dropped| self.held_bytes -= dropped.bytes());
             }
         }
-        let ready = self.lines.next_due()?;
+        let Some(ready) = self.lines.next_due() else { return self.feed.next_ready().map(Ready::Read) };
         self.held_bytes -= ready.bytes();
         self.misses.note_return();
         Some(ready)
@@ -172,7 +181,16 @@ impl ReadAhead {
         self.misses.is_cold(micros, disk_waits::total_micros()) && self.held_bytes < MAX_HELD_BYTES
     }
 
+    fn wants(&self, is_cold: bool, group: GroupId, request: &Request) -> bool {
+        let reads_rows = || matches!(request, Request::Scan(_)) || !keys(request).is_empty();
+        (is_cold && reads_rows() && wire_bytes(request) <= MAX_CALL_BYTES)
+            || (self.feed.wants(group, request) && wire_bytes(request) <= CHUNK_BYTES)
+    }
+
     fn hold(&mut self, from: ReplyTo, held: Held) {
+        if matches!(held.request().1, Request::ListCommits(_) | Request::ListWrites(_)) {
+            return self.feed.hold(from.caller, held);
+        }
         if self.held_bytes == 0 {
             self.shared.wait.store(0, Relaxed);
         }
@@ -225,10 +243,6 @@ fn newcomer(request: &Request) -> Option<TxnId> {
 
 fn wire_bytes(request: &Request) -> usize {
     postcard::experimental::serialized_size(request).expect("it has come over the wire")
-}
-
-fn is_worth_holding(request: &Request) -> bool {
-    (matches!(request, Request::Scan(_)) || !keys(request).is_empty()) && wire_bytes(request) <= MAX_CALL_BYTES
 }
 
 fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::error::Result<()> {

@@ -27,7 +27,7 @@ pub struct Run {
 }
 
 /// The tables that have keys from `key` on.
-fn tables_from<'a>(tables: &'a [Arc<Table>], key: &[u8]) -> &'a [Arc<Table>] {
+pub fn tables_from<'a>(tables: &'a [Arc<Table>], key: &[u8]) -> &'a [Arc<Table>] {
     &tables[tables.partition_point(|table| table.last_key() < key)..]
 }
 
@@ -108,12 +108,16 @@ impl Run {
         ranges.iter().try_fold(false, |may, range| Ok(may || self.may_have_keys_in(&range)?))
     }
 
+    /// Whether this key counts as part of it.
+    pub fn counts(&self, key: &[u8]) -> bool {
+        // With AVX-512, `memcmp` takes 100 ns for a slice that is empty and so points nowhere.
+        (self.from.is_empty() || *self.from <= *key) && self.cuts.holding(key).is_none()
+    }
+
     fn get(&self, key: &[u8], at: Timestamp, probe: &Probe) -> Result<Option<Entry>> {
         let older = if probe.wants_newest() { &[][..] } else { &self.older };
         let holding = |tables| tables_from(tables, key).iter().take_while(|table| table.first_key() <= key);
-        let mut tables = holding(&self.newest)
-            .chain(holding(older))
-            .filter(|_| *self.from <= *key && self.cuts.holding(key).is_none());
+        let mut tables = holding(&self.newest).chain(holding(older)).filter(|_| self.counts(key));
         let name = || Read::Get(key.into(), at.0);
         tables
             .find_map(|table| {

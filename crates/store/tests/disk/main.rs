@@ -3,6 +3,7 @@
 mod damage;
 mod deleted;
 mod export;
+mod feed;
 mod folder;
 mod forks;
 mod harness;

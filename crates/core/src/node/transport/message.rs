@@ -59,6 +59,13 @@ impl PeerMessage {
         self.parts.iter().filter_map(Part::relayed)
     }
 
+    /// The first of them.
+    pub fn relayed_mut(&mut self) -> Option<&mut Request> {
+        self.parts.iter_mut().find_map(|part| {
+            if let Part::ForLeader { work: Work::Call(_, request, _), .. } = part { Some(request) } else { None }
+        })
+    }
+
     /// Moves each of those that is `chosen` into a message of its own.
     pub fn split_off(&mut self, chosen: impl Fn(GroupId, &Request) -> bool) -> Vec<PeerMessage> {
         let is_chosen = |part: &mut Part| part.relayed().is_some_and(|(group, request)| chosen(group, request));

@@ -9,16 +9,13 @@
 use super::layout::shards_under;
 use super::read::await_writers;
 use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, Unfinished};
-use crate::shard::mvcc::change_log::{ChangeLog, Item};
+use crate::shard::mvcc::change_log::{ChangeLog, Item, Record};
+use crate::shard::mvcc::prefetch::{self, ITEM_COST, RECORD_COST, ROW_COST};
+use crate::shard::mvcc::versions::Row;
 use crate::shard::waits::{Call, Until};
 use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
-
-/// What looking at each of these takes from a page, beside the bytes that are sent.
-const ITEM_COST: usize = 64;
-const ROW_COST: usize = 512;
-const RECORD_COST: usize = 1_024;
 
 /// A consumer that is this far behind probably gets a full page, which needs neither the oracle nor a ceiling.
 const FAR_BEHIND_MICROS: u64 = 500_000;
@@ -94,6 +91,22 @@ fn check_history(s: &Snapshot, after: Timestamp, log: ChangeLog) -> Act<()> {
     if after < s.state.header.retention.safe_point.max(log.since) { Err(Response::TooOld.into()) } else { Ok(()) }
 }
 
+/// The number of the first record from `floor` on that has a commit above `after`.
+fn seek(s: &Snapshot, found: Option<&Prefetched>, log: ChangeLog, after: Timestamp, floor: u64) -> Act<u64> {
+    match found.and_then(|found| prefetch::seek(found, after, floor)) {
+        Some(first) => Ok(first),
+        None => Ok(log.seek(&s.rows, after)?.max(floor)),
+    }
+}
+
+fn record(s: &Snapshot, found: Option<&Prefetched>, number: u64) -> Act<Record> {
+    let Some(stored) = found.and_then(|found| found.record(number)) else {
+        return Ok(s.rows.kept_change_record(number)?);
+    };
+    s.rows.add_bytes(stored.len());
+    Ok(Record::parse(stored.clone())?)
+}
+
 pub struct CommitsPage {
     log: ChangeLog,
     through: Timestamp,
@@ -108,14 +121,15 @@ pub struct CommitsPage {
 impl CommitsPage {
     fn begin(s: &Snapshot, list: &ListCommits, log: ChangeLog, through: Timestamp) -> Act<CommitsPage> {
         // Its parent lists the commits from before its birth.
-        let (next, room) = (log.seek(&s.rows, list.after)?.max(s.state.lineage.first_record), Room::new(list.page));
+        let next = seek(s, list.prefetched.as_deref(), log, list.after, s.state.lineage.first_record)?;
+        let room = Room::new(list.page);
         Ok(CommitsPage { log, through, next, complete: list.after, commits: Vec::new(), room })
     }
 
     fn fill(mut self, s: &Snapshot, list: &ListCommits, layout: Layout) -> Act<Commits> {
         let (only, mut through, mut more) = (list.ranges.owners(s.cx.map, layout), self.through, false);
         while self.next < self.log.records {
-            let (record, mut current) = (s.rows.kept_change_record(self.next)?, None);
+            let (record, mut current) = (record(s, list.prefetched.as_deref(), self.next)?, None);
             self.next += 1;
             let mut planned = 0;
             for item in record.items() {
@@ -172,8 +186,7 @@ pub struct WritesPage {
 
 impl WritesPage {
     fn begin(s: &Snapshot, list: &ListWrites, waited: Option<Until>, fx: &mut Effects) -> Act<WritesPage> {
-        let times = list.txns.iter().map(|&(at, _)| at);
-        let (first, last) = (times.clone().min().unwrap_or_default(), times.max().unwrap_or_default());
+        let (after, last) = list.after().zip(list.txns.iter().map(|&(at, _)| at).max()).unwrap_or_default();
         s.rows.add_work(list.txns.len() / 4);
         let holders = list.txns.iter().filter_map(|&(at, txn)| Some((at, s.state.table.get(txn)?)));
         let unresolved: Vec<_> = holders.filter(|(at, it)| it.may_commit_by(*at)).map(|(_, it)| it.txn).collect();
@@ -181,18 +194,18 @@ impl WritesPage {
             return Err(Until::Resolved { at: last, writers: unresolved }.into());
         }
         fx.read_at = last;
-        let after = Timestamp(first.0.saturating_sub(1));
         let log = await_log(s, after, waited)?;
-        let first = LogPlace { record: log.seek(&s.rows, after)?, item: 0 };
-        let next = list.resume.filter(|resume| resume.record >= first.record).unwrap_or(first);
+        let from = list.resume.unwrap_or_default();
+        let record = seek(s, list.prefetched.as_deref(), log, after, from.record)?;
+        let next = from.max(LogPlace { record, item: 0 });
         let wanted = list.txns.iter().copied().zip(0..).collect();
         Ok(WritesPage { log, after, last, wanted, next, writes: Vec::new(), bytes: 0, room: Room::new(list.page) })
     }
 
     fn fill(mut self, s: &Snapshot, list: &ListWrites) -> Act<Writes> {
-        let began = self.next;
+        let (began, found) = (self.next, list.prefetched.as_deref());
         while self.next.record < self.log.records && !self.wanted.is_empty() {
-            let record = s.rows.kept_change_record(self.next.record)?;
+            let record = record(s, found, self.next.record)?;
             // The commit that is being read, which is out of `wanted` unless it is continued.
             let mut current: Option<Wanted> = None;
             for (place, item) in (0..).zip(record.items()) {
@@ -219,7 +232,13 @@ impl WritesPage {
                             Err(_) if !self.writes.is_empty() => return Ok(self.answer(current, list)),
                             awaited => awaited?,
                         }
-                        let value = s.rows.version_at(key, at)?;
+                        let value = match found.and_then(|found| found.row(self.next)) {
+                            Some(stored) => {
+                                s.rows.add_work(1);
+                                Row::parse(stored.clone())?.value()
+                            }
+                            None => s.rows.version_at(key, at)?,
+                        };
                         let bytes = key.len() + value.as_ref().map_or(0, Value::len);
                         self.bytes += bytes;
                         self.room.spend(ROW_COST + bytes);

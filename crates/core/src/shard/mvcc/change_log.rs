@@ -48,6 +48,16 @@ pub struct Record {
 }
 
 impl Record {
+    pub fn parse(stored: Bytes) -> Result<Record> {
+        let (_, high) = rows::header(&stored).ok_or_else(|| format::malformed("a change record is too short"))?;
+        Ok(Record { high, stored })
+    }
+
+    /// One of its keys, without a copy.
+    pub fn share(&self, key: &[u8]) -> Key {
+        self.stored.slice_ref(key)
+    }
+
     pub fn items(&self) -> impl Iterator<Item = Result<Item<'_>>> {
         format::sequence(&self.stored[HEADER_BYTES..])
     }
@@ -58,6 +68,10 @@ pub fn record_key(number: u64) -> [u8; 24] {
     let mut key = [u8::MAX; 24];
     key[16..].copy_from_slice(&number.to_be_bytes());
     key
+}
+
+pub fn record_number(key: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(key.strip_prefix(&[u8::MAX; 16])?.try_into().ok()?))
 }
 
 impl ChangeLog {
@@ -144,8 +158,6 @@ impl View<'_> {
     }
 
     pub fn change_record(&self, number: u64) -> Result<Option<Record>> {
-        let Some(stored) = self.get(Space::Verdicts, &record_key(number), NEWEST)? else { return Ok(None) };
-        let (_, high) = rows::header(&stored).ok_or_else(|| format::malformed("a change record is too short"))?;
-        Ok(Some(Record { high, stored }))
+        self.get(Space::Verdicts, &record_key(number), NEWEST)?.map(Record::parse).transpose()
     }
 }

@@ -222,6 +222,11 @@ impl<'a> View<'a> {
         self.work.set(self.work.get() + rows);
     }
 
+    /// For one row of this size.
+    pub fn add_bytes(&self, bytes: usize) {
+        self.add_work(1 + bytes / ROW_BYTES);
+    }
+
     fn look_at(&self, space: Space, key: &[u8]) -> Option<&'a Write> {
         let last = self.overlay.write(self.overlay.last_write(space, key, Hash::of(key))?)?;
         self.needs.update(|entry| entry.max(last.needs));
@@ -267,7 +272,7 @@ impl<'a> View<'a> {
         self.add_work(LOOKUP_ROWS);
         let scan = if order == Order::Ascending { Rows::scan_at } else { Rows::scan_back };
         let scanned = scan(self.rows, start, end, at, &mut |key, stored| {
-            self.add_work(1 + stored.len() / ROW_BYTES);
+            self.add_bytes(stored.len());
             while let Some((newer_key, value)) = newer.next_if(|(newer_key, _)| order.compare(newer_key, key).is_le()) {
                 going = visit(newer_key, value);
                 if !going || newer_key == key {

@@ -151,6 +151,6 @@ fn the_feeds_pages_are_cut_to_a_slow_link_and_take_turns_on_it() {
     }
     rig.page_bytes = LARGE_BYTES;
     let (ranges, page) = (Ranges(vec![(Key::new(), None)]), limits::CHUNK_BYTES as u32);
-    rig.send(1, Request::ListWrites(ListWrites { txns, ranges, page, resume: None }));
+    rig.send(1, Request::ListWrites(ListWrites { txns, ranges, page, resume: None, prefetched: None }));
     assert_eq!(only_reply(&mut rig).large_read(), Some(7 * 10_004));
 }

@@ -70,7 +70,12 @@ fn the_feed_cannot_begin_below_a_commit_of_version_1() {
     let mut list = |after| {
         rig.send(
             1,
-            Request::ListCommits(ListCommits { after, ranges: Ranges(vec![(Key::new(), None)]), page: u32::MAX }),
+            Request::ListCommits(ListCommits {
+                after,
+                ranges: Ranges(vec![(Key::new(), None)]),
+                page: u32::MAX,
+                prefetched: None,
+            }),
         );
         replies(&rig.advance(20))[0].1.clone()
     };

@@ -30,7 +30,7 @@ use super::table::Keys;
 use crate::machine::ReplyTo;
 use crate::timing::MS;
 use leasehold_proto::frames::Size;
-use leasehold_proto::{Granted, Layout, Lock, Request, Timestamp, Txn, TxnId, Wait};
+use leasehold_proto::{Granted, Layout, ListCommits, ListWrites, Lock, Request, Timestamp, Txn, TxnId, Wait};
 
 /// What a key or a write takes in memory, beside its bytes.
 const ITEM_BYTES: usize = 128;
@@ -142,6 +142,10 @@ impl Call {
             Request::Lock(Lock { keys, open, wait: Wait::No | Wait::InLine { .. }, .. }) => {
                 let name = open.as_ref().map_or(0, |open| open.name.len());
                 keys.iter().fold(name, |bytes, (key, expect)| bytes + key.len() + expect.bytes())
+            }
+            Request::ListCommits(ListCommits { prefetched: Some(found), .. })
+            | Request::ListWrites(ListWrites { prefetched: Some(found), .. }) => {
+                Size::of(&self.request).bytes + found.bytes()
             }
             request => Size::of(request).bytes,
         };

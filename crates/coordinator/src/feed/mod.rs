@@ -1,0 +1,318 @@
+//! A consumer of the change feed.
+//!
+//! Invariant: a commit is handed out only when it is whole, and when every primary has promised to have no earlier one.
+//!
+//! The primaries list their commits. Those are cut into batches, and the shards that a batch wrote then list the values. A
+//! feed that is behind lists ahead and fetches several batches at once, so its rate does not depend on the round trip.
+//!
+//! The driver sends the [requests](Feed::request) of [`Feed::calls`] to the shards' leaders, and brings the replies to
+//! [`Feed::answer`], until [`Feed::take`] has a batch. A call is made again for as long as it has a request.
+
+mod batch;
+mod listing;
+#[cfg(test)]
+mod tests;
+
+use crate::ops::refusal;
+use crate::{Cursor, Error, MS, Micros};
+use batch::Batch;
+use leasehold_proto::*;
+use listing::Listing;
+use std::collections::VecDeque;
+
+/// How long commits gather after a batch that has reached the present, unless there are many shards.
+pub const FEED_PAUSE: Micros = 40 * MS;
+
+/// With many, it is this long for each, up to [`FEED_IDLE`].
+const PAUSE_FOR_EACH_SHARD: Micros = 200;
+
+/// A feed that [is idle](Feed::is_idle) waits for [news](crate::Output::FeedNews). After this long it asks anyway, which
+/// moves its cursor on, and makes up for news that was lost.
+pub const FEED_IDLE: Micros = 400 * MS;
+
+/// What a transaction or a write takes in memory, beside its key and value.
+const ITEM_BYTES: usize = 96;
+
+/// A batch has at most one transaction for this many bytes of a page.
+const LISTED_BYTES: usize = 256;
+
+/// It may have as many again for each so many shards, or each call would be about only a few.
+const SHARDS_FOR_BATCH: usize = 64;
+const MOST_GROWTH: usize = 8;
+
+/// The replies to one round of calls share this many pages, and none has more than one.
+const PAGES_IN_ROUND: usize = 16;
+
+/// Once the batches have more pages than this, all but the first are dropped. If it has that many alone, and several
+/// transactions, it is begun again with fewer.
+const PAGES_IN_BATCHES: usize = 64;
+
+/// The most batches that are fetched at once.
+const MOST_DEPTH: usize = 12;
+
+/// A committed transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committed {
+    /// Several transactions may have the same.
+    pub commit_ts: Timestamp,
+    /// To go on after this one.
+    pub cursor: Cursor,
+    /// Those in the watched range, in key order. `None` is a deletion. A counter has its value at `commit_ts`.
+    pub writes: Vec<(Key, Option<Value>)>,
+}
+
+impl Committed {
+    /// About how much memory it takes.
+    #[doc(hidden)]
+    pub fn bytes(&self) -> usize {
+        ITEM_BYTES + self.writes.iter().map(|(key, value)| write_bytes(key, value)).sum::<usize>()
+    }
+}
+
+fn write_bytes(key: &Key, value: &Option<Value>) -> usize {
+    ITEM_BYTES + key.len() + value.as_ref().map_or(0, Value::len)
+}
+
+/// The page of a call that has the share `own / all` of its round.
+fn share_of_round(page: usize, own: usize, all: usize) -> u32 {
+    (PAGES_IN_ROUND * page / all).saturating_mul(own).clamp(page.div_ceil(64), page) as u32
+}
+
+/// One shard's part in a listing or a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedCall {
+    pub shard: GroupId,
+    /// Listings and batches are numbered together, from one, as they begin.
+    pub round: u64,
+}
+
+pub struct Feed {
+    ranges: Ranges,
+    part: (u32, u32),
+    /// The one that it asks under, and the highest that a shard has named.
+    layout: Layout,
+    heard_layout: Layout,
+    cursor: Cursor,
+    listing: Listing,
+    /// In order. They have the first of the listing's commits.
+    batches: VecDeque<Batch>,
+    /// Whether the batches, with those that have been taken, cover all that has been listed.
+    is_all_batched: bool,
+    rounds: u64,
+    page: usize,
+    most_in_batch: usize,
+    /// How many batches it fetches at once. That grows only while the application has to wait for them.
+    depth: usize,
+    was_awaited: bool,
+    is_current: bool,
+    is_idle: bool,
+}
+
+impl Feed {
+    /// Each part has the transactions of every so many primaries.
+    pub fn new(map: &ClusterMap, ranges: Ranges, part: (u32, u32), cursor: Cursor) -> Result<Feed, Error> {
+        cursor.place_in(map.cluster)?;
+        Feed::check_part(map, part)?;
+        let mut feed = Feed {
+            ranges,
+            part,
+            layout: 0,
+            heard_layout: 0,
+            cursor,
+            listing: Listing::default(),
+            batches: VecDeque::new(),
+            is_all_batched: true,
+            rounds: 0,
+            page: limits::CHUNK_BYTES,
+            most_in_batch: MAX_LISTED,
+            depth: 1,
+            was_awaited: false,
+            is_current: false,
+            is_idle: false,
+        };
+        feed.follow(map);
+        Ok(feed)
+    }
+
+    /// Its calls must name this.
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// Whether a shard has said that it has split. The feed then gets no further until it can [follow](Feed::follow).
+    pub fn is_stale(&self) -> bool {
+        self.heard_layout > self.layout
+    }
+
+    /// Goes on from its cursor under the map's layout, if that is newer.
+    ///
+    /// A child lists only the commits after its birth, and its parent promised nothing past that while it had the old layout.
+    /// A shard that is born after the parts were drawn belongs to its parent's, so a part need hear only of its own splits.
+    pub fn follow(&mut self, map: &ClusterMap) {
+        let (index, parts) = self.part;
+        if map.layout > self.layout {
+            let shards = map.born().filter(|&shard| map.ancestor(shard, parts) % parts == index);
+            self.listing.set_shards(shards, self.cursor);
+            self.layout = map.layout;
+            // What has been listed names shards under the old layout.
+            self.seek(self.cursor);
+        }
+    }
+
+    /// Forgets all that it has been told, and goes on from another of this cluster's cursors.
+    pub fn seek(&mut self, cursor: Cursor) {
+        self.listing.seek(cursor);
+        self.batches.clear();
+        (self.cursor, self.is_all_batched, self.depth) = (cursor, true, 1);
+        (self.is_current, self.is_idle) = (false, false);
+        self.plan();
+    }
+
+    pub(crate) fn check_part(map: &ClusterMap, (index, parts): (u32, u32)) -> Result<(), Error> {
+        let shards = map.layout;
+        if index >= parts || parts > shards {
+            let why =
+                format!("there is no part {index} of {parts}: parts count from 0, and there are at most {shards}");
+            return Err(Error::Invalid(why));
+        }
+        Ok(())
+    }
+
+    /// Asks for replies of about this many bytes, and makes batches smaller to match.
+    pub fn with_page(mut self, bytes: usize) -> Feed {
+        self.page = bytes.clamp(1, limits::CHUNK_BYTES);
+        Feed { most_in_batch: self.most_listed(), ..self }
+    }
+
+    fn most_listed(&self) -> usize {
+        self.page.div_ceil(LISTED_BYTES) * (self.layout as usize).div_ceil(SHARDS_FOR_BATCH).min(MOST_GROWTH)
+    }
+
+    /// Where to go on after the batches that have been taken.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// Whether the last batch reached the present.
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
+    /// How long to wait before the next calls, if it [is current](Feed::is_current).
+    pub fn pause(&self) -> Micros {
+        (self.listing.shards() as Micros * PAUSE_FOR_EACH_SHARD).clamp(FEED_PAUSE, FEED_IDLE)
+    }
+
+    /// Whether the last batch reached the present, and no primary had a commit. They then all tell of their next.
+    pub fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.listing.len() * ITEM_BYTES + self.batch_bytes()
+    }
+
+    fn batch_bytes(&self) -> usize {
+        self.batches.iter().map(Batch::bytes).sum()
+    }
+
+    /// About how much more it will take once its calls have been answered. A row can take a reply past its page.
+    pub fn most_in_replies(&self) -> usize {
+        self.listing.most_in_replies(self.page) + 2 * self.batches.iter().map(Batch::pages).sum::<usize>()
+    }
+
+    /// Whether every primary has answered, and a batch is being fetched.
+    pub fn has_listed(&self) -> bool {
+        !self.batches.is_empty()
+    }
+
+    /// The number of the last round that has begun.
+    pub fn rounds(&self) -> u64 {
+        self.rounds
+    }
+
+    /// Those of the rounds after `round` that still have a request.
+    pub fn calls(&self, round: u64) -> impl Iterator<Item = FeedCall> {
+        let batches = self.batches.iter().filter(move |batch| batch.round > round).flat_map(Batch::calls);
+        batches.chain(self.listing.calls().take_while(move |call| call.round > round))
+    }
+
+    /// `None` once the call has its whole answer, or is no longer wanted.
+    pub fn request(&self, call: FeedCall) -> Option<Request> {
+        match self.batches.iter().find(|batch| batch.round == call.round) {
+            Some(batch) => batch.request(call.shard, &self.ranges).map(Request::ListWrites),
+            None => self.listing.request(call, &self.ranges, self.page).map(Request::ListCommits),
+        }
+    }
+
+    /// Whether the next batch needs this call. The failure of any other need not be reported yet.
+    pub fn waits_for(&self, call: FeedCall) -> bool {
+        call.round == self.batches.front().map_or(self.listing.round(), |batch| batch.round)
+    }
+
+    /// Takes the reply to the call's last request.
+    pub fn answer(&mut self, call: FeedCall, response: Response) -> Result<(), Error> {
+        match (response, self.batches.iter_mut().find(|batch| batch.round == call.round)) {
+            (Response::Commits(commits), None) => self.is_all_batched &= !self.listing.add(call, commits, self.cursor),
+            (Response::Writes(listed), Some(batch)) => batch.add(call.shard, listed),
+            (Response::Writes(_), None) => {}
+            (Response::Moved { layout }, _) => self.heard_layout = self.heard_layout.max(layout),
+            (response, _) => return Err(refusal(response)),
+        }
+        let most_bytes = PAGES_IN_BATCHES * self.page;
+        if self.batch_bytes() > most_bytes {
+            self.narrow();
+            let is_too_large = |batch: &mut Batch| batch.bytes() > most_bytes && batch.len() > 1;
+            if let Some(batch) = self.batches.pop_front_if(is_too_large) {
+                (self.most_in_batch, self.is_all_batched) = (batch.len().div_ceil(8), false);
+            }
+        }
+        self.plan();
+        Ok(())
+    }
+
+    /// Drops all batches but the next, to save memory.
+    pub fn narrow(&mut self) {
+        self.is_all_batched &= self.batches.len() <= 1;
+        self.batches.truncate(1);
+        self.depth = 1;
+    }
+
+    /// A batch may be empty.
+    pub fn take(&mut self) -> Option<Vec<Committed>> {
+        let batch = self.batches.pop_front_if(|batch| batch.is_whole());
+        let was_awaited = std::mem::replace(&mut self.was_awaited, batch.is_none());
+        let (batch, most_bytes) = (batch?, PAGES_IN_BATCHES * self.page);
+        if batch.bytes() < most_bytes / 4 {
+            self.most_in_batch = self.most_in_batch.max(2 * batch.len()).min(self.most_listed());
+        }
+        let full_bytes = batch.bytes().div_ceil(batch.len().max(1)) * self.most_in_batch;
+        let fitting = (most_bytes * 7 / 8 / full_bytes.max(1)).clamp(1, MOST_DEPTH);
+        self.depth = fitting.min(if was_awaited { 2 * self.depth } else { self.depth });
+        self.cursor = batch.end;
+        self.listing.forget(batch.len());
+        self.is_current = self.is_all_batched && self.batches.is_empty() && !self.listing.is_behind();
+        self.is_idle = self.is_current && self.listing.found_none();
+        self.plan();
+        Some(batch.finish())
+    }
+
+    /// Begins the rounds that are due.
+    fn plan(&mut self) {
+        while !self.is_all_batched && self.batches.len() < self.depth {
+            let commits = self.listing.commits(self.batches.iter().map(Batch::len).sum());
+            let (listed, frontier) = (commits.len(), Cursor::after(self.cursor.cluster, self.listing.frontier()));
+            self.rounds += 1;
+            let batch = Batch::new(self.rounds, commits, self.most_in_batch, frontier, self.page);
+            self.is_all_batched = batch.len() == listed;
+            self.batches.push_back(batch);
+        }
+        let is_drained = self.is_all_batched && self.batches.is_empty();
+        let runs_low = self.listing.commits(0).len() < 2 * self.depth * self.most_in_batch;
+        if !self.listing.is_under_way() && (is_drained || self.depth > 1 && self.listing.is_behind() && runs_low) {
+            self.rounds += 1;
+            self.listing.begin(self.rounds, self.page);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Reads ahead for the change feed in what a store has made durable, as a real node does in its tables.
+
+use super::Medium;
+use super::store::{Spaces, value_at};
+use leasehold_core::rows::{NEWEST, Rows, Space, StoreError};
+use leasehold_core::shard::{Tables, feed_start, prefetch_feed};
+use leasehold_proto::{Bytes, Call, Timestamp};
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+impl Medium {
+    /// Every other call is left to its shard, as when too many wait.
+    pub fn prefetch(&mut self, call: &mut Call) {
+        if feed_start(&call.request).is_some()
+            && call.id.is_multiple_of(2)
+            && let [only] = &Vec::from_iter(self.stores_of(call.group))[..]
+        {
+            prefetch_feed(&only.durable, &mut call.request, usize::MAX);
+        }
+    }
+}
+
+impl Rows for Spaces {
+    fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.0[space as usize].get(key).and_then(|versions| value_at(versions, at)))
+    }
+
+    fn scan(
+        &self,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        let mut rows = self.0[space as usize].range::<[u8], _>((Included(start), end.map_or(Unbounded, Excluded)));
+        rows.all(|(key, versions)| value_at(versions, NEWEST).is_none_or(|value| visit(key, &value)));
+        Ok(())
+    }
+
+    fn visible(&self) -> u64 {
+        0
+    }
+}
+
+impl Tables for Spaces {
+    fn last_verdict_key(&self) -> Option<&[u8]> {
+        self.0[Space::Verdicts as usize].keys().next_back().map(|key| &**key)
+    }
+}
