@@ -75,6 +75,12 @@ fn reads(key: &'static str) -> Vec<Request> {
         Request::Get(Get { at, keys: vec![SEAT.into(), start.clone()] }),
         Request::Scan(Scan { at, start: start.clone(), end: prefix_end(&start), limit: 1, order: Order::Ascending }),
         Request::Held { start: start.clone(), end: prefix_end(&start), limit: 1 },
+        Request::Verify(Box::new(Verify {
+            txn: None,
+            start_ts: at,
+            at,
+            ranges: Ranges(vec![(start.clone(), prefix_end(&start))]),
+        })),
         Request::Locks { prefix: start, limit: 1 },
     ]
 }
@@ -471,6 +477,32 @@ async fn a_consumers_name_belongs_to_certificates_with_the_same_limits() {
     let who = Subscriber { name, named: true, part: (0, 1), start, end, keep_ms, owner: 0 };
     let open = Request::Subscribe(Box::new(who), Subscribe::Open(None));
     assert!(matches!(shop.session("reader").call(META, open).unwrap(), Response::Invalid(_)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshots_name_belongs_to_its_certificate_and_opens_no_other_rows() {
+    let shop = Shop::open();
+    let (all, seats, map) = (shop.client("client").await, shop.client("seats").await, shop.client("map").await);
+    let mut checkout = shop.checkout().await;
+    checkout.put(SEAT, "ann");
+    checkout.commit().await.unwrap();
+    all.snapshot().await.unwrap().keep("audit", None).await.unwrap();
+    seats.snapshot().await.unwrap().keep("doors", None).await.unwrap();
+
+    let audit = seats.snapshot_at(leasehold::At::Name("audit".into())).await.unwrap();
+    assert_eq!(audit.get(SEAT).await.unwrap().unwrap(), "ann");
+    assert!(audit.get(ACCOUNT).await.unwrap_err().to_string().contains("certificate"));
+    assert!(audit.keep("audit", None).await.unwrap_err().to_string().contains("other limits"));
+    assert_eq!(seats.drop_snapshot("audit").await, Ok(false));
+    let names = async |db: &Client| Vec::from_iter(db.snapshots().await.unwrap().into_iter().map(|it| it.name));
+    assert_eq!(names(&seats).await, ["doors"]);
+    assert!(!names(&map).await.contains(&"audit".into()));
+
+    // A node does not ask a limited client whose it is.
+    let call = Box::new(SnapshotCall::Drop { name: "audit".into(), at: audit.timestamp() });
+    assert!(matches!(shop.session("reader").call(META, Request::Snapshot(0, call)).unwrap(), Response::Invalid(_)));
+    assert_eq!(seats.drop_snapshot("doors").await, Ok(true));
+    assert_eq!(names(&all).await, ["audit"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
