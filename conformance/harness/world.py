@@ -61,8 +61,8 @@ class World:
     def proxy(self) -> Proxy:
         return Proxy(self.cluster.gateway)
 
-    def gateway(self) -> Gateway:
-        return Gateway(self.spawn, self.cluster.endpoints, "--threads", "2")
+    def gateway(self, *arguments: str) -> Gateway:
+        return Gateway(self.spawn, self.cluster.endpoints, "--threads", "2", *arguments)
 
     def gateway_with_links(self) -> tuple[Gateway, list[Proxy]]:
         """It reaches the nodes through these."""

@@ -21,6 +21,7 @@ import pytest
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
+from harness.collector import Collector
 from harness.proxy import Proxy
 from harness.servers import BINARY, Cluster, Gateway, MeteredGateway, Spawn, eventually, read_line, reserved_address
 
@@ -410,3 +411,17 @@ def test_what_is_wrong_with_one_transaction_of_a_multiplex_ends_no_other(
         assert send(1, gateway_pb2.Request(commit=gateway_pb2.Empty()).SerializeToString()).committed.timestamp
         outbox.put(None)
         eventually(lambda: db.held(prefix=key) == [])
+
+
+def test_a_traceparent_may_come_as_metadata(cluster: Cluster, spawn: Spawn) -> None:
+    collector = Collector()
+    gateway = Gateway(spawn, cluster.endpoints, "--traces", f"http://{collector.address}/v1/traces")
+    with grpc.insecure_channel(gateway.address) as channel:
+        transact: Any = channel.stream_stream("/leasehold.v1.Gateway/Transact", gateway_pb2.Request.SerializeToString)
+        requests = iter([gateway_pb2.Request(rollback=gateway_pb2.Empty())])
+        assert list(transact(requests, metadata=[("traceparent", f"00-{'1' * 32}-{'2' * 16}-01")]))
+    eventually(lambda: len(collector.spans()) == 2)
+    assert [(span.trace, span.name) for span in collector.spans()] == [
+        ("1" * 32, "transaction"),
+        ("1" * 32, "rollback"),
+    ]

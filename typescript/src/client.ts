@@ -37,6 +37,8 @@ export interface ClientOptions extends Settings {
 export interface ResumeOptions extends CallOptions {
   /** The commit fails as `Conflict` if what the transaction has read or scanned has changed. */
   serializable?: boolean;
+  /** A W3C `traceparent`, under which the gateway exports the transaction's spans. */
+  traceparent?: string | null;
 }
 
 export interface TransactionOptions extends Settings, ResumeOptions {
@@ -58,7 +60,7 @@ export type Work<T> = (txn: Transaction) => Promise<T> | T;
 export type Outcome = "committed" | "rolled_back" | "undecided";
 
 const SETTINGS = ["name", "leaseMs", "lockWaitMs", "maxHoldMs"];
-const TRANSACTION_OPTIONS = [...SETTINGS, "pinned", "serializable", "signal"];
+const TRANSACTION_OPTIONS = [...SETTINGS, "pinned", "serializable", "traceparent", "signal"];
 const RUN_OPTIONS = [...TRANSACTION_OPTIONS, "attempts"];
 const OUTCOMES: Partial<Record<pb.Outcome_State, Outcome>> = {
   [pb.Outcome_State.COMMITTED]: "committed",
@@ -124,7 +126,7 @@ export class Client {
   resume(handle: string, work?: undefined, options?: ResumeOptions): Promise<void>;
   resume<T>(handle: string, work: Work<T>, options?: ResumeOptions): Promise<T>;
   async resume(handle: string, work: Work<unknown> = () => undefined, options: ResumeOptions = {}): Promise<unknown> {
-    checkWork(work, options, ["serializable", "signal"]);
+    checkWork(work, options, ["serializable", "traceparent", "signal"]);
     const resume = text("a handle", handle);
     const link = new Link(this.#gateways, this.#optionsOf(options));
     const txn = new Transaction(link);
@@ -238,6 +240,7 @@ export class Client {
       maxHoldMs: maxHoldMs === undefined ? undefined : BigInt(milliseconds("maxHoldMs", maxHoldMs)),
       pinned: flag("pinned", own.pinned),
       serializable: flag("serializable", own.serializable),
+      traceparent: text("traceparent", own.traceparent ?? ""),
       pingMs: Math.ceil(this.#gateways.timeoutMs / 4),
       // It sends nothing ahead of an answer.
       commitDespiteErrors: true,

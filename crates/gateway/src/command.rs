@@ -3,6 +3,7 @@
 use crate::metrics::Metrics;
 use crate::server::gateway_server::SERVICE_NAME;
 use crate::service::Methods;
+use crate::traces::{self, Exporter};
 use crate::worker::{Shared, Worker};
 use anyhow::{Context, Result, ensure};
 use leasehold::{Client, WatchMemory};
@@ -45,17 +46,22 @@ pub struct Args {
     /// Serve /metrics, /health and /ready over HTTP on this IP address and port
     #[arg(long, value_name = "ADDRESS", value_parser = flags::listen_address)]
     pub metrics: Option<SocketAddr>,
+    /// Export the spans of transactions that bring a sampled traceparent to this OTLP/HTTP collector, such as
+    /// http://collector:4318
+    #[arg(long, value_name = "URL", value_parser = traces::collector)]
+    pub traces: Option<reqwest::Url>,
     #[command(flatten)]
     pub security: security::Args,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let _log = logging::start();
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))?;
+    let exporter = args.traces.as_ref().map(Exporter::start).transpose().context("cannot export traces")?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args, exporter.as_ref()))?;
     Ok(ExitCode::SUCCESS)
 }
 
-async fn serve(args: Args) -> Result<()> {
+async fn serve(args: Args, exporter: Option<&Exporter>) -> Result<()> {
     // The other half of the descriptors is for the links to nodes.
     let room = Arc::new(Semaphore::new((rlimit::increase_nofile_limit(u64::MAX)? / 2).min(u32::MAX.into()) as usize));
     let tls = args.security.for_listeners([args.listen].into_iter().chain(args.metrics))?;
@@ -78,6 +84,7 @@ async fn serve(args: Args) -> Result<()> {
         write_room: Arc::new(Semaphore::new((args.memory_mib as usize) << 20)),
         watch_memory: WatchMemory::new((args.memory_mib as usize) << 18),
         last_commit: Arc::default(),
+        tracer: exporter.map(Exporter::tracer),
         members: Arc::default(),
         routes: Routes::new(health_service),
         stopping,

@@ -21,6 +21,7 @@ mod pieces;
 mod reads;
 mod service;
 mod snapshot;
+mod traces;
 mod transact;
 mod watch;
 mod worker;

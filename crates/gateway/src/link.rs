@@ -13,6 +13,7 @@ use crate::api::response::Kind;
 use crate::api::{Ping, Request, Response};
 use crate::backlog::{Backlog, Full, Received};
 use crate::lease::{Lease, Pings};
+use crate::traces::Trace;
 use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -56,11 +57,12 @@ pub struct Link<S> {
     backlog: Backlog,
     pings: Pings,
     lease: Arc<Lease>,
+    trace: Trace,
 }
 
 impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
-    pub fn new(inbox: S, outbox: Outbox, backlog: Backlog, lease: Arc<Lease>) -> Self {
-        Link { inbox: Some(inbox), outbox, backlog, pings: Pings::new(), lease }
+    pub fn new(inbox: S, outbox: Outbox, backlog: Backlog, lease: Arc<Lease>, trace: Trace) -> Self {
+        Link { inbox: Some(inbox), outbox, backlog, pings: Pings::new(), lease, trace }
     }
 
     /// The next request that has a call or writes.
@@ -68,6 +70,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
         loop {
             self.check()?;
             if let Some(received) = self.backlog.pop() {
+                self.trace.begin(&received.request);
                 return Ok(received);
             }
             if self.inbox.is_none() {
@@ -91,6 +94,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
 
     /// Sends an answer after which the stream goes on.
     pub async fn send(&mut self, answer: Response) -> Result<(), Gone> {
+        self.trace.answer(&answer);
         let outbox = self.outbox.sender.clone();
         let room = self.during(outbox.reserve()).await?.map_err(|_| Gone::Closed)?;
         room.send(Ok(self.with_lease(answer)));
@@ -100,6 +104,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     /// Sends `answer` right behind a ping, and gives the ping's number. A request that has not echoed that number was
     /// sent before its sender could read the answer.
     pub async fn send_behind_ping(&mut self, answer: Response) -> Result<u64, Gone> {
+        self.trace.answer(&answer);
         let outbox = self.outbox.sender.clone();
         let room = self.during(outbox.reserve_many(2)).await?.map_err(|_| Gone::Closed)?;
         let (number, ping) = self.ping();
@@ -186,6 +191,7 @@ mod tests {
             Outbox { sender: outbox, stream: 0 },
             backlog,
             Lease::new(&options).into(),
+            Trace::default(),
         );
         tokio::spawn(async move {
             while let Some(Ok(Response { kind: Some(Kind::Ping(ping)), .. })) = responses.recv().await {

@@ -14,6 +14,7 @@ use crate::watch::{acknowledge, watch};
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome, Token, WatchMemory};
 use leasehold_net::Role;
+use opentelemetry_sdk::trace::SdkTracer;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub struct Service {
     pub watch_memory: WatchMemory,
     /// The highest that any worker has answered. The process's later commits land above it by themselves.
     pub last_commit: Arc<AtomicU64>,
+    pub tracer: Option<Arc<SdkTracer>>,
 }
 
 impl Service {
@@ -111,8 +113,20 @@ impl Gateway for Methods {
         service.admit().map_err(Status::resource_exhausted)?;
         let (sender, responses) = mpsc::channel(2);
         tokio::spawn(async move {
+            // That is where the tracing of gRPC's libraries puts it.
+            let mut traceparent =
+                request.metadata().get("traceparent").and_then(|it| it.to_str().ok()).map(String::from);
             let mut inbox = request.into_inner();
-            let requests = (&mut inbox).map(|request| request?.decode_within(&service.write_room));
+            let requests = (&mut inbox).map(|request| {
+                let mut request = request?.decode_within(&service.write_room)?;
+                if let Some(traceparent) = traceparent.take()
+                    && let options = request.options.get_or_insert_default()
+                    && options.traceparent.is_empty()
+                {
+                    options.traceparent = traceparent;
+                }
+                Ok(request)
+            });
             transact(&service, &caller, requests, Outbox { sender, stream: 0 }).await;
             service.metrics.open.dec();
             read_to_end(inbox).await;

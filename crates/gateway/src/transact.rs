@@ -21,6 +21,7 @@ use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
 use crate::service::Service;
 use crate::snapshot;
+use crate::traces::Trace;
 use leasehold::limits::{DEFAULT_LEASE_MS, MIN_LEASE_MS};
 use leasehold::{AbortReason, Client, Error, Retry, Transaction, TxnOptions};
 use std::sync::Arc;
@@ -43,7 +44,12 @@ pub async fn transact(
 ) {
     let ended = |error| Some(Kind::Ended(service.metrics.failure(error)).into());
     let last = match timeout(PATIENCE, inbox.next()).await {
-        Ok(Some(Ok(first))) => run(service, caller, first, inbox, &outbox).await,
+        Ok(Some(Ok(first))) => {
+            let trace = Trace::of(&first, service.tracer.as_ref()).unwrap_or_default();
+            let last = run(service, caller, first, inbox, &outbox, &trace).await;
+            trace.end(last.as_ref());
+            last
+        }
         other => {
             drop(inbox);
             match other {
@@ -78,6 +84,7 @@ async fn run(
     mut first: Request,
     inbox: impl Stream<Item = Result<Request, Status>> + Unpin,
     outbox: &Outbox,
+    trace: &Trace,
 ) -> Option<Response> {
     let Service { db, metrics, write_room, .. } = service;
     let ended = |error: api::Error| Some(Kind::Ended(metrics.failure(error)).into());
@@ -109,7 +116,7 @@ async fn run(
         Ok(membership) => membership,
         Err(error) => return ended(error.into()),
     };
-    let mut link = Link::new(inbox, outbox.clone(), Backlog::new(write_room.clone()), lease.clone());
+    let mut link = Link::new(inbox, outbox.clone(), Backlog::new(write_room.clone()), lease.clone(), trace.clone());
     let opened = async {
         link.receive(first)?;
         link.during(open(db, caller, &asked, handle)).await

@@ -10,6 +10,7 @@ use crate::service::{Methods, Service};
 use anyhow::Result;
 use leasehold::{ClientBuilder, WatchMemory};
 use leasehold_net::Tls;
+use opentelemetry_sdk::trace::SdkTracer;
 use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
@@ -56,6 +57,7 @@ pub struct Shared {
     pub write_room: Arc<Semaphore>,
     pub watch_memory: WatchMemory,
     pub last_commit: Arc<AtomicU64>,
+    pub tracer: Option<Arc<SdkTracer>>,
     pub members: Arc<Members>,
     /// The health service, to which each worker adds the rest.
     pub routes: Routes,
@@ -107,6 +109,7 @@ impl Worker {
             write_room: shared.write_room.clone(),
             watch_memory: shared.watch_memory.clone(),
             last_commit: shared.last_commit.clone(),
+            tracer: shared.tracer.clone(),
         });
         Ok(())
     }

@@ -382,18 +382,33 @@ class Client:
         pinned: bool = False,
         max_hold: float | None = None,
         serializable: bool = False,
+        traceparent: str | None = None,
     ) -> Transaction:
         """Sends nothing until its first call. With `serializable`, the commit fails if what it has read has changed."""
         return Transaction(
-            self._inner.transaction(name=name, lease=lease, pinned=pinned, max_hold=max_hold, serializable=serializable)
+            self._inner.transaction(
+                name=name,
+                lease=lease,
+                pinned=pinned,
+                max_hold=max_hold,
+                serializable=serializable,
+                traceparent=traceparent,
+            )
         )
 
-    def run(self, work: Callable[[Transaction], T], *, attempts: int = 10, serializable: bool = False) -> T:
+    def run(
+        self,
+        work: Callable[[Transaction], T],
+        *,
+        attempts: int = 10,
+        serializable: bool = False,
+        traceparent: str | None = None,
+    ) -> T:
         """Runs `work` and commits, again after transient errors, but never after `CommitUnknown`."""
         retries = Retries(attempts)
         while True:
             try:
-                with self.transaction(serializable=serializable) as txn:
+                with self.transaction(serializable=serializable, traceparent=traceparent) as txn:
                     if retries.has_failed:
                         _finish(retries.follow(txn._inner), txn._inner)
                     return work(txn)

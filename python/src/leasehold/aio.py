@@ -52,6 +52,7 @@ class Client:
         pinned: bool = False,
         max_hold: float | None = None,
         serializable: bool = False,
+        traceparent: str | None = None,
     ) -> Transaction:
         """Sends nothing until its first call. With `serializable`, the commit fails if what it has read has changed."""
         name, lease = self._name if name is None else name, self._lease if lease is None else lease
@@ -64,24 +65,30 @@ class Client:
             max_hold_ms=None if max_hold is None else milliseconds(max_hold),
             pinned=pinned,
             serializable=serializable,
+            traceparent=traceparent,
         )
         return Transaction(self._gateways, options)
 
-    async def resume(self, handle: str, *, serializable: bool = False) -> Transaction:
+    async def resume(self, handle: str, *, serializable: bool = False, traceparent: str | None = None) -> Transaction:
         """Takes over a detached transaction. Meanwhile others raise `AlreadyResumed`, and should try again later.
 
         Unless it commits, rolls back or detaches, the hold is given back and the handle works again.
         """
-        return await self.transaction(serializable=serializable)._resume(handle)
+        return await self.transaction(serializable=serializable, traceparent=traceparent)._resume(handle)
 
     async def run(
-        self, work: Callable[[Transaction], Awaitable[T]], *, attempts: int = 10, serializable: bool = False
+        self,
+        work: Callable[[Transaction], Awaitable[T]],
+        *,
+        attempts: int = 10,
+        serializable: bool = False,
+        traceparent: str | None = None,
     ) -> T:
         """Runs `work` and commits, again after transient errors, but never after `CommitUnknown`."""
         retries = Retries(attempts)
         while True:
             try:
-                async with self.transaction(serializable=serializable) as txn:
+                async with self.transaction(serializable=serializable, traceparent=traceparent) as txn:
                     if retries.has_failed:
                         await retries.follow(txn)
                     return await work(txn)

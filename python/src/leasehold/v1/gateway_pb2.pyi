@@ -153,7 +153,7 @@ class FinishRequest(_message.Message):
     def __init__(self, token: _Optional[str] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ...) -> None: ...
 
 class Options(_message.Message):
-    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "resume_turn", "serializable")
+    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "resume_turn", "serializable", "traceparent")
     NAME_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     PINNED_FIELD_NUMBER: _ClassVar[int]
@@ -166,6 +166,7 @@ class Options(_message.Message):
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     RESUME_TURN_FIELD_NUMBER: _ClassVar[int]
     SERIALIZABLE_FIELD_NUMBER: _ClassVar[int]
+    TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     name: str
     lease_ms: int
     pinned: bool
@@ -178,7 +179,8 @@ class Options(_message.Message):
     member: Member
     resume_turn: int
     serializable: bool
-    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., resume_turn: _Optional[int] = ..., serializable: bool = ...) -> None: ...
+    traceparent: str
+    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., resume_turn: _Optional[int] = ..., serializable: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("group", "number")
