@@ -89,10 +89,11 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     let (source, mut target) = (Site::start(1, 3), Site::start(3, 2));
     let url = &shared(&source, "kept");
     import(&source, &(lines("row/", 0..3_000, Some("base")) + &lines("gate/", 0..1, Some("base"))));
+    source.ok(&["put", "basket", "A1", "--ttl", "1h"]);
     let _follower = follow(&source, url);
     import(&source, &(lines("row/", 2_000..4_000, Some("changed")) + &lines("row/", 1_500..2_500, None)));
     let until = kept(&source, url, "gate/1");
-    let expected = source.ok(&["scan"]);
+    let expected = source.ok(&["scan", "--json"]);
 
     // A lock holds the restore up in the base, and another in the commits.
     let mut gates = ["gate/0", "gate/1"].map(|gate| {
@@ -121,7 +122,7 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     target.ok(&["restore", url]);
     assert_eq!(target.run(&["get", "row/0"]).code, 3);
     import(&target, &lines("row/", 0..1, Some("base")));
-    assert!(target.ok(&["scan"]) == expected);
+    assert!(target.ok(&["scan", "--json"]) == expected);
 }
 
 #[test]
@@ -184,11 +185,13 @@ fn import_loads_what_scan_prints_and_stops_at_a_bad_line() {
     assert_eq!(source.script("put \\x00\\xff ''\nput 'a \"b\" é' \\\\n\\n\n").code, 0);
     let large = Vec::from_iter((0..1 << 20).map(|at| at as u8));
     assert_eq!(run(source.command(&["put", "large", "--file", "-"]), &large).code, 0);
+    source.ok(&["put", "basket", "A1", "--ttl", "1h"]);
     let printed = source.ok(&["scan", "--json"]);
     fs::write(target.folder.path().join("rows"), format!("\u{feff}{}", printed.replace('\n', "\r\n\n").trim_end()))
         .unwrap();
-    assert_eq!(target.report(&["import", "rows"])["rows"], 3);
+    assert_eq!(target.report(&["import", "rows"])["rows"], 4);
     assert!(target.ok(&["scan", "--json"]) == printed);
+    assert!(printed.contains(r#""ttl":3600"#));
     assert!(target.refused(&["import", "rows"]).contains("has rows already"));
 
     let long = json!({ "key": "k".repeat(5_000), "value": "" }).to_string();
@@ -196,10 +199,10 @@ fn import_loads_what_scan_prints_and_stops_at_a_bad_line() {
         [r#"{"key":"k"}"#, r#"{"key":"k","value":7}"#, r#"{"key":"","value":""}"#, r#"{"key":"k","value":"\\q"}"#];
     let more = [r#"{"key":"k","value":"","tll":5}"#, r#"["k","v",null]"#, r#"{"key":"k","val"#, "k\tv", &long];
     for (number, bad) in bad.into_iter().chain(more).enumerate() {
-        let (prefix, first) = (format!("try{number}/"), if number == 0 { &printed[..] } else { "\n\n\n" });
+        let (prefix, first) = (format!("try{number}/"), if number == 0 { &printed[..] } else { "\n\n\n\n" });
         let input = format!("{first}{}{bad}\n{}", lines(&prefix, 0..2, Some("")), lines(&prefix, 2..4, Some("")));
         let ran = run(target.command(&["import", "--overwrite"]), input.as_bytes());
-        assert!(ran.code == 1 && ran.err.contains("line 6 of standard input"), "{bad}: {}", ran.err);
+        assert!(ran.code == 1 && ran.err.contains("line 7 of standard input"), "{bad}: {}", ran.err);
         assert_eq!(target.ok(&["scan", "--prefix", &prefix]).lines().count(), 2);
     }
 }

@@ -3,12 +3,14 @@
 //! The store's refusals are part of the record and come back as `None` or an [`Outcome`]. An `Err`
 //! means that the record itself could not be kept.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use leasehold::proto::{Request, Response, Txn, Verdict};
+use leasehold::limits::DEFAULT_LEASE_MS;
+use leasehold::proto::{PackedRow, PackedWrites, Request, Response, Txn, Verdict};
 use leasehold::{
     AbortReason, At, Bytes, Client, Error, Expect, HoldHandle, Snapshot, Timestamp, Token, Transaction, TxnOptions,
 };
@@ -144,6 +146,19 @@ impl Session {
                 self.recorder.record(&Event::Failed { t: now(), txn: name, error, detail }).map(|()| None)
             }
         }
+    }
+
+    /// Commits them as packed rows, as a restore does.
+    pub async fn load(&self, keys: BTreeSet<String>, lock_wait: Duration) -> Result<()> {
+        let txn = self.announce(Some(Duration::from_millis(DEFAULT_LEASE_MS.into())), Start::Usual, None)?;
+        for key in keys.iter().cloned() {
+            self.recorder.record(&Event::Write { txn: txn.clone(), key, value: Some(spell(&txn)), ttl_ms: None })?;
+        }
+        self.recorder.record(&Event::Commit { t: now(), txn: txn.clone(), token: None })?;
+        let rows = keys.iter().map(|key| PackedRow::new(key.as_bytes(), Some(txn.as_bytes()))).collect();
+        let result = self.db.commit_packed(PackedWrites { rows, deadline: None }, lock_wait).await;
+        self.told(&txn, result.clone())?;
+        if let Err(Error::Unknown { token }) = result { self.settle(&txn, token, true).await } else { Ok(()) }
     }
 
     pub async fn extend(&self, txn: &str, handle: HoldHandle, ttl: Duration) -> Result<()> {

@@ -87,6 +87,10 @@ impl<'a> Workload<'a> {
         if self.chance(0.06) {
             self.on_call().await?;
         }
+        if self.chance(0.03) {
+            let (table, count) = (self.pick(&BUSY), self.pick(&[1, 2, 5]));
+            self.session.load(self.keys(table, count).into_iter().collect(), self.millis(0..50)).await?;
+        }
         let shape = self.rng.random_range(0..100);
         if shape < 3 {
             return self.webhook().await;
