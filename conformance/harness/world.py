@@ -76,6 +76,10 @@ class World:
         self.cluster = Cluster(up, self.folder / "up")
         self.db, self._up = self.client(), up
 
+    def log(self) -> str:
+        """What the case's processes have printed."""
+        return (self.folder / "log").read_text(errors="replace")
+
     def operator(self, *words: str) -> None:
         subprocess.check_call([BINARY, *words, "--endpoints", self.cluster.endpoints])
 

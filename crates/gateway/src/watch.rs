@@ -1,8 +1,8 @@
 //! One application's stream of commits.
 //!
-//! Invariant: a watch holds one batch at most, which counts against the gateway's memory for watches.
+//! Invariant: the batches that a watch holds count against the gateway's memory for watches.
 //!
-//! The batch of a reader that has stopped is dropped, and fetched again when it goes on. So it keeps no other waiting.
+//! Those of a reader that has stopped are dropped, and fetched again when it goes on. So it keeps no other waiting.
 
 use crate::api::{AcknowledgeRequest, Commit, Commits, Row, Stall, WatchRequest, watch_request};
 use crate::service::Service;
