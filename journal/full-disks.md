@@ -94,6 +94,9 @@ A piece is 0.8 MiB on a disk of up to 1 GB. From 26 GB on, tables have their usu
 
 Afterwards the two tests passed 200 runs of 200 in a debug build, eight at a time, on 2, 4 and 32 busy cores. A full disk of 400 MB has 41 MiB of WAL, and takes 264 MiB of rows where it took 225.
 
+In 200 more, one put was refused although only one disk was full. The others had room for all that was written, so by elimination a follower had stalled for 0.3 s and counted as down. Refusals now wait for 1.8 s of silence.
+The price is that a full follower takes that much more log when its peer really has died.
+
 ## Left
 
 - If open transactions or another program take half the reserve on most of a shard's disks, deletions are refused too. Only expiring history or an operator then makes room.

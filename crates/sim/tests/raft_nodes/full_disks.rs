@@ -89,3 +89,15 @@ fn a_leader_on_a_low_disk_keeps_no_log_for_one_that_has_no_room_for_its_snapshot
     assert!(cluster.replica(3, SHARD).unwrap().last_index < before);
     assert!(first_kept(&mut cluster, "late") > before + 20);
 }
+
+#[test]
+fn it_stands_in_for_a_silent_follower_a_while_before_writes_are_refused() {
+    let mut cluster = Cluster::new(1);
+    cluster.host(3).disk.medium().filled.push(Room::Exhausted);
+    cluster.pass(500);
+    cluster.kill(2);
+    cluster.pass(1_500);
+    assert_eq!(cluster.replica(1, SHARD).unwrap().room, Room::Ample);
+    assert!(cluster.put(1, "seat"));
+    cluster.wait_for(2_000, |cluster| cluster.replica(1, SHARD).unwrap().room == Room::Exhausted);
+}

@@ -20,6 +20,9 @@ use crate::timing::{ELECTION_TIMEOUT, MS};
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
+/// A full follower stands in for a silent one at once. But callers do not retry a refusal, so that waits for this long.
+const DOWN: u64 = 1_800 * MS;
+
 /// A follower has this long to make room in other ways. It gives up a snapshot that does not fit only later.
 const STUCK: u64 = 5_000 * MS;
 
@@ -83,9 +86,10 @@ impl FullDisks {
         (io.room < Room::Full && raft.has_majority(is_whole)).then_some(report.from)
     }
 
-    /// A leader that has lost its majority can commit nothing, and so has nothing to refuse.
-    fn room_of_group(&self, io: &Io, raft: &Consensus) -> Room {
-        let live = raft.voting_followers().filter(|follower| follower.is_live(io.now));
+    /// A leader that has lost its majority can commit nothing, and so has nothing to refuse. A follower counts until it has
+    /// kept this `silence`.
+    fn room_of_group(&self, io: &Io, raft: &Consensus, silence: u64) -> Room {
+        let live = raft.voting_followers().filter(|follower| io.now < follower.heard_at + silence);
         let mut rooms = Vec::from_iter(live.map(|follower| self.room_of(follower.id)).chain([io.room]));
         rooms.sort();
         rooms.get(raft.members().majority() - 1).copied().unwrap_or_default()
@@ -98,8 +102,10 @@ impl Executor {
         let disks = &mut self.disks;
         disks.followers.retain(|it| io.now < it.until);
         let is_tight = raft.group != META && (io.room >= Room::Full || !disks.followers.is_empty());
-        let room = if is_tight && raft.is_leader() { disks.room_of_group(io, raft) } else { Room::Ample };
-        disks.fullness.follow(room, io.issued.timestamp());
+        let of_group =
+            |silence| if is_tight && raft.is_leader() { disks.room_of_group(io, raft, silence) } else { Room::Ample };
+        let [room, lasting] = [ELECTION_TIMEOUT, DOWN].map(of_group);
+        disks.fullness.follow(lasting, io.issued.timestamp());
         let has_excuse = disks.excuse.0 == raft.term() && io.now < disks.excuse.1;
         let excuses = is_tight && raft.is_leader() && room < Room::Exhausted;
         disks.is_excused = io.room == Room::Exhausted && (excuses || has_excuse);
