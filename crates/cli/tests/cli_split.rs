@@ -24,7 +24,7 @@ fn the_command_does_only_what_is_missing_and_gives_its_reason_for_refusing() {
     for tag in ["show42", "{show42}"] {
         assert_eq!(site.ok(&["split", "--tag", tag]), "{show42} has shard 2 to itself.\n");
     }
-    for args in [&["split"][..], &["split", "--to", "1025"], &["split", "--tag", "a}b"], &["split", "--tag", "{}"]] {
+    for args in [&["split"][..], &["split", "--to", "2049"], &["split", "--tag", "a}b"], &["split", "--tag", "{}"]] {
         site.refused(args);
     }
     site.cluster.kill(2);

@@ -129,16 +129,19 @@ impl NodeStatus {
         self.replicas.sort_by_key(|replica| replica.group);
     }
 
-    /// Keeps one hot row and one handoff of each replica, if all of them would be too much for a reply.
+    /// Keeps one hot row and one handoff of each replica, or none, if more would be too much for a reply.
     pub fn fit_in_reply(&mut self) {
-        if Size::of(self).bytes > MAX_FRAME_BYTES - CHUNK_BYTES {
+        for kept in [1, 0] {
+            if Size::of(self).bytes <= MAX_FRAME_BYTES - CHUNK_BYTES {
+                return;
+            }
             for Activity { hottest, oldest, handoffs, load, .. } in
                 self.replicas.iter_mut().map(|replica| &mut replica.activity)
             {
-                hottest.truncate(1);
+                hottest.truncate(kept);
                 oldest.clear();
                 load.tags.clear();
-                handoffs.drain(..handoffs.len().saturating_sub(1));
+                handoffs.drain(..handoffs.len().saturating_sub(kept));
             }
             let listed = self.replicas.iter_mut().map(|replica| &mut replica.integrity.lost_ranges);
             listed.filter(|ranges| !ranges.is_empty()).skip(1).for_each(Vec::clear);

@@ -38,7 +38,7 @@ pub struct Move {
 }
 
 /// The most shards that a cluster can have.
-pub const MAX_SHARDS: u32 = 1024;
+pub const MAX_SHARDS: u32 = 2048;
 
 /// The most nodes that a cluster can have.
 pub const MAX_NODES: usize = 1_500;

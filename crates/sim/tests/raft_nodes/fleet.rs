@@ -1,7 +1,7 @@
 //! A large cluster with one replica on each node, whose messages are counted through the events that concern all nodes at once.
 //!
 //! The first message between two nodes takes long, as on a network that sets its tunnels up on demand.
-//! `NODES=603` sets the size, and `--nocapture` shows the counts.
+//! `NODES=603` and `SHARDS=200` set the size, and `--nocapture` shows the counts.
 
 use super::cluster::Cluster;
 use leasehold_core::node::PeerMessage;
@@ -51,7 +51,8 @@ impl Fleet {
             tuning.oracle_askers = tuning.oracle_askers.min(nodes as usize / 9);
         });
         let addresses = (1..=nodes).map(|id| (format!("n{id}:1"), format!("zone{}", id % 3))).collect();
-        let map = ClusterMap::new(1, addresses, nodes as u32 / 3 - 1, 3, 600_000).unwrap();
+        let shards = std::env::var("SHARDS").map_or(nodes as u32 / 3 - 1, |it| it.parse().expect("a number of shards"));
+        let map = ClusterMap::new(1, addresses, shards, 3, 600_000).unwrap();
         // A server keeps connections to all who share a group with it.
         let fellows =
             map.groups().map(|group| map.replicas(group)).flat_map(|it| [0, 1, 2].map(|at| (it[at], it[(at + 1) % 3])));

@@ -136,7 +136,7 @@ fn a_split_that_cannot_be_done_is_refused_with_its_reason() {
         assert_eq!(map(&mut cluster, 1).shards.len(), shards);
         why
     };
-    assert_eq!(refusal(Cut::To(1_025), |_| {}), "a cluster has 1 to 1024 shards, not 1025");
+    assert_eq!(refusal(Cut::To(2_049), |_| {}), "a cluster has 1 to 2048 shards, not 2049");
     assert_eq!(refusal(Cut::Slot(4_096), |_| {}), "there are 4096 slots, numbered from zero");
     assert_eq!(refusal(Cut::To(3), |it| plan(it, 2)), "shard 0 is being split; try again when that has ended");
     let silent = refusal(Cut::To(2), |cluster| {
