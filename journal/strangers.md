@@ -36,6 +36,24 @@ by the sender's followers whenever a first dial took 150 ms. The machine's load 
 - A node gave a hello 1 s. When 600 dial one that is busy, it then accepts only connections that have been given up. That may be how the 1,000 machines failed. It is not shown.
 - A coordinator first dialled a follower when its leader had failed. `warm_up` now connects to all replicas.
 
+## On real processes
+
+`scripts/many-nodes` with a debug build, and data in memory. One run each.
+
+| | `init` | Healthy after all restart | Meta leader at rest | Longest commit when it is killed |
+|---|---|---|---|---|
+| 303 nodes, 100 shards, 14 cores | 1.7 s | 1.4 s | 17% of a core | 57 ms |
+| The same among builds, at a load of 390 on 32 cores | 58 s | 54 s | Starved | Not reached |
+| 40 nodes, 2,048 shards, 7 cores, which they filled at rest | 5.7 s | 12.8 s | 22% | 585 ms |
+
+## More shards, and the map
+
+The limit is now 2,048 shards. Only a node's status stood in the way. In the simulator, 1,500 nodes with that many lose the meta leader or a zone with no new pair, and a wait of 278 ms.
+Slots stay at 4,096, since backups are laid out by them. So above 1,024 shards, one may have twice the keys of another.
+
+That map has 60 kB. Each node logs it whole and each coordinator fetches it, at every change. Deltas would need a stored format and a call. Making fewer maps needs neither:
+above 200 nodes, the moves that end within a second share one. Draining one of 8 nodes with 40 shards made 14 maps in 2.3 s, and now 4 in 3.0 s.
+
 ## The lost lease
 
 No log was kept, so there are only suspects. In that run 150 shards changed their leaders 840 times, so each coordinator came to need all 450 nodes, on two lanes.
@@ -47,5 +65,7 @@ I expected receipts to swamp the meta group after a power cut. A boot drops the 
 
 Greetings are still 1,200 messages a second for each meta node, and 90 kB. Passing them through combiners would close the very tunnels that a node needs when its combiners fail.
 For the same reason a coordinator's idle connections stay open.
+
+Each shard's report is still answered with all pins, and the meta leader still walks all shards at each tick. Reports were under 1% of its messages under load. Many pins were not tried.
 
 Starved leaders still take themselves for slow, until each replica has had a turn: 80 changes for 40 shards in the first run above.

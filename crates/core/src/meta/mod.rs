@@ -112,6 +112,8 @@ struct Leader {
     /// How many disks it knew of then, and which period of [`REPLAN_MICROS`] that was.
     planned_with: (usize, u64),
     balancer: leaders::Balancer,
+    /// Complete, but still in the map until the next plan.
+    moved: Vec<Move>,
     oracle: Oracle,
     /// While there is one, the oracle is silent and the map stands still.
     repair: Option<Repair>,
@@ -171,6 +173,15 @@ impl Meta {
         }
     }
 
+    /// The same, for a large cluster. Every node logs each map whole and every coordinator fetches it, so the moves of a second share one.
+    pub(crate) fn moved_among_many(&mut self, done: Move) {
+        if let Some(leader) =
+            self.leader.as_mut().filter(|leader| leader.repair.is_none() && !leader.moved.contains(&done))
+        {
+            leader.moved.push(done);
+        }
+    }
+
     /// For the leader: some node is short of disk.
     pub(crate) fn disk_nearly_full(&mut self, micros: u64) {
         let Some(leader) = &mut self.leader else { return };
@@ -195,6 +206,9 @@ impl Meta {
     /// For the leader: starts the moves that are due. Returns the leaders that should give way.
     pub(crate) fn plan(&mut self, micros: u64, health: &Health, usage: &usage::Usage) -> Vec<(GroupId, NodeId)> {
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.repair.is_none()) else { return Vec::new() };
+        if let moved @ [_, ..] = &std::mem::take(&mut leader.moved)[..] {
+            leader.change_map(|map| moved.iter().for_each(|&done| placement::moved(map, done)));
+        }
         let (inputs, with) = ((leader.map.epoch, health.clone()), (usage.disks_known(), micros / REPLAN_MICROS));
         if leader.planned != inputs || leader.planned_with != with {
             leader.change_map(|map| planner::plan(map, health, usage));
@@ -314,6 +328,7 @@ impl Machine for Meta {
             planned: Default::default(),
             planned_with: Default::default(),
             balancer: Default::default(),
+            moved: Vec::new(),
             repair: None,
             repaired: self.applied.repaired,
             safe_point,

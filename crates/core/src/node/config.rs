@@ -35,7 +35,7 @@ pub struct Tuning {
     pub dead_after_ms: u64,
     /// If more nodes lead shards, this many of them ask the oracle for the rest.
     pub oracle_askers: usize,
-    /// Up to this many nodes can afford to be all connected to each other.
+    /// Up to this many nodes can afford to be all connected to each other, and a new map for each move.
     pub mesh_nodes: usize,
     /// Leaders send coordinators to followers at random, as well as when they are busy. It costs time, and is for tests.
     pub shuffles_coordinators: bool,

@@ -29,9 +29,13 @@ pub(super) struct Letter {
 }
 
 impl Io {
+    pub fn is_one_of_many(&self) -> bool {
+        self.map.nodes.len() > self.tuning.mesh_nodes
+    }
+
     pub fn send_to_group(&mut self, sender: Leadership, to: GroupId, route: Route, message: GroupMessage) {
         let letter = Letter { from: sender.group, to, route, work: Work::Message(sender, message) };
-        if self.map.nodes.len() > self.tuning.mesh_nodes && letter.from != META && to != META {
+        if self.is_one_of_many() && letter.from != META && to != META {
             self.between_shards.push(letter);
         } else {
             self.send_by_route(letter);

@@ -3,6 +3,7 @@
 //! `NODES=1000` sets the size of the larger cluster, and `--nocapture` shows the figures.
 
 use super::cluster::Cluster;
+use leasehold_core::node::Event;
 use leasehold_proto::*;
 use std::collections::BTreeSet;
 
@@ -105,4 +106,23 @@ fn a_node_gets_its_timestamp_although_its_combiner_is_dead() {
     cluster.cuts = (1..=100).filter(|node| !meta.contains(node)).map(|node| (asker, node)).collect();
     let call = cluster.send(asker, META, Request::Timestamp);
     cluster.wait_for(300, |cluster| matches!(cluster.replies.get(&call), Some(Response::Timestamp(_))));
+}
+
+#[test]
+fn the_moves_of_a_large_cluster_share_a_map_each_second() {
+    let mut cluster = Cluster::with_nodes(7, 8, 40);
+    cluster.tuning.mesh_nodes = 0;
+    for node in 1..=8 {
+        cluster.kill(node);
+        cluster.start(node);
+        // So that their timers are out of step.
+        cluster.pass(37);
+    }
+    cluster.pass(1_000);
+    cluster.events.clear();
+    assert_eq!(cluster.command(3, Command::Drain { node: 1 }), Some(Response::Done));
+    let took = cluster.wait_for(20_000, |it| it.node(8).map().unwrap().shards.iter().all(|shard| !shard.contains(&1)));
+    let maps = cluster.events.iter().filter(|it| matches!(it, (8, Event::Map { .. }))).count() as u64;
+    println!("{maps} maps in {took} ms");
+    assert!(maps <= 2 + took / 1_000);
 }

@@ -333,6 +333,7 @@ impl Executor {
             }
             Work::Message(_, message) => _ = self.with_machine(io, raft, |machine, cx| machine.message(cx, message)),
             Work::Receipt(question) => _ = self.with_machine(io, raft, |machine, cx| machine.witness(cx, *question)),
+            Work::Moved(done) if io.is_one_of_many() => _ = self.serving_meta().map(|meta| meta.moved_among_many(done)),
             Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
             Work::Split(step) => self.take_step_of_split(io, raft, step),
             Work::DiskNearlyFull => _ = self.serving_meta().map(|meta| meta.disk_nearly_full(io.now)),
