@@ -155,8 +155,7 @@ impl Story {
             }
             ["reset", who] => self.hosts(who).into_iter().for_each(|host| self.world.reset_peers(node(host))),
             ["jump", who, time] => {
-                let app = self.character(who);
-                self.world.jump_clock(Host::App(app), words::duration(time));
+                self.hosts(who).into_iter().for_each(|host| self.world.jump_clock(host, words::duration(time)));
             }
             ["hold", "replies", "to", who] => {
                 let to = Host::App(self.character(who));

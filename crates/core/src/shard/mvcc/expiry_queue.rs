@@ -17,10 +17,13 @@ use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
 /// While the queue has records, the leader logs an entry at least this often.
-pub const BEAT_MS: u64 = 1_000;
+pub const BEAT_MS: u64 = 500;
 
-/// It covers an election. It is also added to each ttl, so a leap that passes for a gap makes no row early.
-const LONGEST_GAP_MS: u64 = 3 * BEAT_MS;
+/// A longer one counts as one beat. So this is also the most that a leap can gain.
+const LONGEST_GAP_MS: u64 = 2 * BEAT_MS;
+
+/// Added to each ttl.
+const MARGIN_MS: u64 = 3 * LONGEST_GAP_MS;
 
 const RECORD_ROWS: usize = 32;
 
@@ -62,7 +65,7 @@ pub struct ExpiryQueue {
 
 impl ExpiryQueue {
     pub fn time(&self, now: LeaseTime) -> u64 {
-        self.clock.1 + Some(now.saturating_sub(self.clock.0)).filter(|&ms| ms <= LONGEST_GAP_MS).unwrap_or(0)
+        self.clock.1 + Some(now.saturating_sub(self.clock.0)).filter(|&ms| ms <= LONGEST_GAP_MS).unwrap_or(BEAT_MS)
     }
 
     pub fn last_entry_at(&self) -> LeaseTime {
@@ -84,7 +87,7 @@ impl ExpiryQueue {
         for rows in expiring.chunk_by(|one, other| one.0 == other.0).flat_map(|rows| rows.chunks(RECORD_ROWS)) {
             record.clear();
             rows.iter().for_each(|(_, version, key)| format::append(&(version, key), &mut record));
-            let due = self.clock.1 + u64::from(rows[0].0.get()) * 1_000 + LONGEST_GAP_MS;
+            let due = self.clock.1 + u64::from(rows[0].0.get()) * 1_000 + MARGIN_MS;
             puts.add(Space::Verdicts, &Position { due, number: self.records }.key(), 0, Timestamp::NONE, &record);
             self.records += 1;
         }
