@@ -175,7 +175,7 @@ fn print_batch(batch: &[Committed], texts: &mut [Vec<u8>; SPELLERS], json: bool)
     })
 }
 
-fn describe(out: &mut Vec<u8>, Committed { commit_ts, cursor, writes }: &Committed, json: bool) -> io::Result<()> {
+fn describe(out: &mut Vec<u8>, Committed { commit_ts, cursor, writes, .. }: &Committed, json: bool) -> io::Result<()> {
     if json {
         write!(out, r#"{{"commit_ts":"{commit_ts}","cursor":"{cursor}","writes":["#)?;
         for (key, value) in writes {

@@ -94,6 +94,18 @@ fn all_before_the_damage_is_restored_and_nothing_after() {
 }
 
 #[test]
+fn a_ttl_is_restored_from_the_base_and_from_the_commits() {
+    let (site, target) = (Site::start(1, 2), Site::start(1, 3));
+    site.script("put a 1 ttl 1h\nput b 1 ttl 1h\n");
+    let (_follower, folder) = follow(&site, "kept");
+    site.script("put b 2\n");
+    kept(&site, &folder, &["put", "c", "1", "--ttl", "2h"]);
+    target.ok(&["restore", folder.to_str().unwrap()]);
+    let rows = target.ok(&["scan", "--json"]);
+    assert_eq!((rows.matches("ttl").count(), &rows), (2, &site.ok(&["scan", "--json"])));
+}
+
+#[test]
 fn overwrite_leaves_every_row_that_the_restored_moment_lacks() {
     let site = Site::start(1, 2);
     site.script("put in-base ann\nput back ann\n");

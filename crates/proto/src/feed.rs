@@ -128,6 +128,8 @@ pub struct LogPlace {
 pub struct Writes {
     /// Each with its transaction's position in the request. `None` is a deletion.
     pub writes: Vec<(u32, Key, Option<Value>)>,
+    /// Each with its write's position.
+    pub ttls: Vec<(u32, crate::Ttl)>,
     /// The positions of the transactions that have no further writes, in order.
     pub whole: Vec<u32>,
     /// `None` once all have been listed.

@@ -105,7 +105,8 @@ impl Member {
         let own = |committed: &Committed| {
             let writes: Vec<_> =
                 committed.writes.iter().filter(|(key, _)| self.ranges.contains(key)).cloned().collect();
-            (!writes.is_empty()).then_some(Committed { writes, ..*committed })
+            let ttls = committed.ttls.iter().filter(|(key, _)| self.ranges.contains(key)).cloned().collect();
+            (!writes.is_empty()).then_some(Committed { writes, ttls, ..*committed })
         };
         let unseen = &batch[batch.partition_point(|committed| committed.cursor.place() <= inbox.cursor.place())..];
         let commits: Vec<_> = unseen.iter().filter_map(own).collect();

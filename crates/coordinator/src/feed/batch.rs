@@ -46,7 +46,7 @@ impl Batch {
                 (asked, longest) = (asked + 1, longest.max(ask.commits.len()));
             }
             let cursor = Cursor { place: FeedPlace::of(at, txn), ..frontier };
-            commits.push(Committed { commit_ts: at, cursor, writes: Vec::new() });
+            commits.push(Committed { commit_ts: at, cursor, writes: Vec::new(), ttls: Vec::new() });
         }
         asks.values_mut().for_each(|ask| ask.page = share_of_round(page, ask.commits.len(), asked));
         let end = commits.last().filter(|_| listed.len() > 0).map_or(frontier, |last| last.cursor);
@@ -80,12 +80,16 @@ impl Batch {
         Some(ListWrites { txns, ranges: ranges.clone(), page, resume, prefetched: None })
     }
 
-    pub fn add(&mut self, shard: GroupId, Writes { writes, whole, resume }: Writes) {
+    pub fn add(&mut self, shard: GroupId, Writes { writes, ttls, whole, resume }: Writes) {
         let Some(ask) = self.asks.get_mut(&shard) else { return };
-        for (index, key, value) in writes {
+        let mut ttls = ttls.into_iter().peekable();
+        for (write, (index, key, value)) in (0..).zip(writes) {
+            let ttl = ttls.next_if(|&(of, _)| of == write);
             if let Some(&position) = ask.commits.get(index as usize) {
                 self.bytes += write_bytes(&key, &value);
-                self.commits[position as usize].writes.push((key, value));
+                let committed = &mut self.commits[position as usize];
+                committed.ttls.extend(ttl.map(|(_, ttl)| (key.clone(), ttl)));
+                committed.writes.push((key, value));
             }
         }
         let unfinished = (0..).zip(&ask.commits).filter(|(index, _)| whole.binary_search(index).is_err());
@@ -97,7 +101,9 @@ impl Batch {
     }
 
     pub fn finish(mut self) -> Vec<Committed> {
-        self.commits.retain_mut(|Committed { writes, .. }| {
+        self.commits.retain_mut(|Committed { writes, ttls, .. }| {
+            ttls.sort_unstable();
+            ttls.dedup();
             writes.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
             writes.dedup_by(|(one, _), (other, _)| one == other);
             !writes.is_empty()

@@ -59,13 +59,21 @@ pub struct Committed {
     pub cursor: Cursor,
     /// Those in the watched range, in key order. `None` is a deletion. A counter has its value at `commit_ts`.
     pub writes: Vec<(Key, Option<Value>)>,
+    /// The writes that have a ttl, in key order, with its seconds.
+    pub ttls: Vec<(Key, Ttl)>,
 }
 
 impl Committed {
+    pub fn ttl(&self, key: &[u8]) -> Option<Ttl> {
+        Some(self.ttls[self.ttls.binary_search_by(|(it, _)| it[..].cmp(key)).ok()?].1)
+    }
+
     /// About how much memory it takes.
     #[doc(hidden)]
     pub fn bytes(&self) -> usize {
-        ITEM_BYTES + self.writes.iter().map(|(key, value)| write_bytes(key, value)).sum::<usize>()
+        ITEM_BYTES
+            + size_of_val(&self.ttls[..])
+            + self.writes.iter().map(|(key, value)| write_bytes(key, value)).sum::<usize>()
     }
 }
 

@@ -3,6 +3,8 @@
 use super::versions::Versions;
 use super::{Findings, Promise, name};
 use crate::history::{FeedRecord, History, TxnRecord};
+use crate::time::SECOND;
+use leasehold_coordinator::Committed;
 use leasehold_proto::Key;
 use std::collections::BTreeSet;
 
@@ -25,7 +27,11 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
             findings.tally.count("judged: commits in a feed");
             let writes = written(txn).into_iter().map(|key| (key.clone(), versions.value(&key, at).cloned()));
             let (writes, next) = (Vec::from_iter(writes), given.next());
-            if next.is_none_or(|next| (next.commit_ts, &next.writes) != (at, &writes)) {
+            let has_ttls = |next: &Committed| {
+                let micros = |key| next.ttl(key).map(|ttl| u64::from(ttl.get()) * SECOND);
+                writes.iter().all(|(key, _)| micros(key) == txn.ttls.get(key).map(|ttl| ttl.next_multiple_of(SECOND)))
+            };
+            if next.is_none_or(|next| (next.commit_ts, &next.writes) != (at, &writes) || !has_ttls(next)) {
                 let evidence = format!("{} wrote {writes:?} at {at}, and the feed had {next:?}", name(txn));
                 return findings.broken(Promise::Feed, evidence);
             }

@@ -156,7 +156,7 @@ impl Cutter {
                 Some((batch, cursor)) = batches.next() => {
                     for committed in batch? {
                         for (key, value) in &committed.writes {
-                            self.segment.push(committed.commit_ts, key, value.as_ref(), None);
+                            self.segment.push(committed.commit_ts, key, value.as_ref(), committed.ttl(key));
                         }
                         (self.cursor, lag.commits) = (committed.cursor, lag.commits + 1);
                         if self.segment.is_full() {

@@ -179,6 +179,7 @@ pub struct WritesPage {
     wanted: FxHashMap<(Timestamp, TxnId), u32>,
     next: LogPlace,
     writes: Vec<(u32, Key, Option<Value>)>,
+    ttls: Vec<(u32, Ttl)>,
     /// Of their keys and values.
     bytes: usize,
     room: Room,
@@ -199,7 +200,17 @@ impl WritesPage {
         let record = seek(s, list.prefetched.as_deref(), log, after, from.record)?;
         let next = from.max(LogPlace { record, item: 0 });
         let wanted = list.txns.iter().copied().zip(0..).collect();
-        Ok(WritesPage { log, after, last, wanted, next, writes: Vec::new(), bytes: 0, room: Room::new(list.page) })
+        Ok(WritesPage {
+            log,
+            after,
+            last,
+            wanted,
+            next,
+            writes: Vec::new(),
+            ttls: Vec::new(),
+            bytes: 0,
+            room: Room::new(list.page),
+        })
     }
 
     fn fill(mut self, s: &Snapshot, list: &ListWrites) -> Act<Writes> {
@@ -232,13 +243,15 @@ impl WritesPage {
                             Err(_) if !self.writes.is_empty() => return Ok(self.answer(current, list)),
                             awaited => awaited?,
                         }
-                        let value = match found.and_then(|found| found.row(self.next)) {
+                        let row = match found.and_then(|found| found.row(self.next)) {
                             Some(stored) => {
                                 s.rows.add_work(1);
-                                Row::parse(stored.clone())?.value()
+                                Some(Row::parse(stored.clone())?)
                             }
-                            None => s.rows.version_at(key, at)?,
+                            None => s.rows.stored_at(key, at)?,
                         };
+                        let (value, ttl) = row.map_or((None, None), |row| (row.value(), row.ttl()));
+                        self.ttls.extend(ttl.map(|ttl| (self.writes.len() as u32, ttl)));
                         let bytes = key.len() + value.as_ref().map_or(0, Value::len);
                         self.bytes += bytes;
                         self.room.spend(ROW_COST + bytes);
@@ -250,7 +263,7 @@ impl WritesPage {
             self.room.spend(RECORD_COST);
             self.next = LogPlace { record: self.next.record + 1, item: 0 };
         }
-        Ok(Writes { writes: self.writes, whole: Vec::new(), resume: None })
+        Ok(Writes { writes: self.writes, ttls: self.ttls, whole: Vec::new(), resume: None })
     }
 
     /// Like any read's, its page is cut to what the link carries.
@@ -271,6 +284,6 @@ impl WritesPage {
         self.wanted.extend(current);
         let is_whole = |&index: &u32| !self.wanted.contains_key(&list.txns[index as usize]);
         let whole = (0..list.txns.len() as u32).filter(is_whole).collect();
-        Writes { writes: self.writes, whole, resume: Some(self.next) }
+        Writes { writes: self.writes, ttls: self.ttls, whole, resume: Some(self.next) }
     }
 }
