@@ -506,6 +506,27 @@ async fn a_snapshots_name_belongs_to_its_certificate_and_opens_no_other_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_waiter_learns_a_holders_name_from_any_shard_unless_its_certificate_forbids() {
+    let shop = Shop::open();
+    let (all, seats) = (shop.client("client").await, shop.client("seats").await);
+    let limits = Permissions::new(false, vec!["seat/".into()]);
+    let behind_gateway = all.limited_to(&limits.into());
+    let mut holder = all.begin().await.unwrap();
+    let shard = |key: &str| all.map().shard_of(key.as_bytes());
+    let far = (0..).map(|seat| format!("seat/{seat}")).find(|key| shard(key) != shard(SEAT)).unwrap();
+    holder.lock([SEAT]).await.unwrap();
+    holder.lock([&far]).await.unwrap();
+    let name = async |db: &Client, key: &str| {
+        let mut txn = db.begin().await.unwrap();
+        txn.lock([key]).wait(Duration::from_secs(2)).await.unwrap_err();
+        txn.waited().unwrap().holder.name.clone()
+    };
+    let names = async |db| tokio::join!(name(db, SEAT), name(db, &far));
+    let (known, hidden) = ((Some("client".into()), Some("client".into())), (None, None));
+    assert_eq!(tokio::join!(names(&all), names(&seats), names(&behind_gateway)), (known, hidden.clone(), hidden));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_ends_open_connections_at_nodes_and_gateways() {
     let mut shop = Shop::open();
     let (db, mut gateway) = (shop.client("seats").await, shop.gateway("seats").await);

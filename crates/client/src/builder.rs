@@ -28,6 +28,7 @@ pub struct ClientBuilder {
     pub(crate) max_hold: Option<Duration>,
     pub(crate) timeout: Duration,
     pub(crate) hang_timeout: Option<Duration>,
+    pub(crate) log_slow: Option<Duration>,
     pub(crate) check_lease: bool,
     pub(crate) routes: Vec<(String, String)>,
     pub(crate) tls: Option<PathBuf>,
@@ -43,6 +44,7 @@ impl Default for ClientBuilder {
             max_hold: None,
             timeout: Duration::from_secs(10),
             hang_timeout: None,
+            log_slow: None,
             check_lease: true,
             routes: Vec::new(),
             tls: None,
@@ -81,6 +83,11 @@ impl ClientBuilder {
     /// 100 ms. The default is 30 s, or the client's lease if that is longer.
     pub fn hang_timeout(self, hang_timeout: Duration) -> Self {
         ClientBuilder { hang_timeout: Some(hang_timeout), ..self }
+    }
+
+    /// Logs a `tracing` warning for each transaction that lasts this long. By default none is logged.
+    pub fn log_slow(self, limit: Duration) -> Self {
+        ClientBuilder { log_slow: Some(limit), ..self }
     }
 
     /// Dials `actual` in place of `advertised`. This wins over `LEASEHOLD_ROUTES`.

@@ -14,7 +14,7 @@ use crate::dial::Dialer;
 use crate::engine::{self, Engine};
 use crate::link::{Link, LinkId};
 use crate::runtime::Threads;
-use leasehold_coordinator::{Answer, Config, Coordinator, Handle, Micros, Output, Status, Step};
+use leasehold_coordinator::{Answer, Config, Coordinator, Handle, InLine, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
 use leasehold_proto::wire::{Lane, STALL};
 use leasehold_proto::{ClusterMap, GroupId, META, Request, Response};
@@ -45,7 +45,13 @@ const LONGEST_SLEEP: Micros = 3_600_000_000;
 const MAP_PACE: Duration = Duration::from_secs(1);
 
 type Input = Box<dyn FnOnce(&mut State, Micros) + Send>;
-type Caller = oneshot::Sender<Result<Answer>>;
+type Caller = oneshot::Sender<News>;
+
+/// What the caller of an operation hears.
+pub(crate) enum News {
+    Done(Result<Answer>),
+    InLine(Box<InLine>, oneshot::Receiver<News>),
+}
 
 pub(crate) fn micros(duration: Duration) -> Micros {
     duration.as_micros().try_into().unwrap_or(Micros::MAX)
@@ -116,7 +122,7 @@ impl State {
 #[derive(Default)]
 struct Wakeups {
     writers: Vec<Waker>,
-    callers: Vec<(Caller, Result<Answer>)>,
+    callers: Vec<(Caller, News)>,
 }
 
 /// The time since `origin`, suspended time included, which a test can stop or shift.
@@ -302,7 +308,7 @@ impl Driver {
         }
         drop(guard);
         wakeups.writers.into_iter().for_each(Waker::wake);
-        wakeups.callers.into_iter().for_each(|(caller, result)| _ = caller.send(result));
+        wakeups.callers.into_iter().for_each(|(caller, news)| _ = caller.send(news));
         if sooner {
             self.rearm.notify_one();
         }
@@ -322,7 +328,12 @@ impl Driver {
                 }
                 Output::Done { handle, result } => {
                     let result = result.map_err(|error| state.causes.explain(error));
-                    wakeups.callers.extend(state.callers.remove(&handle).map(|caller| (caller, result)));
+                    wakeups.callers.extend(state.callers.remove(&handle).map(|caller| (caller, News::Done(result))));
+                }
+                Output::InLine(handle, line) => {
+                    let (next, rest) = oneshot::channel();
+                    let caller = state.callers.get_mut(&handle).map(|caller| std::mem::replace(caller, next));
+                    wakeups.callers.extend(caller.map(|caller| (caller, News::InLine(line, rest))));
                 }
                 Output::FeedNews => self.feed_news.send_replace(()),
                 Output::Stopped { handle, step } => {

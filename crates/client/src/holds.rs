@@ -2,7 +2,7 @@
 
 use crate::driver::micros;
 use crate::session::ask;
-use crate::{Called, Client, Error, HoldHandle, Key, Portion, Range, Result};
+use crate::{Called, Client, Error, HoldHandle, Holder, Key, Portion, Range, Result};
 use leasehold_coordinator::Op;
 use leasehold_proto::{Request, Response};
 use std::time::Duration;
@@ -59,25 +59,31 @@ impl Client {
         Ok(held)
     }
 
-    /// A row's shard knows a holder's name only if it is that one's primary. The nodes hide names by the certificate that
-    /// they see, which behind a gateway is not the application's.
     pub(crate) async fn name_holder<T>(&self, mut result: Result<T>) -> Result<T> {
         if let Err(Error::Locked { holder: Some(holder), .. } | Error::LockTimeout { holder: Some(holder), .. }) =
             &mut result
         {
-            let is_hidden = self.permissions.as_ref().is_some_and(|it| it.observe(holder.txn).is_err());
-            holder.name.take_if(|_| is_hidden);
-            if is_hidden || holder.name.is_some() {
-                return result;
-            }
             // Boxed, so that the futures of calls that succeed stay small.
-            let asking = Box::pin(self.call_leader(holder.primary, Request::Leases { txns: vec![holder.txn] }));
-            if let Ok(Ok(reply)) = tokio::time::timeout(NAME_PATIENCE, asking).await
-                && let Response::Leases(mut leases) = reply.response
-            {
-                holder.name = leases.pop().map(|lease| lease.name);
-            }
+            Box::pin(self.name(holder, Duration::ZERO)).await;
         }
         result
+    }
+
+    /// A row's shard knows a holder's name only if it is that one's primary, so that is asked after `delay`. The nodes hide
+    /// names by the certificate that they see, which behind a gateway is not the application's.
+    pub(crate) async fn name(&self, holder: &mut Holder, delay: Duration) {
+        let is_hidden = self.permissions.as_ref().is_some_and(|it| it.observe(holder.txn).is_err());
+        holder.name.take_if(|_| is_hidden);
+        if is_hidden || holder.name.is_some() {
+            return;
+        } else if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let asking = self.call_leader(holder.primary, Request::Leases { txns: vec![holder.txn] });
+        if let Ok(Ok(reply)) = tokio::time::timeout(NAME_PATIENCE, asking).await
+            && let Response::Leases(mut leases) = reply.response
+        {
+            holder.name = leases.pop().map(|lease| lease.name);
+        }
     }
 }

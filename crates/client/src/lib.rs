@@ -35,6 +35,7 @@ mod snapshot;
 mod socket;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod trace;
 mod transaction;
 mod trust;
 mod watch;
@@ -53,6 +54,7 @@ pub use past::At;
 pub use portions::{Called, Portion};
 pub use run::Attempt;
 pub use snapshot::{Page, Pages, Range, Snapshot};
+pub use trace::Waited;
 pub use transaction::{Locking, Transaction, TxnOptions};
 pub use watch::{Consumer, Since, Stall, Watch, WatchMemory, WatchOptions};
 

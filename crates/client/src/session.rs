@@ -3,6 +3,8 @@
 //! Invariant: dropping a call cancels it, and dropping the session ends its transaction, so neither
 //! leaves a lock behind.
 
+use crate::driver::News;
+use crate::trace::{self, Trace};
 use crate::{Client, Key, Page, Range, Result, Value};
 use leasehold_coordinator::{Answer, Handle, Op, Options, PAGE_BYTES, Status};
 use leasehold_proto::{Order, Ttl};
@@ -12,6 +14,7 @@ use tokio::sync::oneshot;
 pub(crate) struct Session {
     pub client: Client,
     pub handle: Handle,
+    pub trace: Trace,
 }
 
 /// Runs an operation, and unpacks the answer that the coordinator promises for it.
@@ -31,7 +34,7 @@ impl Session {
         let (handle, options) =
             (client.pool().new_handle(), Options { permissions: client.permissions.clone(), ..options });
         client.driver(handle).post(move |state, _| state.coordinator.begin_as(handle, options));
-        Ok(Session { client: client.clone(), handle })
+        Ok(Session { client: client.clone(), handle, trace: Trace::default() })
     }
 
     /// `None` once a test has abandoned the transaction.
@@ -40,6 +43,7 @@ impl Session {
     }
 
     pub async fn run(&mut self, op: Op) -> Result<Answer> {
+        let span = self.trace.begin_call(&op);
         self.client.pool().before_call()?;
         let (handle, (caller, result)) = (self.handle, oneshot::channel());
         self.client.driver(handle).post(move |state, now| {
@@ -47,8 +51,16 @@ impl Session {
             state.coordinator.submit(now, handle, op);
         });
         let running = Running(self);
-        let result = result.await.expect("an operation ends unless it is cancelled");
+        let (result, waited) = match result.await.expect("an operation ends unless it is cancelled") {
+            News::Done(result) => (result, None),
+            News::InLine(line, rest) => {
+                let (result, waited) = Box::pin(trace::wait(&self.client, *line, rest)).await;
+                (result, Some(waited.into()))
+            }
+        };
         std::mem::forget(running);
+        self.trace.waited = waited;
+        self.trace.end_call(span, result.as_ref().err());
         result
     }
 
@@ -96,6 +108,7 @@ impl Drop for Running<'_> {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.trace.end(|| self.status().and_then(|status| status.hold.or(status.identity.map(|txn| txn.id))));
         let handle = self.handle;
         self.client.driver(handle).post(move |state, now| state.coordinator.end(now, handle));
     }

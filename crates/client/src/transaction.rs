@@ -5,6 +5,7 @@ use crate::Error;
 use crate::driver::{State, micros};
 use crate::failures::Failures;
 use crate::session::{Session, ask, owned, owned_keys};
+use crate::trace::{Trace, Waited};
 use crate::{Client, ClientBuilder, Expect, HoldHandle, Key, Lease, Page, Range, Result, Timestamp, Token, Value};
 use leasehold_coordinator::{Op, Options};
 use leasehold_proto::{Nonce, Order, Txn};
@@ -100,6 +101,8 @@ pub struct Transaction {
 impl Transaction {
     pub(crate) async fn begin(client: &Client, options: TxnOptions) -> Result<Transaction> {
         let mut session = Session::begin(client, options.resolve(client.settings()))?;
+        let name = options.name.as_ref().unwrap_or(&client.settings().name);
+        session.trace = Trace::of_transaction(name, client.settings().log_slow);
         if options.start_now {
             session.run(Op::StartTs).await?;
         }
@@ -338,6 +341,11 @@ impl Transaction {
     /// A lock call or the commit has waited for, been blocked by or skipped another holder.
     pub fn met_holder(&self) -> bool {
         self.session.status().is_some_and(|status| status.met_holder)
+    }
+
+    /// How long the last awaited call stood in line, and for whom, whether or not it got the lock. `None` if it did not.
+    pub fn waited(&self) -> Option<&Waited> {
+        self.session.trace.waited.as_deref()
     }
 
     pub fn lease(&self) -> Lease {

@@ -199,10 +199,21 @@ pub enum Output {
     Send { node: NodeId, lane: Lane, call: Call },
     /// The handle's operation has ended.
     Done { handle: Handle, result: Result<Answer, Error> },
+    /// It goes on.
+    InLine(Handle, Box<InLine>),
     /// The transaction reached the step given to [`crate::Coordinator::stop_at`], and is frozen.
     Stopped { handle: Handle, step: Step },
     /// A [`crate::Feed`] that found nothing should ask again.
     FeedNews,
+}
+
+/// An operation has joined the line for a row.
+#[derive(Clone, Debug, PartialEq)]
+pub struct InLine {
+    pub key: Key,
+    pub holder: leasehold_proto::Holder,
+    /// Since it began to lock.
+    pub elapsed: Micros,
 }
 
 /// What a coordinator knows of one transaction.

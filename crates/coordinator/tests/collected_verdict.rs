@@ -28,7 +28,7 @@ fn commit(sleep: Micros, late: impl Fn(&Request) -> Option<Response>) -> Result<
                     continue;
                 }
                 Output::Done { result, .. } => return result,
-                Output::Stopped { .. } | Output::FeedNews => unreachable!(),
+                Output::Stopped { .. } | Output::InLine(..) | Output::FeedNews => unreachable!(),
             };
             let response = match request {
                 Request::Probe => Some(Response::Leader { leader: Some(node), epoch: 1 }),

@@ -40,7 +40,7 @@ impl Rig {
                     self.unread.push((node, call));
                 }
                 Output::Done { result, .. } => self.done = Some(result),
-                Output::Stopped { .. } | Output::FeedNews => unreachable!(),
+                Output::Stopped { .. } | Output::InLine(..) | Output::FeedNews => unreachable!(),
             }
         }
     }

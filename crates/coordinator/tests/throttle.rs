@@ -63,7 +63,7 @@ impl Rig {
                         tally.refused += u32::from(result == Err(Error::Overloaded));
                         self.coordinator.end(self.now, handle);
                     }
-                    Output::Stopped { .. } | Output::FeedNews => unreachable!(),
+                    Output::Stopped { .. } | Output::InLine(..) | Output::FeedNews => unreachable!(),
                 }
             }
         }
@@ -84,7 +84,9 @@ impl Rig {
                 Request::Check { calls } => Response::Missing { calls, in_line: Vec::new(), epoch: 1 },
                 Request::Heartbeat(_) => Response::Renewed { ended: Vec::new() },
                 Request::Lock(lock) if self.shed.refuses(Priority::of(lock.txn.id)) => Response::Overloaded,
-                Request::Lock(_) if self.held => Response::Queued { start_ts, behind: 0, place: Place::default() },
+                Request::Lock(_) if self.held => {
+                    Response::Queued { start_ts, behind: 0, holder: None, place: Place::default() }
+                }
                 Request::Lock(_) => {
                     let rows = vec![GrantedRow { index: 0, value: Found::Absent }];
                     Response::Granted(Granted {

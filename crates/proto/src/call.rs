@@ -364,6 +364,7 @@ pub enum Response {
         start_ts: Timestamp,
         /// The position in the request of a key at which somebody is in the way.
         behind: u32,
+        holder: Option<Box<Holder>>,
         place: crate::Place,
     },
     /// The key is held by another transaction, and the request would not wait, or not for long enough. It took no key.

@@ -235,7 +235,7 @@ impl Permissions {
         }
         match response {
             Response::Leases(leases) => leases.retain(|lease| self.in_scope(lease.txn)),
-            Response::Blocked { holder, key: _ } => {
+            Response::Blocked { holder, key: _ } | Response::Queued { holder: Some(holder), .. } => {
                 holder.name = holder.name.take().filter(|_| self.in_scope(holder.txn))
             }
             Response::Activity(activity) => self.redact_activity(activity),
@@ -263,7 +263,7 @@ impl Permissions {
             | Response::NoRoom { .. }
             | Response::Granted(_)
             | Response::Free(_)
-            | Response::Queued { .. }
+            | Response::Queued { holder: None, .. }
             | Response::Resumed(_)
             | Response::NotDetached
             | Response::Replaced

@@ -102,6 +102,7 @@ pub(crate) struct Acquire {
     wants_values: bool,
     /// The size of the values that the transaction held before.
     held_bytes: usize,
+    began: Micros,
 }
 
 impl Acquire {
@@ -116,6 +117,7 @@ impl Acquire {
             opens: None,
             wants_values: true,
             held_bytes: txn.locked_bytes,
+            began: world.now(),
         }
     }
 
@@ -253,9 +255,12 @@ impl Acquire {
                 self.reading.give_up_at = give_up_at;
                 plan.peeked(reply.group, &free);
             }
-            (Response::Queued { behind, .. }, Plan::InOrder(plan)) => {
+            (Response::Queued { behind, holder, .. }, Plan::InOrder(plan)) => {
                 txn.met_holder = true;
-                plan.queued(world, reply.group, behind as usize);
+                if let Some((key, holder)) = plan.queued(world, reply.group, behind as usize).zip(holder) {
+                    let line = InLine { key, holder: *holder, elapsed: world.now().saturating_sub(self.began) };
+                    world.router.outputs.push_back(Output::InLine(txn.handle, line.into()));
+                }
             }
             (Response::Blocked { key, holder }, Plan::InOrder(plan)) => {
                 txn.met_holder = true;

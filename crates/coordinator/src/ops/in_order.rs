@@ -209,14 +209,14 @@ impl InOrder {
         }
     }
 
-    pub fn queued(&mut self, world: &mut World, shard: GroupId, behind: usize) {
-        if let Some(part @ Part { state: State::Asking { queued: false, .. }, .. }) = self.part(shard) {
-            part.blocked_at = Some((part.found.len() + behind).min(part.keys.len() - 1));
-            part.note_contention(world);
-            if let State::Asking { queued, .. } = &mut part.state {
-                *queued = true;
-            }
-        }
+    /// Returns the key that it waits for, if that is news.
+    pub fn queued(&mut self, world: &mut World, shard: GroupId, behind: usize) -> Option<Key> {
+        let part = self.part(shard)?;
+        let State::Asking { queued: queued @ false, .. } = &mut part.state else { return None };
+        let blocked_at = (part.found.len() + behind).min(part.keys.len() - 1);
+        (*queued, part.blocked_at) = (true, Some(blocked_at));
+        part.note_contention(world);
+        Some(part.keys[blocked_at].0.clone())
     }
 
     pub fn missed(&mut self, world: &mut World, shard: GroupId, key: Key, holder: Box<Holder>) -> Result<(), Error> {

@@ -118,6 +118,7 @@ impl World {
                     Some(&txn) => self.done(txn, result),
                     None => self.consumer_heard(app, handle, result),
                 },
+                Output::InLine(..) => {}
                 Output::FeedNews => self.tell_consumers(),
                 Output::Stopped { handle, .. } => {
                     let txn = self.apps[app].txns[&handle];

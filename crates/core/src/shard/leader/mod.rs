@@ -338,9 +338,11 @@ impl Leader {
     }
 
     fn stand_in_line(&mut self, cx: &Context, from: ReplyTo, lock: Lock) {
-        let behind = lock.keys.iter().position(|wanted| self.graph().blockers_at(lock.txn.id, wanted).next().is_some());
+        let blocker = |wanted| self.graph().blockers_at(lock.txn.id, wanted).next().map(|it| self.graph().describe(it));
+        let (behind, holder) =
+            (0..).zip(&lock.keys).find_map(|(index, wanted)| Some((index, blocker(wanted)?))).unzip();
         let place = self.queues.place_of(&lock);
-        let queued = Response::Queued { start_ts: lock.start_ts, behind: behind.unwrap_or(0) as u32, place };
+        let queued = Response::Queued { start_ts: lock.start_ts, behind: behind.unwrap_or(0), holder, place };
         // The holder's commit is probably on its way, and can bring the waiter's record along.
         if lock.txn.primary == self.id {
             self.out.reply_soon(from, queued)
