@@ -46,6 +46,9 @@ by the sender's followers whenever a first dial took 150 ms. The machine's load 
 | The same among builds, at a load of 390 on 32 cores | 58 s | 54 s | Starved | Not reached |
 | 40 nodes, 2,048 shards, 7 cores, which they filled at rest | 5.7 s | 12.8 s | 22% | 585 ms |
 
+213 nodes with 70 shards then ran a sale night at 2,000 a second for 40 s, with the meta leader's zone paused for 10 s. Nothing was refused, no lease was lost, no handoff was late, and the audit passed.
+The p99 rose from 22 to 305 ms, and was still 175 ms while leaders went back.
+
 ## More shards, and the map
 
 The limit is now 2,048 shards. Only a node's status stood in the way. In the simulator, 1,500 nodes with that many lose the meta leader or a zone with no new pair, and a wait of 278 ms.
@@ -57,7 +60,7 @@ above 200 nodes, the moves that end within a second share one. Draining one of 8
 ## The lost lease
 
 No log was kept, so there are only suspects. In that run 150 shards changed their leaders 840 times, so each coordinator came to need all 450 nodes, on two lanes.
-The benchmark did not raise its soft limit of open files, and I do not know what that was. And a heartbeat for a new leader may have waited seconds for its tunnel. Both are gone.
+The benchmark did not raise its soft limit of open files, and I do not know what that was. And a heartbeat for a new leader may have waited seconds for its tunnel. The command now raises that limit, and warms up with every replica.
 
 ## Wrong guesses, and what is left
 
