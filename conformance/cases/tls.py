@@ -101,6 +101,7 @@ def a_certificates_limits_hold(w: World) -> None:
         assert then.scan(prefix="seat", reverse=True) == [("seat", "ann")]
         with fails("forbidden"):
             then.scan(reverse=True)
+    assert db.run(lambda txn: txn.get("seat"), serializable=True) == "ann"
     monitor = w.client(cluster.gateway, tls=f"{ours}/monitor")
     # Now and then the refusal crosses the request.
     for _ in range(300):

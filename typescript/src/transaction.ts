@@ -5,7 +5,7 @@
  *
  * Invariant: `perform` ends well only if the transaction has committed or detached, or the application has given it up.
  *
- * No commit or detach is sent without a token, with which any gateway can `Finish` it.
+ * No commit or detach that changes anything is sent without a token, with which any gateway can `Finish` it.
  */
 
 import { AlreadyCommitted, CommitUnknown, Detached, Invalid, RolledBack, Unavailable } from "./errors.js";
@@ -239,7 +239,9 @@ export class Transaction {
       try {
         this.#checkReady();
         this.#scans = [];
-        if (!this.#hasWritten && !this.#link.token && !this.#link.isSerializable) {
+        if (!this.#hasWritten && !this.#link.token) {
+          // That only checks its reads, so a lost answer leaves nothing in doubt.
+          if (this.#link.isSerializable) await this.call({ commit: {} });
           this.#close("committed");
           return;
         }

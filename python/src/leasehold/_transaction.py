@@ -4,7 +4,7 @@ Invariant: from when a commit is sent until its outcome is known, every error is
 
 Invariant: a block ends well only if the transaction has committed or detached, or the application has given it up.
 
-No commit or detach is sent without a token, with which any gateway can `Finish` it.
+No commit or detach that changes anything is sent without a token, with which any gateway can `Finish` it.
 """
 
 import asyncio
@@ -295,7 +295,10 @@ class Transaction:
     async def _send_commit(self) -> None:
         try:
             self._check_open()
-            if not (self._wrote or self._link.token or self._link.options.serializable):
+            if not self._wrote and not self._link.token:
+                if self._link.options.serializable:
+                    # That only checks its reads, so a lost answer leaves nothing in doubt.
+                    await self._call(pb.Request(commit=pb.Empty()))
                 return self._close(_State.COMMITTED)
             self._link.gateways.enter()
             self._link.gateways.check_open()
