@@ -47,7 +47,8 @@ def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(c
             old.put(key, "kept")
         # gRPC keeps a closed channel's socket until its calls have been collected.
         del old
-        eventually(lambda: (gc.collect(), proxy.ended)[1] == 1)
+        # The session may have dialled too, just before the timeout.
+        eventually(lambda: (gc.collect(), proxy.ended)[1] == proxy.accepted - 1 > 0)
         assert db.get(key) == b"kept"
 
 
