@@ -1,12 +1,14 @@
 """Why a transaction was slow: "Traces"."""
 
 import functools
+import time
+from collections.abc import Callable
 
 from harness.collector import Collector, Span
 from harness.proxy import Proxy
 from harness.remote import Transaction, fails, outage
 from harness.servers import Gateway, eventually
-from harness.world import World, case
+from harness.world import World, case, later
 
 TRACE, PARENT = "5a" * 16, "7c" * 8
 SAMPLED = f"00-{TRACE}-{PARENT}-01"
@@ -56,3 +58,37 @@ def a_collector_that_hangs_holds_up_no_transaction(w: World) -> None:
         app.run(lambda txn: txn.add(w.key, 1), traceparent=SAMPLED, attempts=1)
     eventually(lambda: way.accepted)
     assert app.get(w.key) == "20"
+
+
+@case(call=["lock", "take", "commit"])
+def a_call_that_stood_in_line_says_how_long_and_for_whom(w: World, call: str) -> None:
+    gateway = w.gateway("--traces", f"http://{(collector := Collector()).address}", "--log-slow", "500ms")
+    txn = w.client(gateway, name="bob").transaction(traceparent=SAMPLED)
+    w.db.put(seat := w.key + "seat", "1")
+    txn.lock([w.key + "free"])
+    assert txn.call("waited") is None
+    with w.db.transaction(name="ann") as holder:
+        holder.lock([seat])
+        [lock] = w.cluster.locks(seat)
+        with fails("lock_timeout"):
+            txn.lock([seat], wait_ms=2000)
+        assert txn.call("waited")["holder"] == lock["holder"]
+        assert (txn.get(seat), txn.call("waited")) == ("1", None)
+        eventually(lambda: not w.cluster.has_waiter(seat))
+        if call == "commit":
+            txn.put(seat, "bob")
+        calls: dict[str, Callable[[], object]] = {"lock": lambda: txn.lock([seat]), "take": lambda: txn.take(seat, 1)}
+        began, waiting = time.monotonic(), later(calls.get(call, txn.commit))
+        eventually(lambda: w.cluster.has_waiter(seat))
+        time.sleep(2)
+        holder.rollback()
+    waiting.result()
+    waited = txn.call("waited")
+    assert (waited["key"], waited["holder"], waited["holder_name"]) == (seat, lock["holder"], "ann")
+    assert 500 < waited["ms"] < 1000 * (time.monotonic() - began) + 50
+    txn.leave()
+
+    span = [span for span in exported(gateway, collector) if span.name == call][-1]
+    told = [span.attributes[f"leasehold.{name}"] for name in ("waited_ms", "holder", "holder_name")]
+    assert told == [waited["ms"], lock["holder"], "ann"]
+    assert any("WARN" in line and "bob" in line and "ann" in line for line in w.log().splitlines())

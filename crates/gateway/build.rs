@@ -6,7 +6,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let descriptors = protox::compile(["leasehold/v1/gateway.proto"], ["proto"])?;
     let out = PathBuf::from(std::env::var("OUT_DIR")?);
     std::fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
-    tonic_prost_build::configure().bytes(".").build_server(false).compile_fds(descriptors.clone())?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .boxed(".leasehold.v1.Response.waited")
+        .build_server(false)
+        .compile_fds(descriptors.clone())?;
 
     // The server decodes a transaction's requests by itself, once it knows that they fit.
     std::fs::create_dir_all(out.join("server"))?;

@@ -47,6 +47,8 @@ def to_json(value: Any) -> object:
         return dataclasses.asdict(value) | {"commit_ts": str(value.commit_ts)}
     if isinstance(value, leasehold.NamedSnapshot):
         return {"name": value.name, "timestamp": str(value.timestamp), "left_ms": 1000 * value.left, "lost": value.lost}
+    if isinstance(value, leasehold.Waited):
+        return dataclasses.asdict(value) | {"ms": round(1000 * value.seconds)}
     objects[name := next(names)] = value
     return name
 

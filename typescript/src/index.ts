@@ -11,7 +11,7 @@ export type {
 } from "./client.js";
 export * from "./errors.js";
 export type { NamedSnapshot, Snapshot } from "./snapshot.js";
-export type { Transaction, WaitOptions } from "./transaction.js";
+export type { Transaction, Waited, WaitOptions } from "./transaction.js";
 export { ABSENT, ANY } from "./values.js";
 export type { Data, Expectations, Expected, Keys, PutOptions, Range, Row, ScanOptions } from "./values.js";
 export type { Commit, Watch, WatchOptions } from "./watch.js";

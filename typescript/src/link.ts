@@ -21,6 +21,7 @@ export type Call = Partial<pb.Request>;
 export class Link {
   token = "";
   resumed: pb.Resumed | undefined;
+  waited: pb.Waited | undefined;
   readonly #options: pb.Options;
   #stream: Stream | undefined;
   #wasAnswered = false;
@@ -56,6 +57,7 @@ export class Link {
       : this.#open(messages));
     this.#wasAnswered = true;
     this.token = answer.token || this.token;
+    this.waited = answer.waited;
     this.resumed ??= answer.resumed;
     this.#isDecided ||= answer.ended !== undefined;
     const kind = (answer.error ?? answer.ended)?.kind;

@@ -27,6 +27,15 @@ export interface WaitOptions {
   waitMs?: number;
 }
 
+/** A call's wait in line. */
+export interface Waited {
+  ms: number;
+  key: Buffer;
+  /** The transaction that was in the way at first, as `leasehold locks` shows it. */
+  holder: string;
+  holderName: string | undefined;
+}
+
 /** A transaction is `open` until it is committed or given up, even if it has failed. */
 type State = "open" | "inDoubt" | "committed" | "detached" | "rolledBack";
 
@@ -141,6 +150,19 @@ export class Transaction {
   /** The lease is lost or in doubt, so do not charge the card. This is advice: the commit is what counts. */
   get leaseLost(): boolean {
     return this.#state !== "open" || this.#failure !== undefined || this.#link.leaseLost;
+  }
+
+  /** How long the last call stood in line, and for whom, if it did. */
+  get waited(): Waited | undefined {
+    const { waited } = this.#link;
+    return (
+      waited?.holder && {
+        ms: waited.ms,
+        key: waited.key,
+        holder: waited.holder.transaction,
+        holderName: waited.holder.name,
+      }
+    );
   }
 
   /** For a resumed hold: what `detach` will give. If that fails, either this works or the old handle. */

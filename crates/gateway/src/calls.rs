@@ -5,7 +5,7 @@ use crate::api::{self, Empty, Response, lock_key, request::Call};
 use crate::kept::Kept;
 use crate::link::Outbox;
 use crate::reads::{Answer, Reader};
-use leasehold::{Client, Error, Expect, Key, Range, Result, Retry, Token, Transaction, Value};
+use leasehold::{Client, Error, Expect, Holder, Key, Range, Result, Retry, Token, Transaction, Value, Waited};
 use std::time::Duration;
 
 const MAX_HELD_KEYS: u64 = 1_000_000;
@@ -26,12 +26,12 @@ pub async fn execute(
             kept.begin_lock(&call.keys)?;
             let taken = lock(txn, call, &mut rows.group).await;
             kept.end_lock(taken.iter().flatten().map(|(key, _)| key));
-            let taken = taken?;
+            let (taken, waited) = (taken?, waited(txn));
             // With a lock held, the token costs no round trip, and saves the application one.
             // It fails if the transaction was rolled back as the grant came.
             let token = if taken.is_empty() { String::new() } else { txn.token().await?.to_string() };
             rows.extend(taken).await;
-            Response { token, ..rows.finish() }
+            Response { token, waited, ..rows.finish() }
         }
         Call::Unlock(api::Unlock { keys }) => {
             txn.unlock(&keys).await?;
@@ -46,7 +46,8 @@ pub async fn execute(
             };
             kept.end_lock(taken.iter().map(|()| &key));
             taken?;
-            Response { token: token_after_take(txn.token().await)?, ..Kind::Done(Empty {}).into() }
+            let waited = waited(txn);
+            Response { waited, token: token_after_take(txn.token().await)?, ..Kind::Done(Empty {}).into() }
         }
         Call::Held(api::Held { start, end, limit }) => {
             let keys = db.held(Range { start, end }, limit.unwrap_or(u64::MAX).min(MAX_HELD_KEYS) as usize).await?;
@@ -76,8 +77,9 @@ pub async fn rerun(txn: &mut Transaction, call: api::Rerun, retry: &mut Retry, k
     kept.begin_lock(&keys)?;
     txn.follow(retry, last).await?;
     kept.end_lock(retry.contested());
+    let waited = waited(txn);
     let token = if keys.is_empty() { String::new() } else { txn.token().await?.to_string() };
-    Ok(Response { token, ..Kind::Done(Empty {}).into() })
+    Ok(Response { token, waited, ..Kind::Done(Empty {}).into() })
 }
 
 /// With the advice for the next attempt, if there may be one.
@@ -134,6 +136,19 @@ fn groups<'a, T>(mut keys: &'a [T], call: &api::Lock) -> Result<Vec<&'a [T]>> {
     groups.filter(|_| keys.is_empty()).ok_or_else(wrong)
 }
 
+/// Of the transaction's last call, so ask before taking a token.
+pub fn waited(txn: &Transaction) -> Option<Box<api::Waited>> {
+    let Waited { time, key, holder, .. } = txn.waited()?;
+    let ms = time.as_micros().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
+    Some(Box::new(api::Waited { ms, key: key.clone(), holder: Some(holder.into()) }))
+}
+
+impl From<&Holder> for api::Holder {
+    fn from(holder: &Holder) -> api::Holder {
+        api::Holder { transaction: holder.txn.to_string(), name: holder.name.clone() }
+    }
+}
+
 impl From<Error> for api::Error {
     fn from(error: Error) -> api::Error {
         /// A conflict's keys are a hint, so a long list may be cut to fit a message.
@@ -148,10 +163,8 @@ impl From<Error> for api::Error {
             Error::Conflict { keys } => keys.iter().take(MAX_KEYS).cloned().collect(),
             _ => Vec::new(),
         };
-        let holder =
-            error.holder().map(|holder| api::Holder { transaction: holder.txn.to_string(), name: holder.name.clone() });
         api::Error {
-            holder,
+            holder: error.holder().map(api::Holder::from),
             kind: error.kind().into(),
             message: error.to_string(),
             transient: error.is_transient(),

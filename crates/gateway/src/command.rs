@@ -6,7 +6,7 @@ use crate::service::Methods;
 use crate::traces::{self, Exporter};
 use crate::worker::{Shared, Worker};
 use anyhow::{Context, Result, ensure};
-use leasehold::{Client, WatchMemory};
+use leasehold::{Client, ClientBuilder, WatchMemory};
 use leasehold_flags::{self as flags, List};
 use leasehold_proto::wire::Purpose;
 use leasehold_server::{http, logging, security};
@@ -46,6 +46,9 @@ pub struct Args {
     /// Serve /metrics, /health and /ready over HTTP on this IP address and port
     #[arg(long, value_name = "ADDRESS", value_parser = flags::listen_address)]
     pub metrics: Option<SocketAddr>,
+    /// Log each transaction that lasts this long, with its name and whom it waited for
+    #[arg(long, value_name = "TIME")]
+    pub log_slow: Option<flags::Time>,
     /// Export the spans of transactions that bring a sampled traceparent to this OTLP/HTTP collector, such as
     /// http://collector:4318
     #[arg(long, value_name = "URL", value_parser = traces::collector)]
@@ -72,12 +75,9 @@ async fn serve(args: Args, exporter: Option<&Exporter>) -> Result<()> {
 
     let (metrics, (health, health_service)) = (Arc::new(Metrics::new(tls.as_ref())?), health_reporter());
     let (stop, stopping) = tokio::sync::watch::channel(());
+    let client = args.security.tls.into_iter().fold(Client::builder().purpose(Purpose::Gateway), ClientBuilder::tls);
     let shared = Shared {
-        client: args
-            .security
-            .tls
-            .into_iter()
-            .fold(Client::builder().purpose(Purpose::Gateway), |client, folder| client.tls(folder)),
+        client: args.log_slow.into_iter().fold(client, |client, time| client.log_slow(*time)),
         endpoints: args.endpoints.concat(),
         tls: tls.clone(),
         metrics: metrics.clone(),

@@ -3,7 +3,7 @@
 //! Invariant: no span has a key or a value, and a collector that is slow or gone costs only spans.
 
 use crate::api::response::Kind;
-use crate::api::{Request, Response, request::Call};
+use crate::api::{Holder, Request, Response, Waited, request::Call};
 use crate::locked;
 use anyhow::{Context as _, Result};
 use opentelemetry::propagation::TextMapPropagator;
@@ -95,6 +95,11 @@ impl Trace {
     pub fn answer(&self, response: &Response) {
         if let Some(mut call) = self.0.as_ref().and_then(|spans| locked(spans).call.take()) {
             note_error(&mut call, response);
+            if let Some(Waited { ms, holder: Some(Holder { transaction, name }), .. }) = response.waited.as_deref() {
+                call.set_attribute(KeyValue::new("leasehold.waited_ms", i64::from(*ms)));
+                call.set_attribute(KeyValue::new("leasehold.holder", transaction.clone()));
+                call.set_attributes(name.clone().map(|name| KeyValue::new("leasehold.holder_name", name)));
+            }
         }
     }
 

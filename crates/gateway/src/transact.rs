@@ -194,14 +194,18 @@ async fn run(
                 if result.is_ok() {
                     metrics.commits.observe(started.elapsed().as_secs_f64());
                 }
-                return Some(answer(result));
+                return Some(Response { waited: calls::waited(&txn), ..answer(result) });
             }
             _ => {
                 let is_lock = matches!(call, Call::Lock(_));
+                let may_wait = is_lock || matches!(call, Call::Take(_) | Call::Detach(_));
                 let result = match link.during(calls::execute(db, &mut txn, call, outbox, &mut kept)).await {
                     Ok(result) => result,
                     Err(why) => return gone(why),
                 };
+                let waited = if may_wait { calls::waited(&txn) } else { None };
+                let answer =
+                    |result| if waited.is_some() { Response { waited, ..answer(result) } } else { answer(result) };
                 if let Ok(Response { kind: Some(Kind::Handle(_)), .. }) = result {
                     return Some(answer(result));
                 }

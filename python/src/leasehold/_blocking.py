@@ -19,7 +19,7 @@ from leasehold import _process, aio, errors
 from leasehold._retry import Retries
 from leasehold._scan import PagedScan
 from leasehold._transaction import Transaction as _Inner
-from leasehold._values import Data, scan_of
+from leasehold._values import Data, Waited, scan_of
 from leasehold._watch import Committed
 
 T = TypeVar("T")
@@ -273,6 +273,11 @@ class Transaction:
     def next_handle(self) -> str | None:
         """For a resumed transaction: what `detach` will give. If that fails, either this works or the old handle."""
         return self._inner.next_handle
+
+    @property
+    def waited(self) -> Waited | None:
+        """How long the last call stood in line, and for whom, if it did."""
+        return self._inner.waited
 
     @property
     def lease_lost(self) -> bool:

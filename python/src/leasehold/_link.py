@@ -13,7 +13,7 @@ from leasehold import errors
 from leasehold._channel import Channel
 from leasehold._gateways import Gateways
 from leasehold._stream import Stream, Stuck, now
-from leasehold._values import milliseconds
+from leasehold._values import Waited, milliseconds, waited_of
 from leasehold.v1 import gateway_pb2 as pb
 
 ROLLBACK_SECONDS = 1.0
@@ -38,6 +38,7 @@ class Link:
         options.commit_despite_errors = True
         self.token = ""
         self.resumed: pb.Resumed | None = None
+        self.waited: Waited | None = None
         self.is_decided = False
         """A gateway has said that the transaction has ended, so nothing is left to roll back."""
         self._stream: Stream | None = None
@@ -136,6 +137,7 @@ class Link:
                 self.gateways.failed(stream.channel, error)
             raise
         self._answered, answer = True, answers[-1]
+        self.waited = waited_of(answer.waited) if answer.HasField("waited") else None
         self.token = answer.token or self.token
         if answer.HasField("error") or answer.HasField("ended"):
             self.is_decided |= answer.HasField("ended")

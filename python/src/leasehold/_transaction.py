@@ -26,6 +26,7 @@ from leasehold._values import (
     Expect,
     Key,
     Row,
+    Waited,
     encode,
     encode_keys,
     int64,
@@ -232,6 +233,11 @@ class Transaction:
     def next_handle(self) -> str | None:
         """For a resumed transaction: what `detach` will give. If that fails, either this works or the old handle."""
         return self._link.resumed.next_handle if self._link.resumed else None
+
+    @property
+    def waited(self) -> Waited | None:
+        """How long the last call stood in line, and for whom, if it did."""
+        return self._link.waited
 
     @property
     def lease_lost(self) -> bool:

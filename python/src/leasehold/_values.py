@@ -1,5 +1,6 @@
 """What the application passes in and gets back."""
 
+import dataclasses
 import enum
 import math
 import operator
@@ -33,6 +34,22 @@ class Outcome(enum.Enum):
     COMMITTED = pb.Outcome.COMMITTED
     ROLLED_BACK = pb.Outcome.ROLLED_BACK
     UNDECIDED = pb.Outcome.UNDECIDED
+
+
+@dataclasses.dataclass(frozen=True)
+class Waited:
+    """A call's wait in line."""
+
+    seconds: float
+    key: bytes
+    holder: str
+    """The transaction that was in the way at first, as `leasehold locks` shows it."""
+    holder_name: str | None
+
+
+def waited_of(waited: pb.Waited) -> Waited:
+    name = waited.holder.name if waited.holder.HasField("name") else None
+    return Waited(waited.ms / 1000, waited.key, waited.holder.transaction, name)
 
 
 def encode(data: Data) -> bytes:

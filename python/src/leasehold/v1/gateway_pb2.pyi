@@ -314,7 +314,7 @@ class LockKey(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., absent: _Optional[_Union[Empty, _Mapping]] = ..., equals: _Optional[bytes] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token", "lease", "stream")
+    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token", "lease", "stream", "waited")
     PING_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     START_TS_FIELD_NUMBER: _ClassVar[int]
@@ -327,6 +327,7 @@ class Response(_message.Message):
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
+    WAITED_FIELD_NUMBER: _ClassVar[int]
     ping: Ping
     rows: Rows
     start_ts: int
@@ -339,7 +340,18 @@ class Response(_message.Message):
     token: str
     lease: Lease
     stream: int
-    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., stream: _Optional[int] = ...) -> None: ...
+    waited: Waited
+    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., stream: _Optional[int] = ..., waited: _Optional[_Union[Waited, _Mapping]] = ...) -> None: ...
+
+class Waited(_message.Message):
+    __slots__ = ("ms", "key", "holder")
+    MS_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    HOLDER_FIELD_NUMBER: _ClassVar[int]
+    ms: int
+    key: bytes
+    holder: Holder
+    def __init__(self, ms: _Optional[int] = ..., key: _Optional[bytes] = ..., holder: _Optional[_Union[Holder, _Mapping]] = ...) -> None: ...
 
 class Lease(_message.Message):
     __slots__ = ("received", "good_ms", "serial")
