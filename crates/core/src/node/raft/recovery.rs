@@ -266,7 +266,10 @@ impl Recovery {
             None => **id == own.id && self.state != RecoveryState::Bad && own.log != LogEnd::default(),
         };
         let members = self.newest_members(own);
-        members.voters.iter().filter(has_log).count() >= members.majority()
+        let logs = members.voters.iter().filter(has_log).count();
+        // Its split has ended without this node, so it has never had one. Only a repair leaves a replica in the same state.
+        let is_unborn = (self.state, self.risked, own.log) == (RecoveryState::Unproven, 0, LogEnd::default());
+        logs + usize::from(logs > 0 && is_unborn && members.voters.contains(&own.id)) >= members.majority()
     }
 
     /// The replicas that may have yet to be born, if the disks that an operator has vouched for are too few without them.
