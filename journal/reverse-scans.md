@@ -25,3 +25,13 @@ A forward scan that meets damage reports the key just after the last that it rea
 reports the start of the hole, and its page ends at the last row that it did read.
 
 A full descending page has read the *end* of its range. The first planted bug remembers the start, and a snapshot then moves past a new order.
+
+## Measured
+
+`order_lists`, a client example, with 390,000 orders on three shards. Medians of 128 scans:
+
+| | Forward | Reverse |
+|---|---|---|
+| 20 of one buyer's 3,000 orders | 0.36 ms | 0.35 ms |
+| 20 of all orders | 0.32 ms | 0.35 ms |
+| 20,000 of all orders | 24 ms | 28 ms |
