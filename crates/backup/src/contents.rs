@@ -203,18 +203,23 @@ impl Contents {
 
     /// From the newest base that reaches `until`.
     pub fn plan(&self, until: Timestamp) -> Result<Plan<'_>> {
-        let Some((index, base, _)) = self.spans().filter(|(.., span)| span.contains(&until)).last() else {
+        self.plans(until).last().with_context(|| {
             let mut spans = Vec::from_iter(self.spans().map(|(.., span)| span.into_inner()));
             spans.dedup_by_key(|&mut (_, last)| last);
             let spans = Vec::from_iter(spans.iter().map(|(first, last)| format!("from {first} to {last}")));
-            bail!("it covers the timestamps {}, and not {until}", spans.join(" and "));
-        };
-        let is_needed =
-            |it: &&ChangePart| it.last > base.summary.timestamp && it.after.max(base.summary.timestamp) < until;
-        Ok(Plan {
-            base,
-            changes: self.chain(index).iter().flat_map(|it| &it.changes).filter(is_needed).collect(),
-            until,
+            format!("it covers the timestamps {}, and not {until}", spans.join(" and "))
+        })
+    }
+
+    /// One from each base that reaches `until`, oldest first.
+    pub fn plans(&self, until: Timestamp) -> impl Iterator<Item = Plan<'_>> {
+        self.spans().filter(move |(.., span)| span.contains(&until)).map(move |(index, base, span)| {
+            let is_needed = |it: &&ChangePart| it.last > *span.start() && it.after.max(*span.start()) < until;
+            Plan {
+                base,
+                changes: self.chain(index).iter().flat_map(|it| &it.changes).filter(is_needed).collect(),
+                until,
+            }
         })
     }
 

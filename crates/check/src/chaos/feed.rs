@@ -8,19 +8,20 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use leasehold::{Client, Cursor, Error, Range, Timestamp, WatchOptions};
+use leasehold_backup::{Contents, Store};
 use leasehold_local::{Cluster, Options, Process};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use super::load;
 use super::operator::Operator;
 use super::recorded::spell;
 use super::stage::Stage;
 use super::workload::prefix;
+use super::{bases, load};
 use crate::history::{Event, Recorder, now};
 
 /// How long each gets to reach the end.
@@ -131,9 +132,9 @@ impl Followers<'_> {
 
     pub fn back_up(&self) -> Result<()> {
         let (mut rng, log) = (load::rng(self.seed, "backup"), self.dir.join("backup.log"));
-        let reached = || self.covered().map_or(Timestamp(0), |(_, last)| last);
+        let reached = || self.reached().unwrap_or(Timestamp(0));
         loop {
-            let mut command = self.operator.command(&["backup", "--follow", &self.folder()]);
+            let mut command = self.operator.command(&["backup", "--follow", &self.folder(), "--base-every", "2s"]);
             let file = File::options().create(true).append(true).open(&log)?;
             command.stdout(file.try_clone()?).stderr(file);
             let mut process = Process::spawn(command)?;
@@ -155,7 +156,13 @@ impl Followers<'_> {
     /// Restores to one of the commits, or to just before it, and records the rows.
     pub async fn restore(&self, mut commits: Vec<Timestamp>) -> Result<()> {
         let mut rng = load::rng(self.seed, "restore");
-        let (first, last) = self.covered().context("the backup is not whole")?;
+        let last = self.reached().context("the backup is not whole")?;
+        let store = if self.is_shared() { Store::bucket(&self.folder())? } else { Store::Folder(self.folder().into()) };
+        let contents = Contents::read(store, None).await?;
+        if let Some((at, key)) = bases::differences(&contents).await?.first() {
+            bail!("the backup's base at {at} differs from its commits, at the key {}", spell(key));
+        }
+        let first = contents.first();
         commits.retain(|&at| first < at && at <= last);
         let at = commits.choose(&mut rng).map_or(last.0, |at| at.0 - rng.random_range(0..2));
         self.stage.say(&format!("restoring to timestamp {at}"));
@@ -170,16 +177,21 @@ impl Followers<'_> {
         self.recorder.record(&Event::Restored { t: now(), at, from, to, rows })
     }
 
-    fn covered(&self) -> Result<(Timestamp, Timestamp)> {
+    fn reached(&self) -> Result<Timestamp> {
         let output = self.operator.command(&["restore", "--check", "--json", &self.folder()]).output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         let report: Value = serde_json::from_slice(&output.stdout)?;
-        let timestamp = |of: &Value| serde_json::from_value(of["timestamp"].clone());
-        Ok((timestamp(&report["base"])?, timestamp(&report)?))
+        Ok(serde_json::from_value(report["timestamp"].clone())?)
+    }
+
+    /// Whether the nodes write the bases themselves.
+    fn is_shared(&self) -> bool {
+        self.seed % 2 == 1
     }
 
     fn folder(&self) -> String {
-        self.dir.join("backup").display().to_string()
+        let path = std::path::absolute(self.dir.join("backup")).expect("the run's folder exists");
+        format!("{}{}", if self.is_shared() { "file://" } else { "" }, path.display())
     }
 
     fn range(&self) -> (String, String) {

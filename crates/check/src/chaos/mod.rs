@@ -7,6 +7,7 @@
 //! A seed fixes the choice of faults and transactions, but not their interleaving.
 
 mod audit;
+mod bases;
 mod client_faults;
 pub mod disks;
 mod feed;

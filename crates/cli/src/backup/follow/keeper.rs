@@ -78,15 +78,13 @@ impl Keeper {
             self.begin_base();
         }
         let (mut batch, mut is_whole, mut has_said, mut has_dropped) = (Vec::new(), false, false, false);
+        let mut finished = None::<Kept>;
         loop {
             tokio::select! {
                 count = cuts.recv_many(&mut batch, super::SEGMENTS_AT_ONCE / 2) => if count == 0 {
                     return Ok(());
                 },
-                Some(base) = self.base.join_next() => {
-                    self.bases.push(base??);
-                    is_whole |= self.check.is_empty();
-                }
+                Some(base) = self.base.join_next() => finished = Some(base??),
                 Some(checked) = self.check.join_next() => is_whole = checked?.map(|()| true)?,
             }
             if batch.is_empty() {
@@ -98,12 +96,14 @@ impl Keeper {
                 self.deleting = JoinSet::from_iter([delete_before(store, self.bases[0].generation)]);
             }
 
+            // A base that is ahead of the commits would leave a gap in what the backup covers.
+            let through = self.followed.cursor.complete_through();
+            if let Some(base) = finished.take_if(|base| self.bases.is_empty() || base.summary.timestamp <= through) {
+                self.bases.push(base);
+                is_whole |= self.check.is_empty();
+            }
             let now = jiff::Timestamp::now().as_microsecond();
-            let unneeded = if is_whole {
-                self.schedule.unneeded(&self.bases, self.followed.cursor.complete_through(), now)
-            } else {
-                0
-            };
+            let unneeded = if is_whole { self.schedule.unneeded(&self.bases, through, now) } else { 0 };
             self.bases.drain(..unneeded);
             let manifest = Manifest { bases: self.bases.clone(), followed: Some(self.followed) };
             Outage::Wait.repeat(|| manifest.publish(&self.writer.archive)).await?;
