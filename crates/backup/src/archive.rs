@@ -69,6 +69,7 @@ impl Archive {
 
     /// The backup that has been begun there, if any. Fails unless `secret` is its own.
     pub async fn find(store: Store, secret: Option<&Secret>) -> Result<Option<Archive>> {
+        store.expect_own_layout().await?;
         let manifest = if let Store::File(_) = store { None } else { store.get(MANIFEST, None).await? };
         let mut found = manifest.map(|frame| (MANIFEST.to_owned(), frame));
         if found.as_ref().is_none_or(|(_, frame)| Header::verified(frame).is_err()) {

@@ -150,10 +150,11 @@ impl Bucket {
         self.listing(|| found().map_ok(|it| (it.location.into(), it.size)).try_collect()).await
     }
 
-    /// The objects and folders at its top.
-    pub async fn names(&self) -> Result<Vec<String>> {
+    /// The names at its top, and whether each is a folder.
+    pub async fn top(&self) -> Result<Vec<(String, bool)>> {
         let top = self.listing(|| self.objects.list_with_delimiter(None)).await?;
-        Ok(top.objects.into_iter().map(|it| it.location).chain(top.common_prefixes).map(String::from).collect())
+        let folders = top.common_prefixes.into_iter().map(|it| (it.into(), true));
+        Ok(top.objects.into_iter().map(|it| (it.location.into(), false)).chain(folders).collect())
     }
 
     pub async fn delete(&self, names: Vec<String>) -> Result<()> {

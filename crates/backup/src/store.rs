@@ -1,7 +1,7 @@
 //! Where a backup is kept.
 
-use crate::blocking;
 use crate::bucket::Bucket;
+use crate::{Generation, blocking};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use std::ffi::OsString;
@@ -127,12 +127,32 @@ impl Store {
 
     /// What it has at its top.
     pub async fn names(&self) -> Result<Vec<String>> {
+        Ok(self.top().await?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// With whether each is a folder.
+    async fn top(&self) -> Result<Vec<(String, bool)>> {
+        let describe = |entry: fs::DirEntry| (entry.file_name().to_string_lossy().into_owned(), entry.path().is_dir());
         match self {
             Store::File(_) => Ok(Vec::new()),
+            Store::Folder(folder) => folder.read_dir()?.map(|entry| Ok(describe(entry?))).collect(),
+            Store::Bucket(bucket) => bucket.top().await,
+        }
+    }
+
+    /// A journal is one file in a folder and many objects in a bucket, and copying a backup does not change that.
+    pub(crate) async fn expect_own_layout(&self) -> Result<()> {
+        let is_foreign =
+            |(name, is_folder): &(String, bool)| Generation::of(name).is_some() && *is_folder != self.is_shared();
+        match self {
+            _ if !self.top().await?.iter().any(is_foreign) => Ok(()),
             Store::Folder(folder) => {
-                folder.read_dir()?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+                bail!(
+                    "it was written to a URL: mount it on every node, and give file://{}",
+                    folder.canonicalize()?.display()
+                )
             }
-            Store::Bucket(bucket) => bucket.names().await,
+            _ => bail!("it was written to a folder: copy it to this machine, and give its plain path"),
         }
     }
 

@@ -164,6 +164,17 @@ async fn an_encrypted_backup_shows_no_row_and_opens_only_with_its_key() {
 }
 
 #[tokio::test]
+async fn a_folder_that_is_taken_for_a_bucket_or_the_reverse_is_not_called_damaged() {
+    let [(folder, plain), (shared, bucket)] = stores();
+    for store in [plain, bucket] {
+        follow(&Archive::new(store, None)).await.unwrap();
+    }
+    assert!(refusal(&Store::Folder(shared.path().into()), None).await.contains("give file:///"));
+    let url = format!("file://{}", folder.path().display());
+    assert!(refusal(&Store::bucket(&url).unwrap(), None).await.contains("give its plain path"));
+}
+
+#[tokio::test]
 async fn only_one_writer_gets_a_buckets_next_entry_and_may_repeat_it() {
     let [_, (_folder, store)] = stores();
     let (start, archive) = (Position::default(), Archive::new(store, None));

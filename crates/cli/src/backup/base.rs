@@ -188,7 +188,7 @@ impl Writer {
                 task.run(&self.db, None, None).await?
             };
             if let Some(sealed) = done.sealed.take() {
-                done.parts.push(sealed.store(journal).await?);
+                done.parts.push(sealed.store(journal).await.context("cannot write its rows")?);
             }
             turn.end(done.parts.iter().map(|it| it.bytes).sum());
             Ok(done)

@@ -512,7 +512,9 @@ impl Store for TableStore {
 
     fn freeze(&mut self, at: Timestamp) -> Poll<Option<Box<dyn Rows + Send>>> {
         if at > self.frozen.1 {
-            self.flush(None);
+            if self.plan.memtable_bytes > 0 {
+                self.flush(None);
+            }
             self.frozen = (self.flushes, at);
         }
         let is_flushed = self.scheduler.flushed.load(SeqCst) >= self.frozen.0;
