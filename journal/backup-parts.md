@@ -1,0 +1,30 @@
+# One form of backup for files, folders and buckets
+
+## The problem
+
+A backup was one stream with a chain of checksums, so one process had to write it, from the start. That process took 1.5 s for each GB, which is 49 minutes or more for 2 TB.
+It could not go to object storage, be compressed or encrypted, or go on after an interruption. A continuous backup only grew, and its commits could be replayed only in order, at 6.5 µs each.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Keep the old writers for files and folders, and add parts for buckets | Two writers, and folders would get no retention, encryption or resumption |
+| Treat a folder as a bucket, with a file for each object | A sync every 0.4 s is up to 432,000 files a day. Scripts that copy `base`, `changes` and `manifest` would break, and a pipe would still need a stream |
+| **Parts and journals, which a file holds in a row and a bucket as objects** | Chosen. Only `journal.rs` and `store.rs` know the difference, and the tests of damaged, copied and linked folders passed unchanged |
+
+The price is that a bucket which has been downloaded is not a folder. It restores as `file:///PATH`, and the error says so.
+
+A released folder is rewritten when it is next followed. Moving its files aside would have been less code, but `restore` would then fail until a new base was whole, and earlier moments would need another path.
+
+## Smaller choices
+
+- **Commits are divided by slot,** into up to 64 parts for each 32 MB, so that a restore replays each range by itself. A fixed 64 would be 5.5 million requests to restore a quiet day, so a small segment has fewer.
+  The first version joined whole lanes into one part, which kept each key's order but not the part's. A test caught that.
+- **A second writer to a bucket is stopped by the journal,** whose next object only one can create. That needs no lock with a timeout, and no compare-and-swap, which MinIO wrongly accepts on a deleted object.
+  A replaced writer can still put an old manifest in place until its successor's next sync. It could at first also delete a generation, so deleting now waits for one more entry.
+- **The nodes use the command's credentials.** Their own would have to be installed on every machine, and would let any operator act under the machines' role. The command resolves them for each job, so a role's are renewed.
+- **Each frame has its own key,** derived from the key file, the backup's id and the frame's random id. So nodes need not agree on nonces, and a node learns only one backup's key.
+- **The snapshot is pinned under the backup's id,** and so outlasts a killed command by 11 minutes. A named consumer would last a day, but keeps every version where a pin keeps one.
+- **Nothing is deleted without `--retain`,** since a folder used to restore to any moment.
+- `object_store` runs on ring and rustls, which the program has already. It repeats most requests, but not a listing whose answer breaks off. The proxy in `crates/backup/check-s3` found that.
