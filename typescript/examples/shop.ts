@@ -13,6 +13,7 @@
  * A real one must check the webhook's signature, and keep the reference from the buyer: whoever has it can commit.
  */
 
+import { createHash } from "node:crypto";
 import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
@@ -23,6 +24,8 @@ type Reply = [status: number, body: unknown];
 const SEATS = "seat/{show42}/";
 const ROW = Array.from({ length: 40 }, (_, index) => `A-${String(index + 1).padStart(2, "0")}`);
 const HOLD_MS = 15 * 60_000;
+/** Longer than the provider repeats a webhook. */
+const RECEIPT_MS = 30 * 86_400_000;
 const ticketsOf = (buyer: string): string => `ticket/{${encodeURIComponent(buyer)}}/`;
 const db = new leasehold.Client(undefined, { name: "shop" });
 
@@ -55,14 +58,22 @@ function remove(reference: string, seat: string): Promise<Reply> {
 
 /** After any other error the provider sends the webhook again, and that finds out. */
 async function paid(reference: string): Promise<Reply> {
+  const receipt = `receipt/${createHash("sha256").update(reference.trim()).digest("hex")}`;
   try {
-    await db.resume(reference);
+    await db.resume(reference, (txn) => txn.put(receipt, "", { ttlMs: RECEIPT_MS }));
   } catch (error) {
-    if (error instanceof leasehold.RolledBack) return [200, "too late, so refund the card"];
-    if (error instanceof leasehold.HandleReplaced) return [200, "the basket has changed, so refund the card"];
-    if (!(error instanceof leasehold.AlreadyCommitted)) throw error;
+    if (!isGone(error)) throw error;
+    // The basket may have been bought under a later reference, or longer ago than the store remembers.
+    const [found] = await db.run((txn) => txn.lock([receipt]));
+    if (!found) return [200, "the basket has changed or run out, so refund the card"];
   }
   return [200, "bought"];
+}
+
+/** The reference will never work again. */
+function isGone(error: unknown): boolean {
+  const kinds = [leasehold.RolledBack, leasehold.HandleReplaced, leasehold.AlreadyCommitted, leasehold.TooOld];
+  return kinds.some((kind) => error instanceof kind && !error.transient);
 }
 
 async function tickets(buyer: string): Promise<Reply> {
@@ -99,8 +110,7 @@ async function route(request: IncomingMessage, signal: AbortSignal): Promise<Rep
 }
 
 function statusOf(error: unknown): number {
-  const gone = [leasehold.RolledBack, leasehold.HandleReplaced, leasehold.AlreadyCommitted];
-  if (gone.some((kind) => error instanceof kind && !error.transient)) return 410;
+  if (isGone(error)) return 410;
   return error instanceof leasehold.Invalid ? 400 : 503;
 }
 

@@ -27,6 +27,7 @@ test("the shop's webhook may come twice, and to another server", async (t) => {
   assert.match(String(await post("/paid", three.reference)), /refund/);
   assert.equal(await post("/paid", reference), "bought");
   assert.equal(await post("/paid", reference), "bought");
+  assert.match(String(await post("/paid", three.reference)), /refund/);
   assert.deepEqual(await get("/seats"), { "A-01": "sold", "A-02": "held", "A-03": "sold" });
   assert.deepEqual(await get("/tickets?buyer=ann"), ["A-03", "A-01"]);
 });
