@@ -174,6 +174,7 @@ def it_leaves_a_gateway_that_the_nodes_refuse(w: World) -> None:
     only, reader, watcher = w.client(theft.gateway, tls=tls), w.client(*both, tls=tls), w.client(*both, tls=tls)
     eventually(lambda: is_forbidden(lambda: only.get("seat")))
     assert is_forbidden(lambda: reader.get("seat")) and reader.get("seat") is None
+    assert is_forbidden(only.watch)
     assert tries(watcher.watch, "forbidden") or watcher.watch()
     assert w.client(*both, tls=tls).outcome(token) == "committed"
 

@@ -35,6 +35,21 @@ def gateways_in_the_order_given(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("leasehold._gateways._shuffle", lambda _: None)
 
 
+def test_outcomes_are_asked_on_a_new_connection_after_silence(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60, timeout=2) as db:
+        txn = db.transaction()
+        txn.lock([key])
+        proxy.stick()
+        with pytest.raises(leasehold.Unavailable):
+            db.outcome(txn.token())
+        assert db.outcome(txn.token()) is leasehold.Outcome.UNDECIDED
+        proxy.stick()
+        with pytest.raises(leasehold.Unavailable):
+            db.outcome(txn.token())
+        with pytest.raises(leasehold.RolledBack):
+            txn.commit()
+
+
 def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(cluster: Cluster, key: str) -> None:
     with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60, timeout=2) as db:
         with db.transaction() as old:

@@ -62,13 +62,14 @@ def test_a_client_without_a_time_limit_gets_outcomes(cluster: Cluster) -> None:
 
 
 def test_asyncio_holds_many_transactions_open_and_cancels_cleanly(cluster: Cluster, key: str) -> None:
-    async def increment(txn: leasehold.aio.Transaction) -> None:
+    async def increment(txn: leasehold.aio.Transaction) -> int:
         [value] = await txn.lock([key])
         txn.put(key, str(int(value or 0) + 1))
+        return int(value or 0)
 
     async def main() -> None:
         async with leasehold.aio.Client(cluster.gateway) as db:
-            await asyncio.gather(*(db.run(increment) for _ in range(300)))
+            assert sorted(await asyncio.gather(*(db.run(increment) for _ in range(300)))) == list(range(300))
             assert await db.get(key) == b"300"
 
             async with db.transaction() as holder:
