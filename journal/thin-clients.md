@@ -47,7 +47,7 @@ opens the same on a new connection while one is stuck. That the gateway takes it
 
 To drop the probe, and begin any stream again after 2 s without word, would be shorter still. But a connection that needs longer to come about, as behind a slow resolver, would never be used.
 
-The package did not get shorter by this: it has about 3,200 lines, with [`Multiplex`](multiplex.md). The retry loop has 41 and the way to a gateway about 170. The rest is the API in two styles, watches, TLS and forks.
+The package did not get shorter by this: it then had about 3,200 lines, with [`Multiplex`](multiplex.md). The retry loop has 41 and the way to a gateway about 170. The rest is the API in two styles, watches, TLS and forks.
 
 ## What stayed
 
