@@ -11,6 +11,9 @@ use leasehold_proto::ClusterMap;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
+/// In one [`Task::Load`].
+pub const MAX_LOAD_ROWS: u64 = 1 << 20;
+
 /// Changes whenever these messages do.
 pub const VERSION: u32 = 4;
 

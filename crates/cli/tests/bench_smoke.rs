@@ -110,7 +110,7 @@ fn a_coordinator_that_knows_a_newer_node_than_its_proxies_is_killed_instead_of_c
 
     let mut night = bench(&format!(
         "sale-night --rate 40 --secs 11 --warm-up 0 --coordinators 4 --hot-buyers 0 --no-cuts --cut-tenth-at 10 \
-         --json --endpoints {old}"
+         --cold-gb 0.0003 --json --endpoints {old}"
     ));
     let mut run = night.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
@@ -123,6 +123,8 @@ fn a_coordinator_that_knows_a_newer_node_than_its_proxies_is_killed_instead_of_c
     assert!(output.status.success(), "{said}");
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["cuts"][0]["cut"], "killed");
+    let scan = ["scan", "--prefix", "bench/order/past/", "--limit", "2000", "--endpoints", &new];
+    assert_eq!(Command::new(BINARY).args(scan).output().unwrap().stdout.lines().count(), 1000);
 }
 
 #[test]

@@ -150,6 +150,17 @@ impl Leader {
         tasks: Vec<Task>,
         take: impl FnMut(Answer) -> Result<()>,
     ) -> Result<()> {
+        self.share_among(self.lanes(), what, tasks, take).await
+    }
+
+    /// Runs at most `lanes` of them at once.
+    pub(super) async fn share_among(
+        &self,
+        lanes: usize,
+        what: &str,
+        tasks: Vec<Task>,
+        take: impl FnMut(Answer) -> Result<()>,
+    ) -> Result<()> {
         let (total, tasks, take) = (tasks.len(), Mutex::new(tasks.into_iter()), Mutex::new(take));
         let lane = async |worker: &Arc<Caller<Task>>| {
             while let Some(task) = { tasks.lock().next() } {
@@ -158,7 +169,8 @@ impl Leader {
             }
             anyhow::Ok(())
         };
-        let mut lanes = std::pin::pin!(try_join_all(self.workers.iter().cycle().take(self.lanes()).map(lane)));
+        let mut lanes =
+            std::pin::pin!(try_join_all(self.workers.iter().cycle().take(lanes.min(self.lanes())).map(lane)));
         loop {
             match timeout(Duration::from_secs(5), &mut lanes).await {
                 Ok(done) => return done.map(drop).with_context(|| format!("{what} failed")),

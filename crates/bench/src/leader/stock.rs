@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::books::{Books, Side};
 use crate::clock::in_secs;
-use crate::messages::{Findings, Task};
+use crate::messages::{Findings, MAX_LOAD_ROWS, Task};
 use crate::retry::patiently;
 use crate::rows::{OPENING_COUNT, ORDER_BYTES, Table};
 use anyhow::{Result, ensure};
@@ -13,6 +13,7 @@ use std::ops::Range;
 const BATCH_BYTES: u64 = 128 << 10;
 const ROW_OVERHEAD: u64 = 100;
 const MAX_TASK_ROWS: u64 = 100_000;
+const SHARDS_PER_LOADER: usize = 2;
 const AUDIT_ROWS: u64 = 16_000;
 
 #[derive(Clone, Copy, Default)]
@@ -60,10 +61,17 @@ impl Leader {
             let each = (shards * BATCH_BYTES / (u64::from(bytes) + ROW_OVERHEAD)).min(MAX_TASK_ROWS);
             slices(count, each).map(move |rows| Task::Load { table, rows, bytes })
         };
-        let tasks = of(Table::PastOrders, stock.past_orders, ORDER_BYTES as u32)
-            .chain(of(Table::Accounts, stock.accounts, stock.bytes))
-            .chain(of(Table::Merchants, stock.merchants, stock.bytes));
+        let tasks =
+            of(Table::Accounts, stock.accounts, stock.bytes).chain(of(Table::Merchants, stock.merchants, stock.bytes));
         self.say(format!("loading {} rows", stock.past_orders + stock.accounts + stock.merchants));
+        // A loader keeps several batches waiting at every shard, so more of them would only be refused.
+        let loaders = (shards as usize).div_ceil(SHARDS_PER_LOADER);
+        let orders = slices(stock.past_orders, MAX_LOAD_ROWS).map(|rows| Task::Load {
+            table: Table::PastOrders,
+            rows,
+            bytes: ORDER_BYTES as u32,
+        });
+        self.share_among(loaders, "loading past orders", orders.collect(), |_| Ok(())).await?;
         self.share_out("loading", tasks.collect(), |_| Ok(())).await?;
         self.set("load_secs", in_secs(self.clock.now() - began));
         Ok(opening.books)

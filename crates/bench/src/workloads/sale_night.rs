@@ -27,7 +27,7 @@ pub struct Args {
     /// Processes that share the arrivals
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(4..=4_000))]
     pub coordinators: u32,
-    /// Gigabytes of past orders to load first
+    /// Gigabytes of past orders to load first. With TLS this needs an operator's certificate
     #[arg(long, default_value_t = 0.0)]
     pub cold_gb: f64,
     /// Holds to detach first, for up to an hour each. They lock keys under `bench-holds/`, and are left to lapse
