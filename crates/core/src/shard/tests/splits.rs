@@ -128,7 +128,7 @@ fn a_primary_keeps_each_carried_value_until_the_owner_of_its_key_has_had_it() {
 }
 
 #[test]
-fn a_repair_that_has_lost_a_split_logs_it_again_without_a_birth() {
+fn a_repair_that_has_lost_a_split_logs_it_again_with_a_birth_that_loses_to_the_first() {
     let mut rig = Rig::new();
     rig.lock(txn(1, 1), Expect::Any);
     rig.settle();
@@ -136,6 +136,10 @@ fn a_repair_that_has_lost_a_split_logs_it_again_without_a_birth() {
     rig.map.layout = AFTER;
     rig.with(|shard, cx| shard.lead(&Context { risked: 1, ..*cx }));
     rig.settle();
-    assert!(rig.shard.take_child(LogEnd::default()).is_none());
+    let at = LogEnd { index: 9, term: 4 };
+    assert!(rig.shard.take_child(at).is_some());
+    let mut logged = crate::format::body(&rig.shard.last_birth().unwrap().founders).unwrap();
+    let founders: crate::node::Founders = crate::format::take(&mut logged).unwrap();
+    assert_eq!(founders.start(at).term, LogEnd::FOUNDING.term);
     assert_eq!((rig.shard.applied.lineage.layout, rig.shard.applied.table.totals().locks), (AFTER, 0));
 }
