@@ -41,7 +41,7 @@ A compaction that runs out gives up where it is, so that expired tables can stil
 
 A file that holds the reserve would also guard against other programs. Every node of every test and laptop would then take a gigabyte at its first start. The WAL's spare segments do that job on a small scale.
 
-Collection waited for a sixth of a store to be garbage, so deleting a tenth of the rows would have freed nothing. On a low disk it goes for a forty-eighth. The WAL then drops its 32 idle segments and the log kept for absent peers,
+Collection waited for a sixth of a store to be garbage, so deleting a tenth of the rows would have freed nothing. On a low disk it goes for a forty-eighth. The WAL then drops its 32 idle segments and the log kept for absent peers (later [only under 2 GiB](fleet-5.md#what-it-found)),
 and the stores their emptied value files.
 
 A twentieth of the disk was my first reserve. A laptop with 20 GB free of 500 would have refused its first write. It now follows the data.

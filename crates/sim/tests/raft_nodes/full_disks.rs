@@ -91,6 +91,28 @@ fn a_leader_on_a_low_disk_keeps_no_log_for_one_that_has_no_room_for_its_snapshot
 }
 
 #[test]
+fn a_low_disk_keeps_the_log_for_an_absent_follower_while_that_is_little_of_what_is_free() {
+    for (free_mib, snapshots) in [(9_000, 0), (900, 1)] {
+        let mut cluster = Cluster::new(1);
+        cluster.tuning.retained_bytes = 128 << 20;
+        for id in 1..=3 {
+            cluster.kill(id);
+            cluster.host(id).disk.medium().filled.push(Room::Low);
+            cluster.host(id).disk.medium().free_bytes = free_mib << 20;
+            cluster.start(id);
+        }
+        cluster.pass(3_000);
+        cluster.kill(3);
+        cluster.pass(1_000);
+        assert!((0..40).all(|row| cluster.put(1, &format!("{row:0200}"))));
+        cluster.pass(1_000);
+        cluster.start(3);
+        cluster.pass(3_000);
+        assert_eq!(cluster.said("shard 0: installed a snapshot"), snapshots, "with {free_mib} MiB free");
+    }
+}
+
+#[test]
 fn it_stands_in_for_a_silent_follower_a_while_before_writes_are_refused() {
     let mut cluster = Cluster::new(1);
     cluster.host(3).disk.medium().filled.push(Room::Exhausted);

@@ -40,6 +40,9 @@ const APPLY_BYTES: usize = 64 << 10;
 /// For a follower that is catching up, a leader keeps this many times the usual log, and as much as its snapshot.
 const CATCH_UP_FACTOR: u64 = 32;
 
+/// A low disk keeps the log for absent peers while that is this fraction of what is free. A snapshot would take more room.
+const LOG_SHARE: u64 = 16;
+
 pub(super) struct Executor {
     /// The machine and its rows, or why there are none, in words for the operator.
     state: Result<State, String>,
@@ -274,13 +277,10 @@ impl Executor {
         let live = live.filter(|follower| io.room == Room::Ample || self.disks.takes_entries(raft, follower));
         let needed = live.map(|follower| raft.matched(follower.id).max(base)).min().unwrap_or(u64::MAX);
         let retained = io.tuning.retained_bytes;
+        let has_room = io.room == Room::Ample || io.room == Room::Low && retained <= io.disk.free_bytes() / LOG_SHARE;
         // Only whole checkpoints, or every heartbeat would bring a write.
         let everyone = state.checkpoint_before(raft.everyone());
-        let wanted = state
-            .behind_by(if io.room == Room::Ample { retained } else { 0 })
-            .min(needed)
-            .max(everyone)
-            .min(snapshots.from);
+        let wanted = state.behind_by(if has_room { retained } else { 0 }).min(needed).max(everyone).min(snapshots.from);
         let most = retained.saturating_mul(CATCH_UP_FACTOR).saturating_add(snapshots.bytes);
         let index = wanted.max(state.behind_by(most)).min(state.checkpointed());
         if let Some(base) = raft.log().at(index).filter(|_| index > base) {
