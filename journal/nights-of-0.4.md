@@ -30,3 +30,17 @@ At 30,000 a second, e321031 had 7.9 / 14, 8.5 / 30 and 10 / 81, in turn with 14 
 | `--rate 60000 --warm-up 30` | 18 / 59, 23 / **329**, 75 / **396** | 0, **4,853**, **9,189** | 45, 55, 528 | 208–243 | 8.9–9.2 |
 | `--rate 60000` | 25 / 64 | None | 112 | 222 | 9.2 |
 | `--rate 70000` | p50 29 | **276,880** | 36 | 199 | 8.8 |
+
+## 4b3ac1c
+
+`sale-night --rate 30000 --secs 60`, in turn with e321031: 6.7 / 10.6, 6.8 / 11.1 and 7.4 / 62 ms, against 7.5 / 16, 7.1 / 11.6 and 8.1 / 34. That gain is within the noise.
+
+The failures of scale at full size, one run each, in turn with 0.3.0. None had a violation or a refusal. Figures are the payments that ran beside them.
+
+| | 0.3.0: a second, p99 in ms | 4b3ac1c |
+|---|---|---|
+| `heartbeats` | 30,341, 17.1, which is 1.10 times the usual | 41,743, 10.7, which is **1.26** times and misses its target |
+| `storm` | 33,398, 13.6 | 43,854, 9.2 |
+| `zombie` | 37,897, 11.7 | 52,358, 6.9 |
+
+Every case of `handoff` met its target on 4b3ac1c, in 479 s. The run of 0.3.0 passed my limit of 480 s, and has no figures.
