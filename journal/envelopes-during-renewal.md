@@ -47,16 +47,18 @@ With the limit, 3,000 rows took 5.5 s at most, and 10,000 took 6.7 s. A limit of
 
 **Cost.** The table's last row: all envelopes share the limit, so an urgent one may be refused a few times. A client that keeps sending false envelopes can use the limit up, and so keep others from bridging a cut between different keys.
 
-## Still open
+## What was left
+
+[Batches and remembered keys](batched-errands.md) have since made both of these tests pass.
 
 **With 20,000 wanted rows, handoffs are up to 5 s later than the lease's end,** where 2 s are promised. The errands that a shard gives to rivals still have no bound.
 That also shows with one key for all if the nodes get under half a core each: another client's writes were refused in five of seven such runs. It was so before these fixes too.
-`a_rival_that_brings_no_answers_gets_a_bounded_number_of_errands` is expected to fail.
+`a_rival_that_brings_no_answers_gets_a_bounded_number_of_errands` was expected to fail.
 
 A bound in the shard was considered and not tried. It would leave the rest to passes, which have 256 errands under way and do not put wanted rows first. That would slow every distant rival, whatever its certificate.
 
 **A limited rival that is 0.3 s or more away may not get the row.** The same tester found this. If the rows' shard is also cut off from the meta group, `lock` fails as unavailable after 10 s: sometimes with round trips of 0.3 s,
 and always with 0.5 s. With one key for all it works at 0.5 s, and fails in the same way at 1.2 s. So the likely cause is that each envelope takes three trips, even after the two nodes have agreed on a key.
-Which time limit runs out was not traced. `an_envelope_takes_one_trip_between_nodes_that_have_agreed_on_a_key` is expected to fail.
+Which time limit runs out was not traced. `an_envelope_takes_one_trip_between_nodes_that_have_agreed_on_a_key` was expected to fail.
 
 No fix was tried. The node that seals does not know which certificate the other group's leader has. It would have to remember that, and fall back when it is wrong.

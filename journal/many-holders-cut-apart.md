@@ -11,3 +11,5 @@ Handing each waiting read its own holders in growing batches was the first plan.
 **Test.** `a_scan_gets_past_thousands_of_dead_holders_whose_primary_is_cut_off`.
 
 **Cost.** While a cut is being bridged, about one errand a second for each open holder that the shard has to ask about. Nothing if no answers come.
+
+[One scheduler with batches](batched-errands.md) has since replaced this way of sharing out errands.

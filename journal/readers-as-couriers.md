@@ -10,3 +10,5 @@ and once 3,000 holders had died together.
 **Test.** `a_reader_is_made_a_courier_however_many_others_keep_calling` and `a_reader_is_told_of_its_own_rows_ahead_of_thousands_of_errands`.
 
 **Cost.** While a primary does not answer, each 0.5 s about 256 more coordinators are told in all, or three for each holder that is being read. Otherwise nothing is sent.
+
+[One scheduler with batches](batched-errands.md) has since replaced this way of sharing out errands.

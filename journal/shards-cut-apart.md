@@ -26,3 +26,5 @@ The first version asked the same three rivals each time, and only for a wanted r
 **Test.** Those, and `p4_a_waiter_carries_the_verdict_between_shards_that_are_cut_apart`.
 
 **Cost.** While a primary does not answer, a shard asks in each 0.5 s up to 8 callers about 64 transactions each, and about 256 rivals in all, or three for each wanted holder. Such an errand can keep a closing client for a second.
+
+[One scheduler with batches](batched-errands.md) has since replaced this way of sharing out errands.

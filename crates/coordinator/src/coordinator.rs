@@ -371,7 +371,7 @@ impl Coordinator {
                     None => world.router.hurry(group),
                 }
             }
-            Notice::Unanswered { .. } | Notice::Unstamped(_) | Notice::Sealed(_) | Notice::Superseded(_) => {}
+            Notice::Errand(_) | Notice::Superseded(_) => {}
             Notice::Leader { .. } | Notice::Awaited { .. } => {}
         }
         // After the reply that has it, whose word of what is issued goes along.

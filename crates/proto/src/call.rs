@@ -79,11 +79,12 @@ pub enum Request {
         carried: Option<Vec<Mutation>>,
     },
     Heartbeat(Heartbeat),
-    /// To a primary, on behalf of a shard that has sent [`Notice::Unanswered`]. A transaction that has no record is rolled
-    /// back. [`Response::Answer`].
+    /// A shard's [`Errand`] to a primary, whose reply is the errand back. A transaction that has no record is rolled back.
     Question {
-        txn: TxnId,
         shard: GroupId,
+        /// The shard's, for this errand.
+        number: u64,
+        txns: Vec<TxnId>,
     },
     /// To that shard: [`Response::Done`].
     Answer(Box<CarriedAnswer>),
@@ -140,11 +141,11 @@ pub enum Request {
     OracleClock,
     /// To [`META`], with the [`Permissions::owner`] that it is for. A node takes only an unlimited caller's word on that.
     Snapshot(u64, Box<SnapshotCall>),
-    /// The bytes of an [`Envelope`]. The server puts the request that is inside in its place.
+    /// An envelope: an [`Errand`]'s request, which a limited certificate can neither read nor change. The server opens it.
     Sealed(Bytes),
-    /// To [`META`], on behalf of a shard that has sent [`Notice::Unstamped`]. [`Response::Stamped`].
+    /// A shard's [`Errand`] to [`META`], whose reply is the errand back.
     Stamp(Ticket),
-    /// To that shard: [`Response::Done`].
+    /// To that shard, with a timestamp that was issued after the ticket had arrived: [`Response::Done`].
     Stamped(Ticket, Timestamp),
 }
 
@@ -225,17 +226,8 @@ pub enum Notice {
         group: GroupId,
         txn: TxnId,
     },
-    /// The transaction holds something on the shard, which gets no answer from its primary. Advice to send that a
-    /// [`Request::Question`], which is repeated while it holds.
-    Unanswered {
-        group: GroupId,
-        txn: TxnId,
-        primary: GroupId,
-    },
-    /// In place of that, or of the next.
-    Sealed(Envelope),
-    /// A call waits for a timestamp, and its shard gets no answer from the oracle. Advice to send a [`Request::Stamp`].
-    Unstamped(Ticket),
+    /// A shard gets no answer from another group. Advice, which is repeated while that lasts.
+    Errand(Errand),
     /// A call waits for an earlier attempt of its own run to end. Advice to send that one's primary a [`Request::Rollback`].
     Superseded(Txn),
     /// Sent to a shard's clients when the map of this epoch plans to split it. Advice to fetch that before it is needed.
@@ -259,19 +251,35 @@ pub struct Ticket {
     pub number: u64,
 }
 
-/// A question or an answer that the receiver's certificate does not cover. It is to pass it on, and can neither read nor change it.
+/// A request that a client is to relay between two groups that cannot reach each other. It need not look inside.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Envelope {
+pub struct Errand {
+    pub from: GroupId,
     pub to: GroupId,
-    pub bytes: Bytes,
+    pub request: Box<Request>,
+}
+
+impl Errand {
+    pub fn new(from: GroupId, to: GroupId, request: Request) -> Errand {
+        Errand { from, to, request: Box::new(request) }
+    }
 }
 
 /// What a primary would have told `shard`, if the two could talk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CarriedAnswer {
     pub shard: GroupId,
-    pub txn: TxnId,
-    pub fate: Fate,
+    pub primary: GroupId,
+    /// The question's.
+    pub number: u64,
+    /// Of some or all of its transactions.
+    pub fates: Vec<(TxnId, Fate)>,
+}
+
+impl CarriedAnswer {
+    pub fn values(&self) -> impl Iterator<Item = &Mutation> {
+        self.fates.iter().flat_map(|(_, fate)| fate.values())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -401,7 +409,8 @@ pub enum Response {
     /// The transaction's durable verdict. Any request to the primary may get this.
     Decided(Verdict),
     Undecided,
-    Answer(Box<CarriedAnswer>),
+    /// The answer to an errand's request, for the shard that has asked.
+    Errand(Errand),
     Resumed(Resumed),
     /// Durable. The hold has less than was asked for only if its `max_hold` ends sooner.
     Extended {
@@ -457,12 +466,8 @@ pub enum Response {
     Activity(Box<Activity>),
     Status(Box<NodeStatus>),
     JobDone(Bytes),
-    /// In place of [`Response::Answer`] or [`Response::Stamped`].
-    Sealed(Envelope),
     /// The hold has keys that its resumer's certificate does not cover. The request changed nothing.
     BeyondPrefixes,
-    /// With a timestamp that was issued after the ticket had arrived.
-    Stamped(Ticket, Timestamp),
     /// The shard has split since the call's layout. Plan the call again under this one, or a later one. An earlier copy of
     /// it may have been served.
     Moved {
@@ -479,14 +484,8 @@ impl Notice {
     pub fn errand(&self) -> Option<(GroupId, Request)> {
         Some(match self {
             &Notice::Superseded(txn) => (txn.primary, Request::Rollback { txn: txn.id, start_ts: Timestamp::NONE }),
-            &Notice::Unanswered { group, txn, primary } => (primary, Request::Question { txn, shard: group }),
-            &Notice::Unstamped(ticket) => (META, Request::Stamp(ticket)),
-            Notice::Reply(Reply { response: Response::Answer(it), .. }) => (it.shard, Request::Answer(it.clone())),
-            &Notice::Reply(Reply { response: Response::Stamped(ticket, at), .. }) => {
-                (ticket.shard, Request::Stamped(ticket, at))
-            }
-            Notice::Sealed(envelope) | Notice::Reply(Reply { response: Response::Sealed(envelope), .. }) => {
-                (envelope.to, Request::Sealed(envelope.bytes.clone()))
+            Notice::Errand(errand) | Notice::Reply(Reply { response: Response::Errand(errand), .. }) => {
+                (errand.to, (*errand.request).clone())
             }
             _ => return None,
         })

@@ -23,6 +23,8 @@ pub const MAX_DETACHED_BYTES: usize = 128 << 20;
 /// Only so many of a transaction's locks on a shard are votes, and a commit carries only so many bytes for them.
 pub const MAX_VOTES: usize = 256;
 pub const MAX_CARRIED_BYTES: usize = 256 << 10;
+/// The transactions in a question that a client relays between shards, and in its answer.
+pub const MAX_ASKED: usize = 1_024;
 /// One of the groups of which a call locks the first: its keys, and those with the values that it expects.
 pub const MAX_GROUP_KEYS: usize = 1_024;
 pub const MAX_GROUP_BYTES: usize = 2 << 20;

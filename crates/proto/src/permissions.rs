@@ -9,7 +9,7 @@
 //! touch only its keys. No node has to remember who began a transaction. The hash is short, so the authority sees to it that
 //! different prefixes never share a scope.
 //!
-//! The one exception is what a node has sealed in an [`Envelope`].
+//! The one exception is what a node has sealed in an [envelope](Request::Sealed).
 //!
 //! The matches here list every variant and field, so that a new one does not compile until it has been judged.
 
@@ -165,8 +165,7 @@ impl Permissions {
             Request::Resolve { txn, carried, verdict: _ } => {
                 self.act(*txn, carried.iter().flatten().map(|write| &write.key))
             }
-            Request::Rollback { txn, start_ts: _ } | Request::Question { txn, shard: _ } => self.act(*txn, []),
-            Request::Answer(answer) => self.act(answer.txn, answer.fate.values().iter().map(|write| &write.key)),
+            Request::Rollback { txn, start_ts: _ } => self.act(*txn, []),
             Request::Heartbeat(beat) => {
                 let mut txns = beat.listed().map(|(_, txn)| txn).chain(beat.noted().map(|(_, txn)| txn));
                 self.write([]).and_then(|()| txns.try_for_each(|txn| self.observe(txn)))
@@ -194,6 +193,10 @@ impl Permissions {
             Request::ExtendHold(extend) => self.act(extend.hold, []),
             Request::EndHold(Turn { hold, number: _, floor: _ }) => self.act(*hold, []),
             Request::Sealed(_) => Err(Forbidden("has brought an envelope that this node cannot open".to_owned())),
+            // A shard gives its questions to whoever brings answers.
+            Request::Question { .. } | Request::Answer(_) => {
+                Err(Forbidden("may carry a shard's questions and answers only in an envelope".to_owned()))
+            }
             // An old timestamp would do for a new one, and others' reads would miss commits.
             Request::Stamp(_) | Request::Stamped(..) => {
                 Err(Forbidden("may carry a shard's timestamp only in an envelope".to_owned()))
@@ -282,10 +285,8 @@ impl Permissions {
             | Response::DiskFull { .. }
             | Response::Decided(_)
             | Response::Undecided
-            | Response::Answer(_)
+            | Response::Errand(_)
             | Response::Moved { .. }
-            | Response::Stamped(..)
-            | Response::Sealed(_)
             | Response::Noted
             | Response::Renewed { .. }
             | Response::Values { .. }

@@ -23,10 +23,9 @@ fn proven_layout(notice: &Notice) -> Layout {
         | Notice::Wanted { group, .. }
         | Notice::Written { group, .. }
         | Notice::Awaited { group, .. }
-        | Notice::Unanswered { group, .. }
-        | Notice::Unstamped(Ticket { shard: group, .. }) => group,
-        // Another client has chosen the primary that these name, and may have chosen a child that is only planned.
-        Notice::Sealed(_) | Notice::Superseded(_) | Notice::Committed | Notice::SplitPlanned { .. } => META,
+        | Notice::Errand(Errand { from: group, .. }) => group,
+        // Another client has chosen the primary that the first names, and may have chosen a child that is only planned.
+        Notice::Superseded(_) | Notice::Committed | Notice::SplitPlanned { .. } => META,
     };
     layout_with(group)
 }

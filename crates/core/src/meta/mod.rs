@@ -357,7 +357,7 @@ impl Machine for Meta {
                 None => return Ok(()),
             },
             Request::Stamp(ticket) => match leader.timestamp(cx) {
-                Some(at) => Response::Stamped(ticket, at),
+                Some(at) => Response::Errand(Errand::new(META, ticket.shard, Request::Stamped(ticket, at))),
                 None => return Ok(()),
             },
             Request::OracleClock => match leader.timestamp(cx) {

@@ -7,15 +7,16 @@
 //! `max_read_ts` would put her before all that other shards have committed since. Her commit waits for the oracle.
 //! A shard that has work keeps a recent timestamp at hand, and its commits do not wait.
 //!
-//! The shard may be cut off from the meta group. So if a ticket stays unanswered, those who wait for it are told in turn to
-//! take it there, [as they would a question to a primary](super::status). Whoever brings the answer is given the next at once.
+//! The shard may be cut off from the meta group. So if a ticket stays unanswered, those who wait for it
+//! [relay it](super::errands).
 
-use super::status::{REPEAT_MS, RIVALS_EACH, in_turn};
+use super::errands::Errands;
+use super::status::REPEAT_MS;
 use super::waits::parked::Parked;
-use crate::machine::{Caller, Context, Output};
+use crate::machine::Context;
 use crate::timing::{FAILOVER, MS, TICK};
-use leasehold_proto::{GroupId, Notice, Ticket, limits::KEEP_RECENT_MS};
-use std::collections::{BTreeSet, VecDeque};
+use leasehold_proto::{GroupId, Ticket, limits::KEEP_RECENT_MS};
+use std::collections::VecDeque;
 
 /// The promise is 50 ms. The rest is for the time between reading the clock and reading the request.
 const RECENT_MICROS: u64 = 40_000;
@@ -32,8 +33,6 @@ const PROMPT_MICROS: u64 = 100_000;
 /// Couriers are sent after this long, so that an election of the meta group needs none.
 const UNANSWERED_MICROS: u64 = 1_000_000;
 const _: () = assert!(UNANSWERED_MICROS > FAILOVER);
-/// About the most that all shards together send in one round, since the oracle may be silent for having too much to do.
-const COURIERS_IN_ALL: usize = 2_048;
 
 #[derive(Default)]
 pub struct Oracle {
@@ -50,9 +49,6 @@ pub struct Oracle {
     keep_recent_until: u64,
     /// The last answer came by courier.
     is_cut_off: bool,
-    /// The one that brought it, until it has been sent again.
-    courier: Option<Caller>,
-    couriers_told: usize,
     next_round: u64,
 }
 
@@ -78,8 +74,8 @@ impl Oracle {
     }
 
     /// Returns the highest ticket that this answer serves.
-    pub fn answer(&mut self, ticket: u64, courier: Option<Caller>) -> u64 {
-        (self.is_cut_off, self.courier, self.next_round) = (courier.is_some(), courier, 0);
+    pub fn answer(&mut self, ticket: u64, by_courier: bool) -> u64 {
+        (self.is_cut_off, self.next_round) = (by_courier, 0);
         while let Some((_, micros)) = self.asked.pop_front_if(|(asked, _)| *asked <= ticket) {
             (self.answered, self.silent_ticks) = (Some(micros), 0);
         }
@@ -92,25 +88,18 @@ impl Oracle {
             && self.asked.front().is_some_and(|&(first, _)| (first..=self.last_ticket).contains(&number))
     }
 
-    /// Gives the latest ticket to some of those who wait, if a round is due.
-    pub fn errands(&mut self, cx: &Context, shard: GroupId, parked: &Parked) -> Vec<Output> {
+    /// Once a round, while a ticket is overdue and somebody waits for it.
+    pub fn ask_through_callers(&mut self, cx: &Context, parked: &Parked, errands: &mut Errands) {
         let is_overdue = |&(_, asked): &(u64, u64)| self.is_cut_off || cx.micros >= asked + UNANSWERED_MICROS;
         let (is_due, waiting) = (cx.micros >= self.next_round, || parked.in_need_of_timestamp());
-        if !is_due || !self.asked.front().is_some_and(is_overdue) || waiting().next().is_none() {
-            return Vec::new();
+        if is_due && self.asked.front().is_some_and(is_overdue) && waiting().next().is_some() {
+            self.next_round = cx.micros + REPEAT_MS * MS;
+            errands.ask_oracle(cx.now, waiting());
         }
-        self.next_round = cx.micros + REPEAT_MS * MS;
-        let most = RIVALS_EACH.max(COURIERS_IN_ALL / cx.map.shards.len());
-        let couriers = match self.courier.take() {
-            Some(courier) => vec![courier],
-            None => in_turn(BTreeSet::from_iter(waiting()).iter().copied(), &mut self.couriers_told, most),
-        };
-        let ticket = Ticket { shard, leader: self.leader, number: self.last_ticket };
-        couriers.into_iter().map(|to| Output::Notice(to, Notice::Unstamped(ticket))).collect()
     }
 
-    pub fn disconnected(&mut self, caller: Caller) {
-        self.courier.take_if(|courier| *courier == caller);
+    pub fn latest_ticket(&self, shard: GroupId) -> Ticket {
+        Ticket { shard, leader: self.leader, number: self.last_ticket }
     }
 
     pub fn tick(&mut self, micros: u64) {

@@ -8,7 +8,7 @@
 
 use super::table::effect::Entry;
 use crate::machine::{Output, ReplyTo};
-use leasehold_proto::{Granted, Mutation, Response, limits::CHUNK_BYTES};
+use leasehold_proto::{Granted, Mutation, Request, Response, limits::CHUNK_BYTES};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A small request can ask for a large answer. Past this many bytes of values in one round, reads and
@@ -163,7 +163,9 @@ fn value_bytes(response: &Response) -> usize {
         }
         Response::Granted(granted) => granted.value_bytes(),
         Response::Held { keys, .. } => keys.iter().map(|key| key.len()).sum(),
-        Response::Answer(answer) => answer.fate.values().iter().map(Mutation::bytes).sum(),
+        Response::Errand(errand) if let Request::Answer(answer) = &*errand.request => {
+            answer.values().map(Mutation::bytes).sum()
+        }
         Response::Resumed(resumed) => resumed.saved.len(),
         _ => 0,
     }

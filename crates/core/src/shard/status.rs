@@ -18,14 +18,13 @@
 //! A hold may be here for a day, among a million others. Its primary says when it ends, so any further question only makes up
 //! for a lost verdict, and whoever wants its rows has that asked at once. Those questions [share a budget](HOLD_MS).
 //!
-//! Two shards can be cut apart while each keeps a majority. So if a question goes unanswered, the coordinators that
-//! the guest is in the way of are in turn told to ask too, and to bring the verdict. So are the readers that wait for its
-//! promise, and [other callers](super::errands).
+//! Two shards can be cut apart while each keeps a majority. So if a question goes unanswered, the shard's callers
+//! [relay it](super::errands) too, first of all those that wait for the guest's rows or its promise.
 //!
 //! A primary asks too: a commit that leaves it with [values](super::table::carried) for another shard sets a timer, and one
 //! question then covers all such commits. That shard is asked again only while values are left.
 
-use super::errands::{ERRANDS_EACH, Errands};
+use super::errands::{Errands, Reason};
 use super::table::carried::Carried;
 use super::table::effect::Prepared;
 use super::table::state::State;
@@ -39,7 +38,7 @@ use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap};
 
 /// How long a verdict is given to come by itself: for whoever wants a guest's rows, and for a reader of its intents.
 const PATIENCE_MS: u64 = 50;
@@ -62,13 +61,8 @@ const CARRIED_BYTES: usize = 2 << 20;
 /// Where it has more nodes than this to ask, it keeps as many more for as much longer, and so sends no more questions.
 const DELIVERIES_IN_ROUND: usize = 64;
 
-/// The rivals that are told to ask in one round: about each guest, or in all if that is more. Most may be dead, cut off
-/// too, or limited to other prefixes.
-pub const RIVALS_EACH: usize = 3;
-const RIVALS_IN_ALL: usize = 256;
-
-/// A courier's word that a guest is open spares it another errand for this long. A listing takes it for one round more.
-const BROUGHT_MS: u64 = 1_000;
+/// A listing takes a courier's word that a guest is open for this long.
+const BROUGHT_MS: u64 = 1_500;
 
 const NEVER: LeaseTime = LeaseTime::MAX;
 
@@ -120,10 +114,11 @@ struct Guest {
     wanted_at: LeaseTime,
     /// The last coordinator that found it in its way.
     wanted_by: Option<Caller>,
-    rivals_told: usize,
-    readers_told: usize,
-    tell_readers_at: LeaseTime,
+    /// When to look again who waits for its promise.
+    list_readers_at: LeaseTime,
     is_unanswered: bool,
+    /// The last question about its verdict was also given to callers.
+    is_relayed: bool,
     /// When a courier last brought an answer about it.
     brought_at: Option<LeaseTime>,
     /// When to ask for the verdict, and how. The route is `None` before the first question, and `Leader` after an answer.
@@ -159,10 +154,9 @@ impl Guest {
             is_wanted: false,
             wanted_at: 0,
             wanted_by: None,
-            rivals_told: 0,
-            readers_told: 0,
-            tell_readers_at: 0,
+            list_readers_at: 0,
             is_unanswered: false,
+            is_relayed: false,
             brought_at: None,
             ask_at: NEVER,
             route: None,
@@ -206,35 +200,18 @@ impl Guest {
         }
     }
 
-    /// The next so many of the coordinators that it is in the way of.
-    fn rivals(&mut self, graph: Graph, most: usize) -> Vec<Caller> {
-        let callers = self.waiters(graph).filter_map(|txn| Some(graph.queues.waiter(txn)?.reply.caller));
-        let all = BTreeSet::from_iter(callers.chain(self.wanted_by));
-        in_turn(all.iter().copied(), &mut self.rivals_told, most)
+    /// The coordinators that it is in the way of.
+    fn rivals<'a>(&self, graph: Graph<'a>) -> impl Iterator<Item = Caller> + use<'a> {
+        self.waiters(graph).filter_map(move |txn| Some(graph.queues.waiter(txn)?.reply.caller)).chain(self.wanted_by)
     }
 
-    /// The next so many of the coordinators whose reads wait for it, if a round is due.
-    fn readers<'a>(&mut self, now: LeaseTime, parked: &'a Parked, most: usize) -> Vec<(Caller, &'a [Txn])> {
-        if now < self.tell_readers_at {
-            return Vec::new();
-        }
-        let all = BTreeMap::from_iter(parked.readers_of(self.txn.id));
-        if !all.is_empty() {
-            self.tell_readers_at = now + REPEAT_MS;
-        }
-        in_turn(all.iter().map(|(&caller, &writers)| (caller, writers)), &mut self.readers_told, most)
+    /// Whether callers are being asked about it.
+    fn is_cut_off(&self, now: LeaseTime) -> bool {
+        self.is_relayed && self.needs_courier(now) || self.promise.is_lost(now)
     }
 
     fn needs_courier(&self, now: LeaseTime) -> bool {
         self.is_unanswered && self.ask_at <= now + REPEAT_MS || self.promise.is_lost(now)
-    }
-
-    fn was_brought_after(&self, then: LeaseTime) -> bool {
-        self.brought_at.is_some_and(|at| at > then)
-    }
-
-    fn unanswered(&self, group: GroupId) -> Notice {
-        Notice::Unanswered { group, txn: self.txn.id, primary: self.txn.primary }
     }
 
     /// Takes word, as of `then`, that its lease lasts until `end`. Nothing else puts a question off. Returns whether this has.
@@ -252,13 +229,6 @@ enum Timer {
 }
 
 type Asks = BTreeMap<(GroupId, Route), Vec<(TxnId, Need)>>;
-
-/// The next so many, after those that have been `told`.
-pub fn in_turn<T>(all: impl ExactSizeIterator<Item = T> + Clone, told: &mut usize, most: usize) -> Vec<T> {
-    let (first, count) = (*told % all.len().max(1), most.min(all.len()));
-    *told += most;
-    all.cycle().skip(first).take(count).collect()
-}
 
 /// How long it takes to ask about each of so many guests, within the budget for holds.
 fn round_ms(guests: usize) -> u64 {
@@ -283,7 +253,6 @@ pub struct Questions {
     /// Counters that have refused somebody since the last tick, and whom last.
     short: BTreeMap<Key, Option<Caller>>,
     pub errands: Errands,
-    notices: Vec<Output>,
     /// For each shard, when to ask it about deliveries. Any other of its timers is stale.
     deliveries: Vec<LeaseTime>,
     /// The rounds that it takes to ask them all.
@@ -433,23 +402,28 @@ impl Questions {
 
     /// The guest, if it may have ended unheard before a listing that came `then`.
     pub fn may_have_ended(&self, now: LeaseTime, then: LeaseTime, txn: TxnId) -> Option<Txn> {
-        let guest = self.guests.get(&txn).filter(|it| it.needs_courier(now) && self.errands.has(it.txn))?;
-        (!guest.was_brought_after(then.saturating_sub(BROUGHT_MS + REPEAT_MS))).then_some(guest.txn)
+        let guest = self.guests.get(&txn).filter(|guest| guest.is_cut_off(now))?;
+        guest.brought_at.is_none_or(|at| at + BROUGHT_MS <= then).then_some(guest.txn)
     }
 
-    pub fn send_courier(&mut self, courier: Caller, txn: TxnId) {
-        self.notices.extend(self.guests.get(&txn).map(|guest| Output::Notice(courier, guest.unanswered(self.shard))));
+    /// The caller's listing waits for word of this guest.
+    pub fn send_courier(&mut self, now: LeaseTime, caller: Caller, txn: TxnId) {
+        if let Some(guest) = self.guests.get(&txn) {
+            self.errands.ask_primary(now, guest.txn, Reason::Read, [caller].into_iter());
+        }
     }
 
-    /// The courier has brought an answer about this guest.
-    pub fn brought(&mut self, now: LeaseTime, courier: Caller, txn: TxnId) {
-        let Some(guest) = self.guests.get_mut(&txn) else { return };
-        guest.brought_at = Some(now);
-        let (primary, lately) = (guest.txn.primary, now.saturating_sub(BROUGHT_MS));
-        let is_due = |it: &&Guest| it.promise.is_lost(now) || it.needs_courier(now) && !it.was_brought_after(lately);
-        let notice = |id| self.guests.get(&id).filter(|_| id != txn).filter(is_due).map(|it| it.unanswered(self.shard));
-        let earned = self.errands.earned(now, primary, notice);
-        self.notices.extend(earned.into_iter().map(|notice| Output::Notice(courier, notice)));
+    pub fn brought(&mut self, now: LeaseTime, courier: Caller, answer: &CarriedAnswer) {
+        if self.errands.primary_answered(now, courier, answer) {
+            for (txn, _) in &answer.fates {
+                self.guests.get_mut(txn).into_iter().for_each(|guest| guest.brought_at = Some(now));
+            }
+        }
+    }
+
+    pub fn give_errands(&mut self, cx: &Context, ticket: Ticket) -> Vec<Output> {
+        let is_needed = |txn| self.guests.get(&txn).is_some_and(|guest| guest.needs_courier(cx.now));
+        self.errands.give(cx.now, cx.map.shards.len(), ticket, is_needed)
     }
 
     /// Its verdict has come.
@@ -536,12 +510,9 @@ impl Questions {
             }
         }
         let from = self.shard;
-        let notice = |txn| self.guests.get(&txn).filter(|it| it.needs_courier(now)).map(|it| it.unanswered(from));
-        self.errands.give(now, notice, &mut self.notices);
-        let questions = asks.into_iter().map(move |((to, route), txns)| {
+        asks.into_iter().map(move |((to, route), txns)| {
             Output::Group(to, route, GroupMessage::Question(Question { from, route, asked_at: now, txns }))
-        });
-        questions.chain(std::mem::take(&mut self.notices))
+        })
     }
 
     fn ask_about_guest(
@@ -563,13 +534,13 @@ impl Questions {
             guest.forget_old_rivals(now, graph);
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, Need::Verdict));
             (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));
-            if std::mem::replace(&mut guest.is_unanswered, true) {
-                let most = RIVALS_EACH.max(RIVALS_IN_ALL / self.errands.add(txn));
-                let rivals = if guest.is_wanted { guest.rivals(graph, most) } else { Vec::new() };
-                self.notices.extend(rivals.into_iter().map(|to| Output::Notice(to, guest.unanswered(self.shard))));
+            guest.is_relayed = std::mem::replace(&mut guest.is_unanswered, true);
+            if guest.is_relayed && guest.is_wanted {
+                self.errands.ask_primary(now, txn, Reason::Wanted, guest.rivals(graph));
+            } else if guest.is_relayed {
+                self.errands.ask_primary(now, txn, Reason::Unwanted, std::iter::empty());
             }
         }
-        let mut readers = Vec::new();
         if let Promise { ask_at, above, overdue } = guest.promise
             && ask_at <= now
         {
@@ -578,16 +549,13 @@ impl Questions {
             let need = holder.map(|holder| Need::Promise { above, demote: holder.deserves_demotion(now) });
             need.into_iter().for_each(|need| asks.entry((txn.primary, route)).or_default().push((id, need)));
             guest.promise.ask_at = need.map_or(NEVER, |_| now + REPEAT_PROMISE_MS);
-            if guest.promise.is_lost(now) {
-                readers = guest.readers(now, parked, RIVALS_EACH.max(RIVALS_IN_ALL / self.errands.add(txn)));
+            if need.is_some() && guest.is_cut_off(now) {
+                let readers = (now >= guest.list_readers_at).then(|| parked.readers_of(id));
+                let readers = readers.into_iter().flatten().inspect(|_| guest.list_readers_at = now + REPEAT_MS);
+                self.errands.ask_primary(now, txn, Reason::Read, readers);
             }
         }
         guest.timer = NEVER;
-        for (to, writers) in readers {
-            let guests = writers.iter().rev().filter_map(|writer| self.guests.get(&writer.id));
-            let lost = guests.filter(|guest| guest.promise.is_lost(now)).take(ERRANDS_EACH);
-            self.notices.extend(lost.map(|guest| Output::Notice(to, guest.unanswered(self.shard))));
-        }
         self.edit(now, txn, |_| {});
     }
 }
@@ -652,6 +620,7 @@ impl Answers {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeSet;
 
     /// When a primary that has values for every shard asks each of them.
     fn turns(shard: GroupId, shards: u32) -> Vec<LeaseTime> {

@@ -123,7 +123,7 @@ impl Connection {
                         (call.request, call.issued) = (*request, issued.max(call.issued));
                         None
                     }
-                    Some(Opened::Onward(envelope)) => Some(Response::Sealed(envelope)),
+                    Some(Opened::Onward(envelope)) => Some(Response::Errand(envelope.errand(call.group))),
                     None => self.link.access().admit(&mut call.request).err().map(Response::Invalid),
                 };
                 if let Some(response) = refusal {

@@ -5,20 +5,45 @@
 //! It can repeat or delay them, as any coordinator can. Shards take that into account.
 //!
 //! A node seals with a key that all nodes with its certificate have. One with another certificate sends the envelope back
-//! with its [card](super::pairs), and the first seals it again, with the key that the two have in common.
+//! with its [card](super::pairs), and the first seals it again, with the key that the two have in common. Both remember that
+//! key for the other's group, and their later envelopes have a copy under it. So only the first takes three trips, and a wrong
+//! guess costs no more than none.
 
 use super::pairs::{Key, Pairs};
 use leasehold_net::Tls;
 use leasehold_proto::limits::MAX_FRAME_BYTES;
-use leasehold_proto::{Envelope, GroupId, Issued, Notice, Permissions, Reply, Request, Response};
+use leasehold_proto::{Errand, GroupId, Issued, Notice, Reply, Request, Response};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 enum Contents<'a> {
-    First { from: GroupId, sealed: &'a [u8] },
+    First { from: GroupId, sealed: &'a [u8], copy: Option<ForPair<'a>> },
     SentBack { to: GroupId, sealed: &'a [u8], card: &'a [u8] },
-    Again { sealed: &'a [u8], card: &'a [u8] },
+    Again(ForPair<'a>),
+}
+
+/// What its sender knows to be issued, and then a letter, under the key that it has in common with the receiver.
+#[derive(Serialize, Deserialize)]
+struct ForPair<'a> {
+    sealed: &'a [u8],
+    /// The sender's.
+    card: &'a [u8],
+}
+
+/// A request, after the group that it is from.
+type Letter = (GroupId, Box<Request>);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Envelope {
+    to: GroupId,
+    bytes: Vec<u8>,
+}
+
+impl Envelope {
+    pub fn errand(self, from: GroupId) -> Errand {
+        Errand::new(from, self.to, Request::Sealed(self.bytes.into()))
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -40,31 +65,34 @@ pub struct Opener<'a> {
     pub now: u64,
 }
 
-/// Seals a notice that asks for a request which these permissions do not cover.
-pub fn seal(tls: &Tls, cluster: u64, permissions: &Permissions, notice: &mut Notice) {
-    let Some((to, request)) = notice.errand().filter(|(_, request)| permissions.check(request).is_err()) else {
+/// Seals the notice's errand, if it has one. `issued` is the highest that the caller has been told.
+pub fn seal(tls: &Tls, pairs: &mut Pairs, cluster: u64, issued: Issued, notice: &mut Notice) {
+    let (Notice::Errand(errand) | Notice::Reply(Reply { response: Response::Errand(errand), .. })) = notice else {
         return;
     };
-    let from = match *notice {
-        Notice::Reply(Reply { group, .. }) | Notice::Unanswered { group, .. } => group,
-        Notice::Unstamped(ticket) => ticket.shard,
-        _ => return,
-    };
-    let sealed = encrypt(&tls.envelope_key(), &encode(&(cluster, to)), encode(&request));
-    let envelope = Contents::First { from, sealed: &sealed }.addressed(to);
-    match notice {
-        Notice::Reply(Reply { response, .. }) => *response = Response::Sealed(envelope),
-        _ => *notice = Notice::Sealed(envelope),
-    }
+    let Errand { from, to, ref request } = *errand;
+    let (address, letter) = (encode(&(cluster, to)), encode(&(from, request)));
+    let copy = pairs.recall(tls, to).map(|(key, card)| (encrypt_for_pair(&key, &address, issued, &letter), card));
+    let copy = copy.as_ref().map(|(sealed, card)| ForPair { sealed, card });
+    let sealed = encrypt(&tls.envelope_key(), &address, letter);
+    *errand = Contents::First { from, sealed: &sealed, copy }.addressed(to).errand(from);
 }
 
 impl Opener<'_> {
     pub fn open(self, group: GroupId, bytes: &[u8]) -> Option<Opened> {
         let Opener { tls, pairs, cluster, issued, now } = self;
         let with_own_key = |to: GroupId, sealed| decrypt(&tls.envelope_key(), &encode(&(cluster, to)), sealed);
+        let with_common_key = |pairs: &mut Pairs, ForPair { sealed, card }| {
+            let key = pairs.key(tls, card, now)?;
+            let plain = decrypt(&key, &encode(&(cluster, group)), sealed)?;
+            let (issued, (from, request)): (Issued, Letter) = postcard::from_bytes(&plain).ok()?;
+            pairs.remember(from, key);
+            Some(Opened::Request(request, issued))
+        };
         Some(match postcard::from_bytes(bytes).ok()? {
-            Contents::First { from, sealed } => match with_own_key(group, sealed) {
-                Some(request) => Opened::Request(postcard::from_bytes(&request).ok()?, Issued::default()),
+            Contents::First { from, sealed, copy } => match with_own_key(group, sealed) {
+                Some(letter) => Opened::Request(postcard::from_bytes::<Letter>(&letter).ok()?.1, Issued::default()),
+                None if let Some(opened) = copy.and_then(|copy| with_common_key(pairs, copy)) => opened,
                 None if !(NONCE_LEN + MAX_TAG_LEN..MAX_FRAME_BYTES / 2).contains(&sealed.len()) => return None,
                 None if !pairs.may_send_back(now) => return None,
                 None => {
@@ -72,27 +100,28 @@ impl Opener<'_> {
                 }
             },
             Contents::SentBack { to, sealed, card } => {
-                let letter = [encode(&issued), with_own_key(to, sealed)?].concat();
-                let sealed = encrypt(&pairs.key(tls, card, now)?, &encode(&(cluster, to)), letter);
-                Opened::Onward(Contents::Again { sealed: &sealed, card: pairs.card(tls)? }.addressed(to))
+                let (letter, key) = (with_own_key(to, sealed)?, pairs.key(tls, card, now)?);
+                pairs.remember(to, key);
+                let sealed = encrypt_for_pair(&key, &encode(&(cluster, to)), issued, &letter);
+                Opened::Onward(Contents::Again(ForPair { sealed: &sealed, card: pairs.card(tls)? }).addressed(to))
             }
-            Contents::Again { sealed, card } => {
-                let letter = decrypt(&pairs.key(tls, card, now)?, &encode(&(cluster, group)), sealed)?;
-                let (issued, request) = postcard::from_bytes(&letter).ok()?;
-                Opened::Request(request, issued)
-            }
+            Contents::Again(sealed) => with_common_key(pairs, sealed)?,
         })
     }
 }
 
 impl Contents<'_> {
     fn addressed(&self, to: GroupId) -> Envelope {
-        Envelope { to, bytes: encode(self).into() }
+        Envelope { to, bytes: encode(self) }
     }
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("writing to memory cannot fail")
+}
+
+fn encrypt_for_pair(key: &Key, address: &[u8], issued: Issued, letter: &[u8]) -> Vec<u8> {
+    encrypt(key, address, [&encode(&issued), letter].concat())
 }
 
 fn encrypt(key: &Key, address: &[u8], mut bytes: Vec<u8>) -> Vec<u8> {
@@ -144,7 +173,12 @@ mod tests {
     fn answer() -> Box<CarriedAnswer> {
         let values = vec![Mutation { key: SECRET.into(), value: None, delta: None, held: true, ttl: None }];
         let fate = Fate::Decided(Verdict::Committed(Timestamp(1)), values);
-        Box::new(CarriedAnswer { shard: 1, txn: TxnId { coordinator: 1, number: 1 }, fate })
+        Box::new(CarriedAnswer {
+            shard: 1,
+            primary: 0,
+            number: 1,
+            fates: vec![(TxnId { coordinator: 1, number: 1 }, fate)],
+        })
     }
 
     impl Node {
@@ -154,15 +188,17 @@ mod tests {
         }
 
         /// From shard 0 to shard 1.
-        fn seal(&self) -> Envelope {
-            let response = Response::Answer(answer());
+        fn seal(&mut self) -> Envelope {
+            self.seal_between(0, 1)
+        }
+
+        fn seal_between(&mut self, from: GroupId, to: GroupId) -> Envelope {
+            let response = Response::Errand(Errand::new(from, to, Request::Answer(answer())));
             let mut notice =
-                Notice::Reply(Reply { id: 1, group: 0, term: 1, clock: 1, issued: ISSUED, ways: None, response });
-            seal(&self.tls, self.cluster, &Permissions::new(false, vec!["seat/".into()]), &mut notice);
-            let Notice::Reply(Reply { response: Response::Sealed(envelope), .. }) = notice else {
-                panic!("{notice:?}")
-            };
-            envelope
+                Notice::Reply(Reply { id: 1, group: from, term: 1, clock: 1, issued: ISSUED, ways: None, response });
+            seal(&self.tls, &mut self.pairs, self.cluster, ISSUED, &mut notice);
+            let Some((to, Request::Sealed(bytes))) = notice.errand() else { panic!("{notice:?}") };
+            Envelope { to, bytes: bytes.into() }
         }
 
         fn open(&mut self, Envelope { to, bytes }: &Envelope) -> Option<Opened> {
@@ -180,15 +216,20 @@ mod tests {
         }
 
         fn seal_for(&mut self, other: &mut Node) -> Option<Envelope> {
-            self.pass_on(&other.pass_on(&self.seal())?)
+            let envelope = self.seal();
+            match other.open(&envelope)? {
+                Opened::Onward(back) => self.pass_on(&back),
+                Opened::Request(..) => Some(envelope),
+            }
         }
 
         /// Whatever it makes of the other's card.
         fn forge_for(&mut self, other: &mut Node) -> Envelope {
             let card = self.pairs.card(&self.tls).unwrap().to_vec();
             let key = self.pairs.agree(*other.pairs.card(&other.tls).unwrap().first_chunk().unwrap()).unwrap();
-            let letter = encode(&(ISSUED, Request::Answer(answer())));
-            Contents::Again { sealed: &encrypt(&key, &encode(&(1u64, 1u32)), letter), card: &card }.addressed(1)
+            let letter = encode(&(ISSUED, 0u32, Request::Answer(answer())));
+            Contents::Again(ForPair { sealed: &encrypt(&key, &encode(&(1u64, 1u32)), letter), card: &card })
+                .addressed(1)
         }
     }
 
@@ -197,7 +238,7 @@ mod tests {
         range.flat_map(|at| {
             let mut changed = envelope.bytes.to_vec();
             changed[at] ^= 1;
-            [changed.into(), envelope.bytes.slice(..at)].map(|bytes| Envelope { bytes, ..*envelope })
+            [changed, envelope.bytes[..at].to_vec()].map(|bytes| Envelope { bytes, ..*envelope })
         })
     }
 
@@ -277,15 +318,43 @@ mod tests {
         }
     }
 
-    /// See journal/envelopes-during-renewal.md.
     #[test]
-    #[should_panic(expected = "it was sent back")]
     fn an_envelope_takes_one_trip_between_nodes_that_have_agreed_on_a_key() {
         let dir = tempfile::tempdir().unwrap();
         let [mut node, mut other] = ["node", "other"].map(|name| Node::new(dir.path(), "node", name));
         let first = node.seal_for(&mut other).unwrap();
         assert!(other.takes(&first));
         assert!(matches!(other.open(&node.seal()).unwrap(), Opened::Request(..)), "it was sent back");
+    }
+
+    #[test]
+    fn the_first_answer_takes_one_trip_and_a_new_leader_is_learnt_in_three() {
+        let dir = tempfile::tempdir().unwrap();
+        let [mut node, mut old, mut new] = ["node", "old", "new"].map(|name| Node::new(dir.path(), "node", name));
+        let first = node.seal_for(&mut old).unwrap();
+        assert!(old.takes(&first) && node.takes(&old.seal_between(1, 0)));
+
+        let for_old = node.seal();
+        assert!(node.takes(&for_old), "the group may have moved to a node with the sender's certificate");
+        let again = node.pass_on(&new.pass_on(&for_old).unwrap()).unwrap();
+        assert!(new.takes(&again) && new.takes(&node.seal()));
+    }
+
+    #[test]
+    fn the_copy_for_an_agreed_key_opens_only_unchanged_at_its_shard_and_cluster() {
+        let dir = tempfile::tempdir().unwrap();
+        let [mut node, mut other] = ["node", "other"].map(|name| Node::new(dir.path(), "node", name));
+        node.seal_for(&mut other).unwrap();
+        let (envelope, true_one) = (node.seal(), Opened::Request(Request::Answer(answer()).into(), ISSUED));
+        assert_eq!(other.open(&envelope).as_ref(), Some(&true_one));
+        let Ok(Contents::First { copy: Some(copy), .. }) = postcard::from_bytes(&envelope.bytes) else {
+            panic!("it has no copy")
+        };
+        let start = copy.sealed.as_ptr().addr() - envelope.bytes.as_ptr().addr();
+        assert!(!damaged(&envelope, start..start + copy.sealed.len()).any(|it| other.takes(&it)));
+        assert!(!other.takes(&Envelope { to: 2, ..envelope.clone() }));
+        other.cluster = 2;
+        assert!(!other.takes(&envelope));
     }
 
     #[test]

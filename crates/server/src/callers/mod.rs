@@ -213,7 +213,7 @@ impl Callers {
         }
         if let Some(tls) = connection.link.sealer() {
             let cluster = node.map().map_or(0, |map| map.cluster);
-            envelopes::seal(tls, cluster, &connection.link.access().permissions, &mut notice);
+            envelopes::seal(tls, &mut self.pairs, cluster, connection.issued, &mut notice);
         }
         connection.link.push(&notice);
         connection.mark_dirty(id, &mut self.dirty);

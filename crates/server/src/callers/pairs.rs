@@ -8,7 +8,7 @@
 use leasehold_net::Tls;
 use leasehold_net::rustls::ServerConfig;
 use leasehold_net::rustls::pki_types::CertificateDer;
-use leasehold_proto::MAX_NODES;
+use leasehold_proto::{GroupId, MAX_NODES};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -38,6 +38,8 @@ pub struct Pairs {
     own: Option<Own>,
     /// By the key on the other's card.
     shared: HashMap<Key, Key>,
+    /// The one in common with the node that last spoke for each group.
+    of_group: HashMap<GroupId, Key>,
     next_check: u64,
     /// When those that were sent back will have had their time.
     sent_back_until: u64,
@@ -59,9 +61,23 @@ impl Pairs {
             let (chain, scheme, signature) = tls.sign(&[PURPOSE, &key].concat())?;
             let chain = chain.iter().map(|it| &**it).collect();
             let card = postcard::to_stdvec(&Card { key, chain, scheme: scheme.into(), signature: &signature }).ok()?;
-            (self.own, self.shared) = (Some(Own { files, secret, card }), HashMap::new());
+            (self.own, self.shared, self.of_group) =
+                (Some(Own { files, secret, card }), HashMap::new(), HashMap::new());
         }
         self.own.as_ref().map(|own| &own.card[..])
+    }
+
+    /// `key` is from [`Pairs::key`], and a node has named the group.
+    pub fn remember(&mut self, group: GroupId, key: Key) {
+        self.of_group.insert(group, key);
+    }
+
+    /// The key that the group's leader probably has, and this node's card.
+    pub fn recall(&mut self, tls: &Tls, group: GroupId) -> Option<(Key, &[u8])> {
+        self.of_group.get(&group)?;
+        // That forgets it if the files have changed.
+        self.card(tls)?;
+        Some((*self.of_group.get(&group)?, &self.own.as_ref()?.card))
     }
 
     /// Counts one more envelope as sent back, unless there have been too many. A shard repeats what stays unanswered.

@@ -458,7 +458,9 @@ impl Executor {
             match output {
                 Output::Reply(to, response) => {
                     // The shard takes it only on a node's word.
-                    if let Response::Stamped(_, at) = response {
+                    if let Response::Errand(errand) = &response
+                        && let Request::Stamped(_, at) = *errand.request
+                    {
                         io.issued.raise(io.map.cluster, at);
                     }
                     self.front.reply(io, to, (group, term_and_clock), response)

@@ -133,6 +133,8 @@ pub enum Outcome {
     Wait(Until),
     /// The effects make way for the request, which is then served afresh.
     Again,
+    /// The request is admitted, and each of its transactions is an action of its own.
+    Batch,
     /// A later request has overtaken it, or it will be sent again.
     Ignore,
     Failed(StoreError),
@@ -181,12 +183,12 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::Commit(commit) if call.layout < s.state.lineage.layout => layout::stale_commit(s, commit, fx),
         Request::Commit(commit) => commit::commit(s, call, commit, waited, slot, fx),
         Request::Resolve { txn, verdict, carried } => resolve::request(s, *txn, *verdict, carried.as_deref(), fx),
-        Request::Answer(answer) => resolve::answer(s, answer, fx),
         &Request::Stamped(ticket, at) => {
             fx.stamped = s.oracle.awaits(ticket).then_some((ticket.number, at));
             Ok(Outcome::Advice(Response::Done))
         }
-        &Request::Question { txn, shard } => verdict::question(s, txn, shard, fx),
+        Request::Question { shard, txns, .. } => verdict::admit_question(s, *shard, txns),
+        Request::Answer(_) => Ok(Outcome::Batch),
         &Request::Rollback { txn, start_ts } => verdict::rollback(s, txn, start_ts, fx),
         &Request::Outcome { txn, unopened } => verdict::outcome(s, txn, unopened),
         &Request::Abort { txn } => verdict::abort(s, txn, fx),

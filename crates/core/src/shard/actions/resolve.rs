@@ -42,13 +42,12 @@ pub(super) fn request<'a>(
 }
 
 /// From a coordinator that has asked the primary for this shard.
-pub(super) fn answer<'a>(s: &Snapshot, answer: &'a CarriedAnswer, fx: &mut Effects<'a>) -> Act {
-    match answer.fate {
-        Fate::Decided(verdict, _) if is_doubtful(s, answer.txn, verdict) => fx.in_the_way.push(answer.txn),
-        Fate::Decided(verdict, ref values) => from_primary(s, answer.txn, verdict, values, fx),
-        Fate::CommitsAbove(at) => fx.promised = Some((answer.txn, at)),
+pub fn brought<'a>(s: &Snapshot, txn: TxnId, fate: &'a Fate, fx: &mut Effects<'a>) {
+    match *fate {
+        Fate::Decided(verdict, _) if is_doubtful(s, txn, verdict) => fx.in_the_way.push(txn),
+        Fate::Decided(verdict, ref values) => from_primary(s, txn, verdict, values, fx),
+        Fate::CommitsAbove(at) => fx.promised = Some((txn, at)),
     }
-    Ok(Response::Done.into())
 }
 
 /// Whether this verdict is taken from the primary alone, and from no coordinator.

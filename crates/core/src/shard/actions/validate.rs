@@ -93,10 +93,17 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
             writes(commit.start_ts, &commit.writes)
         }
         Request::Resolve { verdict, carried, .. } => brought(*verdict, carried.as_deref().unwrap_or_default()),
-        Request::Question { shard: asker, .. } => require(is_other(asker), "a question must be for another shard"),
+        Request::Question { shard: asker, txns, .. } => {
+            at_most("transactions", txns.len(), MAX_ASKED)?;
+            require(is_other(asker), "a question must be for another shard")
+        }
         Request::Answer(answer) => {
             require(answer.shard == shard, "the answer is for another shard")?;
-            if let Fate::Decided(verdict, values) = &answer.fate { brought(*verdict, values) } else { Ok(()) }
+            at_most("transactions", answer.fates.len(), MAX_ASKED)?;
+            at_most("bytes carried", answer.values().map(Mutation::bytes).sum(), 2 * MAX_CARRIED_BYTES)?;
+            answer.fates.iter().try_for_each(|(_, fate)| {
+                if let Fate::Decided(verdict, values) = fate { brought(*verdict, values) } else { Ok(()) }
+            })
         }
         Request::Stamped(ticket, _) => require(ticket.shard == shard, "the timestamp is for another shard"),
         Request::Prepare(prepare) => {
@@ -138,7 +145,6 @@ pub fn txn_of(request: &Request) -> Option<Txn> {
 pub fn subject(request: &Request) -> Option<TxnId> {
     match *request {
         Request::Rollback { txn, .. } | Request::Outcome { txn, .. } | Request::Abort { txn } => Some(txn),
-        Request::Question { txn, .. } => Some(txn),
         Request::Resume(Resume { hold, .. }) | Request::EndHold(Turn { hold, .. }) => Some(hold),
         Request::ExtendHold(ref extend) => Some(extend.hold),
         Request::Release(_) => None,
@@ -183,7 +189,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::Verify(verify) => verify.start_ts.max(verify.at),
         Request::Commit(commit) => commit.start_ts.max(commit.min_commit),
         Request::Resolve { verdict, .. } => verdict.timestamp(),
-        Request::Answer(answer) => answer.fate.timestamp(),
+        Request::Answer(answer) => answer.fates.iter().map(|(_, fate)| fate.timestamp()).max().unwrap_or_default(),
         // Their own timestamps are only compared, or not looked at.
         Request::Outcome { .. } | Request::EndHold(_) | Request::ExtendHold(_) | Request::Prepare(_) => Timestamp::NONE,
         Request::Release(_) | Request::Resume(_) | Request::Abort { .. } | Request::Question { .. } => Timestamp::NONE,

@@ -9,7 +9,7 @@
 //! nothing of a transaction that is newer than all that was lost.
 
 use super::resolve::decide;
-use super::{Act, Effects, OVERLOADED, Snapshot, invalid};
+use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, invalid};
 use crate::rows::{StoreError, verdict_key};
 use crate::shard::Result;
 use crate::shard::history::RECENT_MS;
@@ -117,20 +117,28 @@ pub fn for_shard(s: &Snapshot, txn: TxnId, fx: &mut Effects) -> Result<TxnStatus
 }
 
 /// A coordinator asks for a shard that gets no answer itself.
-pub(super) fn question(s: &Snapshot, txn: TxnId, shard: GroupId, fx: &mut Effects) -> Act {
-    if s.out.is_full() && s.state.carried.has(shard, txn) {
+pub(super) fn admit_question(s: &Snapshot, shard: GroupId, txns: &[TxnId]) -> Act {
+    // One whose coordinator has named two primaries must not cost the others their answers.
+    if txns.iter().all(|&txn| s.state.table.get(txn).is_some_and(|holder| holder.txn.primary != s.shard)) {
+        return Err(invalid("only the primary takes a question"));
+    }
+    if s.out.is_full() && txns.iter().any(|&txn| s.state.carried.has(shard, txn)) {
         return Err(OVERLOADED);
     }
-    let fate = match for_shard(s, txn, fx)? {
+    Ok(Outcome::Batch)
+}
+
+/// What that shard is told. `None` if this is not its primary.
+pub fn fate(s: &Snapshot, txn: TxnId, shard: GroupId, fx: &mut Effects) -> Result<Option<Fate>> {
+    Ok(Some(match for_shard(s, txn, fx)? {
         TxnStatus::Decided(verdict) => Fate::Decided(verdict, s.state.carried.needed_by(s.cx.map, shard, txn)?),
         // The coordinator has brought word of that shard's reads, which this one may not have from the oracle.
         TxnStatus::Open { .. } | TxnStatus::Overdue => {
             fx.read_at = s.timestamps.max_read_ts().max(s.cx.issued);
             Fate::CommitsAbove(fx.read_at)
         }
-        TxnStatus::Unknown => return Err(invalid("only the primary takes a question")),
-    };
-    Ok(Response::Answer(Box::new(CarriedAnswer { shard, txn, fate })).into())
+        TxnStatus::Unknown => return Ok(None),
+    }))
 }
 
 pub(super) fn outcome(s: &Snapshot, txn: TxnId, unopened: Option<Timestamp>) -> Act {

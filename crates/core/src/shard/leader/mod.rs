@@ -5,6 +5,7 @@
 
 mod apply;
 mod damage;
+mod errands;
 mod expiry;
 mod freeze;
 mod intake;
@@ -196,7 +197,6 @@ impl Leader {
                 self.oracle.expect_commits(cx.micros);
                 self.note_commit_layout(cx, call.layout);
             }
-            Request::Answer(ref answer) => self.questions.brought(cx.now, call.from.caller, answer.txn),
             Request::Resume(Resume { hold, .. }) => {
                 self.state.holds.resumer_of(hold).into_iter().for_each(|it| self.expire(cx, it))
             }
@@ -231,6 +231,10 @@ impl Leader {
             Outcome::Failed(error) if self.damage.awaits(&error) => self.wait(cx, call, Until::Mended),
             Outcome::Failed(error) if let Some(reading) = damage::opening(&call.request, &error) => {
                 self.open_later(cx, call, reading)
+            }
+            Outcome::Batch => {
+                let outcome = self.serve_batch(cx, call)?;
+                self.answer(cx, call.from, outcome, needs)?
             }
             Outcome::Again => {
                 self.hand_off(cx)?;
@@ -273,7 +277,7 @@ impl Leader {
                 }
             }
             Outcome::Failed(error) => self.fail(to, error)?,
-            Outcome::Wait(_) | Outcome::Again | Outcome::Ignore => {}
+            Outcome::Wait(_) | Outcome::Again | Outcome::Batch | Outcome::Ignore => {}
         }
         Ok(())
     }
@@ -300,7 +304,7 @@ impl Leader {
             },
             &mut Until::Courier { holder, is_first, .. } => {
                 if is_first {
-                    self.questions.send_courier(call.from.caller, holder);
+                    self.questions.send_courier(cx.now, call.from.caller, holder);
                 }
                 Some(Event::News(holder))
             }
@@ -567,7 +571,8 @@ impl Leader {
             self.advance_oracle();
         }
         self.repair.iter_mut().for_each(|repair| repair.oracle_answered(ticket, at));
-        self.parked.wake_all(Event::Ticket(0)..=Event::Ticket(self.oracle.answer(ticket, courier)), Some(at));
+        self.questions.errands.oracle_answered(cx.now, courier);
+        self.parked.wake_all(Event::Ticket(0)..=Event::Ticket(self.oracle.answer(ticket, courier.is_some())), Some(at));
         self.parked.wake_all(Event::AnswerOrTick(0)..=Event::AnswerOrTick(u64::MAX), None);
     }
 
@@ -598,7 +603,6 @@ impl Leader {
         self.parked.forget(caller);
         self.listeners.forget(caller);
         self.questions.errands.disconnected(caller);
-        self.oracle.disconnected(caller);
     }
 
     pub fn tick(&mut self, cx: &Context) {
@@ -722,7 +726,10 @@ impl Leader {
         self.out.send_now(self.questions.ask(cx.now, Graph { state: &self.state, queues: &self.queues }, &self.parked));
         self.out.send_now(self.listeners.tell(self.state.header.change_log.high));
         let oracle_ticket = self.oracle.take_ticket(cx.micros);
-        self.out.send_now(self.oracle.errands(cx, self.id, &self.parked));
+        self.oracle.ask_through_callers(cx, &self.parked, &mut self.questions.errands);
+        if !self.questions.errands.is_empty() {
+            self.out.send_now(self.questions.give_errands(cx, self.oracle.latest_ticket(self.id)));
+        }
         Batch {
             immediate: self.out.take_immediate(),
             oracle_ticket,

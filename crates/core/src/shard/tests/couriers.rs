@@ -7,13 +7,27 @@ fn write(key: impl Into<Key>, bytes: usize) -> Mutation {
     Mutation { key: key.into(), value: Some(vec![0; bytes].into()), delta: None, held: true, ttl: None }
 }
 
+pub fn question(txn: TxnId, shard: GroupId) -> Request {
+    Request::Question { shard, number: 0, txns: vec![txn] }
+}
+
+/// From shard 1, to the question of that number.
+fn answer(number: u64, fates: Vec<(TxnId, Fate)>) -> Request {
+    Request::Answer(Box::new(CarriedAnswer { shard: 0, primary: 1, number, fates }))
+}
+
+pub fn answer_in(response: &Response) -> CarriedAnswer {
+    match response {
+        Response::Errand(errand) if let Request::Answer(answer) = &*errand.request => (**answer).clone(),
+        _ => panic!("no answer: {response:?}"),
+    }
+}
+
 type Way = fn(TxnId, Verdict, Vec<Mutation>) -> Request;
 
 /// The two requests that bring a verdict.
 const WAYS: [Way; 2] = [
-    |txn, verdict, values| {
-        Request::Answer(Box::new(CarriedAnswer { shard: 0, txn, fate: Fate::Decided(verdict, values) }))
-    },
+    |txn, verdict, values| answer(0, vec![(txn, Fate::Decided(verdict, values))]),
     |txn, verdict, values| Request::Resolve { txn, verdict, carried: Some(values) },
 ];
 
@@ -68,10 +82,11 @@ fn values_that_no_commit_could_have_carried_are_refused() {
 fn a_question_or_an_answer_at_the_wrong_shard_is_refused() {
     let (ann, unknown) = (txn(1, 1), txn(2, 0));
     let mut rig = Rig::with_holder(ann);
-    let answer = CarriedAnswer { shard: 1, txn: ann.id, fate: Fate::Decided(rig.rollback(), vec![]) };
+    let answer =
+        CarriedAnswer { shard: 1, primary: 0, number: 0, fates: vec![(ann.id, Fate::Decided(rig.rollback(), vec![]))] };
     assert!(rig.refuses(Request::Answer(Box::new(answer))));
-    assert!(rig.refuses(Request::Question { txn: ann.id, shard: 1 }));
-    assert!([0, 2, META].into_iter().all(|shard| rig.refuses(Request::Question { txn: unknown.id, shard })));
+    assert!(rig.refuses(question(ann.id, 1)));
+    assert!([0, 2, META].into_iter().all(|shard| rig.refuses(question(unknown.id, shard))));
 }
 
 #[test]
@@ -81,14 +96,15 @@ fn a_rollback_leaves_its_primary_only_with_the_entry_that_has_it() {
         let mut rig = Rig::with_holder(txn(1, 0));
         rig.advance(4_900);
         rig.now += 120;
-        rig.send(9, Request::Question { txn: txn(number, 0).id, shard: 1 });
+        rig.send(9, question(txn(number, 0).id, 1));
         assert_eq!(replies(&rig.with(|shard, cx| shard.flush_immediate(cx)).unwrap().immediate), []);
         let batch = rig.flush();
-        let [(9, Response::Answer(answer))] = replies(&batch.after_commit)[..] else { panic!("no answer") };
-        assert!(batch.entry.is_some() && matches!(answer.fate, Fate::Decided(Verdict::RolledBack { .. }, _)));
+        let [(9, response)] = replies(&batch.after_commit)[..] else { panic!("no answer") };
+        let fates = answer_in(response).fates;
+        assert!(batch.entry.is_some() && matches!(fates[..], [(_, Fate::Decided(Verdict::RolledBack { .. }, _))]));
         rig.restart();
-        rig.send(9, Request::Question { txn: answer.txn, shard: 1 });
-        assert_eq!(only_reply(&mut rig), Response::Answer(answer.clone()));
+        rig.send(9, question(fates[0].0, 1));
+        assert_eq!(&only_reply(&mut rig), response);
     }
 }
 
@@ -143,7 +159,7 @@ fn a_limited_certificate_cannot_drop_what_another_has_prewritten_for_its_hold() 
         rig.send(1, Request::Prewrite(Prewrite { txn: resumer, terms, start_ts, writes }));
         let Response::Prewritten { min_commit } = only_reply(&mut rig) else { panic!("it is refused") };
         let made_up = way(hold.id, rig.rollback(), vec![]);
-        assert_eq!(limited.check(&made_up), Ok(()));
+        assert_eq!(limited.check(&made_up).is_ok(), matches!(made_up, Request::Resolve { .. }));
         rig.send(0, made_up);
         rig.send(0, way(resumer.id, Verdict::Committed(min_commit), vec![]));
         rig.advance(10);
@@ -151,8 +167,20 @@ fn a_limited_certificate_cannot_drop_what_another_has_prewritten_for_its_hold() 
     }
 }
 
+/// The connection, number and transactions of each errand to a primary.
+fn questions(outputs: &[Output]) -> Vec<(u64, u64, Vec<TxnId>)> {
+    let questions = outputs.iter().filter_map(|output| match output {
+        Output::Notice(to, notice) if let Some((_, Request::Question { number, txns, .. })) = notice.errand() => {
+            Some((to.connection, number, txns))
+        }
+        _ => None,
+    });
+    questions.collect()
+}
+
+/// Counts each transaction of each errand.
 fn couriers(outputs: &[Output]) -> usize {
-    outputs.iter().filter(|output| matches!(output, Output::Notice(_, Notice::Unanswered { .. }))).count()
+    questions(outputs).iter().map(|(.., txns)| txns.len()).sum()
 }
 
 #[test]
@@ -179,10 +207,7 @@ fn a_silent_primary_costs_a_caller_a_bounded_number_of_errands_and_each_has_its_
     rig.advance(6_000);
     let outputs = rig.advance(8_000);
     assert!(couriers(&outputs) <= 17 * 64);
-    let txns = outputs.iter().filter_map(|output| match output {
-        Output::Notice(_, Notice::Unanswered { txn, .. }) => Some(txn),
-        _ => None,
-    });
+    let txns = questions(&outputs).into_iter().flat_map(|(.., txns)| txns);
     assert_eq!(std::collections::BTreeSet::from_iter(txns).len(), 1_000);
 }
 
@@ -207,17 +232,13 @@ fn with_silent_holders(count: u64) -> Rig {
     rig
 }
 
+/// Each transaction of each of its errands.
 fn errands_of(connection: u64, outputs: &[Output]) -> Vec<u64> {
-    let errands = outputs.iter().filter_map(|output| match output {
-        Output::Notice(to, Notice::Unanswered { txn, .. }) if to.connection == connection => Some(txn.number),
-        _ => None,
-    });
-    errands.collect()
+    let own = questions(outputs).into_iter().filter(|errand| errand.0 == connection);
+    own.flat_map(|(.., txns)| txns).map(|txn| txn.number).collect()
 }
 
-/// See journal/envelopes-during-renewal.md.
 #[test]
-#[should_panic(expected = "errands in a second")]
 fn a_rival_that_brings_no_answers_gets_a_bounded_number_of_errands() {
     let (mut rig, bob) = (with_silent_holders(3_000), 9_999);
     for number in 1..=3_000 {
@@ -254,8 +275,7 @@ fn a_reader_is_told_of_its_own_rows_ahead_of_thousands_of_errands() {
     let errands = errands_of(bob, &rig.advance(1_000));
     assert!(seats.clone().all(|number| errands.contains(&number)));
     for number in seats {
-        let answer = CarriedAnswer { shard: 0, txn: txn(number, 1).id, fate: Fate::Decided(rig.rollback(), vec![]) };
-        rig.send(0, Request::Answer(Box::new(answer)));
+        rig.send(0, answer(0, vec![(txn(number, 1).id, Fate::Decided(rig.rollback(), vec![]))]));
     }
     assert!(replies(&rig.advance(10)).iter().any(|it| matches!(*it, (id, Response::Values { .. }) if id == bob)));
 }
@@ -267,14 +287,13 @@ fn a_primary_keeps_the_promise_that_it_gives_a_courier() {
     let commit = rig.commit_request(ann, vec![write(SEAT, 1)], false);
     rig.now += 10;
     let at = rig.timestamp();
-    rig.send(9, Request::Question { txn: ann.id, shard: 1 });
+    rig.send(9, question(ann.id, 1));
     rig.send(1, Request::Commit(commit));
     let outputs = rig.flush().after_commit;
-    let [(9, Response::Answer(answer)), (1, Response::Decided(Verdict::Committed(committed)))] = replies(&outputs)[..]
-    else {
+    let [(9, response), (1, Response::Decided(Verdict::Committed(committed)))] = replies(&outputs)[..] else {
         panic!("{outputs:?}")
     };
-    assert!(answer.fate == Fate::CommitsAbove(at) && *committed > at);
+    assert!(answer_in(response).fates == [(ann.id, Fate::CommitsAbove(at))] && *committed > at);
 }
 
 /// The caller on this connection reaches the primary, with round trips of 20 ms. Returns its reply, and how long that took.
@@ -287,10 +306,10 @@ fn carry_until_answered(rig: &mut Rig, connection: u64, fate: impl Fn(&Rig, u64)
         }
         let errands = errands_of(connection, &outputs);
         assert!(errands.len() <= 512 && rig.now < began + 60_000, "{} errands at once", errands.len());
-        for number in errands {
-            let answer = CarriedAnswer { shard: 0, txn: txn(number, 1).id, fate: fate(rig, number) };
+        for (_, number, txns) in questions(&outputs).into_iter().filter(|errand| errand.0 == connection) {
+            let answer = answer(number, txns.into_iter().map(|txn| (txn, fate(rig, txn.number))).collect());
             let from = ReplyTo { caller: Caller { node: 1, connection }, id: 0 };
-            rig.with(|shard, cx| shard.request(cx, from, Request::Answer(Box::new(answer)), 0)).unwrap();
+            rig.with(|shard, cx| shard.request(cx, from, answer, 0)).unwrap();
         }
     }
 }
@@ -302,6 +321,115 @@ fn a_scan_gets_past_thousands_of_dead_holders_whose_primary_is_cut_off() {
     call(&mut rig, bob, Request::Scan(scan));
     let (response, took) = carry_until_answered(&mut rig, bob, |rig, _| Fate::Decided(rig.rollback(), vec![]));
     assert!(matches!(response, Response::Rows { resume: None, .. }) && took < 2_000, "after {took} ms: {response:?}");
+    assert_eq!(rig.locks(), 0);
+}
+
+/// Answers the connection's errands, each for its first so many transactions. Returns the answers.
+fn bring(rig: &mut Rig, connection: u64, outputs: &[Output], most: usize, fate: &Fate) -> Vec<Request> {
+    let own = questions(outputs).into_iter().filter(|errand| errand.0 == connection);
+    let fates = |txns: Vec<TxnId>| txns.into_iter().take(most).map(|txn| (txn, fate.clone())).collect();
+    let answers = Vec::from_iter(own.map(|(_, number, txns)| answer(number, fates(txns))));
+    answers.iter().for_each(|answer| call(rig, connection, answer.clone()));
+    answers
+}
+
+fn wait_for_row(rig: &mut Rig, connection: u64, row: u64) {
+    let keys = vec![(row.to_string().into(), Expect::Any)];
+    let rival = Txn { lease_ms: 60_000, ..txn(100_000 * connection + row, 0) };
+    let lock = rig.lock_request(rival, keys, in_line(Holding::Nothing));
+    call(rig, connection, Request::Lock(lock));
+}
+
+#[test]
+fn a_distant_courier_frees_thousands_of_rows_in_a_few_trips() {
+    let (mut rig, bob, mut errands) = (with_silent_holders(8_000), 99, 0);
+    wait_for_row(&mut rig, bob, 1);
+    for _ in 0..4 {
+        let (outputs, fate) = (rig.advance(400), Fate::Decided(rig.rollback(), vec![]));
+        errands += bring(&mut rig, bob, &outputs, usize::MAX, &fate).len();
+    }
+    rig.advance(10);
+    assert!(rig.locks() == 1 && errands <= 13, "{} locks after {errands} errands", rig.locks());
+}
+
+#[test]
+fn a_courier_is_kept_while_it_answers() {
+    let (mut rig, bob, cat) = (with_silent_holders(1), 98, 99);
+    [bob, cat].into_iter().for_each(|rival| wait_for_row(&mut rig, rival, 1));
+    let open = Fate::CommitsAbove(rig.timestamp());
+    // For a second, these answer. Returns whether Bob and Cat were given errands.
+    let mut second = |answering: &[u64]| {
+        let mut given = Vec::new();
+        for _ in 0..50 {
+            let outputs = rig.advance(20);
+            answering.iter().for_each(|&rival| _ = bring(&mut rig, rival, &outputs, 1, &open));
+            given.extend(outputs);
+        }
+        [bob, cat].map(|rival| !errands_of(rival, &given).is_empty())
+    };
+    second(&[bob]);
+    assert_eq!(second(&[bob]), [true, false]);
+    second(&[]);
+    assert_eq!(second(&[]), [true, true]);
+    // He is the quicker, but has been late once.
+    second(&[bob, cat]);
+    assert_eq!(second(&[bob, cat]), [false, true]);
+}
+
+#[test]
+fn copies_of_an_answer_earn_no_errands() {
+    let (mut rig, bob) = (with_silent_holders(1_000), 99);
+    read(&mut rig, bob, vec!["other".into()]);
+    let (outputs, open) = (rig.advance(20), Fate::CommitsAbove(rig.timestamp()));
+    let copy = bring(&mut rig, bob, &outputs, usize::MAX, &open).remove(0);
+    assert!(errands_of(bob, &rig.advance(100)).len() > 64);
+    rig.advance(1_000);
+    call(&mut rig, bob, copy);
+    assert!(errands_of(bob, &rig.advance(100)).len() <= 64);
+}
+
+#[test]
+fn what_an_answer_had_no_room_for_is_asked_again_at_once() {
+    let (mut rig, bob) = (with_silent_holders(200), 99);
+    let fate = Fate::Decided(rig.rollback(), vec![]);
+    read(&mut rig, bob, vec!["other".into()]);
+    for _ in 0..20 {
+        let outputs = rig.advance(10);
+        bring(&mut rig, bob, &outputs, 10, &fate);
+    }
+    assert_eq!(rig.locks(), 0);
+}
+
+#[test]
+fn an_answer_ends_once_it_has_many_values() {
+    let mut rig = Rig::new();
+    rig.map.slots[slot(b"elsewhere")] = 1;
+    let txns = [1, 2, 3].map(|number| txn(number, 0));
+    for txn in txns {
+        rig.lock(txn, Expect::Any);
+        rig.settle();
+        let carried = vec![(1, vec![write("elsewhere", MAX_CARRIED_BYTES - 1_000)])];
+        rig.send(1, Request::Commit(Commit { carried, ..rig.commit_request(txn, vec![], false) }));
+        rig.settle();
+    }
+    rig.send(9, Request::Question { shard: 1, number: 7, txns: txns.map(|txn| txn.id).into() });
+    let answer = answer_in(&only_reply(&mut rig));
+    assert_eq!((answer.number, answer.fates.len(), answer.values().count()), (7, 2, 2));
+}
+
+#[test]
+fn a_batch_is_bounded_and_may_name_a_transaction_twice() {
+    let (ann, unknown) = (txn(1, 1), txn(2, 0));
+    let mut rig = Rig::with_holder(ann);
+    let fate = Fate::Decided(Verdict::Committed(rig.timestamp()), vec![write(SEAT, 1)]);
+    assert!(rig.refuses(answer(0, vec![(ann.id, fate.clone()); MAX_ASKED + 1])));
+    assert!(rig.refuses(Request::Question { shard: 1, number: 0, txns: vec![unknown.id; MAX_ASKED + 1] }));
+    // This is not Ann's primary.
+    rig.send(9, Request::Question { shard: 1, number: 0, txns: vec![unknown.id, ann.id, unknown.id] });
+    let fates = answer_in(&only_reply(&mut rig)).fates;
+    assert!(fates.len() == 2 && fates[0] == fates[1], "{fates:?}");
+    rig.send(0, answer(0, vec![(ann.id, fate); 2]));
+    rig.advance(10);
     assert_eq!(rig.locks(), 0);
 }
 
@@ -346,8 +474,10 @@ fn without_oracle(rig: &mut Rig, ms: u64) -> Vec<Output> {
 }
 
 fn tickets(outputs: &[Output]) -> Vec<(u64, Ticket)> {
-    let tickets = outputs.iter().filter_map(|output| match *output {
-        Output::Notice(to, Notice::Unstamped(ticket)) => Some((to.connection, ticket)),
+    let tickets = outputs.iter().filter_map(|output| match output {
+        Output::Notice(to, notice) if let Some((META, Request::Stamp(ticket))) = notice.errand() => {
+            Some((to.connection, ticket))
+        }
         _ => None,
     });
     tickets.collect()
@@ -403,4 +533,20 @@ fn those_who_wait_for_a_silent_oracle_take_turns_to_ask_it() {
     let told = tickets(&without_oracle(&mut rig, 1_500));
     assert!(told.len() <= 3 * 1_024);
     assert_eq!(std::collections::BTreeSet::from_iter(told.iter().map(|it| it.0)).len(), 3_000);
+}
+
+/// See journal/batched-errands.md.
+#[test]
+#[should_panic(expected = "Stale")]
+fn a_first_lock_joins_the_queue_although_its_timestamp_was_long_on_its_way() {
+    let (mut rig, bob) = (Rig::with_holder(txn(1, 1)), 8);
+    let lock = rig.lock_request(txn(2, 0), vec![(SEAT, Expect::Any)], in_line(Holding::Nothing));
+    call(&mut rig, bob, Request::Lock(Lock { start_ts: Timestamp::NONE, ..lock }));
+    // A second passes before he is asked, and he takes two round trips of 0.8 s.
+    let (_, ticket) = tickets(&without_oracle(&mut rig, 2_600))[0];
+    let at = rig.timestamp();
+    call(&mut rig, 9, Request::Stamped(ticket, at));
+    let outputs = without_oracle(&mut rig, 100);
+    let replies = replies(&outputs);
+    assert!(replies.iter().any(|(_, it)| matches!(it, Response::Queued { .. })), "{replies:?}");
 }

@@ -109,9 +109,9 @@ fn a_primary_keeps_each_carried_value_until_the_owner_of_its_key_has_had_it() {
     rig.settle();
     rig.map.plan_split(1, [slot(&moves)]);
     let values_for = |rig: &mut Rig, shard| {
-        rig.send_under(AFTER, 1, Request::Question { txn: ann.id, shard });
-        let Response::Answer(answer) = only_reply(rig) else { panic!("no answer") };
-        Vec::from_iter(answer.fate.values().iter().map(|value| value.key.clone()))
+        rig.send_under(AFTER, 1, couriers::question(ann.id, shard));
+        let answer = couriers::answer_in(&only_reply(rig));
+        Vec::from_iter(answer.values().map(|value| value.key.clone()))
     };
     assert_eq!(values_for(&mut rig, CHILD), [&moves]);
     rig.answer(vec![(ann.id, Status::Delivered(AFTER))]);

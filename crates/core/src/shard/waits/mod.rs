@@ -126,7 +126,7 @@ impl Call {
             Request::Prewrite(prewrite) => prewrite.writes.len(),
             Request::Commit(commit) => commit.writes.len() + commit.carried.iter().map(|it| it.1.len()).sum::<usize>(),
             Request::Resolve { carried, .. } => carried.as_ref().map_or(0, Vec::len),
-            Request::Answer(answer) => answer.fate.values().len(),
+            Request::Answer(answer) => answer.fates.len() + answer.values().count(),
             Request::Prepare(prepare) => prepare.rows.len(),
             Request::Get(get) => get.keys.len(),
             Request::ListCommits(list) => 2 * list.ranges.0.len(),

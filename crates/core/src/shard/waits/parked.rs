@@ -8,7 +8,7 @@ use super::{Call, Until};
 use crate::machine::Caller;
 use crate::prefetch::{BATCH, prefetch};
 use crate::timing::TICK;
-use leasehold_proto::{Lock, Request, Timestamp, Txn, TxnId};
+use leasehold_proto::{Lock, Request, Timestamp, TxnId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
@@ -142,10 +142,10 @@ impl Parked {
         }
     }
 
-    /// Who waits for this transaction's promise, and all the writers that each waits for. It is the last of those.
-    pub fn readers_of(&self, txn: TxnId) -> impl Iterator<Item = (Caller, &[Txn])> {
+    /// Who waits for this transaction's promise.
+    pub fn readers_of(&self, txn: TxnId) -> impl Iterator<Item = Caller> {
         self.asleep.get(&Event::News(txn)).into_iter().flatten().filter_map(|(call, _)| match &call.waited {
-            Some(Until::Resolved { writers, .. } | Until::WordOf(writers)) => Some((call.from.caller, &writers[..])),
+            Some(Until::Resolved { .. } | Until::WordOf(_)) => Some(call.from.caller),
             _ => None,
         })
     }
