@@ -116,6 +116,8 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     let other = source.folder.path().join("other");
     assert!(target.refused(&["restore", other.to_str().unwrap(), "--overwrite"]).contains("unfinished restore"));
     assert!(target.refused(&["restore", url, "--before", &until]).contains("unfinished restore"));
+    target.ok(&["backup", &shared(&target, "half")]);
+    assert!(Site::start(1, 1).refused(&["restore", &shared(&target, "half")]).contains("still being restored"));
     // It keeps to its moment, and does not load the base again.
     kept(&source, url, "later");
     target.ok(&["delete", "row/0"]);
@@ -158,6 +160,7 @@ fn a_prefix_is_restored_to_its_moment_by_writing_only_what_differs() {
     let _follower = follow(&site, url);
     import(&site, &(both(0..10, None) + &both(90..120, Some("good"))));
     let good = ["price/", "{show}/"].map(|prefix| (prefix, site.ok(&["scan", "--prefix", prefix])));
+    site.ok(&["put", "basket", "A1", "--ttl", "1h"]);
     let bad = kept(&site, url, "deploy");
     import(&site, &(both(5..15, Some("bad")) + &both(80..100, None) + &lines("price", 0..9, Some("newer"))));
     kept(&site, url, "order");
@@ -176,6 +179,9 @@ fn a_prefix_is_restored_to_its_moment_by_writing_only_what_differs() {
         assert_eq!(counts(), json!([0, 0, 110]));
     }
     assert!(site.ok(&["scan", "price0", "q"]) == others && site.ok(&["get", "order"]) == "kept\n");
+    site.ok(&["delete", "basket"]);
+    let differing = site.run(&["restore", url, "--prefix", "basket", "--before", &bad, "--dry-run", "--json"]).lines();
+    assert_eq!(differing, [json!({ "key": "basket", "value": "A1", "ttl": 3600 })]);
     assert!(site.refused(&["restore", url, "--prefix", ""]).contains("empty"));
 }
 
@@ -197,7 +203,14 @@ fn import_loads_what_scan_prints_and_stops_at_a_bad_line() {
     let long = json!({ "key": "k".repeat(5_000), "value": "" }).to_string();
     let bad =
         [r#"{"key":"k"}"#, r#"{"key":"k","value":7}"#, r#"{"key":"","value":""}"#, r#"{"key":"k","value":"\\q"}"#];
-    let more = [r#"{"key":"k","value":"","tll":5}"#, r#"["k","v",null]"#, r#"{"key":"k","val"#, "k\tv", &long];
+    let more = [
+        r#"{"key":"k","value":"","tll":5}"#,
+        r#"["k","v",null]"#,
+        r#"{"key":"k","val"#,
+        "k\tv",
+        &long,
+        r#"{"key":"k","value":"","ttl":4000000000}"#,
+    ];
     for (number, bad) in bad.into_iter().chain(more).enumerate() {
         let (prefix, first) = (format!("try{number}/"), if number == 0 { &printed[..] } else { "\n\n\n\n" });
         let input = format!("{first}{}{bad}\n{}", lines(&prefix, 0..2, Some("")), lines(&prefix, 2..4, Some("")));

@@ -704,7 +704,11 @@ async fn only_an_operator_loads_packed_rows_and_only_sound_ones() {
         loader.flush().await.map_err(|error| error.to_string())
     };
     assert!(load("client", SEAT).await.unwrap_err().contains("operator's certificate"));
-    assert!(load("seats", ACCOUNT).await.is_err() && load("reader", SEAT).await.is_err());
+    assert!(
+        load("seats", ACCOUNT).await.is_err()
+            && load("seats", SEAT).await.is_err()
+            && load("reader", SEAT).await.is_err()
+    );
     load("operator", "price").await.unwrap();
 
     let db = shop.client("operator").await;

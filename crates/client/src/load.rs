@@ -8,7 +8,7 @@
 use crate::session::{Session, ask};
 use crate::{Client, Error, Outcome, Result};
 use leasehold_coordinator::{Op, Options};
-use leasehold_proto::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use leasehold_proto::limits::{MAX_KEY_BYTES, MAX_ROW_TTL_DAYS, MAX_VALUE_BYTES};
 use leasehold_proto::{ClusterMap, PackedRow, PackedRows, PackedWrites, Timestamp};
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -115,6 +115,8 @@ impl Loader {
             return Err(Error::Invalid(format!("a key must have 1 to {MAX_KEY_BYTES} bytes, and this has {key}")));
         } else if value > MAX_VALUE_BYTES {
             return Err(Error::Invalid(format!("a value may have {MAX_VALUE_BYTES} bytes, and this has {value}")));
+        } else if row.ttl.is_some_and(|ttl| row.value.is_none() || ttl.get() > MAX_ROW_TTL_DAYS * 86_400) {
+            return Err(Error::Invalid(format!("a ttl needs a value, and may be at most {MAX_ROW_TTL_DAYS} days")));
         }
         Ok(())
     }

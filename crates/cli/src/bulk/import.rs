@@ -72,7 +72,7 @@ pub fn run(Args { file, overwrite, rate_mib, common }: Args) -> Result<ExitCode>
             loaded = load(loader, read(input), &file) => loaded,
             _ = interrupts.next() => Err(anyhow!("interrupted")),
         };
-        loaded.context("the import is incomplete: run it again with --overwrite")
+        loaded.map_err(|error| super::incomplete(error, "import", "run it again with --overwrite"))
     })?;
     if common.json {
         output::json(&json!({ "rows": rows, "bytes": bytes }))?;

@@ -5,8 +5,9 @@ pub mod import;
 
 use crate::backup::patience::Outage;
 use anyhow::Result;
-use leasehold::{Client, Key, Pages, Range, Value};
+use leasehold::{Client, Error, Key, Pages, Range, Value};
 use std::time::Duration;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// Beside applications. Each byte reaches three nodes.
@@ -23,10 +24,20 @@ pub fn rate(db: &Client, asked_mib: Option<u64>, is_empty: bool) -> Option<u64> 
     asked_mib.map(|mib| mib << 20).or((!is_empty).then_some(gentle))
 }
 
-/// Reads a range in order. After an outage it goes on from a new snapshot.
+/// Says how to go on, unless the cluster would refuse that too.
+pub fn incomplete(error: anyhow::Error, work: &str, again: &str) -> anyhow::Error {
+    let is_refused = matches!(error.downcast_ref(), Some(Error::Invalid(_) | Error::Forbidden(_)));
+    error.context(if is_refused {
+        format!("the {work} is refused")
+    } else {
+        format!("the {work} is incomplete: {again}")
+    })
+}
+
+/// Reads a range in order from one snapshot, and waits out an outage.
 pub struct Scanner<'a> {
     db: &'a Client,
-    rest: Range,
+    range: Range,
     pages: Option<Pages>,
     bytes_per_sec: Option<u64>,
     due: Instant,
@@ -34,7 +45,7 @@ pub struct Scanner<'a> {
 
 impl Scanner<'_> {
     pub fn new(db: &Client, range: Range, bytes_per_sec: Option<u64>) -> Scanner<'_> {
-        Scanner { db, rest: range, pages: None, bytes_per_sec, due: Instant::now() }
+        Scanner { db, range, pages: None, bytes_per_sec, due: Instant::now() }
     }
 
     /// Of a row of the last page.
@@ -45,21 +56,15 @@ impl Scanner<'_> {
     pub async fn next(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
         sleep_until(self.due).await;
         self.due = Instant::now();
-        let read = || {
-            let (db, rest, pages) = (self.db, self.rest.clone(), self.pages.take());
-            async move {
-                let mut pages = match pages {
-                    Some(pages) => pages,
-                    None => db.snapshot().await?.pages(rest, PAGE_ROWS),
-                };
-                Ok((pages.next().await?, pages))
+        let pages = match &mut self.pages {
+            Some(pages) => pages,
+            none => {
+                let snapshot = Outage::Fail.repeat(|| async { Ok(self.db.snapshot().await?) }).await?;
+                none.insert(snapshot.pages(self.range.clone(), PAGE_ROWS))
             }
         };
-        let (rows, pages) = Outage::Fail.repeat(read).await?;
-        self.pages = Some(pages);
-        if let Some((last, _)) = rows.as_ref().and_then(|rows| rows.last()) {
-            self.rest = self.rest.after(last);
-        }
+        let pages = Mutex::new(pages);
+        let rows = Outage::Fail.repeat(|| async { Ok(pages.lock().await.next().await?) }).await?;
         let bytes: usize = rows.iter().flatten().map(|(key, value)| key.len() + value.len()).sum();
         self.due += Duration::from_secs_f64(self.bytes_per_sec.map_or(0.0, |rate| bytes as f64 / rate as f64));
         Ok(rows)

@@ -13,9 +13,12 @@ use leasehold_proto::*;
 impl Transaction {
     pub fn pack(&mut self, PackedWrites { rows, deadline }: PackedWrites) -> Result<(), Error> {
         self.check_usable()?;
+        if self.options.permissions().is_limited() {
+            return Err(Error::Invalid("this needs an operator's certificate".into()));
+        }
         (self.packed, self.deadline) = (Some(Box::new(rows)), deadline);
         let is_blind = self.start_ts == Timestamp::NONE && self.identity.is_none() && self.written().next().is_none();
-        if is_blind && !self.options.permissions().is_limited() { Ok(()) } else { self.unpack() }
+        if is_blind { Ok(()) } else { self.unpack() }
     }
 
     /// The one shard of its packed rows.
@@ -38,7 +41,6 @@ impl Transaction {
         let owned = |bytes| rows.0.slice_ref(bytes);
         rows.iter().try_for_each(|row| {
             let key = owned(row.key);
-            self.options.permissions().write([&key])?;
             self.set_ttl(key.clone(), row.ttl);
             self.add_write(key, row.value.map(owned))
         })

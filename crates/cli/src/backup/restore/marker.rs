@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 pub const KEY: &[u8] = b"\x00leasehold/unfinished-restore";
+/// What that row becomes if a backup has it.
+pub const SOURCES_KEY: &[u8] = b"\x00leasehold/unfinished-source";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Marker {
@@ -88,6 +90,16 @@ impl Marker {
         };
         Outage::Fail.repeat(take).await
     }
+}
+
+/// After a restore.
+pub async fn expect_whole_source(db: &Client) -> Result<()> {
+    ensure!(
+        Outage::Fail.repeat(|| async { Ok(db.snapshot().await?.get(SOURCES_KEY).await?) }).await?.is_none(),
+        "the backup is loaded, but lacks rows: its own cluster was still being restored at that moment. The row {} says so",
+        crate::spelling::spell(SOURCES_KEY)
+    );
+    Ok(())
 }
 
 /// A repeat waits for the row's lock, and so for this one's outcome.

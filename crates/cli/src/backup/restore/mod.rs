@@ -155,7 +155,12 @@ impl Args {
             loaded = load => loaded,
             _ = interrupts.next() => Err(anyhow!("interrupted")),
         };
-        if self.dry_run { loaded } else { loaded.with_context(|| format!("the restore is incomplete: {again}")) }
+        let changed = loaded
+            .map_err(|error| if self.dry_run { error } else { crate::bulk::incomplete(error, "restore", &again) })?;
+        if is_empty {
+            marker::expect_whole_source(db).await?;
+        }
+        Ok(changed)
     }
 
     /// How to finish a restore that has stopped. With `--shard`, `--overwrite` would replace rows that are newer than the backup.
@@ -172,6 +177,8 @@ impl Args {
         let restored = self.shard.map_or("Restored".into(), |it| format!("Restored shard {it}, from a backup of"));
         let base = report(if self.check { "The backup is whole:" } else { &restored }, source.summary(), json);
         match changed.zip(self.prefix.as_ref()) {
+            // Its lines are for `import`.
+            Some(_) if json && self.dry_run => {}
             Some((range::Changed { written, deleted, same }, _)) if json => output::json(
                 &json!({ "timestamp": until, "time": time, "written": written, "deleted": deleted, "unchanged": same }),
             )?,

@@ -46,7 +46,11 @@ pub async fn restore(db: &Client, source: &Source, prefix: &Key, action: Action,
         *count += 1;
         match action {
             Action::Write => loader.write(row).await?,
-            Action::ListAsJson => output::json(&json!({ "key": spell(row.key), "value": row.value.map(spell) }))?,
+            Action::ListAsJson => {
+                let mut line = json!({ "key": spell(row.key), "value": row.value.map(spell) });
+                row.ttl.into_iter().for_each(|ttl| line["ttl"] = json!(ttl));
+                output::json(&line)?
+            }
             Action::List => output::line(format!("{verb}\t{}", spell(row.key)))?,
         }
         anyhow::Ok(())

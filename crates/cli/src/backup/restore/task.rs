@@ -48,8 +48,7 @@ impl Chunk {
                 .collect::<Result<_>>()?,
             Form::Packed => PackedRow::all_in(&self.body).collect(),
         };
-        // The backup's own cluster may have been restored meanwhile.
-        rows.retain(|row| row.key != marker::KEY);
+        rows.iter_mut().filter(|row| row.key == marker::KEY).for_each(|row| row.key = marker::SOURCES_KEY);
         Ok(rows)
     }
 }
