@@ -81,6 +81,11 @@ fn the_calls_for_lists_keep_every_promise() {
 }
 
 #[test]
+fn loads_break_no_promise() {
+    run_all(Shape::Loading, 0..12);
+}
+
+#[test]
 fn power_cuts_beside_a_dead_replica_break_no_promise() {
     assert!(run_all(Shape::Rebooting, 0..40).get("judged: power cuts beside a dead replica") > 0);
 }

@@ -90,7 +90,9 @@ impl Run {
                 Some(Action::Write(key)) => {
                     let next = self.workers[index].steps.iter().find(|step| !matches!(step, Action::Write(_)));
                     match next {
-                        Some(Action::Run(Op::Commit { .. })) if txn % 2 == 0 => self.load(index, txn, key),
+                        Some(Action::Run(Op::Commit { .. })) if self.mix.loads && txn % 2 == 0 => {
+                            self.load(index, txn, key)
+                        }
                         _ => self.write(txn, key),
                     }
                     continue;

@@ -33,8 +33,10 @@ pub enum Shape {
     /// Machines lose power while a peer is away. In half of the runs, no other fault strikes the nodes.
     Rebooting,
     /// A small, stormy, echoing, counting or splitting run that also has reverse scans, named snapshots,
-    /// rows with a ttl and serializable transactions.
+    /// rows with a ttl, packed rows and serializable transactions.
     Listing,
+    /// A small, stormy, echoing, counting, splitting or filling run in which many commits have packed rows.
+    Loading,
     /// A small or stormy run whose nodes spare messages as hundreds would.
     Sparing,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
@@ -51,6 +53,8 @@ pub struct Mix {
     pub keys: Vec<Key>,
     pub kinds: Vec<Kind>,
     pub counting: bool,
+    /// Every other transaction commits its last writes as packed rows.
+    pub loads: bool,
     pub listing: bool,
     pub lease_ms: u32,
     /// The longest pause between a worker's transactions.
@@ -168,7 +172,13 @@ impl Mix {
                 ]
                 .concat();
                 // On a few keys a row is nearly always written again before it expires.
-                Mix { kinds, keys: keys(pick(rng, &[4, 10, 40, 100]), 2), listing: true, ..base }
+                Mix { kinds, keys: keys(pick(rng, &[4, 10, 40, 100]), 2), listing: true, loads: true, ..base }
+            }
+            Shape::Loading => {
+                use Shape::*;
+                let base = pick(rng, &[Small, Stormy, Echoing, Counting, Splitting, Filling]);
+                let base = Mix::draw(rng, base);
+                Mix { kinds: [&base.kinds[..], &[Kind::Blind; 4], &[Kind::Reader]].concat(), loads: true, ..base }
             }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
@@ -231,6 +241,7 @@ impl Mix {
             keys: keys(pick(rng, &[2, 4, 6, 10, 24]), pick(rng, &[1, 2])),
             kinds: some(rng, &Kind::ALL),
             counting: false,
+            loads: false,
             listing: false,
             lease_ms: pick(rng, &[2_000, 2_000, 2_000, 3_000, 5_000]),
             think: pick(rng, &[15, 60, 150]) * stretch * MS * (apps * workers_per_app) as u64,
