@@ -76,7 +76,9 @@ async fn a_large_transaction_is_handed_on_twice_with_its_reads_and_its_old_owner
     let mut third = store.db.resume(new).await.unwrap();
     assert_eq!(third.lock(["counter"]).await, Ok(vec![Some("1".into())]));
     assert_eq!(third.get("price").await, Ok(Some("dearer".into())));
-    third.commit().await.unwrap();
+    let at = third.commit().await.unwrap();
+    assert_eq!(store.db.resume(old).await.err(), Some(Error::HandleReplaced));
+    assert_eq!(store.db.resume(new).await.err(), Some(Error::Committed { at }));
     let stored = store.db.snapshot().await.unwrap().scan(Range::prefix("row/"), 10).await.unwrap();
     assert!(stored.iter().map(|(_, value)| value).eq(rows.iter().map(|(_, value)| value)));
 }

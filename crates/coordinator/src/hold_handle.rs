@@ -30,7 +30,7 @@ impl HoldHandle {
     }
 }
 
-/// A checksum comes first. A verdict keeps no secret, so a damaged handle would otherwise be told that its hold has committed.
+/// A checksum comes first. Most verdicts keep no secret, so a damaged handle would otherwise be told that its hold has committed.
 impl fmt::Display for HoldHandle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let text = format!("{:016x}-{}-{}-{:032x}", self.cluster, self.txn, self.primary, self.secret);

@@ -109,6 +109,9 @@ pub const BLIND: u8 = 8;
 /// The flag of a row whose header is followed by a big-endian [`leasehold_proto::Ttl`].
 pub const HAS_TTL: u8 = 4;
 
+/// The flag of a verdict whose header is followed by the secret of its hold's last handle. Only a hold that has had several has it.
+pub const HAS_SECRET: u8 = 16;
+
 pub fn header(value: &[u8]) -> Option<(u8, Timestamp)> {
     let (&flags, rest) = value.split_first()?;
     Some((flags, Timestamp(u64::from_be_bytes(*rest.first_chunk()?))))

@@ -22,6 +22,9 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
                 }
             }
         }
+        if txn.has_replaced_handle && matches!(txn.refused_resume, Some((Error::Committed { .. }, _))) {
+            findings.broken(Promise::OneOutcome, format!("{} was told of a later detach's commit", name(txn)));
+        }
         if let Some((error, _)) = txn.refused_resume.as_ref().filter(|(error, _)| error.is_transient()) {
             let is_hopeless = match error {
                 Error::AlreadyResumed => txn.has_replaced_handle,

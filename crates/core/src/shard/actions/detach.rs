@@ -94,7 +94,13 @@ fn by_handle<'s>(s: &Snapshot<'s>, hold: TxnId, secret: u128, prefixes: &[Key]) 
     if let Some(TxnStatus::Overdue) = resumer.map(|resumer| verdict::status(s, resumer)).transpose()? {
         return Err(Until::GraceEnds.into());
     }
-    verdict::status(s, hold)?.require_open()?;
+    match verdict::status(s, hold)? {
+        // The verdict is that of a later detach's basket.
+        TxnStatus::Decided(_) if s.rows.last_secret(hold)?.is_some_and(|last| last != secret) => {
+            return Err(Response::Replaced.into());
+        }
+        status => status.require_open()?,
+    }
     let holder = s.state.table.get(hold).expect("it is open");
     let Some(detached) = holder.detached().filter(|it| it.secret == Some(secret)) else {
         let wrong = invalid("that is not the transaction's handle: its secret is wrong");

@@ -11,7 +11,7 @@
 
 use super::overlay::View;
 use crate::format;
-use crate::rows::{self, EXPIRES, HAS_TTL, HEADER_BYTES, Hole, NEWEST, Put, REPLACES, Space, verdict_key};
+use crate::rows::{self, EXPIRES, HAS_SECRET, HAS_TTL, HEADER_BYTES, Hole, NEWEST, Put, REPLACES, Space, verdict_key};
 use crate::shard::Result;
 use crate::shard::table::Blob;
 use crate::write_batch::WriteBatch;
@@ -95,12 +95,13 @@ impl Puts {
         self.add_row(key, flags, value, ttl, at);
     }
 
-    pub fn verdict(&mut self, txn: TxnId, verdict: Verdict) {
-        let mut reason = Vec::new();
+    pub fn verdict(&mut self, txn: TxnId, verdict: Verdict, last_secret: Option<u128>) {
+        let flags = EXPIRES | if last_secret.is_some() { HAS_SECRET } else { 0 };
+        let mut rest = last_secret.map_or(Vec::new(), |secret| secret.to_be_bytes().into());
         if let Verdict::RolledBack { reason: why, .. } = verdict {
-            format::append(&why, &mut reason);
+            format::append(&why, &mut rest);
         }
-        self.add(Space::Verdicts, &verdict_key(txn), EXPIRES, verdict.timestamp(), &reason);
+        self.add(Space::Verdicts, &verdict_key(txn), flags, verdict.timestamp(), &rest);
     }
 
     pub fn change_record(&mut self, key: &[u8], high: Timestamp) {
@@ -123,9 +124,19 @@ impl Puts {
     }
 }
 
+/// A stored verdict's timestamp, its secret, and the reason if it is a rollback.
+fn verdict_parts(stored: &[u8]) -> Result<(Timestamp, Option<u128>, &[u8])> {
+    let ((flags, at), rest) = (header(stored)?, &stored[HEADER_BYTES..]);
+    if flags & HAS_SECRET == 0 {
+        return Ok((at, None, rest));
+    }
+    let (secret, reason) = rest.split_first_chunk().ok_or_else(|| format::malformed("a verdict is too short"))?;
+    Ok((at, Some(u128::from_be_bytes(*secret)), reason))
+}
+
 fn parse_verdict(stored: &[u8]) -> Result<Verdict> {
-    let (_, at) = header(stored)?;
-    Ok(match &stored[HEADER_BYTES..] {
+    let (at, _, reason) = verdict_parts(stored)?;
+    Ok(match reason {
         [] => Verdict::Committed(at),
         reason => Verdict::RolledBack { reason: postcard::from_bytes(reason).map_err(format::malformed)?, floor: at },
     })
@@ -173,5 +184,10 @@ impl View<'_> {
 
     pub fn verdict(&self, txn: TxnId) -> Result<Option<Verdict>> {
         self.get(Space::Verdicts, &verdict_key(txn), NEWEST)?.map(|stored| parse_verdict(&stored)).transpose()
+    }
+
+    /// Of a hold that has ended, if it has had several handles.
+    pub fn last_secret(&self, hold: TxnId) -> Result<Option<u128>> {
+        self.get(Space::Verdicts, &verdict_key(hold), NEWEST)?.map_or(Ok(None), |stored| Ok(verdict_parts(&stored)?.1))
     }
 }

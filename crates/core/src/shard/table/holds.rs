@@ -110,15 +110,17 @@ impl Holds {
     }
 
     /// The transaction has its verdict.
-    pub fn remove(&mut self, txn: TxnId) {
+    pub fn remove(&mut self, txn: TxnId) -> Option<Hold> {
         if self.holds.is_empty() {
-            return;
+            return None;
         }
-        if let Some(resumer) = self.holds.remove(&txn).and_then(|hold| hold.resumer) {
+        let removed = self.holds.remove(&txn);
+        if let Some(resumer) = removed.as_ref().and_then(|hold| hold.resumer) {
             self.resumers.remove(&resumer);
         }
         if let Some(hold) = self.resumers.remove(&txn).and_then(|hold| self.holds.get_mut(&hold)) {
             hold.resumer = None;
         }
+        removed
     }
 }

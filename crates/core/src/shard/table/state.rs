@@ -344,9 +344,9 @@ impl State {
             } => {
                 carried.iter().for_each(|(shard, writes)| self.carried.insert(*shard, id, writes));
                 *high = verdict.timestamp().max(*high);
-                self.holds.remove(id);
+                let replaced = self.holds.remove(id).filter(|hold| !hold.spent.is_empty());
                 if store_verdict {
-                    puts.verdict(id, verdict);
+                    puts.verdict(id, verdict, replaced.and_then(|_| table.get(id)?.detached()?.secret));
                 }
                 let commit_ts = if let Verdict::Committed(at) = verdict { Some(at) } else { None };
                 let step_bytes = table.step_bytes();
@@ -384,7 +384,7 @@ impl State {
             }
             Change::Load { at, rows } => {
                 *high = at.max(*high);
-                puts.verdict(id, Verdict::Committed(at));
+                puts.verdict(id, Verdict::Committed(at), None);
                 if self.logs_changes {
                     let keys = PackedRow::all_in(rows).map(|row| row.key);
                     self.header.change_log.add((at, id), Some(&[]), keys, (true, true), &self.lineage, puts);
