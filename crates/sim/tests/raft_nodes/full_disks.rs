@@ -34,19 +34,25 @@ fn missing_deletions(retained_bytes: u64, damaged: Option<&str>) -> Cluster {
     cluster.wait_for(10_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
     cluster.start(3);
     cluster.pass(1_000);
+    delete_unseen(&mut cluster, keys, damaged);
+    cluster
+}
+
+fn write(cluster: &mut Cluster, key: &str, value: Option<Value>) {
+    let (oracle, leader) = (cluster.leader(META).unwrap(), cluster.leader(SHARD).unwrap());
+    let Some(Response::Timestamp(start_ts)) = cluster.call(oracle, META, Request::Timestamp) else { panic!() };
+    let Request::Commit(mut commit) = cluster.writing(key) else { unreachable!() };
+    (commit.start_ts, commit.writes[0].value) = (start_ts, value);
+    let answer = cluster.call(leader, SHARD, Request::Commit(commit));
+    assert!(matches!(answer, Some(Response::Decided(Verdict::Committed(_)))), "{answer:?}");
+}
+
+fn delete_unseen(cluster: &mut Cluster, keys: Vec<String>, damaged: Option<&str>) {
     cluster.host(3).disk.medium().filled.push(Room::Exhausted);
     cluster.pass(1_000);
-    for key in keys {
-        let (oracle, leader) = (cluster.leader(META).unwrap(), cluster.leader(SHARD).unwrap());
-        let Some(Response::Timestamp(start_ts)) = cluster.call(oracle, META, Request::Timestamp) else { panic!() };
-        let Request::Commit(mut commit) = cluster.writing(&key) else { unreachable!() };
-        (commit.start_ts, commit.writes[0].value) = (start_ts, None);
-        let answer = cluster.call(leader, SHARD, Request::Commit(commit));
-        assert!(matches!(answer, Some(Response::Decided(Verdict::Committed(_)))), "{answer:?}");
-    }
+    keys.iter().for_each(|key| write(cluster, key, None));
     damaged.inspect(|key| (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, key)));
     cluster.wait_for(60_000, |cluster| (1..=2).all(|id| cluster.host(id).disk.medium().rows(SHARD).len() < 5));
-    cluster
 }
 
 #[test]
@@ -68,6 +74,22 @@ fn it_keeps_a_store_that_has_the_last_sound_copy_of_a_row() {
     let mut cluster = missing_deletions(1 << 30, Some("kept"));
     cluster.pass(30_000);
     assert_eq!(cluster.said("shard 0: deletes its store"), 0);
+    cluster.host(3).disk.medium().filled.clear();
+    assert!(reads_key(&mut cluster, "kept".into()));
+}
+
+#[test]
+fn a_scrub_before_an_earlier_deletion_does_not_count_for_the_next() {
+    let mut cluster = missing_deletions(1 << 30, None);
+    cluster.wait_for(30_000, |cluster| cluster.said("shard 0: deletes its store") == 1);
+    cluster.host(3).disk.medium().filled.clear();
+    cluster.wait_for(20_000, |cluster| cluster.replica(3, SHARD).unwrap().is_current);
+    let keys = Vec::from_iter((0..20).map(|row| format!("more/{row:0200}")));
+    keys.iter().for_each(|key| write(&mut cluster, key, Some("sold".into())));
+    cluster.pass(300);
+    delete_unseen(&mut cluster, keys, Some("kept"));
+    cluster.pass(30_000);
+    assert_eq!(cluster.said("shard 0: deletes its store"), 1);
     cluster.host(3).disk.medium().filled.clear();
     assert!(reads_key(&mut cluster, "kept".into()));
 }

@@ -26,8 +26,10 @@ const DOWN: u64 = 1_800 * MS;
 /// A follower has this long to make room in other ways. It gives up a snapshot that does not fit only later.
 const STUCK: u64 = 5_000 * MS;
 
-/// A large store's scrub ends only after the follower has given one snapshot up, so it must count for the next.
-const SCRUB_LASTS: u64 = 3_600_000 * MS;
+/// A large store's scrub ends only after the follower has given one snapshot up, so it must count for the next. It counts
+/// for one deletion, within this time and that of a slow copy.
+const SCRUB_LASTS: u64 = 60_000 * MS;
+const COPIED_BYTES_PER_MS: u64 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -122,15 +124,17 @@ impl Executor {
             let retention = state.machine.retention().cloned().unwrap_or_default();
             raft.send(follower.from, Body::FullDisk(Box::new(Message::Excused { retention, layout })));
         }
-        let Some(id) = disks.find_stuck(io, raft, state.store.scrub().total_bytes) else { return };
+        let bytes = state.store.scrub().total_bytes;
+        let Some(id) = disks.find_stuck(io, raft, bytes) else { return };
         let (_, since) = *disks.stuck.insert(stuck.filter(|it| it.0 == id).unwrap_or((id, io.now)));
         if io.now < since + STUCK {
             return;
         }
         if io.now >= disks.scrub_lasts_until {
-            disks.scrub_lasts_until = io.now + SCRUB_LASTS;
+            disks.scrub_lasts_until = io.now + SCRUB_LASTS + bytes / COPIED_BYTES_PER_MS * MS;
             state.store.scrub_now();
         } else if !state.store.scrub().is_hurried && !state.store.is_examining() && state.store.holes().is_empty() {
+            disks.scrub_lasts_until = disks.scrub_lasts_until.min(io.now + STUCK);
             raft.send(id, Body::FullDisk(Box::new(Message::MakeRoom { layout })));
         }
     }
