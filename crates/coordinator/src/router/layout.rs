@@ -76,7 +76,8 @@ impl Router {
 
     /// An open call's shard and request.
     pub fn peek(&self, id: u64) -> Option<(GroupId, &Request)> {
-        self.calls.get(&id).map(|call| (call.target.group(), &call.request))
+        let call = self.calls.get(&id).map(Box::as_ref).or_else(|| self.waiters.get(id))?;
+        Some((call.target.group(), &call.request))
     }
 
     /// Repeats the calls that were refused as moved before the map could say where.

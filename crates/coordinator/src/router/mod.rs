@@ -19,6 +19,7 @@ mod tempo;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod waiters;
 mod window;
 
 use crate::{Handle, MS, Micros, Output, Stats};
@@ -95,6 +96,8 @@ pub(crate) struct Router {
     seed: u64,
     /// Boxed, since the tree moves its values at every change.
     calls: BTreeMap<u64, Box<OpenCall>>,
+    /// The other open calls.
+    waiters: waiters::Waiters,
     last_id: u64,
     issued: Issued,
     /// The shards', the meta group's, and that to any node.
@@ -138,6 +141,7 @@ impl Router {
             frozen: FxHashSet::default(),
             seed,
             calls: BTreeMap::new(),
+            waiters: Default::default(),
             // Or every coordinator's first read would draw the same priority.
             last_id: OWN_ID + 1 + seed % 64,
             issued: Issued::default(),
@@ -215,7 +219,7 @@ impl Router {
     }
 
     pub fn close(&mut self, id: u64) {
-        let Some(call) = self.calls.remove(&id) else { return };
+        let Some(call) = self.take_call(id) else { return };
         let OpenCall { room, way, target, .. } = *call;
         self.route_to(target).window.leave(id);
         if let Some(way) = way.filter(|_| room.is_some()) {
@@ -364,15 +368,22 @@ impl Router {
         }
         let is_moving =
             || self.routes.iter().any(|route| matches!(route.state, State::Moving { .. }) || route.successor.is_some());
-        if !self.calls.is_empty() || self.throttle.is_throttling() || self.owes_map.is_some() || is_moving() {
+        let has_calls = !self.calls.is_empty() || !self.waiters.is_empty();
+        if has_calls || self.throttle.is_throttling() || self.owes_map.is_some() || is_moving() {
             self.keep_ticking();
         }
     }
 
     fn watch_routes(&mut self) {
         let (now, mut routes) = (self.now, vec![(Owed::default(), false); self.routes.len()]);
-        let mut calls = std::mem::take(&mut self.calls);
-        for call in calls.values_mut().filter(|call| !self.is_frozen(call)) {
+        self.wake_paths(|it, (group, way)| {
+            it.routes[it.index(Target::Leader(group))].via != way || !it.frozen.is_empty()
+        });
+        for (group, _) in self.waiters.paths() {
+            routes[self.index(Target::Leader(group))].0 = Owed { any: true, quiet: 0, oldest: CHECK_PERIOD };
+        }
+        let (mut calls, mut waiters) = (std::mem::take(&mut self.calls), Vec::new());
+        for (&id, call) in calls.iter_mut().filter(|(_, call)| !self.is_frozen(call)) {
             let (index, age) = (self.index(call.target), now - call.sent_at);
             let (route, (owed, has_waiting)) = (&self.routes[index], &mut routes[index]);
             // A call that stays open follows its coordinator to the new way, and a waiter keeps its place.
@@ -383,8 +394,10 @@ impl Router {
             } else if call.way == Some(route.via) {
                 owed.oldest = owed.oldest.max(age);
                 owed.quiet = owed.quiet.max(if call.sent_at >= route.heard_at { age } else { 0 });
+                waiters.extend(call.only_waits(age, route).then_some(id));
             }
         }
+        waiters.into_iter().for_each(|id| self.waiters.insert(id, calls.remove(&id).expect("it was just listed")));
         self.calls = calls;
         for (target, (owed, has_waiting)) in self.targets().zip(routes) {
             if has_waiting {

@@ -13,7 +13,7 @@ impl Router {
             return None;
         }
         self.issued = self.issued.max(reply.issued);
-        let Some(mut call) = self.calls.remove(&reply.id) else {
+        let Some(mut call) = self.take_call(reply.id) else {
             if reply.response == Response::Reserved || reply.response.large_read().is_some() {
                 self.unreserve(from, reply.group, reply.id);
             }

@@ -183,6 +183,7 @@ impl Router {
             return;
         }
         self.shun(node);
+        self.wake_paths(|_, (_, way)| way == node);
         self.calls.values_mut().for_each(|call| _ = call.way.take_if(|way| *way == node));
         for target in self.targets() {
             if self.route_to(target).via == node {
@@ -211,7 +212,8 @@ impl Router {
                 route.asked_at = now;
             }
             self.send_waiting(target);
-            if self.calls.values().any(|call| call.target == target) {
+            let has_waiters = self.waiters.paths().any(|(group, _)| target == Target::Leader(group));
+            if has_waiters || self.calls.values().any(|call| call.target == target) {
                 self.search(target);
             }
         }
@@ -235,6 +237,7 @@ impl Router {
                 // The leader was asked too, and its own answer would have come first.
                 [failed, leader].into_iter().filter(|&node| node != to).for_each(|node| self.shun(node));
             }
+            self.wake_paths(|_, path| path == (target.group(), failed));
             let calls = self.calls.values_mut().filter(|call| call.target == target);
             calls.for_each(|call| _ = call.way.take_if(|way| *way == failed));
         }
@@ -312,7 +315,8 @@ impl Router {
             return id;
         };
         let sent = self.calls.iter().filter(|(_, call)| call.target == target && call.way == Some(node));
-        let sent: Vec<_> = sent.map(|(&id, _)| id).collect();
+        let mut sent = Vec::from_iter(self.waiters.ids((group, node)).chain(sent.map(|(&id, _)| id)));
+        sent.sort();
         let mut parts = sent.chunks(limits::MAX_ITEMS).map(Vec::from);
         for calls in [parts.next().unwrap_or_default()].into_iter().chain(parts) {
             self.send(node, Lane::Work, Call { relay: true, ..Call::new(id, group, Request::Check { calls }) });
@@ -391,6 +395,7 @@ impl Router {
         } else {
             leader
         };
+        self.wake_paths(|_, (shard, _)| shard == group);
         let calls = self.calls.values_mut().filter(|call| call.target == Target::Leader(group));
         calls.for_each(|call| call.way = None);
         let route = self.route(group);
@@ -420,6 +425,7 @@ impl Router {
         let is_lost = |id, call: &OpenCall| {
             missing.binary_search(&id).is_ok() || !call.is_queued && in_line.binary_search(&id).is_ok()
         };
+        self.wake(missing.iter().copied());
         self.found_lost(target, from, id, is_lost);
         self.way_works(target, from);
         self.route(group).window.arrived_before(id);

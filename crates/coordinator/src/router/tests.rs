@@ -500,3 +500,32 @@ fn a_child_that_its_parents_relay_leads_is_reached_through_its_parents_leader() 
     rig.run(1_000);
     assert!(rig.router.calls.is_empty(), "{:?}", rig.nodes_sent_to());
 }
+
+#[test]
+fn ticks_pass_over_waiters_who_are_still_checked_and_repeated() {
+    let mut rig = Rig::with_calls(0);
+    rig.parked = Some(Vec::new());
+    let waiters = Vec::from_iter((1..=50).map(|bytes| rig.open(get(bytes))));
+    rig.run(1);
+    for &id in &waiters {
+        let response = Response::Queued { start_ts: Timestamp::NONE, behind: 0, place: Place::default(), holder: None };
+        let (ways, issued) = (Some(Ways { leader: 1, ..Ways::default() }), Issued::default());
+        rig.router.reply(1, &Reply { id, group: SHARD, term: rig.term, clock: 1, issued, ways, response });
+    }
+    let mut repeats_after = |trouble: fn(&mut Rig)| {
+        rig.sent.clear();
+        trouble(&mut rig);
+        rig.run(4_000);
+        assert_eq!(rig.router.calls.len(), 0, "each tick looks at these");
+        std::mem::take(&mut rig.sent)
+    };
+    let all_to = |node| Vec::from_iter((1..=50).map(|bytes| (node, get(bytes))));
+    assert_eq!(repeats_after(|_| {}), []);
+    assert_eq!(repeats_after(|rig| _ = rig.parked.as_mut().unwrap().remove(6)), [(1, get(7))], "a lost grant");
+    assert_eq!(repeats_after(|rig| rig.router.disconnected(1, Lane::Work)), all_to(1));
+    assert_eq!(repeats_after(|rig| (rig.leader, rig.term) = (2, 3)), all_to(2));
+    assert_eq!(repeats_after(|rig| rig.followers = [(3, LOTS), (1, 0)]), all_to(3));
+    waiters.into_iter().for_each(|id| rig.router.close(id));
+    rig.run(100);
+    assert_eq!(rig.router.next_tick(), None);
+}
