@@ -32,7 +32,7 @@ impl Failures {
 
     /// The transient one that the application's error stands for, if any.
     pub fn cause_of<E: From<Error> + Debug>(&self, error: &E) -> Option<Error> {
-        let latest = self.errors.front()?;
+        let latest = self.errors.front().filter(|_| self.errors.iter().any(Error::is_transient))?;
         let (text, held) = Error::print_and_find(error);
         if !held.is_empty() {
             // Any other beside it forbids a retry: that may be an `Unknown` of the closure's other work.

@@ -3,17 +3,26 @@
 //! A row on the primary's shard is handed on in the commit's own log entry, and a row elsewhere a round
 //! later. So the primary should be the shard of the key that others are most likely to wait for. Any
 //! choice is correct.
+//!
+//! It also knows which keys have a wait queue that has just refused a newcomer. The next asks there before it locks anything else.
 
+use crate::{MS, Micros};
 use leasehold_proto::{Key, has_tag};
 use rustc_hash::FxHashMap;
 
 /// When this many keys are known, every score is halved and the coldest are forgotten.
 const KEYS: usize = 1024;
 
+/// How long a wait queue counts as full after a refusal.
+const FULL_FOR: Micros = 1_000 * MS;
+
 /// How often this coordinator has lately seen each key contended.
 #[derive(Default)]
 pub(crate) struct Contention {
     scores: FxHashMap<Key, u32>,
+    /// Until when each key's wait queue counts as full, and the latest of those times.
+    full: FxHashMap<Key, Micros>,
+    any_full_until: Micros,
 }
 
 impl Contention {
@@ -26,6 +35,18 @@ impl Contention {
         }
         let score = self.scores.entry(key.clone()).or_default();
         *score = score.saturating_add(1);
+    }
+
+    pub fn note_full(&mut self, now: Micros, key: &Key) {
+        if now >= self.any_full_until || self.full.len() >= KEYS {
+            self.full.clear();
+        }
+        self.any_full_until = now + FULL_FOR;
+        self.full.insert(key.clone(), self.any_full_until);
+    }
+
+    pub fn is_any_full<'a>(&self, now: Micros, mut keys: impl Iterator<Item = &'a Key>) -> bool {
+        now < self.any_full_until && keys.any(|key| self.full.get(key).is_some_and(|&until| now < until))
     }
 
     /// How strongly `keys` ask for their shard to be the primary: by the hottest, then by having a tag, since such

@@ -494,8 +494,10 @@ impl Notice {
 
 impl Response {
     /// Whether this answer to a request with an [`Open`] says that the identity gets no rows, and so needs no rollback.
-    pub fn refuses_opening(&self) -> bool {
+    /// One that may stand `in_line` is blocked only by a full wait queue, before it has a record.
+    pub fn refuses_opening(&self, in_line: bool) -> bool {
         use Response::*;
         matches!(self, Unexpected { .. } | Insufficient { .. } | Conflict { .. } | Overloaded | DiskFull { .. } | Stale)
+            || in_line && matches!(self, Blocked { .. })
     }
 }

@@ -9,7 +9,7 @@ use crate::trouble::Trouble;
 use crate::world::{Fault, Happening, Setup, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, Op, Options};
 use leasehold_core::node::Event;
-use leasehold_proto::{Command, Cut, Expect, Key, META, NodeId, Request, Value};
+use leasehold_proto::{Command, Cut, Expect, Key, META, NodeId, Request, Role, Value};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -21,7 +21,10 @@ pub struct Figures {
     pub failed: u64,
     pub slowest_ms: u64,
     pub elections: u64,
+    /// In all shards' logs.
+    pub entries: u64,
     /// Of all coordinators.
+    pub messages: u64,
     pub probes: u64,
     pub repeats: u64,
     pub relayed: u64,
@@ -37,6 +40,9 @@ pub struct Crowd {
     figures: Figures,
     /// Transactions all wait in line for one row, and do not each lock a new one.
     pub shares_a_row: bool,
+    /// They lock a new one beside it.
+    pub has_accounts: bool,
+    pub wait_ms: u64,
 }
 
 impl Crowd {
@@ -48,8 +54,15 @@ impl Crowd {
         world.timeline.begin(Trouble::Noise, 0);
         (0..coordinators).for_each(|_| _ = world.add_app(SECOND, true));
         let leader = world.leader(0).expect("it has had time");
-        let mut crowd =
-            Crowd { world, leader, open: FxHashMap::default(), figures: Figures::default(), shares_a_row: false };
+        let mut crowd = Crowd {
+            world,
+            leader,
+            open: FxHashMap::default(),
+            figures: Figures::default(),
+            shares_a_row: false,
+            has_accounts: false,
+            wait_ms: 30_000,
+        };
         crowd.limit(capacity);
         crowd
     }
@@ -73,8 +86,10 @@ impl Crowd {
                 self.begin(value.clone());
             }
         }
-        let [probes, repeats, relayed, packets] = std::array::from_fn(|at| self.totals()[at] - before[at]);
-        Figures { probes, repeats, relayed, packets, ..std::mem::take(&mut self.figures) }
+        let after = self.totals();
+        let [entries, messages, probes, repeats, relayed, packets] =
+            std::array::from_fn(|at| after[at].saturating_sub(before[at]));
+        Figures { entries, messages, probes, repeats, relayed, packets, ..std::mem::take(&mut self.figures) }
     }
 
     /// So many of them arrive at once.
@@ -126,23 +141,31 @@ impl Crowd {
         born
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub fn violations(mut self) -> Vec<Violation> {
         self.world.judge();
         self.world.findings.violations
     }
 
-    fn totals(&self) -> [u64; 4] {
+    fn totals(&self) -> [u64; 6] {
         let stats = self.world.stats();
-        [stats.probes, stats.resends, stats.relayed, self.world.packets_of(self.leader)]
+        let replicas = self.world.nodes().filter_map(|node| self.world.status(node)).flat_map(|it| it.replicas);
+        let entries = replicas.filter(|it| it.group != META && it.role == Role::Leader).map(|it| it.last_index).sum();
+        [entries, stats.messages, stats.probes, stats.resends, stats.relayed, self.world.packets_of(self.leader)]
     }
 
     fn begin(&mut self, value: Value) {
         let app = self.world.rng.random_range(self.world.apps());
         let txn = self.world.begin(app, Options::default());
-        let (key, wait) = if self.shares_a_row { ("hot".into(), 30 * SECOND) } else { (format!("k{txn}"), 0) };
+        let (key, wait) = if self.shares_a_row { ("hot".into(), self.wait_ms * MS) } else { (format!("k{txn}"), 0) };
         let key = Key::from(key);
         self.open.insert(txn, (key.clone(), value, self.world.now));
-        self.world.submit(txn, Op::Lock { keys: vec![(key, Expect::Any)], wait });
+        let account = self.has_accounts.then(|| Key::from(format!("account{txn}")));
+        let keys = account.into_iter().chain([key]).map(|key| (key, Expect::Any)).collect();
+        self.world.submit(txn, Op::Lock { keys, wait });
     }
 
     fn hear(&mut self, happening: Happening) {

@@ -112,3 +112,26 @@ fn a_hot_row_goes_on_after_a_burst_and_a_change_of_leader() {
     let after = crowd.run(4_000, 50, 1);
     assert!(after.committed > usual.committed, "the row has collapsed: {after:?}");
 }
+
+#[test]
+fn a_full_wait_queue_refuses_a_payment_with_one_message_and_no_log_entry() {
+    let mut crowd = Crowd::new(1, 4, AMPLE);
+    (crowd.shares_a_row, crowd.has_accounts) = (true, true);
+    for _ in 0..3 {
+        crowd.split();
+        crowd.run(1_500, 20, 1);
+    }
+    crowd.run(1_000, 4_000, 1);
+    let alone = crowd.run(1_000, 0, 1);
+    crowd.wait_ms = 100;
+    let beside = crowd.run(1_000, 4_000, 1);
+    assert!(alone.committed > 100 && beside.committed * 10 > alone.committed * 9, "{alone:?} {beside:?}");
+    assert!(beside.failed > 3_500 && beside.messages < alone.messages + beside.failed * 11 / 10, "{beside:?}");
+    assert!(beside.entries < alone.entries * 11 / 10, "{alone:?} {beside:?}");
+    crowd.run(100, 0, 1);
+    crowd.wait_ms = 30_000;
+    let (patient, rest) = (crowd.run(500, 200, 1), crowd.run(20_000, 0, 1));
+    assert_eq!([patient, rest].map(|it| it.failed + it.refused), [0; 2], "{patient:?} {rest:?}");
+    assert!(crowd.is_idle());
+    assert_eq!(crowd.violations(), []);
+}

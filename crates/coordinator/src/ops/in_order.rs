@@ -8,6 +8,9 @@
 //! Every shard is tried at once, which is a single round when nobody is in the way. Within a shard,
 //! keys that do not fit in one request are taken in key order. While the call waits it sends nothing,
 //! unless it expects values on higher shards: no line would tell it that those have changed, so it listens there.
+//!
+//! A first call that is likely to be refused by a full wait queue asks only its primary at first. So a refusal costs one
+//! message and no log entry, and does not hold up the queue's own commits.
 
 use super::acquire::StartTs;
 use super::{Advance, Progress, by_shard, pending};
@@ -227,7 +230,10 @@ impl InOrder {
         });
         let holder = Some(holder);
         match (self.wait_until, &self.last_try) {
-            _ if matches!(was, Some(State::Asking { in_line: true, .. })) => Err(Error::LockTimeout { key, holder }),
+            _ if matches!(was, Some(State::Asking { in_line: true, .. })) => {
+                world.contention.note_full(world.router.now, &key);
+                Err(Error::LockTimeout { key, holder })
+            }
             (Some(_), _) => Ok(()),
             (None, Some(_)) => Err(Error::LockTimeout { key, holder }),
             (None, None) => Err(Error::Locked { key, holder }),
@@ -321,7 +327,7 @@ impl InOrder {
         if self.is_blocked {
             self.make_way(txn, world);
         }
-        for index in prefix..self.parts.len() {
+        for index in self.likely_refusal(txn, world).map_or(prefix..self.parts.len(), |index| index..index + 1) {
             self.ask(txn, world, start, index);
         }
         let queued = self.parts.iter().any(|part| matches!(part.state, State::Asking { queued: true, .. }));
@@ -329,6 +335,13 @@ impl InOrder {
             return Ok(Progress::Until(wake.min(self.listen(txn, world))));
         }
         pending::<()>(world, give_up_at).map(|_| Progress::Until(wake.min(give_up_at)))
+    }
+
+    /// The primary's part, while that has yet to open the record and one of its keys has a full wait queue.
+    fn likely_refusal(&self, txn: &mut Transaction, world: &World) -> Option<usize> {
+        let primary = Some(txn.identity()).filter(|it| !it.opened && self.wait_until.is_some())?.txn.primary;
+        let is_full = |part: &Part| world.contention.is_any_full(world.now(), part.keys.iter().map(|(key, _)| key));
+        self.parts.iter().position(|part| part.shard == primary && is_full(part))
     }
 
     /// The first key that a shard has refused, or has made the call wait for.
@@ -400,6 +413,7 @@ impl InOrder {
         let keys = chunk::first(&part.keys[part.found.len()..]).to_vec();
         part.asked = part.asked.max(part.found.len() + keys.len());
         let lock = Lock { keys, wait, yielding, ..start.request(txn, part.shard) };
+        txn.identity().opens_in_line |= may_wait && lock.open.is_some();
         let call = txn.call_shard(world, part.shard, Request::Lock(lock));
         part.state = State::Asking { call, in_line: may_wait, queued: false };
     }

@@ -26,6 +26,8 @@ pub(crate) struct Identity {
     pub hold_until: Micros,
     /// The primary refused the only request that would have opened it, so there is nothing to roll back.
     pub(super) refused: bool,
+    /// That request may wait.
+    pub opens_in_line: bool,
     pub(super) seq: u32,
     /// The other shards that may hold something of it.
     pub secondaries: Shards,
@@ -191,7 +193,7 @@ impl Transaction {
                 }
                 _ if reply.group != identity.txn.primary || identity.opened => {}
                 Response::Granted(_) | Response::Queued { .. } => (identity.opened, identity.opened_at) = (true, now),
-                response if response.refuses_opening() => identity.refused = !repeated,
+                response if response.refuses_opening(identity.opens_in_line) => identity.refused = !repeated,
                 _ => {}
             }
         }
@@ -240,6 +242,7 @@ impl Transaction {
             opened_at: world.now(),
             hold_until: hold_until(world.now(), self.options.max_hold_ms),
             refused: false,
+            opens_in_line: false,
             seq: 0,
             secondaries: Shards::new(),
             patient: Shards::new(),

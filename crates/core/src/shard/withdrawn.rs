@@ -12,7 +12,7 @@
 //! highest reading, and takes all up to that for stale. A new request has a later one, or gets one by being refused.
 
 use crate::timing::{MS, TICK};
-use leasehold_proto::{LeaseTime, Lock, Prewrite, Request, Response, TxnId};
+use leasehold_proto::{LeaseTime, Lock, Prewrite, Request, Response, TxnId, Wait};
 use rustc_hash::FxHashMap;
 
 /// A transaction is remembered for one to two generations. Each ends after so many ticks, or transactions.
@@ -60,8 +60,8 @@ impl Withdrawn {
     }
 
     pub fn note_answer(&mut self, request: &Request, response: &Response) {
-        if let Request::Lock(Lock { txn, seq, open: Some(open), .. }) = request
-            && response.refuses_opening()
+        if let Request::Lock(Lock { txn, seq, open: Some(open), wait, .. }) = request
+            && response.refuses_opening(matches!(wait, Wait::InLine { .. }))
         {
             self.refused.raise(txn.id, seq + 1);
             raise_reading(&mut self.readings[0], txn.id.coordinator, open.reading);

@@ -33,6 +33,16 @@ fn a_newcomer_who_cannot_reach_the_head_in_time_is_refused_at_once() {
     assert!(joins(&mut rig, 2_003, 9_000), "a stall is no reason");
 }
 
+/// No rollback follows the refusal.
+#[test]
+fn a_late_copy_of_a_refused_request_does_not_join_the_line() {
+    let mut rig = line(Expect::Any, 200);
+    assert!(!joins(&mut rig, 2_001, 7_000));
+    let wait = Wait::InLine { holding: Holding::Nothing, within_ms: 9_000, place: None };
+    rig.send(2_001, Request::Lock(rig.lock_request(txn(2_001, 0), vec![(SEAT, Expect::Any)], wait)));
+    assert!(matches!(replies(&rig.advance(10))[..], [(_, Response::LockLost)]));
+}
+
 #[test]
 fn a_line_takes_everybody_if_it_has_no_pace_or_one_sale_may_end_it() {
     assert!(joins(&mut line(Expect::Any, 0), 2_001, 1));
