@@ -49,6 +49,17 @@ fn a_line_takes_everybody_if_it_has_no_pace_or_one_sale_may_end_it() {
     assert!(joins(&mut line(Expect::Absent, 200), 2_001, 1));
 }
 
+#[test]
+#[should_panic(expected = "it has no pace")]
+fn a_line_that_barely_moves_refuses_newcomers() {
+    let mut rig = line(Expect::Any, 0);
+    for holder in 1..=8 {
+        rig.send(0, Request::Rollback { txn: txn(holder, 0).id, start_ts: Timestamp::NONE });
+        rig.advance(400);
+    }
+    assert!(!joins(&mut rig, 2_001, 30_000), "it has no pace");
+}
+
 /// The requests come in this order, 10 ms apart, to a new leader at which the row is free.
 #[test]
 fn a_line_forms_again_before_its_row_is_handed_on() {
