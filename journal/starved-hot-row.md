@@ -1,6 +1,6 @@
 # A hot row after a burst, on a starved machine
 
-The first two sections are the first look, with its wrong guesses. [The causes](#the-causes) follow.
+The first two sections are the first look, with its wrong guesses. [The causes](#the-causes) follow, and then [what is left](#what-is-left).
 
 **Found by** an independent tester's [burst](waiting-lines.md#a-burst-that-never-drained), run again on a busy machine. While a line stood, the row did 486 commits a second where the test wants 600.
 
@@ -68,3 +68,41 @@ The remaining seed recovers 5 s after the pause, where the test wants commits wi
 
 **A wrong turn.** I first had the sender pad one message, and the receiver count paddings. While the way back was jammed too, nothing told the sender that a connection was new, and small heartbeats kept a leader in office for 3.6 s.
 One `sick` seed in 1,500 found that. Only the driver knows its connections, so it now drops the needless padding.
+
+## What a long wait queue costs
+
+The tester's burst still failed, at 130-252 commits a second. I expected a cost that grows with the wait queue, and one pair of runs in turn seemed to show it: 922 a second with 32 waiters, and 367 with 7,000.
+That was the machine, whose speed changes threefold within a minute. Only clusters that run side by side can be compared. These four had high priority on 14 cores:
+
+| Waiters | Newcomers | Commits a second |
+|---|---|---|
+| 32 | One for each commit | 682 |
+| 8,300 to 6,100 | 300 a second | 670 |
+| 13,000 to 8,700 | None | 716 |
+| 13,100 to 11,500 | 4,700 a second, all refused | 269 |
+
+A handoff took 1.5 ms. Of that, 1.1 ms was its one log entry, with a sync of 0.67 ms, and the rest was the client's turn. So length costs little, and refusals cost much.
+
+| Cost | Evidence | Now |
+|---|---|---|
+| A refused payment locked its account, undid that, and logged a rollback at the hot shard | Four calls for each refusal | For a second after a refusal, a first call for that key asks its primary before any other shard. The refusal needs no rollback |
+| Each tick of a coordinator went through all its open calls, twice | The top of the client's own profile. The client took 16-17% of a core with 12,000 waiters | [Waiters are kept apart](../crates/coordinator/src/router/waiters.rs). The client takes 11% with 17,000 |
+| `run` printed each error, in search of a transient one | In the same profile. Not timed alone | Only if a call has failed with one |
+
+In the simulator, a second with 4,000 refusals took 14,404 messages and 4,765 log entries, and slowed the row from 311 commits to 256. It now takes 4,600 and 433, and the row keeps its 311.
+On real nodes, in one pair side by side, the row made 550 commits a second in the middle of the burst against 413, and 796 afterwards against 731. The new build's queue was half as long again, since its better pace admits more.
+
+| Not taken | Why |
+|---|---|
+| Short turns on the core for reactors, as the WAL's thread has | 356 commits a second at 0.2 ms, 370 at 1 ms, and 373 as it is |
+| Refusing in the coordinator, without asking | It saves one message, but would call a key held whose queue one sale has just ended |
+| Telling the next waiter before the commit is durable | Only that takes the sync out of a handoff. But the application would see a value that may be lost |
+
+### What is left
+
+At high priority on 7 cores the tester's burst passed three times of three, with 636-720 commits a second at the worst. The old build was also above 600 there, in a shorter run.
+At ordinary priority, with a load of 70 on 32 cores, it failed at 161. A control with 32 waiters fell to 176 in the same run, and a bare `fdatasync` took up to 2.5 ms. One log round for each handoff cannot make 600 on such a machine.
+
+One collapse is real. In one of three such runs the client got a fifth of a core, which is too little for 10,000 payments a second. The row made five commits in 6 s, and 46,000 payments were open at once. The old build, beside it, stood still for 3 s.
+Afterwards the row kept the control's rate with 29,000 waiting, but many of those could only time out. I did not trace it. My guess is that the holder's grant and commit wait in the client behind the newcomers, and that
+the queue then makes too few handoffs to have a pace, and so takes everybody. `a_line_that_barely_moves_refuses_newcomers` shows that second half. A pace from fewer handoffs would also refuse people for a stall, so it is not in.
