@@ -47,3 +47,7 @@ So each load has a deadline in the oracle's time, and a task is repeated only af
 ## The checkout
 
 Its commit request has one more byte, and no more allocations, entries or round trips.
+
+Beside a load of 12 MiB/s into three nodes, with the data in memory and 7 cores of a busy machine, its p99 went from 27 to 30 ms and from 22 to 26 for `restore`, and from 26 to 39 and 24 to 40 for `import`.
+An import's batches are six times as large, but one run with small ones gave 18 to 28, so that change was not kept. The import's parsing shared those cores in the first two runs.
+One run on a disk that much other work was using gave 427 ms, between plain runs of 52 and 32. The aim of at most half as much again is therefore not shown, and needs separate machines.
