@@ -103,7 +103,7 @@ pub struct Base {
 }
 
 impl Base {
-    pub(crate) fn of(name: &str, Entries { read, rest, .. }: Entries<BaseEntry>) -> Result<Base> {
+    pub fn of(name: &str, Entries { read, rest, .. }: Entries<BaseEntry>) -> Result<Base> {
         let begun = Begun::replay(read.into_iter().map(|(entry, _)| entry));
         match (begun.map(|begun| (begun.summary(), begun)), rest) {
             (_, Some(damage)) => Err(damage),

@@ -86,7 +86,21 @@ impl Manifest {
         postcard::from_bytes(&body).map(Some).context(MANIFEST)
     }
 
+    /// The first. In a bucket, which has no lock, it fails if another writer's is there.
+    pub async fn create(&self, archive: &Archive) -> Result<()> {
+        let Store::Bucket(bucket) = &archive.store else { return self.publish(archive).await };
+        if !bucket.create(MANIFEST, self.frame(archive)?).await? {
+            // One with this backup's id is from an attempt whose answer was lost.
+            Manifest::read(archive).await.context("another backup is writing to it")?.context(MANIFEST)?;
+        }
+        Ok(())
+    }
+
+    fn frame(&self, archive: &Archive) -> Result<bytes::Bytes> {
+        Ok(archive.seal.close(Kind::Manifest, &postcard::to_stdvec(self)?)?.bytes)
+    }
+
     pub async fn publish(&self, archive: &Archive) -> Result<()> {
-        archive.store.replace(MANIFEST, archive.seal.close(Kind::Manifest, &postcard::to_stdvec(self)?)?.bytes).await
+        archive.store.replace(MANIFEST, self.frame(archive)?).await
     }
 }

@@ -27,6 +27,12 @@ impl Location {
     pub fn parse(name: OsString) -> Result<Location> {
         let is_scheme = |(scheme, _): &(&str, &str)| scheme.bytes().all(|byte| byte.is_ascii_alphanumeric());
         let Some((scheme, rest)) = name.to_str().and_then(|text| text.split_once("://")).filter(is_scheme) else {
+            let is_mistyped =
+                ["s3:", "file:"].iter().any(|scheme| name.as_encoded_bytes().starts_with(scheme.as_bytes()));
+            ensure!(
+                !is_mistyped,
+                "expected s3://bucket/path or file:///path. For a file of that name, put ./ before it"
+            );
             return Ok(if name == "-" { Location::Standard } else { Location::Path(name.into()) });
         };
         let (scheme, host) = (scheme.to_ascii_lowercase(), rest.split('/').next().unwrap_or_default());

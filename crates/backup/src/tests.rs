@@ -175,9 +175,12 @@ async fn a_folder_that_is_taken_for_a_bucket_or_the_reverse_is_not_called_damage
 }
 
 #[tokio::test]
-async fn only_one_writer_gets_a_buckets_next_entry_and_may_repeat_it() {
+async fn only_one_writer_gets_a_buckets_manifest_or_next_entry_and_may_repeat_it() {
     let [_, (_folder, store)] = stores();
-    let (start, archive) = (Position::default(), Archive::new(store, None));
+    let (start, archive) = (Position::default(), Archive::new(store.clone(), None));
+    for (writer, is_first) in [(&archive, true), (&Archive::new(store, None), false), (&archive, true)] {
+        assert_eq!(Manifest::default().create(writer).await.is_ok(), is_first);
+    }
     let journal = Journal::open(&archive, "changes", start).unwrap();
     let [ours, theirs] = [(); 2].map(|()| journal.entry(start, &7).unwrap());
     assert_eq!(journal.append(start, ours.clone()).await.unwrap(), journal.append(start, ours).await.unwrap());
@@ -209,5 +212,8 @@ fn a_location_is_a_path_unless_it_has_a_scheme() {
     let parse = |text: &str| Location::parse(text.into()).ok();
     assert_eq!(parse("S3://bucket/a/b/"), Some(Location::Url("s3://bucket/a/b".into())));
     assert_eq!(parse("./s3://bucket"), Some(Location::Path("./s3://bucket".into())));
-    assert_eq!(["s3://", "s3://id:secret@bucket/a", "file://relative", "gs://bucket"].map(parse), [const { None }; 4]);
+    assert_eq!(
+        ["s3:/bucket", "s3://", "s3://id:secret@bucket/a", "file://relative", "gs://bucket"].map(parse),
+        [const { None }; 5]
+    );
 }

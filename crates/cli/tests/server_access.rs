@@ -684,6 +684,8 @@ async fn only_an_operator_moves_the_oracle_and_any_client_restores_an_earlier_ba
     assert_eq!(skip("operator"), Response::Done);
     let (folder, backup) = (shop.certs.join("client"), shop.certs.join("backup"));
     let flags = ["--endpoints", &shop.cluster.node(0).address, "--tls", folder.to_str().unwrap()];
+    let job = Request::Command(Box::new(leasehold_proto::Command::Job(leasehold_proto::Job(Default::default()))));
+    assert!(matches!(shop.session("client").call(META, job), Ok(Response::Invalid(why)) if why.contains("operator")));
     let shared = |name| {
         let (url, tls) = (format!("file://{}/shared", shop.certs.display()), shop.certs.join(name));
         run(&["backup", &url, flags[0], flags[1], "--tls", tls.to_str().unwrap()])

@@ -39,10 +39,10 @@ impl Writer {
     pub async fn write(self) -> Result<Kept> {
         let (this, name) = (Arc::new(self.clone()), self.generation.base());
         let found = self.outage.repeat(|| Entries::after(&self.archive, &name, Position::default())).await?;
-        let (mut end, mut begun) = (found.end, Begun::replay(found.read.into_iter().map(|(entry, _)| entry)));
-        if found.rest.is_some() && self.archive.store.is_shared() {
-            self.outage.repeat(|| self.archive.store.remove(&name)).await?;
-            (end, begun) = Default::default();
+        let (mut end, begun) = (found.end, Begun::replay(found.read.into_iter().map(|(entry, _)| entry)));
+        // Only a file can have half an entry.
+        if let Some(why) = found.rest.filter(|_| self.archive.store.is_shared()) {
+            return Err(why.context(format!("unless another backup is writing to it, delete its unfinished {name}")));
         }
         if let Some(begun) = begun.filter(|it| it.cluster == self.db.map().cluster && it.skipped == self.skipped) {
             let Summary { timestamp, rows, .. } = begun.summary();
@@ -99,6 +99,10 @@ impl Writer {
             let sources = BTreeSet::from_iter(begun.parts.iter().map(|it| it.source));
             let slots = sources.into_iter().map(|source| (source, map.slots_of(source.0, source.1))).collect();
             self.append(journal, end, BaseEntry::End { slots }).await?;
+        }
+        if self.archive.store.is_shared() {
+            let read_back = || Entries::after(&self.archive, &journal.name, Position::default());
+            Base::of(&journal.name, self.outage.repeat(read_back).await?).context("another program has changed it")?;
         }
         if let Err(error) = self.archive.sweep(unlisted).await {
             output::note(format_args!("Some unused parts are left behind: {}", output::message(&error)));

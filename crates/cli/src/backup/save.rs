@@ -67,6 +67,7 @@ pub fn run(Args { location, key_file, rate_mib, follow, schedule, skip, common }
         Location::Url(_) => {}
     }
     common.target.with_threads(4, Client::builder().name("leasehold backup"), async |db| {
+        expect_role(db, &location)?;
         let shards = db.map().layout;
         ensure!(skipped.iter().all(|it| it.shard < shards), "--skip: the cluster's shards are 0 to {}", shards - 1);
         let (mut interrupts, db, secret) = (Interrupts::catch()?, db.clone(), secret.as_ref());
@@ -100,6 +101,12 @@ pub fn run(Args { location, key_file, rate_mib, follow, schedule, skip, common }
             }
         }
     })
+}
+
+/// The nodes would refuse too, but only once the backup has begun.
+pub fn expect_role(db: &Client, location: &Location) -> Result<()> {
+    ensure!(db.is_operator() || !matches!(location, Location::Url(_)), "a URL needs an operator's certificate");
+    Ok(())
 }
 
 const EXISTS: &str = "exists already, and a backup replaces nothing";
@@ -141,5 +148,5 @@ async fn to_bucket(url: &str, secret: Option<&Secret>, writer: impl FnOnce(Archi
     let archive = begun.unwrap_or_else(|| Archive::new(store, secret));
     let base = writer(archive.clone()).write().await?;
     let manifest = Manifest { bases: vec![base], followed: None };
-    Outage::Fail.repeat(|| manifest.publish(&archive)).await.map(|()| base)
+    Outage::Fail.repeat(|| manifest.create(&archive)).await.map(|()| base)
 }

@@ -69,6 +69,7 @@ pub fn run(Common { target, json }: Common, settings: Settings) -> Result<()> {
         let (stop, stopped) = tokio::sync::watch::channel(());
         let mut following = pin!(async {
             let db = target.connect_when_up(Client::builder().name("leasehold backup")).await?;
+            super::save::expect_role(&db, &settings.location)?;
             let opened = place.open(&db).await?;
             let archive = opened.archive.clone();
             match follow(&db, &place, opened, &settings, json, &stop).await {

@@ -63,13 +63,14 @@ impl Place {
             if let Some(name) = names.iter().find(|&name| name != "manifest.next" && name != "lost+found") {
                 bail!("it holds {name:?}, but no manifest: give an empty folder");
             }
-            return self.begin(db).await;
+            return self.begin_with(db, async |manifest, archive| manifest.create(archive).await).await;
         }
         let archive = Archive::find(self.store.clone(), self.secret.as_ref()).await?.context(BROKEN)?;
         let Manifest { bases, followed } = Manifest::read(&archive).await.context(BROKEN)?.context(BROKEN)?;
         let followed = followed.context("it holds a backup that was made without --follow")?;
         if followed.cursor.cluster != db.map().cluster {
-            ensure!(bases.is_empty(), "it is the backup of another cluster");
+            // In a bucket its writer may still run.
+            ensure!(bases.is_empty() && !self.store.is_shared(), "it is the backup of another cluster");
             return self.begin(db).await;
         }
 
@@ -88,15 +89,25 @@ impl Place {
         Ok(Opened { archive, journal, bases, followed, check })
     }
 
-    /// In a place that is empty, or whose first base was never whole.
+    /// In a place whose first base was never whole.
     pub async fn begin(&self, db: &Client) -> Result<Opened> {
+        let replace = async |manifest: &Manifest, archive: &Archive| {
+            manifest.publish(archive).await?;
+            self.store.remove(&Generation::FIRST.base()).await?;
+            self.store.remove(&Generation::FIRST.changes()).await
+        };
+        self.begin_with(db, replace).await
+    }
+
+    async fn begin_with(
+        &self,
+        db: &Client,
+        claim: impl AsyncFnOnce(&Manifest, &Archive) -> Result<()>,
+    ) -> Result<Opened> {
         let cursor = Cursor::after(db.map().cluster, patiently(async || db.timestamp().await).await?);
         let (archive, generation) = (Archive::new(self.store.clone(), self.secret.as_ref()), Generation::FIRST);
         let followed = Followed { generation, end: Position::default(), cursor };
-        Manifest { bases: Vec::new(), followed: Some(followed) }.publish(&archive).await?;
-        for name in [generation.changes(), generation.base()] {
-            self.store.remove(&name).await?;
-        }
+        claim(&Manifest { bases: Vec::new(), followed: Some(followed) }, &archive).await?;
         let journal = Journal::open(&archive, &generation.changes(), followed.end)?;
         Ok(Opened { archive, journal, bases: Vec::new(), followed, check: JoinSet::new() })
     }
