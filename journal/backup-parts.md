@@ -21,8 +21,9 @@ A released folder is rewritten when it is next followed. Moving its files aside 
 
 - **Commits are divided by slot,** into up to 64 parts for each 32 MB, so that a restore replays each range by itself. A fixed 64 would be 5.5 million requests to restore a quiet day, so a small segment has fewer.
   The first version joined whole lanes into one part, which kept each key's order but not the part's. A test caught that.
-- **A second writer to a bucket is stopped by the journal,** whose next object only one can create. That needs no lock with a timeout, and no compare-and-swap, which MinIO wrongly accepts on a deleted object.
-  A replaced writer can still put an old manifest in place until its successor's next sync. It could at first also delete a generation, so deleting now waits for one more entry.
+- **A second writer to a bucket is stopped by the journal,** whose next object only one can create. That needs no lock with a timeout. I took it to be enough, and it was not, because deleting a journal removes that fence.
+  Of 40 pairs of backups that began together, two said "Saved" and could not be restored, since one took the other's journal for damage and removed it. Now it is refused, and a base is read back before it counts.
+  In 11 of 24 runs a paused writer woke after its successor had dropped its generation, and put back a manifest that named deleted bases. A manifest now replaces only an older one, by `If-Match`.
 - **The nodes use the command's credentials.** Their own would have to be installed on every machine, and would let any operator act under the machines' role. The command resolves them for each job, so a role's are renewed.
 - **Each frame has its own key,** derived from the key file, the backup's id and the frame's random id. So nodes need not agree on nonces, and a node learns only one backup's key.
 - **The snapshot is pinned under the backup's id,** and so outlasts a killed command by 11 minutes. A named consumer would last a day, but keeps every version where a pin keeps one.

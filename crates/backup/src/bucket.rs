@@ -144,6 +144,20 @@ impl Bucket {
         }
     }
 
+    /// Replaces an object that `check` accepts. S3 does that only if it has not changed since, which a shared folder cannot tell.
+    pub async fn swap(&self, name: &str, check: impl FnOnce(&[u8]) -> Result<()>, bytes: Bytes) -> Result<()> {
+        let found = self.explained(self.objects.get_opts(&name.into(), GetOptions::new()).await).await?;
+        let version = object_store::UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None };
+        check(&self.explained(found.bytes().await).await?)?;
+        let mode = if self.credentials.is_some() { PutMode::Update(version) } else { PutMode::Overwrite };
+        match self.objects.put_opts(&name.into(), bytes.into(), mode.into()).await {
+            Err(object_store::Error::Precondition { .. } | object_store::Error::AlreadyExists { .. }) => {
+                Err(Unreachable(format!("{name} has just changed")).into())
+            }
+            put => self.explained(put).await.map(drop),
+        }
+    }
+
     /// The names and sizes under `folder` that come after `after`.
     pub async fn list(&self, folder: &str, after: &str) -> Result<BTreeMap<String, u64>> {
         let found = || self.objects.list_with_offset(Some(&folder.into()), &after.into());

@@ -96,6 +96,18 @@ impl Manifest {
         Ok(())
     }
 
+    /// A later one. It fails if a successor has gone further, who may have deleted the journal that would have stopped this writer.
+    pub async fn advance(&self, archive: &Archive) -> Result<()> {
+        let Store::Bucket(bucket) = &archive.store else { return self.publish(archive).await };
+        let reach = |manifest: &Manifest| manifest.followed.map(|it| (it.generation, it.end.offset));
+        let is_older = |frame: &[u8]| {
+            let found = postcard::from_bytes(&archive.seal.open(Kind::Manifest, frame)?.1)?;
+            anyhow::ensure!(reach(&found) <= reach(self), "another backup is writing to it");
+            Ok(())
+        };
+        bucket.swap(MANIFEST, is_older, self.frame(archive)?).await.context(MANIFEST)
+    }
+
     fn frame(&self, archive: &Archive) -> Result<bytes::Bytes> {
         Ok(archive.seal.close(Kind::Manifest, &postcard::to_stdvec(self)?)?.bytes)
     }

@@ -188,6 +188,18 @@ async fn only_one_writer_gets_a_buckets_manifest_or_next_entry_and_may_repeat_it
 }
 
 #[tokio::test]
+async fn a_replaced_writer_cannot_put_its_manifest_back() {
+    let [_, (_folder, store)] = stores();
+    let archive = Archive::new(store, None);
+    follow(&archive).await.unwrap();
+    let old = Manifest::read(&archive).await.unwrap().unwrap();
+    let new = Manifest { followed: old.followed.map(Followed::next), ..old.clone() };
+    new.advance(&archive).await.unwrap();
+    assert!(old.advance(&archive).await.is_err());
+    assert_eq!(Manifest::read(&archive).await.unwrap(), Some(new));
+}
+
+#[tokio::test]
 async fn a_segment_has_more_parts_the_larger_it_is_and_each_write_is_in_that_of_its_slot() {
     let archive = Archive::new(Store::file(tempfile::tempfile().unwrap()), None);
     let (journal, value) = (Journal::open(&archive, "changes", Position::default()).unwrap(), vec![0; 2_000].into());

@@ -161,21 +161,29 @@ fn a_backup_whose_snapshot_has_gone_begins_anew() {
     let (binary, history) = (Some(BINARY.into()), Some(Duration::from_secs(3)));
     let options = Options { binary, history, nodes: 1, shards: 1, ..Options::new(folder.path().join("cluster")) };
     let site = Site { cluster: Cluster::start(options).unwrap(), folder };
-    let (old, url) = (timestamp(&site.report(&["put", "seat", "ann"])["commit_ts"]), shared(&site, "night"));
+    let old = timestamp(&site.report(&["put", "seat", "ann"])["commit_ts"]);
+    let urls = ["begun", "all-read"].map(|name| shared(&site, name));
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let cluster = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap().map().cluster;
         let unread = vec![leasehold_backup::Unread { shard: 0, layout: 1, origin: 0, start: "".into() }];
-        let begun =
-            Begun { cluster, at: leasehold::Timestamp(old), skipped: vec![], parts: vec![], unread, slots: None };
-        let (archive, start) = (Archive::new(Store::bucket_to_write(&url).unwrap(), None), Position::default());
-        let journal = leasehold_backup::Journal::open(&archive, "base", start).unwrap();
-        journal.append(start, journal.entry(start, &leasehold_backup::BaseEntry::Begin(begun)).unwrap()).await.unwrap();
+        for (url, unread) in urls.iter().zip([unread, vec![]]) {
+            let begun =
+                Begun { cluster, at: leasehold::Timestamp(old), skipped: vec![], parts: vec![], unread, slots: None };
+            let (archive, start) = (Archive::new(Store::bucket_to_write(url).unwrap(), None), Position::default());
+            let journal = leasehold_backup::Journal::open(&archive, "base", start).unwrap();
+            journal
+                .append(start, journal.entry(start, &leasehold_backup::BaseEntry::Begin(begun)).unwrap())
+                .await
+                .unwrap();
+        }
     });
     site.ok(&["put", "seat", "bob"]);
     let watch = || Talk::start(site.command(&["watch", "--from", &old.to_string()]));
     eventually(|| watch().process.wait(Duration::from_millis(500)), Option::is_some);
-    assert!(site.run(&["backup", &url]).err.contains("begins anew"));
-    assert_eq!(restored(&url, &[]), "seat\tbob\n");
+    for url in urls {
+        assert!(site.run(&["backup", &url]).err.contains("begins anew"));
+        assert_eq!(restored(&url, &[]), "seat\tbob\n");
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::spelling::spell;
 use anyhow::{Context, Result};
 use leasehold::{Client, Error, Key, Portion};
 use leasehold_backup::*;
-use leasehold_proto::{GroupId, META, NodeId, Pins, Reply, Request, Response, Timestamp};
+use leasehold_proto::{GroupId, META, NodeId, Order, Pins, Reply, Request, Response, Scan, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -78,6 +78,13 @@ impl Writer {
     }
 
     async fn finish(self: &Arc<Self>, journal: &Journal, end: &mut Position, mut begun: Begun) -> Result<Kept> {
+        // With nothing left to read, yesterday's snapshot would pass for today's backup.
+        if begun.unread.is_empty() && self.outage == Outage::Fail {
+            let nothing =
+                Scan { at: begun.at, start: Key::new(), end: Some(Key::new()), limit: 0, order: Order::Ascending };
+            let ask = || async { Ok(self.db.call_portions(self.db.portions(), Request::Scan(nothing.clone())).await?) };
+            anyhow::ensure!(!self.outage.repeat(ask).await?.contains(&Response::TooOld), Error::TooOld);
+        }
         let (at, mut pinning, this) = (begun.at, JoinSet::new(), self.clone());
         pinning.spawn(async move {
             loop {

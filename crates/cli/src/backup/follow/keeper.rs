@@ -106,7 +106,7 @@ impl Keeper {
             let unneeded = if is_whole { self.schedule.unneeded(&self.bases, through, now) } else { 0 };
             self.bases.drain(..unneeded);
             let manifest = Manifest { bases: self.bases.clone(), followed: Some(self.followed) };
-            Outage::Wait.repeat(|| manifest.publish(&self.writer.archive)).await?;
+            Outage::Wait.repeat(|| manifest.advance(&self.writer.archive)).await?;
             self.consumer.acknowledge_later(self.followed.cursor)?;
 
             let Some(&last) = self.bases.last().filter(|_| is_whole) else { continue };

@@ -32,7 +32,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 const BETWEEN_SYNCS: Duration = Duration::from_millis(400);
-/// Each is three requests, and one more for every restore.
+/// Each is four requests, and one more for every restore.
 const BETWEEN_BUCKET_SYNCS: Duration = Duration::from_secs(1);
 const BETWEEN_READINGS: Duration = Duration::from_millis(200);
 /// With so many waiting for the store, the feed is not read.

@@ -4,6 +4,7 @@
 
 use super::checks::{self, BROKEN};
 use super::{Settings, upgrade};
+use crate::backup::patience::Outage;
 use crate::target::patiently;
 use anyhow::{Context, Result, bail, ensure};
 use leasehold::{Client, Cursor};
@@ -63,7 +64,9 @@ impl Place {
             if let Some(name) = names.iter().find(|&name| name != "manifest.next" && name != "lost+found") {
                 bail!("it holds {name:?}, but no manifest: give an empty folder");
             }
-            return self.begin_with(db, async |manifest, archive| manifest.create(archive).await).await;
+            return self
+                .begin_with(db, async |manifest, archive| Outage::Fail.repeat(|| manifest.create(archive)).await)
+                .await;
         }
         let archive = Archive::find(self.store.clone(), self.secret.as_ref()).await?.context(BROKEN)?;
         let Manifest { bases, followed } = Manifest::read(&archive).await.context(BROKEN)?.context(BROKEN)?;
