@@ -3,16 +3,19 @@
 use crate::Options;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use std::net::Ipv4Addr;
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{LazyLock, Mutex};
 use tokio::net::TcpSocket;
 
 const FILE: &str = "layout.json";
 const FORMAT: u32 = 1;
 const PORTS: Range<u16> = 10_000..30_000;
+/// A process claims this many ports at a time.
+const BLOCK: u16 = 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Layout {
@@ -65,18 +68,27 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     Ok(std::fs::rename(draft, path)?)
 }
 
-/// Consecutive loopback ports that are free now, and that no recent call has returned.
+/// Consecutive loopback ports that are free now, and that neither a recent call nor another living process has been given.
 ///
 /// They lie below the range that the system gives to outgoing connections, so none is taken while its node is down.
 pub fn free_ports(count: usize) -> Result<Vec<u16>> {
     static NEXT: LazyLock<AtomicUsize> = LazyLock::new(|| rand::random_range(0..PORTS.len()).into());
-    for _ in 0..100 {
+    for _ in PORTS {
         let ports: Vec<u16> = PORTS.skip(NEXT.fetch_add(count, Relaxed) % PORTS.len()).take(count).collect();
-        if ports.len() == count && ports.iter().all(|&port| bind(port).is_ok()) {
+        if ports.len() == count && ports.iter().all(|&port| claim(port) && bind(port).is_ok()) {
             return Ok(ports);
         }
     }
     bail!("found no {count} free ports")
+}
+
+/// A port looks free until its node starts, and while that is down. So a process keeps others out of the port's block, until it
+/// ends, by binding the block's first port for UDP.
+fn claim(port: u16) -> bool {
+    static CLAIMS: Mutex<BTreeMap<u16, UdpSocket>> = Mutex::new(BTreeMap::new());
+    let (mut claims, first) = (CLAIMS.lock().expect("no holder panics"), port - port % BLOCK);
+    claims.contains_key(&first)
+        || UdpSocket::bind((Ipv4Addr::LOCALHOST, first)).map(|it| claims.insert(first, it)).is_ok()
 }
 
 /// It does not listen, since a child that another thread is starting would keep the port from its node.
@@ -95,6 +107,14 @@ mod tests {
     fn clusters_that_start_together_get_different_ports() {
         let ports: BTreeSet<u16> = (0..500).flat_map(|_| free_ports(3).unwrap()).collect();
         assert_eq!(ports.len(), 1_500);
+    }
+
+    #[test]
+    fn two_processes_never_share_a_block() {
+        let as_another = |port: u16| UdpSocket::bind((Ipv4Addr::LOCALHOST, port - port % BLOCK)).ok();
+        assert!(as_another(free_ports(1).unwrap()[0]).is_none());
+        let theirs = PORTS.into_iter().find_map(as_another).unwrap();
+        assert!(!claim(theirs.local_addr().unwrap().port() + 1));
     }
 
     #[test]
