@@ -22,6 +22,8 @@ use crate::history::{Event, Fault, FaultKind, Micros, Recorder, now};
 
 /// Tasks that run long transactions, in each coordinator.
 const HOLDERS: u32 = 5;
+/// The mean pause of the one task that runs the rare cases.
+const RARE_PAUSE: Duration = Duration::from_secs(1);
 /// A process that did not run for this long was not a live coordinator meanwhile.
 const STALL: Micros = 300_000;
 /// How long a commit waits for rows that it has not locked. Much longer, and one dead holder would idle the load.
@@ -110,13 +112,21 @@ async fn load(
 ) -> Result<()> {
     let (stop, stopped) = watch::channel(false);
     let (mut tasks, handles) = (JoinSet::new(), Arc::new(handles));
-    for task in 0..HOLDERS + args.tasks {
+    let last = HOLDERS + args.tasks;
+    for task in 0..=last {
         let (session, stopped, think, rng) = (session.clone(), stopped.clone(), args.think, rng(seed, (name, task)));
         let handles = handles.clone();
         tasks.spawn(async move {
             let mut workload = Workload::new(&session, &handles, seed, rng, stopped);
             while workload.think(think).await {
-                if task < HOLDERS { workload.long().await } else { workload.short().await }?;
+                match task {
+                    ..HOLDERS => workload.long().await?,
+                    _ if task < last => workload.short().await?,
+                    _ => {
+                        workload.rare().await?;
+                        workload.think(RARE_PAUSE).await;
+                    }
+                }
             }
             anyhow::Ok(())
         });

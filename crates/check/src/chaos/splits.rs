@@ -12,14 +12,22 @@ use super::node_faults::Nemesis;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Nemesis<'_> {
-    /// `victim` may be killed meanwhile. A refusal is no incident, since an earlier fault may have left a replica behind.
+    /// Splits twice in a row. `victim` may be killed during the first, and is then still catching up at the second.
     pub(super) fn split(&mut self, victim: usize) -> Result<()> {
+        self.split_while(|it| {
+            it.sleep(0..200);
+            if it.rng.random_bool(0.5) { it.kill(&[victim]) } else { Ok(()) }
+        })?;
+        self.split_while(|_| Ok(()))
+    }
+
+    /// A refusal is no incident, since an earlier fault may have left a replica behind.
+    fn split_while(&mut self, meanwhile: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let Some(shards) = self.operator.shards()? else { return Ok(()) };
         let to = (shards + 1).to_string();
         let mut command = self.operator.command(&["split", "--to", &to]).stdout(Stdio::null()).spawn()?;
         self.stage.say(&format!("split to {to} shards"));
-        self.sleep(0..200);
-        let killed = if self.rng.random_bool(0.5) { self.kill(&[victim]) } else { Ok(()) };
+        let killed = meanwhile(self);
         let start = Instant::now();
         while command.try_wait()?.is_none() {
             if start.elapsed() > PATIENCE {

@@ -82,6 +82,31 @@ impl<'a> Workload<'a> {
         timeout(length, self.stopped.wait_for(|&stopped| stopped)).await.is_err()
     }
 
+    /// Runs the cases that chance may leave out of a short run, on rows that nobody else wants.
+    pub async fn rare(&mut self) -> Result<()> {
+        let Some(mut txn) = self.session.begin(LEASE, Start::Serializable).await? else { return Ok(()) };
+        let rows = [self.own(&txn, 0), self.own(&txn, 1)];
+        txn.get(&rows).await?;
+        txn.lock_first(&rows, vec![vec![0, 1]], true).await?;
+        txn.put_with_ttl(&rows[0], txn.name().to_owned(), self.millis(1..100))?;
+        txn.commit(true, None).await?;
+
+        let Some(mut txn) = self.session.begin(LEASE, Start::Usual).await? else { return Ok(()) };
+        txn.lock(&[self.own(&txn, 0)], Mode::Wait(LEASE)).await?;
+        if let Some(identity) = txn.identity()? {
+            self.session.abort(txn.name(), identity).await?;
+        }
+        let row = self.own(&txn, 0);
+        self.finish(txn, Some(vec![row])).await?;
+
+        let Some(mut txn) = self.session.begin(LEASE, Start::Usual).await? else { return Ok(()) };
+        let (name, rows) = (txn.name().to_owned(), vec![self.own(&txn, 0)]);
+        txn.lock(&rows, Mode::Wait(LEASE)).await?;
+        let Some(handle) = txn.detach(LEASE).await? else { return Ok(()) };
+        let Some(txn) = self.session.resume(name, handle).await? else { return Ok(()) };
+        self.finish(txn, Some(rows)).await
+    }
+
     /// Runs one transaction that holds nothing for long.
     pub async fn short(&mut self) -> Result<()> {
         if self.chance(0.06) {
