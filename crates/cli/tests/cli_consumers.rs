@@ -7,7 +7,7 @@ use leasehold::{Client, Error, Timestamp, Watch, WatchOptions};
 use leasehold_local::{Cluster, Options};
 use serde_json::json;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ async fn next_value(watch: &mut Watch) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_name_keeps_history_until_it_is_dropped_and_operators_see_it() {
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let address = format!("127.0.0.1:{}", leasehold_local::free_ports(1).unwrap()[0]);
     let site = site(vec!["--metrics".into(), address.clone()]);
     let db = Client::connect(site.cluster.endpoints()).await.unwrap();
     let named = |name: &str| WatchOptions::default().name(name);
