@@ -66,7 +66,7 @@ fn the_promises_hold_while_shards_split() {
 }
 
 #[test]
-fn a_rolling_restart_fails_no_transaction() {
+fn a_rolling_restart_fails_no_transaction_of_the_chaos_load() {
     let dir = tempfile::tempdir().unwrap();
     let args = "chaos --secs 10 --seed 2 --tasks 3 --think 30ms --faults rolling --spare-coordinators --json --dir";
     assert_judged(&leasehold(args, dir.path()), &["p1_durable_writes"]);
