@@ -71,7 +71,7 @@ impl Leader {
     /// At a primary. It logs one fence for each repair, however often it is asked, and answers once the verdicts are logged too.
     pub(super) fn fence(&mut self, cx: &Context, shard: GroupId, repair: u64, at: Timestamp) -> Result {
         if self.state.repairs.fences.get(&shard) != Some(&repair) {
-            let since = at.max(Timestamp(self.timestamps.max_read_ts().0 + 1));
+            let since = at.max(Timestamp(self.timestamps.max_read_ts().0.saturating_add(1)));
             self.emit(Effect::Fence { shard, repair, clock: cx.now, since });
             self.leases.expect(0);
         }

@@ -271,7 +271,7 @@ impl CounterTable {
     pub fn raise_floor(&mut self, txn: TxnId, key: &[u8], at: Timestamp, puts: &mut Puts) {
         self.edit(key, puts, |counter, _| {
             if let Some(&share) = counter.share(txn).filter(|share| share.floor != Timestamp::NONE) {
-                counter.set(txn, Some(Share { floor: share.floor.max(Timestamp(at.0 + 1)), ..share }));
+                counter.set(txn, Some(Share { floor: share.floor.max(Timestamp(at.0.saturating_add(1))), ..share }));
             }
         });
     }
