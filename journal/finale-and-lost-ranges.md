@@ -28,3 +28,18 @@ But `witness_stranded` counts the log of any running node, so the seed fails.
 
 The fork takes the end of the old log along, in its checkpoint. A lender trims what every member has logged, which is more than a restarted one has applied.
 Until the lender is back or drained, it costs the old store's disk and its lock table's memory.
+
+## A lender that does not know of the hole
+
+On real files, 8 of 22 runs lost the row for good when the lender came back. A replica kept its log only for holes of its own, and the lender had not
+read its damaged row yet. Since the snapshot, every member was past its log, so it trimmed at the first heartbeat. If that came before the
+fork's request, it refused, and the fork was deleted as useless. The simulated test missed this because its lender knew of another hole.
+
+| Option | Outcome |
+|---|---|
+| A leader that keeps its log stops saying how much every member has | Not enough. A lender also trims once it has applied more than it retains, and it may lead itself. |
+| Probes ask for the log to be kept | Still a race, since entries and heartbeats can come before the next probe. |
+| Never delete a fork that was refused | The row would stay lost, since the log is gone. |
+| Every message between replicas says whether the log is wanted | Chosen. Whatever lets a replica trim also tells it not to. It costs a byte in each message. |
+
+A leader passes a follower's wish on. A restart forgets it, so a replica first trims when a fresh message from its leader, or to it as leader, says that it may.

@@ -68,6 +68,7 @@ impl Replica {
             Body::Mend(_) | Body::Abandon(_) | Body::FullDisk(_) => Some(body),
             _ => self.raft.receive(io, from, term, gossip.in_doubt, body),
         };
+        self.mender.kept_log.hear(io.now, &self.raft, from, gossip.wants_log, age);
         if let Some(congestion) = gossip.congestion.filter(|_| term == self.raft.term()) {
             self.raft.hear_congestion(io, from, congestion);
         }
@@ -106,7 +107,7 @@ impl Replica {
         self.exec.tick(io, &mut self.raft);
         self.mender.tick(io.now);
         let mut needs = self.sender.needs(io.now, &self.raft);
-        if self.mender.keeps_log() {
+        if self.mender.keeps_log(&self.raft) {
             needs = snapshot::Needs { from: 0, bytes: needs.bytes.max(LOG_FOR_HOLES) };
         }
         self.exec.trim_log(io, &mut self.raft, needs);
@@ -198,11 +199,12 @@ impl Replica {
         let (group, members) = (self.raft.group, self.raft.members());
         let members = LogEnd { term: members.term, index: members.index };
         let (in_doubt, congestion, risked) = (self.raft.is_in_doubt(io), self.raft.congestion(), self.raft.risked());
+        let wants_log = self.mender.wants_log(io.now, &self.raft);
         let (clock, mut outbox) = (self.exec.reading(io.now), std::mem::take(&mut self.raft.outbox));
         for Outgoing { to, term, body } in outbox.drain(..) {
             let free_mib = (io.tuning.lock_table.budget.free() >> 20).try_into().unwrap_or(u16::MAX);
             let incarnations = self.raft.incarnations_for(io, to);
-            let gossip = Gossip { clock, in_doubt, congestion, free_mib, risked, members, incarnations };
+            let gossip = Gossip { clock, in_doubt, congestion, free_mib, wants_log, risked, members, incarnations };
             io.send_for(group, to, Part::Replica { group, term, gossip, body });
         }
         self.raft.outbox = outbox;

@@ -332,6 +332,73 @@ fn a_replaced_store_mends_the_others_once_the_only_log_that_reaches_it_is_back()
     }
 }
 
+/// Row 10 is lost. Only node 3's replaced store can give it, with the log of node 2, which is down and has not found its own
+/// damage. The shard has made `later` commits since.
+fn with_an_unaware_lender(seed: u64, later: usize) -> Cluster {
+    let mut cluster = selling(seed, 10);
+    cluster.tuning.retained_bytes = 40_000;
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=2).for_each(|id| cluster.start(id));
+    (10..80).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(100);
+    cluster.host(1).disk.medium().damage_store(SHARD);
+    command(&mut cluster, 1, Command::Scrub);
+    cluster.wait_for(10_000, |cluster| cluster.said("shard 0: installed a snapshot") == 1);
+    cluster.pass(1_000);
+    cluster.kill(2);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+    assert_eq!(command(&mut cluster, 1, Command::Scrub), Some(Response::Done));
+    cluster.start(3);
+    cluster.wait_for(10_000, |cluster| cluster.said("shard 0: installed a snapshot") == 2);
+    (1_000..1_000 + later).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.pass(4_000);
+    assert!(matches!(get(&mut cluster, Timestamp::NONE, 10), Some(Response::Damaged { .. })));
+    cluster
+}
+
+/// Node 2 catches up before any message about mending reaches it.
+fn rejoin_unaware(cluster: &mut Cluster) {
+    cluster.start(2);
+    for _ in 0..2_000 {
+        cluster.in_flight.retain(|it| it.to != 2 || !format!("{it:?}").contains("Mend("));
+        cluster.step();
+    }
+    assert!(has_rejoined(cluster, 2) && integrity(cluster, 2).holes == 0);
+}
+
+/// Every replica gets row 10 back, and then lets the old log go.
+fn assert_lent(cluster: &mut Cluster) {
+    let first = |cluster: &Cluster, id| cluster.replica(id, SHARD).unwrap().first_index;
+    cluster.wait_for(5_000, |cluster| (1..=3).all(|id| is_sound(cluster, id, &key(10))) && agree(cluster));
+    assert!(cluster.has(1, &key(10)));
+    let last = cluster.replica(1, SHARD).unwrap().last_index;
+    (5_000..5_150).for_each(|row| sell(cluster, &key(row)));
+    cluster.wait_for(3_000, |cluster| (1..=3).all(|id| first(cluster, id) > last));
+}
+
+#[test]
+fn a_lender_that_has_not_found_its_own_damage_keeps_its_log_although_every_member_is_past_it() {
+    let mut cluster = with_an_unaware_lender(25, 1);
+    rejoin_unaware(&mut cluster);
+    assert_lent(&mut cluster);
+}
+
+#[test]
+fn a_lender_keeps_its_log_through_catching_up_and_a_restart_while_the_replaced_store_is_away() {
+    let mut cluster = with_an_unaware_lender(26, 800);
+    cluster.kill(3);
+    rejoin_unaware(&mut cluster);
+    // As on a disk that is short of room.
+    cluster.tuning.retained_bytes = 0;
+    cluster.kill(2);
+    cluster.cuts = vec![(1, 2)];
+    cluster.start(2);
+    cluster.pass(2_000);
+    cluster.cuts.clear();
+    cluster.start(3);
+    assert_lent(&mut cluster);
+}
+
 #[test]
 fn a_new_transaction_commits_although_its_id_is_in_a_lost_range_of_verdicts() {
     let mut cluster = selling(14, 10);

@@ -10,6 +10,7 @@
 
 mod fetch;
 mod heirs;
+mod kept_log;
 mod message;
 mod old_log;
 mod operator;
@@ -28,6 +29,7 @@ use super::raft::Consensus;
 use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part, StoreError};
 use fetch::{End, Fetch};
+use kept_log::KeptLog;
 use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId};
 use message::{Prospect, Report};
 use old_log::{Borrower, Lender};
@@ -68,6 +70,7 @@ pub(super) struct Mender {
     heirs: BTreeMap<GroupId, Source>,
     borrower: Option<Borrower>,
     lender: Lender,
+    pub kept_log: KeptLog,
     replaced: Option<Box<Replaced>>,
     /// The move for which it has begun to scrub.
     scrubs_for: Option<Move>,
@@ -96,9 +99,18 @@ impl Mender {
     }
 
     /// Whether to keep the log, so that a peer which can mend a hole does not become too old.
-    pub fn keeps_log(&self) -> bool {
+    pub fn keeps_log(&self, raft: &Consensus) -> bool {
         // After a start it has yet to look at the store.
-        self.store.is_none() || self.replaced.is_some() || self.peers.may_cover(&self.holes)
+        self.store.is_none() || self.awaits_store() || self.kept_log.is_kept(raft)
+    }
+
+    /// Whether the others should keep theirs.
+    pub fn wants_log(&self, now: u64, raft: &Consensus) -> bool {
+        self.awaits_store() || self.kept_log.passes_on(now, raft)
+    }
+
+    fn awaits_store(&self) -> bool {
+        self.replaced.is_some() || self.peers.may_cover(&self.holes)
     }
 
     /// For a leader: whether the group's move must wait.
@@ -159,7 +171,8 @@ impl Mender {
             let mut stored = io.stored.lock().unwrap();
             _ = if store.is_some() { stored.insert(raft.group) } else { stored.remove(&raft.group) };
             let (edition, mended, replaced) = (io.start ^ io.now, self.mended, self.replaced.take());
-            *self = Mender { store, edition, mended, replaced, is_due: true, ..Mender::default() };
+            let kept_log = std::mem::take(&mut self.kept_log);
+            *self = Mender { store, edition, mended, replaced, kept_log, is_due: true, ..Mender::default() };
         }
         self.lender.poll(io, raft);
         let Some(state) = exec.state() else { return };

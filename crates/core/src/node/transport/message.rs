@@ -175,6 +175,8 @@ pub(in crate::node) struct Gossip {
     pub congestion: Option<Congestion>,
     /// What the sender's node has left for locks.
     pub free_mib: u16,
+    /// A store that may mend a hole may need the receiver's log to catch up.
+    pub wants_log: bool,
     /// As in the sender's record.
     pub risked: u64,
     /// The entry of its members, which is committed. A new voter may be needed before it has heard that.

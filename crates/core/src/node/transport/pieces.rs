@@ -143,7 +143,16 @@ mod tests {
 
     fn append(bytes: usize) -> Part {
         let (members, incarnations, clock) = (Default::default(), Default::default(), Reading::default());
-        let gossip = Gossip { clock, in_doubt: false, congestion: None, free_mib: 0, risked: 0, members, incarnations };
+        let gossip = Gossip {
+            clock,
+            in_doubt: false,
+            congestion: None,
+            free_mib: 0,
+            wants_log: false,
+            risked: 0,
+            members,
+            incarnations,
+        };
         let entries = vec![Entry { index: 2, term: 2, members: false, data: vec![7; bytes].into() }];
         Part::Replica { group: 0, term: 2, gossip, body: Body::Append { prev: members, commit: 0, entries } }
     }
