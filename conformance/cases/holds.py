@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import threading
+import time
 
 from harness.proxy import Proxy
 from harness.remote import Transaction, declined, fails, tries
@@ -146,6 +147,32 @@ def a_second_detach_whose_answer_is_lost_leaves_one_handle_that_works(w: World, 
         handle = txn.detach()
     w.db.resume(handle).leave()
     assert w.db.get(w.key) == ("ann" if lost == "requests" else "checked")
+
+
+@case()
+def a_second_detach_gets_its_handle_although_the_gateway_gave_it_up(w: World) -> None:
+    handle, (gateway, links) = paid_hold(w), w.gateway_with_links()
+
+    def step() -> bool:
+        """Lets the nodes' replies pass one by one, until the shard has detached."""
+        time.sleep(0.1)
+        if not tries(lambda: [w.db.extend(handle, 600_000)], "replaced"):
+            return True
+        for link in links:
+            link.heal()
+            link.cut("replies")
+        return False
+
+    with w.client(way := Proxy(gateway.address), w.proxy(), timeout_ms=20_000).resume(handle) as txn:
+        for link in links:
+            link.cut("replies")
+        detaching = later(txn.detach)
+        eventually(step)
+        # The gateway has not heard that, and now takes the client for dead.
+        way.cut("requests")
+        handle = detaching.result()
+    w.db.resume(handle).leave()
+    assert w.db.get(w.key) == "ann"
 
 
 @case()

@@ -63,7 +63,7 @@ async function paid(reference: string): Promise<Reply> {
     await db.resume(reference, (txn) => txn.put(receipt, "", { ttlMs: RECEIPT_MS }));
   } catch (error) {
     if (!isGone(error)) throw error;
-    // The basket may have been bought under a later reference, or longer ago than the store remembers.
+    // The basket may have been bought longer ago than the store remembers.
     const [found] = await db.run((txn) => txn.lock([receipt]));
     if (!found) return [200, "the basket has changed or run out, so refund the card"];
   }

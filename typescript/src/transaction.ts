@@ -179,11 +179,16 @@ export class Transaction {
     return this.#alone(async () => {
       if (!this.#link.token) await this.#call({ token: {} });
       await this.#readBeforeWriting([]);
-      const answer = await this.#exchange({ detach }).catch(async (error: unknown) => {
+      const recover = async (): Promise<Answer | undefined> => {
         const late = await this.#link.finish("detach").catch(() => undefined);
-        if (late?.handle === undefined) throw error;
+        return late?.handle === undefined ? undefined : late;
+      };
+      let answer = await this.#exchange({ detach }).catch(async (error: unknown) => {
+        const late = await recover();
+        if (!late) throw error;
         return late;
       });
+      if ((answer.ended ?? answer.error)?.kind === "unavailable") answer = (await recover()) ?? answer;
       const { handle = "" } = this.#check(answer);
       // A rollback that crossed the answer ends a first hold.
       if (this.#state !== "open" && !this.#link.resumed) this.#checkOpen();
