@@ -130,10 +130,13 @@ impl Executor {
         if io.now < since + STUCK {
             return;
         }
+        let lasts_until = io.now + SCRUB_LASTS + bytes / COPIED_BYTES_PER_MS * MS;
         if io.now >= disks.scrub_lasts_until {
-            disks.scrub_lasts_until = io.now + SCRUB_LASTS + bytes / COPIED_BYTES_PER_MS * MS;
+            disks.scrub_lasts_until = lasts_until;
             state.store.scrub_now();
-        } else if !state.store.scrub().is_hurried && !state.store.is_examining() && state.store.holes().is_empty() {
+        } else if state.store.scrub().is_hurried {
+            disks.scrub_lasts_until = lasts_until;
+        } else if !state.store.is_examining() && state.store.holes().is_empty() {
             disks.scrub_lasts_until = disks.scrub_lasts_until.min(io.now + STUCK);
             raft.send(id, Body::FullDisk(Box::new(Message::MakeRoom { layout })));
         }
