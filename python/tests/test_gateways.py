@@ -64,6 +64,7 @@ def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(c
         del old
         # The session may have dialled too, just before the timeout.
         eventually(lambda: (gc.collect(), proxy.ended)[1] == proxy.accepted - 1 > 0)
+        assert proxy.accepted <= 3
         assert db.get(key) == b"kept"
 
 

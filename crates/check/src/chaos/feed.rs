@@ -134,7 +134,11 @@ impl Followers<'_> {
         let (mut rng, log) = (load::rng(self.seed, "backup"), self.dir.join("backup.log"));
         let reached = || self.reached().unwrap_or(Timestamp(0));
         loop {
-            let mut command = self.operator.command(&["backup", "--follow", &self.folder(), "--base-every", "2s"]);
+            let mut command = self.operator.command(&["backup", "--follow", &self.folder()]);
+            // In the other seeds a restore replays the whole run.
+            if self.seed % 4 >= 2 {
+                command.args(["--base-every", "2s"]);
+            }
             let file = File::options().create(true).append(true).open(&log)?;
             command.stdout(file.try_clone()?).stderr(file);
             let mut process = Process::spawn(command)?;
