@@ -31,4 +31,4 @@ In the one run whose logs were read, nodes were held up for 0.15 to 0.25 s at a 
 as a stall. Three of the drained node's leader transfers timed out, and each shard then had no leader for 0.6 to 0.9 s. Another late run
 had no failed transfer, so that is not the whole cause.
 
-CI now runs the tests that judge deadlines before its other checks start. That takes load away from them, and mends nothing.
+CI runs Rust's tests before its other checks start. That takes load away from them, and mends nothing.
