@@ -44,3 +44,18 @@ The failures of scale at full size, one run each, in turn with 0.3.0. None had a
 | `zombie` | 37,897, 11.7 | 52,358, 6.9 |
 
 Every case of `handoff` met its target on 4b3ac1c, in 479 s. The run of 0.3.0 passed my limit of 480 s, and has no figures.
+
+## 8ebce12
+
+`sale-night --rate 30000 --secs 60` after the work on bulk loads, ttls, errands and large clusters. In this order. None was refused, and every audit passed.
+
+| Build | p50 / p99 | Seat map's p99 | Host, s | Nodes' CPU, µs | Clients' |
+|---|---|---|---|---|---|
+| 4b3ac1c | 10.2 / 35 | 8 | 90 | 416 | 198 |
+| 8ebce12 | 7.7 / **109** | 40 | 94 | 420 | 206 |
+| 4b3ac1c | 7.2 / 15 | 6 | 29 | 436 | 197 |
+| 8ebce12 | 11.2 / **95** | 40 | 178 | 387 | 197 |
+| 4b3ac1c | 7.0 / 12.1 | 5 | 7 | 444 | 198 |
+| 8ebce12 | 6.9 / 13.1 | 5 | 6 | 448 | 199 |
+
+The new build is the worse in every pair. Its two bad runs waited longest for the host, and the one quiet pair is close, so the host is the likelier cause. Three pairs cannot rule out the build.
