@@ -30,10 +30,16 @@ pub enum OpenError {
 
 pub struct Folder {
     pub path: PathBuf,
-    /// The lock lasts as long as this is open.
     lock: File,
     /// The file that names an old format, if the folder has one.
     old_format: Option<PathBuf>,
+}
+
+/// Closing would not do while a child process, between its fork and its exec, has a copy of the descriptor.
+impl Drop for Folder {
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 /// Whether an earlier release was the last to use the folder.
@@ -84,5 +90,20 @@ impl Folder {
         let Some(old) = &self.old_format else { return Ok(()) };
         let renamed = fs::rename(old, self.format_file());
         renamed.and_then(|()| self.lock.sync_all()).map_err(|error| OpenError::Unusable(self.path.clone(), error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_the_descriptor_does_not_keep_a_folder_locked() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::claim(root.path()).unwrap();
+        let _inherited = folder.lock.try_clone().unwrap();
+        assert!(matches!(Folder::claim(root.path()), Err(OpenError::InUse(_))));
+        drop(folder);
+        Folder::claim(root.path()).unwrap();
     }
 }

@@ -44,6 +44,13 @@ pub struct Markers {
     held: Option<((u64, NodeId), File)>,
 }
 
+/// As for a [folder](crate::folder::Folder).
+impl Drop for Markers {
+    fn drop(&mut self) {
+        self.held.iter().for_each(|(_, file)| _ = file.unlock());
+    }
+}
+
 impl Markers {
     pub fn open(parent: &Path, data_folder: &Path) -> Result<Markers> {
         let folder = parent.join(format!("leasehold-{}", crate::os::user()));
