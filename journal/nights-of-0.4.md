@@ -59,3 +59,6 @@ Every case of `handoff` met its target on 4b3ac1c, in 479 s. The run of 0.3.0 pa
 | 8ebce12 | 6.9 / 13.1 | 5 | 6 | 448 | 199 |
 
 The new build is the worse in every pair. Its two bad runs waited longest for the host, and the one quiet pair is close, so the host is the likelier cause. Three pairs cannot rule out the build.
+
+Three more pairs, with dfbe019: a p99 of 19.6, 23.6 and 15.3 ms against 12.8, 21.6 and 14.5. They waited 5, 57 and 23 s for the host, against 4, 10 and 16, and used the same processor time.
+So the new build has been the worse in all six, by 6% to 9% in half of them.
