@@ -226,7 +226,7 @@ Fourteen doctored records each raised the alarm meant for them, on a record of 1
    peers. In that second case 113 of 2,686 calls took over 1 s before, and 5 of 2,669 after, the longest 1.5 s.
 3. **The link between Python and its gateway has the same backoff.** On a512e64 a cut of 7.5 s cost a lease of 13 s, and a new
    transaction after a cut of 15 s failed. The gateway now caps its own wait, but cannot cap the application's. On 147d8e0, 4 of 77
-   such holders lost their leases, each in a cut longer than [the manual](../docs/gateway.md#cuts-that-lose-packets) now allows.
+   such holders lost their leases, each in a cut longer than [the manual](../docs/protocol.md#cuts-that-lose-packets) now allows.
    20 transactions had a call of 2 to 6.4 s after such a cut. The checker kept its limits, and lists these alarms apart.
 4. **`add-node` can refuse an emptied node** (17c0f11, not fixed). The node had been cut off, drained and removed, and was started
    again at once at the same address. It learnt its old number from a peer. That happened in 6 of 16 tries, and in none of 24 with a

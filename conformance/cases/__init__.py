@@ -1,1 +1,1 @@
-"""What every client of the gateway must do. Each module follows a section of docs/gateway.md."""
+"""What every client of the gateway must do. docs/protocol.md has the rules."""

@@ -1,4 +1,4 @@
-"""The client under test, as seen through its driver. docs/conformance.md describes the messages."""
+"""The client under test, as seen through its driver. conformance/README.md describes the messages."""
 
 import contextlib
 import itertools

@@ -1,4 +1,4 @@
-"""Usage: driver.py threads|asyncio. Lets the conformance suite use this package, as docs/conformance.md describes.
+"""Usage: driver.py threads|asyncio. Lets the conformance suite use this package, as conformance/README.md describes.
 
 Each request has a thread. With asyncio, that hands the call to the event loop.
 """

@@ -373,14 +373,12 @@ def test_writes_that_would_not_fit_are_not_decoded(cluster: Cluster, spawn: Spaw
 
 def test_the_manual_the_api_and_the_package_have_the_same_kinds_of_error() -> None:
     root = Path(__file__).parents[2]
-    manual = (root / "docs/gateway.md").read_text().split("\n## Errors")[1].split("\n## ")[0]
+    manual = (root / "docs/errors.md").read_text().split("\n## Kinds")[1].split("\n## ")[0]
     api = (root / "crates/gateway/proto/leasehold/v1/gateway.proto").read_text().split("message Error {")[1]
     kinds = {*leasehold.errors._KINDS, "unknown"}
     assert set(re.findall(r"^\| `(\w+)`", manual, re.MULTILINE)) - {"kind"} == kinds
     assert set(re.findall(r"^  // (\w+)  ", api.split("\n}")[0], re.MULTILINE)) == kinds
-    assert all(
-        f"`{kind.__name__}`" in (root / "docs/python.md").read_text() for kind in leasehold.errors._KINDS.values()
-    )
+    assert all(f"`{kind.__name__}`" in manual for kind in leasehold.errors._KINDS.values())
 
 
 def test_a_take_that_fails_has_taken_nothing(

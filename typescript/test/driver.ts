@@ -1,4 +1,4 @@
-/** Lets the conformance suite use this package, as docs/conformance.md describes. */
+/** Lets the conformance suite use this package, as conformance/README.md describes. */
 
 import { createInterface } from "node:readline";
 import * as lh from "leasehold";
