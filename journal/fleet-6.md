@@ -1,0 +1,7 @@
+# Twice the peak on Tollgate's fleet
+
+**The question.** Do 183 storage machines of 4 cores hold 300,000 transactions a second for ten minutes, with TLS, a million detached holds and a consumer of the whole feed,
+while shards split, nodes restart and a zone is lost for two minutes? One machine carries a fifth of that rate, and its packets cost almost nothing, so it cannot answer.
+
+The scripts ran on one machine first. A rehearsal with four shards at the same load for each answers three smaller questions before the large run:
+does a leader leave a host that takes its processor, how many machines do the coordinators need, and does a returning zone catch up without refusals?
