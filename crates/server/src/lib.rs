@@ -24,6 +24,7 @@ mod reactor;
 mod resources;
 pub mod security;
 mod shared;
+mod steal;
 mod stopwatch;
 mod upgrade;
 

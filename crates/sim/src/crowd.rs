@@ -6,7 +6,7 @@ use crate::check::Violation;
 use crate::net::Host;
 use crate::time::{MS, Micros, SECOND};
 use crate::trouble::Trouble;
-use crate::world::{Fault, Happening, Setup, TxnIndex, World};
+use crate::world::{Fault, Happening, Setup, Sickness, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, Op, Options};
 use leasehold_core::node::Event;
 use leasehold_proto::{Command, Cut, Expect, Key, META, NodeId, Request, Role, Value};
@@ -119,6 +119,13 @@ impl Crowd {
 
     pub fn limit_follower(&mut self, capacity: Capacity) {
         self.world.limit(self.follower(), capacity);
+    }
+
+    /// Their hosts take so many percent of the shard's machines, the first leader's first.
+    pub fn steal(&mut self, percents: [u64; 3]) {
+        for (&node, percent) in self.world.map.clone().replicas(0).iter().zip(percents) {
+            self.world.inflict(&Fault::Sick(node, Sickness::FullHost(percent)));
+        }
     }
 
     pub fn power_off_follower(&mut self) {

@@ -34,3 +34,49 @@ fn a_shard_is_quick_again_three_seconds_after_a_machine_fails() {
         assert_eq!(crowd.violations(), []);
     }
 }
+
+#[test]
+fn a_crowd_leaves_a_full_host_only_for_a_better_one_and_nobody_is_refused() {
+    let [moved, _, well] = [([60, 60, 0], 1), ([60, 60, 60], 0), ([0, 60, 60], 0)].map(|(percents, elections)| {
+        let mut crowd = Crowd::new(1, 200, AMPLE);
+        crowd.steal(percents);
+        let [before, during, after] = [6_000, 6_000, 3_000].map(|ms| crowd.run(ms, 500, 100));
+        assert_eq!([before, during, after].map(|it| it.elections), [0, elections, 0]);
+        assert_eq!([before, during, after].map(|it| it.refused + it.failed), [0; 3]);
+        assert!(during.slowest_ms < 100, "{during:?}");
+        assert_eq!(crowd.violations(), []);
+        after.slowest_ms
+    });
+    // Each is rounded down.
+    assert!(moved <= well + 1, "{moved} ms, and {well} ms where the leader was well from the start");
+}
+
+fn short_of_packets() -> Crowd {
+    let mut crowd = Crowd::new(1, 200, AMPLE);
+    crowd.run(2_000, 1_000, 100);
+    crowd.limit(Capacity { packets: 6_000, ..AMPLE });
+    crowd.run(4_000, 1_000, 100);
+    crowd
+}
+
+/// An open bug: journal/steal-time.md.
+#[test]
+#[should_panic(expected = "the transfer is slow")]
+fn a_shard_that_is_short_of_packets_leaves_a_full_host_quickly() {
+    let mut crowd = short_of_packets();
+    crowd.steal([40, 15, 15]);
+    let during = crowd.run(11_000, 1_000, 100);
+    assert_eq!((during.refused, during.elections), (0, 1));
+    assert!(during.slowest_ms < 300, "the transfer is slow: {during:?}");
+}
+
+/// The successor has been relaying most calls, and is left with two starved followers to relay for it.
+#[test]
+fn a_shard_that_is_short_of_packets_refuses_nobody_as_it_leaves_a_full_host() {
+    let mut crowd = short_of_packets();
+    crowd.steal([60, 60, 0]);
+    let (during, after) = (crowd.run(16_000, 1_000, 100), crowd.run(1_000, 1_000, 100));
+    assert_eq!((during.refused, during.failed, during.elections), (0, 0, 1));
+    assert!(during.slowest_ms < 1_500 && after.slowest_ms < 150 && after.relayed > 0, "{during:?} {after:?}");
+    assert_eq!(crowd.violations(), []);
+}

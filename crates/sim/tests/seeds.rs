@@ -115,6 +115,11 @@ fn sick_nodes_break_no_promise() {
     assert!(run_all(Shape::Sick, (0..30).chain([91004806, 91020055])).get("fault: node sick") > 0);
 }
 
+#[test]
+fn leaders_that_leave_full_hosts_break_no_promise() {
+    assert!(run_all(Shape::Stealing, 0..12).get("transfers for steal") > 0);
+}
+
 /// In those that are listed, leaders once took the lead back from successors that were only slow.
 #[test]
 fn slow_clusters_give_right_answers_and_recover() {

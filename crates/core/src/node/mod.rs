@@ -202,6 +202,11 @@ impl Node {
         self.io.health.vitals.held_up(micros, worked);
     }
 
+    /// Called every second, with the microseconds that the host has taken from all the machine's cores, and that they `ran`.
+    pub fn sample_steal(&mut self, stolen: u64, ran: u64) {
+        self.io.health.steal.sample(stolen, ran);
+    }
+
     /// Before a shutdown: transfers every group that it leads, and stands for no election.
     pub fn transfer_leaders(&mut self) {
         self.io.leaving = true;
@@ -263,6 +268,7 @@ impl Node {
         if heartbeat {
             self.next_heartbeat = now + HEARTBEAT - TICK / 2;
         }
+        self.io.health.steal.set_leads(self.replicas.values().filter(|it| it.raft.is_leader()).count());
         self.io.reservations.tick(now);
         self.look_at_disk();
         let slots = self.replicas.values().flat_map(|replica| replica.sender.slots(self.io.now)).collect();

@@ -125,6 +125,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     shared.check()?;
     let nodes = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
     check_address(&nodes[0], &address, &args)?;
+    crate::steal::watch(shared.clone())?;
     if let Some((address, resources)) = args.metrics.zip(resources) {
         observe(shared.clone(), address, tls, args.dir.clone(), resources)?;
     }

@@ -108,6 +108,11 @@ impl Story {
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
             ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),
             ["starve", who] => self.strike(who, |host| Fault::Sick(node(host), Sickness::Starved)),
+            [how @ ("steal" | "cap"), share, "of", who] => {
+                let percent = share.trim_end_matches('%').parse().expect("a percentage");
+                let sickness = if how == "cap" { Sickness::Capped(percent) } else { Sickness::FullHost(percent) };
+                self.strike(who, |host| Fault::Sick(node(host), sickness));
+            }
             ["slow", part, "of", who] => {
                 let sickness = match part {
                     "processor" => Sickness::SlowProcessor,

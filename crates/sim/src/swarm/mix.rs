@@ -30,6 +30,8 @@ pub enum Shape {
     Splitting,
     /// Disks fill during a small, stormy, counting or splitting run.
     Filling,
+    /// Hosts take much of their machines' time during a longer small, sick, counting or splitting run.
+    Stealing,
     /// Machines lose power while a peer is away. In half of the runs, no other fault strikes the nodes.
     Rebooting,
     /// A small, stormy, echoing, counting or splitting run that also has reverse scans, named snapshots,
@@ -144,6 +146,11 @@ impl Mix {
             Shape::Filling => {
                 let base = pick(rng, &[Shape::Small, Shape::Small, Shape::Stormy, Shape::Counting, Shape::Splitting]);
                 Mix::draw(rng, base)
+            }
+            Shape::Stealing => {
+                let base = pick(rng, &[Shape::Small, Shape::Sick, Shape::Counting, Shape::Splitting]);
+                let base = Mix::draw(rng, base);
+                Mix { length: base.length + 12 * SECOND, ..base }
             }
             Shape::Rebooting => {
                 let base = pick(rng, &[Shape::Small, Shape::Small, Shape::Stormy, Shape::Splitting]);

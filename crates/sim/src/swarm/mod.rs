@@ -3,6 +3,7 @@
 mod absences;
 mod finale;
 mod full_disks;
+mod full_hosts;
 mod gateway;
 mod lists;
 mod load;
@@ -51,6 +52,7 @@ enum Cue {
     NodeFault,
     Rot,
     FillDisks,
+    FillHosts,
     Absence(Option<GroupId>),
     Rejoined(absences::PowerCut),
     AppFault,
@@ -144,6 +146,7 @@ impl Run {
             (node_faults.contains(&nemesis::NodeFault::Rot), Cue::Rot),
             (self.mix.split_gap.is_some(), Cue::Split),
             (shape == Shape::Filling, Cue::FillDisks),
+            (shape == Shape::Stealing, Cue::FillHosts),
             (shape == Shape::Rebooting, Cue::Absence(None)),
         ];
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
@@ -234,6 +237,7 @@ impl Run {
             Cue::NodeFault => self.node_fault(),
             Cue::Rot => self.rot(),
             Cue::FillDisks => self.fill_disks(),
+            Cue::FillHosts => self.fill_hosts(),
             Cue::AppFault => self.app_fault(),
             Cue::GatewayFault(app) => self.gateway_fault(app),
             Cue::Noise => self.noise(),

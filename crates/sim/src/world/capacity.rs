@@ -69,6 +69,8 @@ impl World {
         let size = lighter.map_or_else(|| packet.message.size().0, |message| Size::of(&message));
         let Capacity { packets, bytes } = interface.capacity;
         let takes = u64::from(is_new) * SECOND / packets + size.bytes as u64 * SECOND / bytes;
+        // Packets cost processor time, so a machine carries fewer for what its host takes.
+        let takes = if let Host::Node(node) = host { takes * 100 / (100 - self.sick.steal(node)) } else { takes };
         interface.packets += u64::from(is_new);
         interface.busy_until = interface.busy_until.max(self.now) + takes;
         interface.busy_until

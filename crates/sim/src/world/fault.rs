@@ -78,6 +78,8 @@ impl Fault {
     fn troubles(&self) -> Vec<Trouble> {
         match *self {
             Fault::Pause { host: Host::Node(node), suspend: true } => vec![Trouble::Node(node), Trouble::Frozen(node)],
+            // A few milliseconds at a time excuse nothing.
+            Fault::Sick(_, Sickness::FullHost(_) | Sickness::Capped(_)) => Vec::new(),
             Fault::Crash { node, .. }
             | Fault::Pause { host: Host::Node(node), .. }
             | Fault::Sick(node, _)

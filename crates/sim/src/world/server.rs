@@ -160,6 +160,9 @@ impl World {
         server.disk.medium().advance(now);
         let (held_up, worked) = self.sick.measure(id, now);
         node.each(|reactor| reactor.held_up(held_up, worked));
+        if let Some((stolen, ran)) = self.sick.sample_steal(id, now) {
+            node.each(|reactor| reactor.sample_steal(stolen, ran));
+        }
         if let Some(sequence) = server.synced.take() {
             node.each(|reactor| reactor.synced(micros, sequence));
         }
@@ -246,7 +249,10 @@ impl World {
                 node::Event::Ended { reason: leasehold_proto::AbortReason::Expired, .. } => {
                     self.findings.tally.count("leases expired")
                 }
-                node::Event::SteppedDown { group, .. } => {
+                node::Event::SteppedDown { group, why, .. } => {
+                    if why.starts_with("its host") {
+                        self.findings.tally.count("transfers for steal");
+                    }
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
                 node::Event::Damaged { group, .. } => {

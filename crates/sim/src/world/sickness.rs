@@ -19,6 +19,9 @@ const SLICE: Micros = 50 * MS;
 /// A noisy host takes so much of each such period.
 const STOLEN: (Micros, Micros) = (40 * MS, 250 * MS);
 
+/// A full host takes its share of each such period, so no one stall is long.
+const HOST_PERIOD: Micros = 10 * MS;
+
 /// A starved node gets one round in about this time. Each has its own pace, so that they drift against each other.
 fn starvation(node: NodeId) -> Micros {
     [310, 730, 530][node as usize % 3] * MS
@@ -43,6 +46,10 @@ pub enum Sickness {
     Contended,
     /// A virtual machine whose host takes 40 ms of each 250.
     NoisyHost,
+    /// A virtual machine whose host takes so many percent of its time, in short slices.
+    FullHost(u64),
+    /// Likewise, but only while it leads a group, as a host does that enforces a quota.
+    Capped(u64),
     /// It stands still for longer than an election timeout between any two rounds.
     Starved,
     SlowDisk,
@@ -73,6 +80,8 @@ pub(super) struct Sick {
     busy: FxHashSet<NodeId>,
     /// The period in which each node on a noisy host last ran.
     ran_in: FxHashMap<NodeId, u64>,
+    /// When each node's driver last read its steal time.
+    sampled_at: FxHashMap<NodeId, Micros>,
     queues: FxHashMap<NodeId, Queue>,
     jammed_until: FxHashMap<(Host, Host, Lane), Micros>,
     /// By sender, receiver and reactor.
@@ -81,7 +90,27 @@ pub(super) struct Sick {
 
 impl Sick {
     fn is_slow(&self, node: NodeId) -> bool {
-        self.nodes.contains(&(node, Sickness::SlowProcessor)) || self.busy.contains(&node)
+        let has = |sickness| self.nodes.contains(&(node, sickness));
+        has(Sickness::SlowProcessor)
+            || self.busy.contains(&node) && (has(Sickness::SlowWhenBusy) || has(Sickness::Contended))
+    }
+
+    /// In percent.
+    pub fn steal(&self, node: NodeId) -> u64 {
+        let shares = self.nodes.iter().filter(|it| it.0 == node).map(|it| match it.1 {
+            Sickness::FullHost(percent) => percent,
+            Sickness::Capped(percent) if self.busy.contains(&node) => percent,
+            _ => 0,
+        });
+        shares.max().unwrap_or(0)
+    }
+
+    /// What the node's driver reads every second: the time that its host took, and the time that it ran. It wants one core.
+    pub fn sample_steal(&mut self, node: NodeId, now: Micros) -> Option<(Micros, Micros)> {
+        let at = self.sampled_at.entry(node).or_default();
+        (now >= *at + SECOND).then(|| *at = now)?;
+        let stolen = self.steal(node) * SECOND / 100;
+        Some((stolen, SECOND - stolen))
     }
 
     fn is_starved(&self, node: NodeId) -> bool {
@@ -96,7 +125,11 @@ impl Sick {
             Host::Node(node) if self.nodes.contains(&(node, Sickness::NoisyHost)) => {
                 at.max(at - at % STOLEN.1 + STOLEN.0)
             }
-            _ => at,
+            Host::Node(node) => {
+                let phase = (at + 3 * MS * Micros::from(node)) % HOST_PERIOD;
+                at + (self.steal(node) * HOST_PERIOD / 100).saturating_sub(phase)
+            }
+            Host::App(_) => at,
         }
     }
 
@@ -146,8 +179,12 @@ impl World {
                 let since = &mut self.server(node).mending_since;
                 *since = drained.min(until).max(*since);
             }
-            Sickness::SlowWhenBusy | Sickness::Contended => _ = self.sick.busy.remove(&node),
-            Sickness::SlowProcessor | Sickness::Starved | Sickness::SlowDisk | Sickness::NoisyHost => {}
+            Sickness::SlowWhenBusy | Sickness::Contended | Sickness::Capped(_) => _ = self.sick.busy.remove(&node),
+            Sickness::SlowProcessor
+            | Sickness::Starved
+            | Sickness::SlowDisk
+            | Sickness::NoisyHost
+            | Sickness::FullHost(_) => {}
         }
     }
 
@@ -173,7 +210,8 @@ impl World {
 
     /// After each of a node's rounds.
     pub(super) fn note_load(&mut self, node: NodeId) {
-        if [Sickness::SlowWhenBusy, Sickness::Contended].iter().any(|&it| self.sick.nodes.contains(&(node, it))) {
+        let needs_load = |it| matches!(it, Sickness::SlowWhenBusy | Sickness::Contended | Sickness::Capped(_));
+        if self.sick.nodes.iter().any(|&(id, it)| id == node && needs_load(it)) {
             let leads = self.status(node).is_some_and(|it| it.replicas.iter().any(|it| it.role == Role::Leader));
             _ = if leads { self.sick.busy.insert(node) } else { self.sick.busy.remove(&node) };
         }

@@ -4,7 +4,7 @@
 //!
 //! A change that can wait must also be a gain, since it delays every caller of the group.
 
-use super::{Delay, Penalty};
+use super::{Delay, Penalty, Steal};
 use crate::timing::MS;
 use leasehold_proto::NodeId;
 use std::cmp::Reverse;
@@ -20,6 +20,7 @@ pub enum Reason {
     Stalled,
     Congested,
     Slow,
+    Starved,
     Uneven,
     Moving,
 }
@@ -33,6 +34,7 @@ impl Reason {
             Reason::Stalled => "its disk has stalled",
             Reason::Congested => "its link is congested",
             Reason::Slow => "its node is slow",
+            Reason::Starved => "its host takes much of its processor time",
             Reason::Uneven => "its node or zone leads more than its share",
             Reason::Moving => "the replica is moving",
         }
@@ -62,6 +64,9 @@ pub struct Candidate {
     pub could_win: bool,
     pub delay: Delay,
     pub penalty: Penalty,
+    pub steal: Option<Steal>,
+    /// Its host takes so much that it would only pass the group on again.
+    pub is_starved: bool,
 }
 
 /// What a leader knows of itself.
@@ -81,6 +86,7 @@ pub struct View {
     pub in_office: u64,
     /// The part of its node's delay that no load explains.
     pub sickness: Delay,
+    pub lasting_steal: Option<Steal>,
 }
 
 /// Of equal candidates, the first wins.
@@ -88,17 +94,21 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
     let fit = candidates.clone().filter(|it| it.readiness >= Readiness::Fit);
     let quickest = fit.clone().map(|it| it.delay).min().unwrap_or(Delay::MAX);
     let is_slow = |it: &Candidate| it.delay.is_far_above(quickest);
-    let best = fit.clone().min_by_key(|it| (is_slow(it), it.penalty.doubt(), Reverse(it.readiness)));
+    let relieves = |it: &Candidate| view.lasting_steal.zip(it.steal).is_some_and(|(own, its)| own.is_relieved_by(its));
+    let steal =
+        |it: &Candidate| fit.clone().filter_map(|other| Some(it.steal?.steps_above(other.steal?))).max().unwrap_or(0);
+    let rank = |it: &Candidate| (is_slow(it), it.penalty.doubt(), Reverse(it.readiness), !relieves(it), steal(it));
+    let best = fit.clone().min_by_key(rank);
     // What a congested leader hears is late, so it goes only by what changes slowly.
     let challenger = candidates.filter(|it| it.could_win).min_by_key(|it| it.penalty.doubt());
 
     // Not if it has failed too, or machines that are all slow under this load would pass it round for ever.
-    let is_quicker = |it: &Candidate| {
-        view.in_office >= SETTLING && view.sickness.is_far_above(it.delay) && !it.penalty.is_in_doubt()
-    };
+    let fresh = best.filter(|it| view.in_office >= SETTLING && !it.penalty.is_in_doubt());
+    let is_quicker = |it: &Candidate| view.sickness.is_far_above(it.delay);
     // A suspect machine is better than refusing work.
-    let is_owed =
-        |it: &Candidate| it.is_preferred && !is_slow(it) && (!it.penalty.is_suspect() || view.is_refusing_work);
+    let is_owed = |it: &Candidate| {
+        it.is_preferred && !is_slow(it) && !it.is_starved && (!it.penalty.is_suspect() || view.is_refusing_work)
+    };
     let is_timely = |it: &Candidate| view.is_at_leisure && it.readiness == Readiness::Proven;
     let choices = [
         (Reason::Shutdown, best.filter(|_| view.is_leaving)),
@@ -106,7 +116,8 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
         (Reason::OutOfRoom, best.filter(|_| view.is_out_of_room)),
         (Reason::Stalled, best.filter(|it| view.is_stalled && it.readiness >= Readiness::Steady)),
         (Reason::Congested, challenger.filter(|_| view.is_congested)),
-        (Reason::Slow, best.filter(is_quicker).filter(is_timely)),
+        (Reason::Slow, fresh.filter(is_quicker).filter(is_timely)),
+        (Reason::Starved, fresh.filter(relieves).filter(is_timely)),
         (Reason::Uneven, fit.filter(is_owed).find(is_timely).filter(|_| view.is_crowded)),
         (Reason::Moving, best.filter(|_| view.is_moving && view.is_at_leisure)),
     ];
@@ -120,7 +131,16 @@ mod tests {
 
     fn follower(id: NodeId, readiness: Readiness, failure: Option<Failure>) -> Candidate {
         let penalty = failure.into_iter().fold(Penalty::default(), Penalty::after);
-        Candidate { id, is_preferred: id == 1, readiness, could_win: true, delay: Delay::of(MS), penalty }
+        Candidate {
+            id,
+            is_preferred: id == 1,
+            readiness,
+            could_win: true,
+            delay: Delay::of(MS),
+            penalty,
+            steal: None,
+            is_starved: false,
+        }
     }
 
     fn chosen(view: View, candidates: [Candidate; 2]) -> Option<NodeId> {

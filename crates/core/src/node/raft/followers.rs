@@ -36,6 +36,14 @@ impl Follower {
         self.last_ack.sickness
     }
 
+    pub(in crate::node) fn is_starved(&self, io: &Io) -> bool {
+        self.last_ack.steal.zip(io.health.steal.usual()).is_some_and(|(its, own)| its.is_worse_than(own))
+    }
+
+    pub(in crate::node) fn has_starved_leader(&self, io: &Io) -> bool {
+        self.last_ack.steal.zip(io.health.steal.usual()).is_some_and(|(its, own)| own.is_worse_than(its))
+    }
+
     pub fn is_live(&self, now: u64) -> bool {
         now < self.heard_at + ELECTION_TIMEOUT
     }

@@ -82,6 +82,7 @@ impl Consensus {
                     votes: self.is_ready_to_vote(io),
                     sickness: io.health.vitals.sickness().total(),
                     penalty: io.health.penalty(io.now),
+                    steal: io.health.steal.usual(),
                     applied: self.execution.applied.unwrap_or(0),
                     needs_snapshot: self.execution.applied.is_none(),
                     members: self.members.durable_index(&io.wal),

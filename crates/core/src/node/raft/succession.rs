@@ -71,6 +71,8 @@ impl Consensus {
             Some((to, Reason::Slow)) if hidden.is_far_above(io.transport.delay_of(io.now, to)) => {
                 io.health.penalize(io.now, Failure::Slow)
             }
+            // A host that enforces a quota takes nothing from a follower.
+            Some((_, Reason::Starved)) => io.health.penalize(io.now, Failure::Slow),
             Some((_, Reason::Slow | Reason::Stalled)) => io.health.penalize(io.now, Failure::Outage),
             None if was_away => io.health.penalize(io.now, Failure::Outage),
             _ => {}
@@ -99,6 +101,7 @@ impl Consensus {
                 && !self.execution.sending_snapshot,
             in_office: io.now - self.leader_since,
             sickness: if self.transfer.is_hopeless() { Default::default() } else { sickness.total() },
+            lasting_steal: io.health.steal.lasting().filter(|_| !self.transfer.is_hopeless()),
         }
     }
 
@@ -116,6 +119,8 @@ impl Consensus {
                 could_win: self.could_win(follower),
                 delay: io.transport.delay_of(io.now, id),
                 penalty: follower.last_ack.penalty,
+                steal: follower.last_ack.steal,
+                is_starved: follower.is_starved(io),
             }
         })
     }

@@ -5,7 +5,7 @@ use crate::machine::{GroupMessage, ReplyTo};
 use crate::meta::receipts;
 use crate::node::disk::Entry;
 use crate::node::exec::Reading;
-use crate::node::health::{Delay, Penalty};
+use crate::node::health::{Delay, Penalty, Steal};
 use crate::node::holes::Batch;
 use crate::node::map_history::MapDelta;
 use crate::node::mend;
@@ -330,6 +330,8 @@ pub(in crate::node) struct HeartbeatAck {
     pub leaving: bool,
     /// The part of its node's delay that no load explains.
     pub sickness: Delay,
+    /// None until its node has run for long enough to know.
+    pub steal: Option<Steal>,
     /// The last entry that it has applied.
     pub applied: u64,
     /// It has no usable store.

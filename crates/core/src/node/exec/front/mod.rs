@@ -174,10 +174,14 @@ impl Front {
             let delay = io.transport.delay_of(io.now, node);
             match raft.voting_followers().find(|follower| follower.id == node && follower.is_live(io.now)) {
                 Some(_) if !delay.is_finite() => Condition::Away,
-                // Its coordinators move before they would all fall to one leader at once.
-                Some(it) if it.is_leaving() || raft.announced_successor(io.now) == Some(node) => Condition::Away,
+                // Its coordinators move before they would all fall to one leader at once, but not to a starved one.
+                Some(it) if it.is_leaving() => Condition::Away,
+                Some(it) if raft.announced_successor(io.now) == Some(node) && !it.has_starved_leader(io) => {
+                    Condition::Away
+                }
                 Some(_) if !may_gain(node) => Condition::Away,
                 Some(follower) if follower.sickness().is_far_above(io.health.vitals.delay()) => Condition::Sick,
+                Some(follower) if follower.is_starved(io) => Condition::Starved,
                 Some(_) => Condition::Well,
                 None => Condition::Away,
             }

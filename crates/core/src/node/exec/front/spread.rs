@@ -23,12 +23,17 @@ const CALM_PERIODS: u32 = 5;
 /// A sick machine looks well once it is idle, so it gets nobody for this long.
 const REST: u64 = 20_000 * MS;
 
+/// What a way through a starved follower adds to a call. It is worth that only while calls wait longer for the leader.
+const STARVED_HOP: u64 = 10 * MS;
+
 /// Fewer coordinators than this send their calls in batches anyway, and relaying would only add work.
 pub const CROWD: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Condition {
     Well,
+    /// Its host takes much of its time, and more than the leader's does.
+    Starved,
     Away,
     Sick,
 }
@@ -100,7 +105,7 @@ impl Spread {
             if condition(*node) == Condition::Sick {
                 follower.rests_until = now + REST;
             }
-            if condition(*node) != Condition::Well {
+            if matches!(condition(*node), Condition::Away | Condition::Sick) {
                 self.orphaned = self.orphaned.saturating_add(std::mem::take(lots));
             }
         }
@@ -108,12 +113,19 @@ impl Spread {
             let ((node, lots), (_, others)) = (self.ways.followers[place], self.ways.followers[1 - place]);
             // A queue on its link shows as a longer round trip than the other's. One round trip may be a little late by chance.
             let theirs = reports[place].map(|(delay, round_trip, _)| delay.max((round_trip - quickest) / 4));
+            let is_starved = condition(node) == Condition::Starved;
             self.ways.followers[place].1 = match theirs {
                 _ if condition(node) == Condition::Away || now < follower.rests_until => 0,
+                _ if is_starved && delay < STARVED_HOP => lots.saturating_sub(1),
                 Some(theirs) if theirs > BUSY.max(2 * delay) => lots.saturating_sub(step(theirs - delay)),
-                Some(theirs) if is_crowded && (self.orphaned > 0 || delay > BUSY.max(2 * theirs)) => lots
-                    .saturating_add(step(delay).max(std::mem::take(&mut self.orphaned)))
-                    .min(LOTS.saturating_sub(others)),
+                // More than an even share would swamp it, and commits may be waiting for it too.
+                Some(theirs) if is_crowded && is_starved && delay > 2 * theirs => {
+                    lots.saturating_add(step(delay)).min(LOTS / 3).min(LOTS.saturating_sub(others))
+                }
+                Some(theirs) if is_crowded && !is_starved && (self.orphaned > 0 || delay > BUSY.max(2 * theirs)) => {
+                    lots.saturating_add(step(delay).max(std::mem::take(&mut self.orphaned)))
+                        .min(LOTS.saturating_sub(others))
+                }
                 _ if self.calm_periods > 0 && self.calm_periods.is_multiple_of(CALM_PERIODS) => lots.saturating_sub(1),
                 _ => lots,
             };
@@ -152,6 +164,20 @@ mod tests {
         after(spread, now, 4, busy, 0);
         assert_eq!(after(spread, now, 1, [0; 3], 2), [0, LOTS], "the leader does not wait until it is busy");
         assert_eq!(after(spread, now, 100, busy, 0), [0, LOTS]);
+    }
+
+    #[test]
+    fn a_starved_follower_relays_only_for_a_leader_that_is_far_behind() {
+        let mut spread = Spread::default();
+        spread.seat(1, &[2, 3]);
+        let lots = [2 * BUSY, 2 * STARVED_HOP, 2 * BUSY].map(|delay| {
+            for _ in 0..LOTS {
+                spread.hear(0, 2, 0, MS);
+                spread.adjust(0, delay, 400, |_| Condition::Starved);
+            }
+            spread.ways.followers[0].1
+        });
+        assert_eq!(lots, [0, LOTS / 3, 0]);
     }
 
     #[test]
