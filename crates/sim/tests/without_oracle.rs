@@ -41,6 +41,14 @@ fn a_resumer_reads_and_commits_however_long_its_shard_has_been_cut_off() {
 /// The price of receipts: journal/receipts-while-running.md.
 #[test]
 #[should_panic(expected = "the shard has no leader")]
+fn a_replica_that_returns_stands_in_for_one_that_failed_with_the_meta_group() {
+    let script = "cut seat3\nadvance 2s\npause meta\nkill seat1\nheal seat3\nadvance 1s\n\
+        watch seat for 1s gaps under 200ms\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(told.contains("leaderless for under 200ms"), "the shard has no leader");
+}
+
+#[test]
 fn a_replica_that_returns_makes_a_majority_at_once() {
     let script = "cut seat3\nadvance 2s\npause meta\nheal seat3\nadvance 2s\nkill seat1\nadvance 1s\n\
         watch seat for 1s gaps under 200ms\n---\n";

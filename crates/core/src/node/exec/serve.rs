@@ -409,7 +409,7 @@ impl Executor {
         });
         io.outputs.events.push(Event::Leading { group, term });
         io.elected.push(Leadership { group, term, leader: io.id });
-        raft.send_heartbeats();
+        raft.send_heartbeats(io.now);
         self.forward_heartbeats(io, raft);
         heartbeats.into_iter().for_each(|work| self.take_up(io, raft, work));
         if let (Some(Leader { queued, newcomers, readers, .. }), Ok(state)) = (&mut self.leader, &self.state)

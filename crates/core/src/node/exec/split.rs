@@ -106,7 +106,7 @@ impl Executor {
         let Some(fork) = state.fork(io, at)? else { return Ok(()) };
         if raft.is_leader() {
             // The child has a majority only once the followers know that the entry has committed.
-            raft.send_heartbeats();
+            raft.send_heartbeats(io.now);
         }
         self.offer_child(io, raft, Some(fork))
     }

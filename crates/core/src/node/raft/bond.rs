@@ -1,22 +1,22 @@
 //! Receipts that a shard's replicas give while they run, so that one of them can lose power while the third voter is dead.
 //!
-//! Invariant: from a replica's first receipt under a bond until the meta group has logged the bond's cancellation, the replica
-//! acknowledges nothing to the third voter, gives it no vote, and counts nothing that it says.
+//! Invariant: from a replica's first receipt under a bond until the meta group or the holder has confirmed its cancellation,
+//! the replica acknowledges nothing to the third voter, gives it no vote, and counts nothing that it says.
 //!
 //! So all that the replica may have forgotten is either in the [receipt](super::receipt), or was done with the holder. The
 //! receipt and the holder's report then tell as much as both reports would. An old disk cannot know whether its bond has been
 //! cancelled, so it asks the meta group, which is the [witness](crate::meta::receipts).
 //!
 //! The leader enters a bond once a voter has been silent for a second, and the follower answers each of its receipts with one
-//! of its own. Either cancels when the third voter speaks, or when it has stopped giving receipts. That does not need the
-//! holder, so either can go on with the third.
+//! of its own. Either cancels when the third voter speaks, or when it has stopped giving receipts. It asks both the meta group and
+//! the holder, since a receipt's use needs both. So it can go on with the third while either is there.
 
 use super::incarnation::Incarnation;
 use super::{Consensus, Outgoing};
 use crate::meta::receipts::{Answer, Outcome, Question, Wish};
 use crate::node::io::{Helpers, Io};
 use crate::node::transport::message::{Body, Work};
-use crate::timing::{HEARTBEAT, MS};
+use crate::timing::{HEARTBEAT, MS, TICK};
 use leasehold_proto::{META, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -48,6 +48,8 @@ impl BondId {
 pub(in crate::node) struct Bond {
     id: BondId,
     ignored: Option<NodeId>,
+    /// As the first receipt names it. The others are for the same boot.
+    holder: Option<(NodeId, Incarnation)>,
 }
 
 #[derive(Default)]
@@ -60,14 +62,25 @@ pub(super) struct Bonds {
     /// It has not asked yet, so it may give more receipts.
     is_open: bool,
     heard_at: BTreeMap<NodeId, u64>,
+    /// No silence counts from before this: its start, or when its leader had last heard all voters.
+    all_heard_at: u64,
     /// How often a use, and a cancellation, have been due since the witness last answered.
     unanswered: [usize; 2],
 }
 
 impl Bonds {
     /// A bond from an earlier start is cancelled at once, since that start may have asked already.
-    pub fn new(recorded: Option<Bond>) -> Bonds {
-        Bonds { current: recorded, ..Bonds::default() }
+    pub fn new(now: u64, recorded: Option<Bond>) -> Bonds {
+        Bonds { current: recorded, all_heard_at: now, ..Bonds::default() }
+    }
+
+    /// Followers do not talk to each other, so each takes its leader's [`Consensus::longest_silence`].
+    pub fn hear_silence(&mut self, now: u64, ticks: u8) {
+        self.all_heard_at = now.saturating_sub(u64::from(ticks) * TICK);
+    }
+
+    fn silence(&self, now: u64, peer: NodeId) -> u64 {
+        now.saturating_sub(self.heard_at.get(&peer).map_or(self.all_heard_at, |&at| at.max(self.all_heard_at)))
     }
 }
 
@@ -76,21 +89,62 @@ impl Consensus {
     pub(super) fn is_bound_to_ignore(&mut self, io: &mut Io, peer: NodeId) -> bool {
         self.bonds.heard_at.insert(peer, io.now);
         let is_ignored = self.bonds.current.is_some_and(|bond| bond.ignored == Some(peer));
-        if is_ignored && self.bonds.is_open {
+        if is_ignored {
+            self.close_bond(io);
+        }
+        is_ignored
+    }
+
+    fn close_bond(&mut self, io: &mut Io) {
+        if self.bonds.is_open {
             self.bonds.cancel_at = io.now;
             self.tick_bond(io);
         }
-        is_ignored
     }
 
     pub(super) fn tick_bond(&mut self, io: &mut Io) {
         if let Some(bond) = self.bonds.current.filter(|_| io.now >= self.bonds.cancel_at) {
             (self.bonds.is_open, self.bonds.cancel_at) = (false, io.now + HEARTBEAT);
             self.ask_witness(io, bond.id, io.map.epoch, Wish::Cancel);
+            if let Some(holder) = self.holder_of(bond) {
+                self.send(holder, Body::CancelBond(bond.id));
+            }
         }
     }
 
-    /// For a leader, with each heartbeat. Followers do not talk to each other, so a new one first gives each time to answer.
+    /// None once it has started without proof, since the receipts may then be in a process that runs on elsewhere.
+    fn holder_of(&self, bond: Bond) -> Option<NodeId> {
+        bond.holder.filter(|&(id, then)| self.incarnations.of(id).is_same_boot(then)).map(|(id, _)| id)
+    }
+
+    /// A holder that has shown a receipt has recorded the giver's next start, so it has fenced off whoever asks this.
+    pub(super) fn hear_cancel_bond(&mut self, io: &mut Io, giver: NodeId, bond: BondId) {
+        if self.recovery.is_proven() {
+            self.receipts.cancel(giver, bond);
+            self.send(giver, Body::BondCancelled(bond));
+        }
+        if self.leader() == Some(giver) {
+            self.close_bond(io);
+        }
+    }
+
+    pub(super) fn hear_bond_cancelled(&mut self, from: NodeId, bond: BondId) {
+        if self.bonds.current.is_some_and(|it| self.holder_of(it) == Some(from)) {
+            self.end_bond(bond);
+        }
+    }
+
+    fn end_bond(&mut self, bond: BondId) {
+        self.stable.changed |= self.bonds.current.take_if(|it| it.id == bond).is_some();
+    }
+
+    /// Of any other voter, in ticks, up to the second that matters.
+    pub(super) fn longest_silence(&self, now: u64) -> u8 {
+        let others = self.members().voters.iter().filter(|&&id| id != self.raft.id);
+        (others.map(|&id| self.bonds.silence(now, id)).max().unwrap_or(0).min(SILENCE) / TICK) as u8
+    }
+
+    /// For a leader, with each heartbeat. A new one first gives each follower time to answer.
     pub(super) fn give_receipt_if_one_is_silent(&mut self, io: &mut Io) {
         let holder = self.voting_followers().find(|it| it.is_live(io.now)).map(|it| it.id);
         let is_due = self.bonds.is_open || self.voting_followers().any(|it| !it.is_live(io.now));
@@ -104,10 +158,12 @@ impl Consensus {
             return;
         }
         let third = self.members().voters.iter().copied().find(|&id| id != io.id && id != holder);
-        let is_silent = third.and_then(|id| self.bonds.heard_at.get(&id)).is_none_or(|at| io.now >= at + SILENCE);
+        let is_silent = third.is_some_and(|id| self.bonds.silence(io.now, id) >= SILENCE);
         let bond = match self.bonds.current {
-            Some(bond) if self.bonds.is_open && bond.ignored == third => bond.id,
-            None if is_silent => self.enter_bond(third),
+            Some(bond) if self.bonds.is_open && bond.ignored == third && self.holder_of(bond) == Some(holder) => {
+                bond.id
+            }
+            None if is_silent => self.enter_bond(third, Some(holder)),
             _ => return,
         };
         self.bonds.cancel_at = io.now + LAPSE;
@@ -116,10 +172,11 @@ impl Consensus {
         self.outbox.extend(self.stable.hold(&io.wal, recorded, Outgoing { to: holder, term, body }));
     }
 
-    fn enter_bond(&mut self, ignored: Option<NodeId>) -> BondId {
+    fn enter_bond(&mut self, ignored: Option<NodeId>, holder: Option<NodeId>) -> BondId {
+        let holder = holder.map(|id| (id, self.incarnations.of(id)));
         self.bonds.count += 1;
         let id = BondId { giver: self.incarnations.of(self.raft.id), count: self.bonds.count };
-        (self.bonds.current, self.bonds.is_open) = (Some(Bond { id, ignored }), ignored.is_some());
+        (self.bonds.current, self.bonds.is_open) = (Some(Bond { id, ignored, holder }), ignored.is_some());
         (self.bonds.cancel_at, self.stable.changed) = (0, true);
         id
     }
@@ -127,7 +184,7 @@ impl Consensus {
     /// An operator has let it rejoin unheard by some voter, which may still hold a receipt from an earlier start.
     pub(super) fn cancel_earlier_bonds(&mut self) {
         if self.group != META {
-            self.enter_bond(None);
+            self.enter_bond(None, None);
         }
     }
 
@@ -149,7 +206,7 @@ impl Consensus {
         incarnations.retain(|&(id, _)| id == io.id || self.members.names(id));
         self.learn_incarnations(io, 0, &incarnations);
         match outcome {
-            Outcome::Cancelled => self.stable.changed |= self.bonds.current.take_if(|it| it.id == bond).is_some(),
+            Outcome::Cancelled => self.end_bond(bond),
             Outcome::Use { nonce, granted } => self.recovery.hear_witness(nonce, bond, granted),
         }
     }

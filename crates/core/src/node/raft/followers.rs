@@ -185,14 +185,15 @@ impl Consensus {
         }
     }
 
-    pub fn send_heartbeats(&mut self) {
+    pub fn send_heartbeats(&mut self, now: u64) {
+        let silence = self.longest_silence(now);
         let everyone = self.members().all().map(|id| self.matched(id)).min().unwrap_or(0);
         self.everyone = everyone;
         let (base, committed, round) = (self.log().base().index, self.committed(), self.read_index.round());
         for at in 0..self.followers.len() {
             let to = self.followers[at].id;
             let commit = self.log().at(self.matched(to).min(committed)).unwrap_or_default();
-            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round }));
+            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round, silence }));
         }
     }
 
@@ -204,7 +205,7 @@ impl Consensus {
         }
         self.tick_succession(io);
         if heartbeat && self.is_leader() {
-            self.send_heartbeats();
+            self.send_heartbeats(io.now);
             self.give_receipt_if_one_is_silent(io);
         }
     }

@@ -54,6 +54,11 @@ impl Incarnation {
         (self.recovery.count, self.start.count)
     }
 
+    /// Whether every start between the two had proof. They have then run from one folder, one after the other.
+    pub(super) fn is_same_boot(self, other: Incarnation) -> bool {
+        self.recovery == other.recovery
+    }
+
     pub fn merge(self, other: Incarnation) -> Incarnation {
         Incarnation { recovery: self.recovery.merge(other.recovery), start: self.start.merge(other.start) }
     }

@@ -156,7 +156,7 @@ impl Consensus {
             read_index: ReadIndex::default(),
             recovery: Recovery::new(recovery, risked, &mut io.rng),
             receipts: Receipts::default(),
-            bonds: Bonds::new(bond.filter(|_| recovery == RecoveryState::Proven)),
+            bonds: Bonds::new(io.now, bond.filter(|_| recovery == RecoveryState::Proven)),
             incarnations: Incarnations::new(io.id, incarnations),
             followers: Vec::new(),
             leader_since: 0,

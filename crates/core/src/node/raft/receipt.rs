@@ -59,6 +59,8 @@ struct Given {
 #[derive(Default)]
 pub(super) struct Receipts {
     held: BTreeMap<NodeId, Held>,
+    /// The rank of each giver's last cancelled bond. Its receipts may still be on their way.
+    cancelled: BTreeMap<NodeId, [u64; 3]>,
     given: Option<Given>,
 }
 
@@ -69,6 +71,15 @@ impl Receipts {
 
     pub fn restarted(&mut self, giver: NodeId) {
         self.held.entry(giver).and_modify(|held| held.starts += 1);
+    }
+
+    pub fn cancel(&mut self, giver: NodeId, bond: BondId) {
+        let rank = self.cancelled.entry(giver).or_default();
+        *rank = bond.rank().max(*rank);
+    }
+
+    fn is_cancelled(&self, giver: NodeId, bond: BondId) -> bool {
+        self.cancelled.get(&giver).is_some_and(|&rank| rank >= bond.rank())
     }
 }
 
@@ -152,7 +163,7 @@ impl Consensus {
         let is_unchanged =
             (receipt.members, receipt.holder) == (self.members().index, self.incarnations.of(self.raft.id));
         let is_repaired = receipt.log.term < self.risked() || is_leap(receipt.term, self.term());
-        let is_void = receipt.bond.is_some() && is_repaired;
+        let is_void = receipt.bond.is_some_and(|bond| is_repaired || self.receipts.is_cancelled(giver, bond));
         (is_unchanged && !is_void && self.is_settled_with(giver)).then_some(*receipt)
     }
 }

@@ -18,11 +18,13 @@ impl Consensus {
         let is_ignored = self.is_bound_to_ignore(io, from);
         match body {
             Body::AskReport { nonce } => self.report(io, from, nonce),
+            Body::CancelBond(bond) => self.hear_cancel_bond(io, from, bond),
             Body::HeartbeatAck(ack) if is_ignored && term == self.term() => self.note_voter(from, ack),
             _ if is_ignored => {}
             Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
             Body::Receipt(receipt) => self.hear_receipt(io, from, *receipt),
             Body::ReceiptKept => self.hear_receipt_kept(),
+            Body::BondCancelled(bond) => self.hear_bond_cancelled(from, bond),
             Body::Superseded => {}
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),
@@ -69,7 +71,8 @@ impl Consensus {
     fn hear_leader(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {
         match body {
             Body::Append { prev, commit, entries } => self.append(io, from, prev, commit, entries),
-            Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round }) => {
+            Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round, silence }) => {
+                self.bonds.hear_silence(io.now, silence);
                 self.lag.hear(io.now, committed, self.execution.applied.unwrap_or(0));
                 if commit.term != 0 {
                     self.raft.raft_log.maybe_commit(commit.index, commit.term);

@@ -21,7 +21,7 @@
 //! none of its entries passes for one of the new history. The group's machine then makes up for what may be lost, unless
 //! a majority of the disks are there, none of those is known to be bad, and the operator vouches for them.
 
-use super::bond::BondId;
+use super::bond::{BondId, Bonds};
 use super::incarnation::{Known, News};
 use super::members::Membership;
 use super::receipt::Receipt;
@@ -414,7 +414,7 @@ impl Consensus {
         self.raft.msgs.clear();
         self.outbox.clear();
         self.stable.drop_held();
-        self.bonds = Default::default();
+        self.bonds = Bonds::new(io.now, None);
         self.begin_incarnation(io);
     }
 

@@ -119,7 +119,7 @@ impl Consensus {
         let (last, progress) = (self.log_end().index, self.raft.prs());
         let has_log = |id| progress.get(id).is_some_and(|progress| progress.matched == last);
         if let Some(to) = self.transfer.invite(io.now, self.raft.term + 1, drained, has_log) {
-            self.send_heartbeats();
+            self.send_heartbeats(io.now);
             self.send(to, Body::TimeoutNow);
         }
     }
@@ -167,7 +167,7 @@ impl Consensus {
             // After a repair, its log may never reach an earlier leader's.
             self.leaders_base = 0;
             self.track_members(io);
-            self.send_heartbeats();
+            self.send_heartbeats(io.now);
             self.actions.push_back(Action::TookOffice(self.log_end().index));
         } else if self.raft.state == StateRole::Candidate {
             self.election.became_candidate(io.now, self.log_end(), io.health.vitals.lost_in_election(), &mut io.rng);

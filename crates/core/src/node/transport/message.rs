@@ -3,6 +3,7 @@
 use super::links::Stamps;
 use crate::machine::{GroupMessage, ReplyTo};
 use crate::meta::receipts;
+use crate::node::BondId;
 use crate::node::disk::Entry;
 use crate::node::exec::Reading;
 use crate::node::health::{Delay, Penalty, Steal};
@@ -264,6 +265,9 @@ pub(in crate::node) enum Body {
     /// The sender's machine is shutting down, or the third voter is silent.
     Receipt(Box<Receipt>),
     ReceiptKept,
+    /// Asks the holder never to show a receipt of that bond.
+    CancelBond(BondId),
+    BondCancelled(BondId),
     LeaseHeartbeat(Box<LeaseHeartbeat>),
     /// From a leader that has many calls: what its successor should start from.
     Ways {
@@ -304,6 +308,8 @@ pub(in crate::node) struct RaftHeartbeat {
     pub base: u64,
     /// The last ReadIndex round.
     pub round: u64,
+    /// The ticks since the leader has heard from every voter.
+    pub silence: u8,
 }
 
 /// The leader's messages reach no majority in time.
