@@ -18,11 +18,8 @@ An exhaustive model of one group compared the ways.
 
 ## What it costs
 
-- **A returning replica counts only once the meta group has committed one entry.** If that has no majority, and the shard then loses one of the other two, the shard has a majority and no leader.
-  So no lease expires there until the meta group or that replica is back. No design with such receipts can avoid this: the giver cannot tell it from a holder and a meta group that are
-  alive behind a partition, and will honour the receipt. It takes three faults at once, and none if the groups are spread over the same three zones, since two zones then always have both majorities.
-  Three of 13,200 seeds drew it, and failed as "had a majority but no leader". `without_oracle.rs` keeps it as a test.
-- Letting the holder release a bond too would narrow that to a holder which fails before the third has spoken. It is not modelled with folders that were left, so it is not built.
+- A returning replica counts only once the bond has ended. Three of 13,200 seeds failed as "had a majority but no leader", because the meta group was down then.
+  So a bond now [ends at its holder too](cancelling-at-the-holder.md).
 - A checkout has no further message, entry or allocation. Each Raft message notes the time in a map of two or three entries.
 - While a voter is silent, each heartbeat and its answer carry a receipt. The meta group keeps a few dozen bytes for each replica that has ever had a bond.
 

@@ -131,17 +131,8 @@ fn a_receipt_at_a_folder_that_was_left_is_of_no_use() {
     cluster.pass(500);
     cluster.kill(dead);
     cluster.pass(1_300);
-    let [earlier, copy] = [old, moved].map(|id| cluster.host(id).disk.medium().folder.clone());
-    let elsewhere = Host { node: None, disk: MemoryDisk::new(1, 0), log_stalled: false, booted_at: 0 };
-    elsewhere.disk.medium().folder = copy;
-    let left = std::mem::replace(cluster.host(moved), elsewhere);
-    cluster.start(moved);
-    let pass_without_cancellations = |cluster: &mut Cluster| {
-        for _ in 0..1_500 {
-            cluster.in_flight.retain(|it| !format!("{it:?}").contains("wish: Cancel"));
-            cluster.step();
-        }
-    };
+    let earlier = cluster.host(old).disk.medium().folder.clone();
+    let left = start_elsewhere(&mut cluster, moved);
     pass_without_cancellations(&mut cluster);
     let write = cluster.writing("seat");
     let call = cluster.send(old, SHARD, write);
@@ -156,4 +147,47 @@ fn a_receipt_at_a_folder_that_was_left_is_of_no_use() {
     reboot(&mut cluster, old);
     pass_without_cancellations(&mut cluster);
     assert_eq!(cluster.leader(SHARD), None, "neither disk has the commit");
+}
+
+/// The meta group hears none.
+fn pass_without_cancellations(cluster: &mut Cluster) {
+    for _ in 0..1_500 {
+        cluster.in_flight.retain(|it| !format!("{it:?}").contains("wish: Cancel"));
+        cluster.step();
+    }
+}
+
+/// The folder that it left still holds the receipt.
+#[test]
+fn a_holder_that_has_started_elsewhere_ends_no_bond() {
+    let mut cluster = Cluster::with_nodes(1, 6, 1);
+    let &[giver, holder, third] = cluster.node(1).map().unwrap().replicas(SHARD) else { unreachable!() };
+    cluster.pass(500);
+    cluster.kill(third);
+    cluster.pass(1_300);
+    let earlier = cluster.host(giver).disk.medium().folder.clone();
+    let left = start_elsewhere(&mut cluster, holder);
+    cluster.start(third);
+    pass_without_cancellations(&mut cluster);
+    cluster.kill(holder);
+    pass_without_cancellations(&mut cluster);
+    let went_on = cluster.leader(SHARD).is_some();
+
+    cluster.kill(third);
+    cluster.kill(giver);
+    cluster.host(giver).disk.medium().folder = earlier;
+    cluster.in_flight.clear();
+    *cluster.host(holder) = left;
+    reboot(&mut cluster, giver);
+    pass_without_cancellations(&mut cluster);
+    assert!(!went_on || cluster.leader(SHARD).is_none(), "neither disk has the last term");
+}
+
+/// On a copy of its folder. Returns the host that it has left, whose process is only paused.
+fn start_elsewhere(cluster: &mut Cluster, id: NodeId) -> Host {
+    let elsewhere = Host { node: None, disk: MemoryDisk::new(1, 0), log_stalled: false, booted_at: 0 };
+    elsewhere.disk.medium().folder = cluster.host(id).disk.medium().folder.clone();
+    let left = std::mem::replace(cluster.host(id), elsewhere);
+    cluster.start(id);
+    left
 }

@@ -1,0 +1,76 @@
+# A shard had a majority and no leader while the meta group was down
+
+**The problem.** While a third voter is silent, the other two [give each other receipts](receipts-while-running.md), each under a bond to ignore the third.
+Only the meta group could end a bond. If that was down when the third returned, the third stayed ignored, and one more failure left the shard without a leader.
+It was the commonest failure of the seeds. Two traces showed two causes.
+
+| Trace | Cause |
+|---|---|
+| The third had been back for 1.2 s when the leader stopped in order | Both givers were up all that time, and could have told each other |
+| The third had been away for only 0.5 s | Followers do not talk to each other. A new leader took its time as a follower for the third's silence, and bonded after 0.35 s |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The giver asks the holder too, and the first answer ends the bond | Chosen. A use needs both the holder and the meta group, so either can prevent it |
+| Enter no bond while the meta group is down | It misses a bond from before the outage, as in the first trace. A power cut during the outage would also need an operator, where now it waits only for the meta group |
+| A new leader times its own second | Tried before. Each transfer then puts off the first receipt |
+| Each heartbeat says how long the leader has missed any voter | Chosen. It takes one byte. A replica that has heard no leader counts from its own start |
+
+## Why the holder's word is enough
+
+The giver asks only after its last receipt under that bond. The holder answers only if it is proven, and then never shows a receipt of that bond, even one that arrives later.
+It keeps that in memory, which is enough, since a receipt is good for only one start of its holder.
+
+It cannot have shown one already. It shows a receipt only after it has synced the giver's next start, and from then on it fences off the process that has the bond.
+
+The giver takes the answer only from the boot of the holder that got the receipts. A later boot may be on a copy of the folder, while the old process runs on with the receipt.
+
+The exhaustive model of one group got this step, in which the meta group learns nothing.
+
+| Model | Result | Test |
+|---|---|---|
+| Commits, terms, delayed receipts, moved folders | Safe, in 37,581, 28,010, 39,580 and 74,839 states. Power cuts still recover | |
+| The holder keeps the receipt, or takes a late one | Loses a commit | `p1_a_holder_shows_no_receipt_that_was_cancelled_with_it` |
+| The holder answers a folder that it knows was left | Loses a commit | The fence on every message |
+| Any proven boot of the holder may answer | Safe, in 78,919 states | `a_holder_that_has_started_elsewhere_ends_no_bond` |
+
+The code is stricter than the last row. The model allows one old disk at a time, and counts a running folder that was left as one. The test has both at once, and forgets a term without the rule.
+That case was safe before this change, so it stays safe.
+
+Only the leader hears the third return. So a follower cancels as soon as its leader does, and not 0.2 s later when its bond lapses.
+
+A checkout has no further message, entry or allocation.
+
+## What no design can serve
+
+Call the replicas A, B and C, and the meta group M. These three wishes cannot all be met, unless safety rests on clocks:
+
+1. No acknowledged commit is lost when one disk goes back to an old copy.
+2. With C dead for a while, A and M alive, and B booted after a power cut, the shard serves.
+3. B and C serve whenever both are proven and reach each other.
+
+C has been silent for long, and B's disk is copied. Take three runs from that moment.
+
+| Run | What happens |
+|---|---|
+| X | A and M die. C returns. By wish 3, B and C commit a write |
+| Y | B loses power, and boots much later. C stays dead. By wish 2, A and B serve |
+| Z | A and M are cut off from B and C. C returns, and they commit as in X. C dies, B boots on the copy, and the cut heals |
+
+Until the commit, B and C get the same messages in Z as in X, so they commit. A, M and the booted B have the same disks and messages in Z as in Y, so they serve, without that commit.
+That breaks wish 1. A receipt that expires would tell Y from Z, but it meets wish 2 only for boots that are quicker than the time for which it gives up wish 3.
+
+So before B works with C, it must reach somebody whom Y needs: A, or a majority of M. Wish 3 is given up, because its wait ends by itself when either is back, and wish 2's would need an operator.
+It takes three faults at once. It cannot happen if all groups span the same three zones and only whole zones fail.
+
+## The condition that P4 needs
+
+Two replicas are a majority unless one is still bound to ignore the other.
+
+- B may be bound to ignore C once B has worked with A after a second of C's silence.
+- B asks to end that when it hears C, when its leader does, 0.2 s after it last worked with A, or when it restarts.
+- It ends with the first round trip after that, either with a meta group that can commit, or with A, if that is proven and has not booted since the bond began. It also ends if B boots.
+
+The proof covers a B that reaches neither. Two narrower waits are choices: A has booted, as above, or only C reaches A, and does not relay the question. Both need the meta group to be down too.
