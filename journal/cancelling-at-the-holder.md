@@ -31,7 +31,7 @@ The exhaustive model of one group got this step, in which the meta group learns 
 
 | Model | Result | Test |
 |---|---|---|
-| Commits, terms, delayed receipts, moved folders | Safe, in 37,581, 28,010, 39,580 and 74,839 states. Power cuts still recover | |
+| Commits, terms, delayed receipts, moved folders | Safe, in 37,581, 28,010, 39,580 and 1,173,579 states. Power cuts still recover | |
 | The holder keeps the receipt, or takes a late one | Loses a commit | `p1_a_holder_shows_no_receipt_that_was_cancelled_with_it` |
 | The holder answers a folder that it knows was left | Loses a commit | The fence on every message |
 | Any proven boot of the holder may answer | Safe, in 78,919 states | `a_holder_that_has_started_elsewhere_ends_no_bond` |
