@@ -43,6 +43,8 @@ Only the leader hears the third return. So a follower cancels as soon as its lea
 
 A checkout has no further message, entry or allocation.
 
+`stormy` seed 2007311 had the first cause. The third had been back for 3.5 s when the leader was paused, and the shard had no leader for 5.2 s. It passes now.
+
 ## What no design can serve
 
 Call the replicas A, B and C, and the meta group M. These three wishes cannot all be met, unless safety rests on clocks:

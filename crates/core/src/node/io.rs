@@ -94,6 +94,11 @@ impl Io {
         self.send_with(Helpers::Nodes(&[]), to, part, false);
     }
 
+    /// A link that loses only large packets is noticed when it loses work, which maps and mends are not. So this sends large work.
+    pub fn test_link(&mut self, to: NodeId) {
+        self.send(to, Part::Trial { reactor: self.place.number as u8, sent_at: 0, padding: vec![0; 9_000].into() });
+    }
+
     /// If the link is down, the group's other replicas relay it.
     pub fn send_for(&mut self, group: GroupId, to: NodeId, part: Part) {
         self.send_with(Helpers::Replicas(group), to, part, false);

@@ -27,7 +27,7 @@
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
 //! | `hold snapshots to NODE`, `copy ..`, `hold snapshots of SHARD`, `hold entries to NODE` | |
 //! | `hold messages of SHARD`, `hold replication of SHARD` | Those to other groups, or those between its replicas |
-//! | `hold receipts of WHO`, `copy ..`, `hold cancellations of WHO` | |
+//! | `hold receipts of WHO`, `copy ..`, `hold cancellations of WHO`, `hold map deltas to WHO` | |
 //! | `stall fork of SHARD`, `finish fork of SHARD` | A planned child's stores never become durable, unless they are forked after the second |
 //! | `let through`, `deliver [first]`, `lose` | Each stops holding. The last two dispose of what was kept |
 //! | `locks`, `rows SHARD`, `status GROUP` | |
@@ -170,6 +170,13 @@ impl Story {
                 let (to, lane) = (Host::Node(self.node(who)), if what == "entries" { Lane::Work } else { Lane::Bulk });
                 let picks = Box::new(move |packet: &Packet| (packet.to, packet.lane) == (to, lane));
                 self.world.catch(Filter { picks, copies: verb == "copy" });
+            }
+            ["hold", "map", "deltas", "to", who] => {
+                let to = self.hosts(who);
+                let picks = Box::new(move |packet: &Packet| {
+                    to.contains(&packet.to) && format!("{:?}", packet.message).contains("MapDeltas(")
+                });
+                self.world.catch(Filter { picks, copies: false });
             }
             [verb @ ("hold" | "copy"), what @ ("receipts" | "cancellations"), "of", who] => {
                 let (givers, cancels) = (self.hosts(who), what == "cancellations");

@@ -258,6 +258,10 @@ impl Executor {
     pub fn work(&mut self, io: &mut Io, raft: &mut Consensus, work: Work) {
         let work = match work {
             Work::Call(from, request, layout) if self.leader.is_some() => {
+                // It will refuse the call, and the map that it lacks may be too large for its links.
+                if layout as usize > io.map.shards.len() {
+                    raft.test_links(io);
+                }
                 let header = (raft.group, self.term_and_clock(io, raft));
                 let Some(request) = self.front.take(io, from, request, header) else { return };
                 Work::Call(from, request, layout)

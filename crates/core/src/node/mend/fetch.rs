@@ -15,7 +15,6 @@ use crate::node::holes::{Batch, Mend};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
 use crate::node::record::LogEnd;
-use crate::node::transport::message;
 use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part, Put, StoreError};
 use crate::shard::WriteMark;
@@ -195,7 +194,7 @@ impl Fetch {
                 let ask = Ask { id: self.id, start: io.start, ranges, since: self.since };
                 Message::Fetch(ask, number).send(raft, self.from);
                 if wanted.is_some() && self.silence(io.now) >= QUIET {
-                    raft.others(io).into_iter().for_each(|id| test_link(io, id));
+                    raft.others(io).into_iter().for_each(|id| io.test_link(id));
                 }
             }
             Stage::Fetched if self.survey.is_some() => return Poll::Ready(Ok(self.end(at))),
@@ -267,9 +266,4 @@ impl Fetch {
         let rows = readable.iter().filter(|_| has_rows).cloned().chain(rows_in_holes).collect();
         End::Unproven { ranges, rows, readable, at }
     }
-}
-
-/// A link that loses only large packets is noticed when it loses work, which pieces are not. So this sends large work.
-fn test_link(io: &mut Io, to: NodeId) {
-    io.send(to, message::Part::Trial { reactor: io.place.number as u8, sent_at: 0, padding: vec![0; 9_000].into() });
 }

@@ -5,6 +5,7 @@ use super::catch_up::CatchUp;
 use super::transfer::Probation;
 use crate::node::health::Delay;
 use crate::node::io::Io;
+use crate::node::transport::TEST_INTERVAL;
 use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
 use crate::timing::{DOUBT, ELECTION_TIMEOUT};
 use leasehold_proto::NodeId;
@@ -25,6 +26,7 @@ pub struct Follower {
     pub(super) catch_up: CatchUp,
     /// How much log it had acknowledged at its last answer to a heartbeat.
     matched_at_heartbeat: u64,
+    next_test_at: u64,
 }
 
 impl Follower {
@@ -181,6 +183,16 @@ impl Consensus {
                 let mut entries = self.raft.msgs[at].take_entries().into_vec();
                 raft::util::limit_size(&mut entries, Some(PROBE_BYTES));
                 self.raft.msgs[at].entries = entries.into();
+            }
+        }
+    }
+
+    /// A leader whose links fail this loses its followers.
+    pub fn test_links(&mut self, io: &mut Io) {
+        for follower in &mut self.followers {
+            if io.now >= follower.next_test_at {
+                follower.next_test_at = io.now + TEST_INTERVAL;
+                io.test_link(follower.id);
             }
         }
     }

@@ -19,6 +19,7 @@ mod subjects;
 mod trials;
 
 pub(super) use leaders::Leaders;
+pub(super) use links::TEST_INTERVAL;
 pub(super) use trials::{Demand, PROMPT};
 
 use super::health::{Delay, Vitals};
@@ -42,7 +43,7 @@ impl PeerMessage {
     /// there. `padded_at` is when that left, and is the driver's to keep for each connection.
     pub fn without_needless_padding(&self, now: u64, padded_at: &mut Option<u64>) -> Option<PeerMessage> {
         let [parts @ .., Part::Padding(_)] = &self.parts[..] else { return None };
-        if padded_at.is_some_and(|at| now < at + links::TEST_INTERVAL) {
+        if padded_at.is_some_and(|at| now < at + TEST_INTERVAL) {
             return Some(PeerMessage { parts: parts.to_vec(), ..*self });
         }
         *padded_at = Some(now);
