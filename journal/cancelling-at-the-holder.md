@@ -43,7 +43,13 @@ Only the leader hears the third return. So a follower cancels as soon as its lea
 
 A checkout has no further message, entry or allocation.
 
-`stormy` seed 2007311 had the first cause. The third had been back for 3.5 s when the leader was paused, and the shard had no leader for 5.2 s. It passes now.
+`stormy` seed 2007311 had the first cause. The third had been back for 3.5 s when the leader was paused, and the shard had no leader for 5.2 s. It passes now, and so does 2008839.
+
+In `sick` seed 2009257 a split's child bonded 0.64 s after its birth, since it had never heard the third. Its candidate then ignored the third's vote, and waited 0.4 s before it stood again.
+A candidate now asks the third again when its bond ends.
+
+`sick` seed 3000797 has the same symptom and another cause, which is open. The leader lost power, and its successor had a hole. The other follower needed a snapshot, but its old store might have filled that hole.
+It went on asking the dead node for the log in between, and got no snapshot in the 1.8 s until that answered. It has no test.
 
 ## What no design can serve
 

@@ -2,7 +2,7 @@
 
 **The problem.** In `sick` seed 2006065, a leader's links lost packets of over 500 bytes, and another shard was split. The map's delta was larger than that, so the leader never learned of the split.
 It refused the calls that named the new layout, for 1.9 s. The lost maps jammed the connections that answer its heartbeats, but its small entries still committed, so it stayed.
-Links are tested only when work is lost, and a map is not work.
+Links are tested only when work is lost, and a map is not work. Seed 2009825 was the same.
 
 ## Options
 

@@ -128,14 +128,21 @@ impl Consensus {
         }
     }
 
-    pub(super) fn hear_bond_cancelled(&mut self, from: NodeId, bond: BondId) {
+    pub(super) fn hear_bond_cancelled(&mut self, io: &mut Io, from: NodeId, bond: BondId) {
         if self.bonds.current.is_some_and(|it| self.holder_of(it) == Some(from)) {
-            self.end_bond(bond);
+            self.end_bond(io, bond);
         }
     }
 
-    fn end_bond(&mut self, bond: BondId) {
-        self.stable.changed |= self.bonds.current.take_if(|it| it.id == bond).is_some();
+    fn end_bond(&mut self, io: &mut Io, bond: BondId) {
+        let Some(ended) = self.bonds.current.take_if(|it| it.id == bond) else { return };
+        self.stable.changed = true;
+        // It may have ignored the third's vote.
+        if let Some(to) = ended.ignored.filter(|_| self.is_candidate()) {
+            let (recorded, term) = (self.persist(io), self.term());
+            let body = Body::AskVote { pre: false, log: self.log_end() };
+            self.outbox.extend(self.stable.hold(&io.wal, recorded, Outgoing { to, term, body }));
+        }
     }
 
     /// Of any other voter, in ticks, up to the second that matters.
@@ -206,7 +213,7 @@ impl Consensus {
         incarnations.retain(|&(id, _)| id == io.id || self.members.names(id));
         self.learn_incarnations(io, 0, &incarnations);
         match outcome {
-            Outcome::Cancelled => self.end_bond(bond),
+            Outcome::Cancelled => self.end_bond(io, bond),
             Outcome::Use { nonce, granted } => self.recovery.hear_witness(nonce, bond, granted),
         }
     }

@@ -24,7 +24,7 @@ impl Consensus {
             Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
             Body::Receipt(receipt) => self.hear_receipt(io, from, *receipt),
             Body::ReceiptKept => self.hear_receipt_kept(),
-            Body::BondCancelled(bond) => self.hear_bond_cancelled(from, bond),
+            Body::BondCancelled(bond) => self.hear_bond_cancelled(io, from, bond),
             Body::Superseded => {}
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),
