@@ -82,3 +82,4 @@ Two replicas are a majority unless one is still bound to ignore the other.
 - It ends with the first round trip after that, either with a meta group that can commit, or with A, if that is proven and has not booted since the bond began. It also ends if B boots.
 
 The proof covers a B that reaches neither. Two narrower waits are choices: A has booted, as above, or only C reaches A, and does not relay the question. Both need the meta group to be down too.
+`stormy` seed 3001448, one of 1,500, drew the first. To let any proven boot answer would end that wait and keep P1, but would lose commits in the double fault above.
