@@ -43,3 +43,19 @@ fork's request, it refused, and the fork was deleted as useless. The simulated t
 | Every message between replicas says whether the log is wanted | Chosen. Whatever lets a replica trim also tells it not to. It costs a byte in each message. |
 
 A leader passes a follower's wish on. A restart forgets it, so a replica first trims when a fresh message from its leader, or to it as leader, says that it may.
+
+## Two more ways to lose the lender
+
+Reading suggested that in a move with four voters, a lagging replica's refusal could end the fork. Four voters are not what it takes: a commit without the old store needs all
+the other three. But a lender that returns with an older disk lags too, and a test then lost the row. It had the first entries that the fork lacked, and refused because it did not yet have the last.
+
+| Option | Outcome |
+|---|---|
+| It lends what it has | Only the goal's entry shows that its log is the leader's, after a repair too. |
+| Every lender that is behind the goal stays silent | Two old replicas would wait for each other. |
+| It stays silent if its log is later than the borrower's, in Raft's order, and it is not stranded itself | Chosen. The borrower already waits for a silent lender. |
+
+A borrower that gets further also forgets earlier refusals, since a log that began too late may reach it now.
+
+The same reading found a loss in moves after all. A move waited for what the leaving replica's store could add, but not for its log, which may be the only one to reach a third store that is away.
+The move could compare the logs of those who stay, but it cannot know where the absent store ends. So it waits while any other store may fill a hole, until that node is back or drained.

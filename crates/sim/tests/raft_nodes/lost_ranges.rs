@@ -400,6 +400,57 @@ fn a_lender_keeps_its_log_through_catching_up_and_a_restart_while_the_replaced_s
 }
 
 #[test]
+fn a_replaced_store_waits_for_a_lender_whose_log_has_yet_to_reach_the_snapshot() {
+    let (mut cluster, _) = with_a_rebuilt_leader(13, 1);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+    scrub(&mut cluster, &[1, 2]);
+    cluster.kill(2);
+    let copy = cluster.host(2).disk.medium().folder.clone();
+    cluster.start(2);
+    (1_000..1_010).for_each(|row| sell(&mut cluster, &key(row)));
+    cluster.kill(2);
+    cluster.host(2).disk.medium().folder = copy;
+    cluster.start(3);
+    cluster.wait_for(5_000, |cluster| cluster.said("shard 0: installed a snapshot") == 2);
+    cluster.pass(1_000);
+    assert_eq!(cluster.leader(SHARD), Some(1));
+
+    cluster.start(2);
+    for _ in 0..2_000 {
+        cluster.in_flight.retain(|it| it.to != 2 || !format!("{it:?}").contains("Append"));
+        cluster.step();
+    }
+    assert!(cluster.replica(2, SHARD).unwrap().last_index + 1 < cluster.replica(3, SHARD).unwrap().first_index);
+    cluster.wait_for(5_000, agree);
+    assert!(cluster.has(1, &key(10)));
+}
+
+#[test]
+fn a_move_keeps_the_only_log_that_reaches_an_absent_store_with_the_last_copy() {
+    for is_replaced in [false, true] {
+        let (mut cluster, _) = with_a_rebuilt_leader(13, 1);
+        (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+        scrub(&mut cluster, &[1, 2]);
+        if is_replaced {
+            cluster.kill(2);
+            cluster.start(3);
+            cluster.wait_for(5_000, |cluster| cluster.said("shard 0: installed a snapshot") == 2);
+            cluster.pass(1_000);
+            cluster.kill(3);
+            cluster.start(2);
+            cluster.pass(2_000);
+        }
+        let address = cluster.add_host();
+        assert_eq!(cluster.command(1, Command::AddNode { address, zone: String::new() }), Some(Response::Done));
+        assert_eq!(cluster.command(1, Command::Drain { node: 2 }), Some(Response::Done));
+        cluster.pass(10_000);
+        cluster.start(3);
+        cluster.wait_for(20_000, |cluster| cluster.replica(2, SHARD).is_none());
+        cluster.wait_for(5_000, |cluster| [1, 3, 4].into_iter().all(|id| is_sound(cluster, id, &key(10))));
+    }
+}
+
+#[test]
 fn a_new_transaction_commits_although_its_id_is_in_a_lost_range_of_verdicts() {
     let mut cluster = selling(14, 10);
     let [start, end] = [1, 2].map(|coordinator| verdict_key(TxnId { coordinator, number: 0 }).to_vec().into());

@@ -56,11 +56,16 @@ fn has_rows_of(io: &Io, group: GroupId, state: &mut State, heir: GroupId) -> boo
     io.map.ancestor(heir, state.layout()) == group
 }
 
+/// Whether this node should have a store of that shard, and has none.
+pub fn lacks_store(io: &Io, shard: GroupId) -> bool {
+    io.map.replicas(shard).contains(&io.id) && !io.stored.lock().unwrap().contains(&shard)
+}
+
 /// Whether a store of the layout `old` must not yet give way to one of `new`.
 fn is_kept_for_heir(io: &Io, group: GroupId, old: Layout, new: Layout) -> bool {
     let (map, shards) = (&io.map, io.map.shards.len() as Layout);
     let mut heirs = (0..shards).filter(|&it| map.ancestor(it, old) == group && map.ancestor(it, new) != group);
-    let waits = |heir| map.replicas(heir).contains(&io.id) && !io.stored.lock().unwrap().contains(&heir);
+    let waits = |heir| lacks_store(io, heir);
     old < new && (new > shards || heirs.any(waits))
 }
 

@@ -18,7 +18,7 @@ mod peers;
 mod replaced;
 mod source;
 
-pub(super) use heirs::Referral;
+pub(super) use heirs::{Referral, lacks_store};
 pub(super) use message::Message;
 
 use super::Event;
@@ -140,7 +140,7 @@ impl Mender {
                 let prospect = self.borrower.as_ref().map_or(later, |it| it.prospect(io, raft));
                 self.source.hear_probe(io.now, from, fetching);
                 let (applied, edition) = (exec.execution().applied, self.edition);
-                let cleared = exec.opened().and_then(|state| self.cleared(raft, state));
+                let cleared = exec.opened().and_then(|state| self.cleared(io, raft, state));
                 let is_behind = raft.is_behind() || self.borrower.as_ref().is_some_and(|it| it.is_behind(raft));
                 Message::Report(Report { applied, is_behind, replays, prospect, edition, cleared }).send(raft, from);
             }
@@ -174,7 +174,7 @@ impl Mender {
             let kept_log = std::mem::take(&mut self.kept_log);
             *self = Mender { store, edition, mended, replaced, kept_log, is_due: true, ..Mender::default() };
         }
-        self.lender.poll(io, raft);
+        self.lender.poll(io, raft, self.borrower.as_ref());
         let Some(state) = exec.state() else { return };
         self.poll_replaced(io, raft, state);
         if !state.erased.is_empty() {
@@ -363,16 +363,17 @@ impl Mender {
             state.store.scrub_now();
         }
         let has_cleared = |&id: &NodeId| match id == io.id {
-            true => self.cleared(raft, state) == Some(under_way),
+            true => self.cleared(io, raft, state) == Some(under_way),
             false => self.peers.has_cleared(io.now, id, under_way),
         };
         self.releases = (stay.iter().any(has_cleared) || peers::is_given_up(io, from)).then_some(under_way);
     }
 
-    fn cleared(&self, raft: &Consensus, state: &State) -> Option<Move> {
+    fn cleared(&self, io: &Io, raft: &Consensus, state: &State) -> Option<Move> {
         let is_scrubbed = |_: &Move| !state.store.scrub().is_hurried && !raft.is_behind();
         let is_needed = |id| self.needs_store_of(id, state, &self.forgone) || self.may_fill_later(id);
-        self.scrubs_for.filter(is_scrubbed).filter(|under_way| !is_needed(under_way.from))
+        let may_lend = |id| self.peers.may_need_log_of(io, id, &RangeSet::from_iter(state.store.holes()));
+        self.scrubs_for.filter(is_scrubbed).filter(|under_way| !is_needed(under_way.from) && !may_lend(under_way.from))
     }
 
     /// For a leader: whether no snapshot may replace that follower's store yet. A shard with no majority does not wait for a

@@ -5,7 +5,8 @@
 //!
 //! A leader that has been rebuilt has no older log. It would replace the store of a replica that lacks a single entry, and that
 //! store may be the only one that can fill its holes. So a leader with holes tells such a replica where its log begins. The
-//! replica asks the others for what lies between, and is *stranded* only once each has refused.
+//! replica asks the others for what lies between, and is *stranded* only once each has refused. A refusal lets a store be
+//! deleted, so a lender that has the first of those entries, and may yet get the rest, stays silent.
 
 use super::message::{Goal, Message, Prospect};
 use super::peers::{AWAY, is_given_up};
@@ -68,6 +69,8 @@ impl Borrower {
         raft.append_borrowed(io, prev, entries, goal);
         self.progress_at = io.now;
         if raft.log_end() != before && raft.log_end().index < goal.index {
+            // A log that began too late may reach it now.
+            self.refused.clear();
             self.ask(raft, from);
         }
     }
@@ -103,23 +106,32 @@ impl Lender {
         self.0.entry(from).or_default().asked = Some((goal, has));
     }
 
-    pub fn poll(&mut self, io: &mut Io, raft: &mut Consensus) {
+    /// `own` is its replica's, which may be behind too.
+    pub fn poll(&mut self, io: &mut Io, raft: &mut Consensus, own: Option<&Borrower>) {
         self.0.retain(|&to, loan| {
-            loan.poll(io, raft, to);
+            let is_member = raft.members().all().any(|id| id == io.id);
+            loan.poll(io, raft, to, is_member && own.is_none_or(|it| it.prospect(io, raft) != Prospect::Stranded));
             loan.asked.is_some() || io.now < loan.send_at + AWAY
         });
     }
 }
 
 impl Loan {
-    fn poll(&mut self, io: &mut Io, raft: &mut Consensus, to: NodeId) {
+    fn poll(&mut self, io: &mut Io, raft: &mut Consensus, to: NodeId, may_catch_up: bool) {
         let Some((goal, has)) = &self.asked else { return };
         if io.now < self.send_at {
             return io.wake_at(self.send_at, raft.group);
         }
         let (goal, log) = (*goal, raft.log());
         let mut loan = None;
-        if let Some(prev) = log.last_shared(has, goal.index).filter(|_| log.at(goal.index) == Some(goal)) {
+        let (shared, has_goal) = (log.last_shared(has, goal.index), log.at(goal.index) == Some(goal));
+        // Raft's order of logs, so that no two wait for each other.
+        let order = |end: &LogEnd| (end.term, end.index);
+        let end = order(&raft.log_end());
+        if shared.is_some() && may_catch_up && end < order(&goal) && has.iter().all(|it| order(it) < end) {
+            return self.asked = None;
+        }
+        if let Some(prev) = shared.filter(|_| has_goal) {
             let entries = match prev.index + 1 {
                 next if next >= log.first_cached() => Ok(Some(log.message_from(next).cloned().collect())),
                 next => self.reader.poll(io, raft.group, log, next, MESSAGE_BYTES),

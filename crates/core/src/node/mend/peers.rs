@@ -256,6 +256,12 @@ impl Peers {
         !holes.is_empty() && self.peers.get(&id).is_none_or(has_more)
     }
 
+    /// Whether that peer's log may be the only one to reach another store, which has yet to give what it has in `holes`.
+    pub fn may_need_log_of(&self, io: &Io, id: NodeId, holes: &RangeSet) -> bool {
+        let mut others = self.peers.iter().filter(|&(&other, _)| other != id && !is_given_up(io, other));
+        !holes.is_empty() && others.any(|(_, peer)| peer.may_return() || !peer.may_cover(holes).is_empty())
+    }
+
     /// Where an old store that is newer than that peer's reads whole.
     pub fn superseded(&self, now: u64, id: NodeId) -> RangeSet {
         let own = (self.peers.get(&id).map(|peer| peer.at), id);

@@ -139,6 +139,8 @@ impl Replaced {
         let mut ends = [self.at].into_iter().chain(self.entries.iter().map(end_of));
         let committed = prev.index + entries.len() as u64;
         if let Some(shared) = ends.position(|end| end == prev).filter(|_| committed > self.committed) {
+            // A log that began too late may reach it now.
+            self.refused.clear();
             self.entries.truncate(shared);
             self.entries.extend(entries);
             (self.committed, self.lender, self.progress_at) = (committed, Some(from), now);
