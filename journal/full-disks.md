@@ -97,6 +97,14 @@ Afterwards the two tests passed 200 runs of 200 in a debug build, eight at a tim
 In 200 more, one put was refused although only one disk was full. The others had room for all that was written, so by elimination a follower had stalled for 0.3 s and counted as down. Refusals now wait for 1.8 s of silence.
 The price is that a full follower takes that much more log when its peer really has died.
 
+## The files that stayed
+
+A follower said that it deleted its store, and stayed full. I took the cause to be a WAL that had no room for the record. In fact the deletion went the way of a store that a repair has made doubtful, which is
+kept until another has taken its place. So it never freed anything. The simulated test had cleared the disk by hand before it looked.
+
+Deleting at once would leave the same trap after a crash between the record and the deletion, and for a damaged store on a full disk. So a follower with no store reports any files that it has kept, and they go at its
+leader's word, after the same scrub. On real disks of 300 MB with 1 or 8 MB free, the node had room 16 s after its restart.
+
 ## Left
 
 - If open transactions or another program take half the reserve on most of a shard's disks, deletions are refused too. Only expiring history or an operator then makes room.

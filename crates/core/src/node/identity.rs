@@ -277,8 +277,8 @@ impl Node {
     pub(super) fn destroy_orphans(&mut self) {
         let Node { io, replicas, orphans, .. } = self;
         orphans.retain(|&(write, store)| {
-            let replica = replicas.get_mut(&store.group);
-            let is_needless = replica.as_ref().is_none_or(|replica| replica.exec.lack_of_store().is_none());
+            let mut replica = replicas.get_mut(&store.group);
+            let is_needless = replica.as_mut().is_none_or(|replica| replica.exec.releases_old_store());
             let goes = io.id != 0 && io.wal.is_synced(write) && is_needless;
             if goes && !replica.is_some_and(|it| it.exec.opened().is_some_and(|own| it.mender.adopts(io, own, store))) {
                 io.disk.destroy(store);

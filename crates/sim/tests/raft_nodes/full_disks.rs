@@ -70,6 +70,28 @@ fn it_deletes_a_store_whose_rows_the_others_have_deleted_and_takes_a_snapshot() 
 }
 
 #[test]
+fn the_files_go_while_the_disk_is_still_full_even_if_it_restarts_first() {
+    for restarts in [false, true] {
+        let mut cluster = missing_deletions(1 << 30, None);
+        let stores = cluster.host(3).disk.medium().folder.stores.clone();
+        let has_files =
+            |cluster: &mut Cluster| cluster.host(3).disk.medium().folder.stores.keys().any(|it| it.group == SHARD);
+        cluster.wait_for(30_000, |cluster| !has_files(cluster));
+        if restarts {
+            // As if the crash had come between the record and the deletion.
+            cluster.kill(3);
+            cluster.host(3).disk.medium().folder.stores.extend(stores.into_iter().filter(|it| it.0.group == SHARD));
+            cluster.start(3);
+            cluster.pass(1_000);
+            assert!(has_files(&mut cluster), "only the leader can tell that they have no last copy");
+            cluster.wait_for(30_000, |cluster| !has_files(cluster));
+        }
+        cluster.host(3).disk.medium().filled.clear();
+        cluster.wait_for(20_000, |cluster| cluster.replica(3, SHARD).unwrap().is_current);
+    }
+}
+
+#[test]
 fn it_keeps_a_store_that_has_the_last_sound_copy_of_a_row() {
     let mut cluster = missing_deletions(1 << 30, Some("kept"));
     cluster.pass(30_000);

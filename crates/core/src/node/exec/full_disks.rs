@@ -9,10 +9,12 @@
 //!
 //! Nor would it learn of deletions, and a snapshot would not fit beside its store. So it deletes a store that is out of date
 //! if the leader's would fit in its place. The others must be a majority with stores, and the leader first reads all of its own.
+//! The same goes for files that it cannot use, which would otherwise stay until it has been rebuilt.
 
 use super::{Executor, State};
 use crate::machine::Fullness;
 use crate::node::io::Io;
+use crate::node::mend::lacks_store;
 use crate::node::raft::{Consensus, Follower};
 use crate::node::transport::message::Body;
 use crate::retention::Retention;
@@ -49,8 +51,19 @@ struct Report {
     until: u64,
 }
 
+/// The files that a replica without a store has kept.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Leftovers {
+    #[default]
+    None,
+    Kept,
+    /// Its leader has said that they may go.
+    Released,
+}
+
 #[derive(Default)]
 pub(super) struct FullDisks {
+    pub leftovers: Leftovers,
     followers: Vec<Report>,
     /// A follower that can catch up only without its store, and since when.
     stuck: Option<(NodeId, u64)>,
@@ -101,6 +114,8 @@ impl FullDisks {
 impl Executor {
     /// Called with each of Raft's heartbeats. The meta group is too small to matter, and all reads need it.
     pub fn watch_disks(&mut self, io: &Io, raft: &mut Consensus) {
+        // Their size is not known, and they serve nobody.
+        let leftover_bytes = if io.room >= Room::Full && self.has_leftovers(io, raft) { u64::MAX } else { 0 };
         let disks = &mut self.disks;
         disks.followers.retain(|it| io.now < it.until);
         let is_tight = raft.group != META && (io.room >= Room::Full || !disks.followers.is_empty());
@@ -114,7 +129,10 @@ impl Executor {
         let free = if raft.is_behind() { io.disk.free_bytes() } else { 0 };
         disks.most_free = if raft.is_behind() { disks.most_free.max(free) } else { 0 };
         if let Some(leader) = raft.leader().filter(|&leader| is_tight && leader != io.id && io.room >= Room::Full) {
-            let bytes = self.state.as_ref().map_or(0, |it| it.store.scrub().total_bytes + (disks.most_free - free));
+            let bytes = self
+                .state
+                .as_ref()
+                .map_or(leftover_bytes, |it| it.store.scrub().total_bytes + (disks.most_free - free));
             raft.send(leader, Body::FullDisk(Box::new(Message::Room(io.room, bytes))));
         }
         let stuck = disks.stuck.take();
@@ -151,12 +169,14 @@ impl Executor {
             _ if (Some(from), term) != (raft.leader(), raft.term()) => {}
             Message::MakeRoom { layout } => {
                 let is_stuck = io.room == Room::Exhausted || io.room == Room::Full && raft.is_behind();
-                if is_stuck && self.state_in(layout).is_some() {
+                if is_stuck && self.state_in(layout).is_some() || io.room >= Room::Full && self.has_leftovers(io, raft)
+                {
                     io.tell(
                         raft.group,
                         "deletes its store, which is out of date, to make room for a snapshot".to_string(),
                     );
                     self.state = Err("it has deleted its store, which was out of date, to make room".into());
+                    self.disks.leftovers = Leftovers::Released;
                     raft.discard_store();
                 }
             }
@@ -167,6 +187,21 @@ impl Executor {
                 }
             }
         }
+    }
+
+    /// Whether a store that no record names may go. Until the replica has another, that may be the last copy of a row.
+    pub fn releases_old_store(&mut self) -> bool {
+        if self.state.is_err() {
+            self.disks.leftovers = self.disks.leftovers.max(Leftovers::Kept);
+        }
+        self.state.is_ok() || self.disks.leftovers == Leftovers::Released
+    }
+
+    /// They may be from before any split, so they count only if each shard that has come of one has its own store here.
+    fn has_leftovers(&self, io: &Io, raft: &Consensus) -> bool {
+        let is_heir = |&shard: &GroupId| io.map.lineage(shard).skip(1).any(|it| it == raft.group);
+        let has_files = self.disks.leftovers == Leftovers::Kept || raft.store_id().is_some();
+        self.state.is_err() && has_files && !io.map.born().filter(is_heir).any(|heir| lacks_store(io, heir))
     }
 
     /// Before a split its store has the child's rows too, for which this leader cannot speak.

@@ -205,7 +205,7 @@ impl Executor {
         }
     }
 
-    /// The store goes once `write` is durable, and another has taken its place.
+    /// The store goes once `write` is durable, and it [is released](Self::releases_old_store).
     pub fn retire(&mut self, write: u64, store: Option<StoreId>) {
         self.retired.extend(store.map(|store| (write, store)));
     }
@@ -261,12 +261,16 @@ impl Executor {
         if let Err(error) = self.offer_child(io, raft, None) {
             self.fail(io, raft, error);
         }
-        let Ok(state) = &mut self.state else { return };
-        if let Err(error) = state.tick(io, raft) {
-            return self.fail(io, raft, error);
+        if let Ok(state) = &mut self.state {
+            self.disks.leftovers = full_disks::Leftovers::None;
+            if let Err(error) = state.tick(io, raft) {
+                self.fail(io, raft, error);
+            }
         }
-        let gone: Vec<_> = self.retired.extract_if(.., |(write, _)| io.wal.is_synced(*write)).collect();
-        gone.into_iter().for_each(|(_, store)| io.disk.destroy(store));
+        if !self.retired.is_empty() && self.releases_old_store() {
+            let gone = self.retired.extract_if(.., |(write, _)| io.wal.is_synced(*write));
+            gone.for_each(|(_, store)| io.disk.destroy(store));
+        }
     }
 
     /// Trims only up to a checkpoint that is durable, and keeps what followers that are away or being rebuilt will need.
