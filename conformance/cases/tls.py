@@ -48,8 +48,8 @@ class Theft(Secured):
     def tell_node(self) -> None:
         shutil.copy(self._ours / "revoked.pem", self.folder / "node")
         self.process.send_signal(signal.SIGHUP)
-        # It refuses new connections a moment before it closes the old ones.
-        eventually(lambda: "has been withdrawn" in self._w.log())
+        # From then on it serves the gateway on no connection, new or old.
+        eventually(lambda: 'took up new TLS files certificate="node"' in self._w.log())
 
     def honest(self, name: str) -> Gateway:
         return self.gateway_with(certs(self._ours, "--role", "gateway", "--name", name, *HOSTS) / name)

@@ -109,6 +109,8 @@ impl Link {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             Err(error) => return Err(error),
         };
+        // So nothing that is sent after a revocation is served, however late the sweep comes.
+        self.check_trust()?;
         // A short read has emptied the socket, which saves the read that would say so.
         self.readable = count == scratch.len() || (self.hung_up && count > 0);
         self.inbox.compact();
