@@ -124,6 +124,8 @@ pub struct TxnRecord {
     /// When each call began and ended, if it had no lock to wait for.
     pub prompt_calls: Vec<(Micros, Micros)>,
     pub writes: Writes,
+    /// Some of those are packed rows.
+    pub loads: bool,
     pub ttls: BTreeMap<Key, Micros>,
     /// What it adds to the rows that it has not written, less what it takes.
     pub deltas: BTreeMap<Key, i64>,

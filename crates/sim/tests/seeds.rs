@@ -82,7 +82,10 @@ fn the_calls_for_lists_keep_every_promise() {
 
 #[test]
 fn loads_break_no_promise() {
-    run_all(Shape::Loading, 0..12);
+    let tally = run_all(Shape::Loading, 0..12);
+    for what in ["judged: loads", "judged: loads that failed"] {
+        assert!(tally.get(what) > 0, "no seed has any of: {what}");
+    }
 }
 
 #[test]

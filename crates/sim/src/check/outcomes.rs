@@ -31,6 +31,9 @@ fn told_the_verdict(history: &History, txn: &TxnRecord, findings: &mut Findings)
     {
         findings.broken(Promise::Durable, format!("{id} was acknowledged at {}, before two disks had it", At(when)));
     }
+    if txn.loads {
+        findings.tally.count(if committed.is_some() { "judged: loads" } else { "judged: loads that failed" });
+    }
     // With nothing to write there is nothing to decide.
     for &(told, when) in txn.told.iter().filter(|_| txn.changes_rows()) {
         findings.tally.count("judged: outcomes");

@@ -74,6 +74,7 @@ impl World {
             })
             .is_ok()
         {
+            self.history.txns[txn].loads = true;
             rows.into_iter().for_each(|(key, value)| self.written(txn, key, value));
         }
     }
