@@ -226,11 +226,11 @@ fn status_tells_a_node_that_refuses_from_one_that_is_down() {
     let _open: Vec<_> = (0..200).map_while(|_| greet(&places[1], &hello).ok()).collect();
 
     let report = String::from_utf8(run(&["status", "--endpoints", &places[0]]).stdout).unwrap();
-    assert!(report.contains("no free connection") && report.contains("speaks version 3"), "{report}");
+    assert!(report.contains("no free connection") && report.contains("knows only formats up to 3"), "{report}");
     assert!(!report.contains("down") && !report.contains("drain"), "{report}");
     assert!(refusal(&["get", "seat", "--endpoints", &places[2]]).contains("incompatible"));
     let version = String::from_utf8(run(&["--version"]).stdout).unwrap();
-    assert!(version.contains(&format!("wire format {}, disk format", wire::VERSION)), "{version}");
+    assert!(version.contains(&format!(" {})", leasehold_proto::format::NEWEST)), "{version}");
 }
 
 /// The established connections that were dialled to this port on loopback.

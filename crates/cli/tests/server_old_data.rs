@@ -42,7 +42,7 @@ async fn all_rows(db: &Client) -> BTreeMap<String, String> {
 }
 
 fn format_file() -> String {
-    format!("leasehold-format-{}", leasehold_store::FORMAT)
+    format!("leasehold-format-{}", leasehold_proto::format::OLDEST)
 }
 
 fn text(bytes: &[u8]) -> String {
@@ -258,7 +258,7 @@ fn an_old_folder_that_has_lost_its_log_knows_no_peer_and_opens() {
 }
 
 fn old_hello(node: Option<u64>) -> Vec<u8> {
-    frame(&Hello { version: 4, ..Hello::new(0, node, Lane::Work) })
+    frame(&Hello { format: 4, ..Hello::new(0, node, Lane::Work) })
 }
 
 fn dial(address: &str, hello: &[u8]) {

@@ -69,13 +69,13 @@ fn a_wrong_hello_is_answered_and_the_connection_closed() {
     let (_dir, cluster) = start(1);
     let right = || Hello::new(0, None, Lane::Work);
     for hello in
-        [Hello { version: 999, ..right() }, Hello { cluster: 42, ..right() }, Hello { magic: *b"HTTP", ..right() }]
+        [Hello { format: 99, ..right() }, Hello { cluster: 42, ..right() }, Hello { magic: *b"HTTP", ..right() }]
     {
         let mut stream = TcpStream::connect(&cluster.node(0).address).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         stream.write_all(&frame(&hello)).unwrap();
         let (theirs, _) = wire::decode::<Hello>(&until_closed(stream)).unwrap().unwrap();
-        assert_eq!((theirs.version, theirs.node), (wire::VERSION, Some(1)));
+        assert_eq!((theirs.format, theirs.node), (leasehold_proto::format::NEWEST, Some(1)));
     }
     let log = || std::fs::read_to_string(&cluster.node(0).log).unwrap();
     for reason in ["version 999", "belongs to cluster 000000000000002a", "does not speak"] {

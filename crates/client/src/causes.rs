@@ -58,7 +58,7 @@ pub(crate) fn dial_error(address: &str, error: &io::Error) -> Error {
         Some(Refusal::Cluster { .. }) => {
             Error::Incompatible(format!("{why}. To use a new cluster, restart this client or gateway"))
         }
-        Some(Refusal::Version(_) | Refusal::Tls | Refusal::NoTls) => Error::Incompatible(why),
+        Some(Refusal::Format { .. } | Refusal::Tls | Refusal::NoTls) => Error::Incompatible(why),
         Some(Refusal::Certificate(_) | Refusal::Role) => Error::Forbidden(why),
         Some(Refusal::Protocol | Refusal::OtherNode(_) | Refusal::Full) | None => Error::Unavailable(why),
     }

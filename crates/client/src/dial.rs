@@ -15,6 +15,7 @@ use crate::socket::{Backoff, Handover, Socket};
 use crate::trust::Trust;
 use crate::{ClientBuilder, Error, Result};
 use leasehold_net::{Credential, Routes, TLS_VARIABLE, Tls, explain, most_telling, withdrawn};
+use leasehold_proto::limits::MAX_NAME_BYTES;
 use leasehold_proto::wire::{self, Hello, Lane, Purpose, Refusal, STALL};
 use leasehold_proto::{Call, GroupId, Notice, Permissions, Request, Response};
 use parking_lot::Mutex;
@@ -49,6 +50,7 @@ pub(crate) struct Dialer {
     routes: Routes,
     trust: Option<Arc<Trust>>,
     purpose: Purpose,
+    name: String,
     last_answered: Mutex<FxHashMap<String, SocketAddr>>,
     slow: Arc<Mutex<Vec<Attempt>>>,
     /// When any connection last brought data, if only a part of a frame.
@@ -98,6 +100,7 @@ impl Dialer {
             routes,
             trust: tls.map(Trust::new),
             purpose: settings.purpose,
+            name: settings.name[..settings.name.floor_char_boundary(MAX_NAME_BYTES)].into(),
             last_answered,
             slow,
             data_at,
@@ -120,7 +123,13 @@ impl Dialer {
     pub async fn dial(&self, address: &str, hello: Hello) -> io::Result<Connection> {
         self.trust.iter().for_each(|trust| trust.look());
         let name = self.routes.resolve(address);
-        let race = || self.race(name, lookup_host(name), Hello { purpose: self.purpose, ..hello.clone() });
+        let race = || {
+            self.race(
+                name,
+                lookup_host(name),
+                Hello { purpose: self.purpose, name: self.name.clone(), ..hello.clone() },
+            )
+        };
         match (race().await, &self.trust) {
             (Err(error), Some(trust))
                 if matches!(Refusal::of(&error), Some(Refusal::Certificate(_))) && trust.look_after_refusal() =>
@@ -274,7 +283,7 @@ async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello, pressure: P
     send(&mut writer, &hello).await?;
     let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1, backoff, credential, handover };
     let theirs = frames.hello().await?;
-    theirs.check(hello.cluster)?;
+    theirs.check(&hello)?;
     if theirs.cluster == 0 && hello.cluster != 0 {
         return Err(io::Error::other("it is in no cluster yet"));
     }

@@ -108,7 +108,7 @@ impl Retry {
             bytes <= ENCODED_KEY_BYTES
         };
         let contested = self.contested.iter().take_while(fits).cloned().collect();
-        postcard::to_stdvec(&Retry { contested, ..*self }).expect("writing to memory cannot fail")
+        leasehold_proto::format::encode(&Retry { contested, ..*self })
     }
 
     /// No bytes stand for a run that has learnt nothing.
@@ -116,7 +116,7 @@ impl Retry {
         if bytes.is_empty() {
             return Ok(Retry::default());
         }
-        let retry = (bytes.len() <= 2 * ENCODED_KEY_BYTES).then(|| postcard::from_bytes(bytes).ok());
+        let retry = (bytes.len() <= 2 * ENCODED_KEY_BYTES).then(|| leasehold_proto::format::decode(bytes).ok());
         retry.flatten().ok_or_else(|| Error::Invalid("that is not the state of an error's retry".into()))
     }
 }

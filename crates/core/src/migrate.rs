@@ -29,8 +29,8 @@ pub struct MapV2 {
 
 impl From<MapV2> for ClusterMap {
     fn from(MapV2 { cluster, epoch, nodes, meta, shards, slots, history_ms, moves, last_node }: MapV2) -> ClusterMap {
-        let (layout, parents) = (shards.len() as Layout, Vec::new());
-        ClusterMap { cluster, epoch, nodes, meta, shards, slots, history_ms, moves, last_node, layout, parents }
+        let (layout, parents, format) = (shards.len() as Layout, Vec::new(), format::FIRST);
+        ClusterMap { cluster, epoch, nodes, meta, shards, slots, history_ms, moves, last_node, layout, parents, format }
     }
 }
 

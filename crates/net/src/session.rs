@@ -73,8 +73,9 @@ impl Session {
 
     fn greet(stream: Box<dyn Stream>, credential: Option<Arc<Credential>>) -> io::Result<Session> {
         let mut session = Session { stream, credential, received: Vec::new(), last_id: 0 };
-        session.send(&Hello { purpose: Purpose::Operator, ..Hello::new(0, None, Lane::Work) })?;
-        session.receive(|bytes| Ok(Hello::decode(bytes)?))?.check(0)?;
+        let hello = Hello { purpose: Purpose::Operator, ..Hello::new(0, None, Lane::Work) };
+        session.send(&hello)?;
+        session.receive(|bytes| Ok(Hello::decode(bytes)?))?.check(&hello)?;
         Ok(session)
     }
 

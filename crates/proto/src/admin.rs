@@ -2,7 +2,7 @@
 
 use crate::frames::Size;
 use crate::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
-use crate::{Activity, ClusterMap, DamagedRange, GroupId, Integrity, NodeId, Room};
+use crate::{Activity, Build, ClusterMap, DamagedRange, Format, GroupId, Integrity, NodeId, Room};
 use serde::{Deserialize, Serialize};
 
 /// Answered with [`crate::Response::Done`] once it is durable, or with [`crate::Response::Invalid`].
@@ -33,6 +33,8 @@ pub enum Command {
     AbandonShard { unix_micros: u64 },
     /// To any node, on a connection of its own: [`crate::Response::JobDone`]. The server takes it, and the core never sees it.
     Job(Job),
+    /// To [`crate::META`]: raises the cluster's format for good, which shuts out every build that does not know it.
+    Finalize(Format),
 }
 
 /// Bulk work for a node's background threads. It may hold credentials.
@@ -92,6 +94,11 @@ pub struct NodeStatus {
     /// Drawn at random each time the node starts.
     pub start: u64,
     pub uptime_ms: u64,
+    pub build: Build,
+    /// The cluster's, as far as it has heard.
+    pub format: Format,
+    /// The first of those that are connected and do not know its build's format. The server fills it in.
+    pub old_clients: Vec<OldClient>,
     pub overloaded: bool,
     /// On the disk of its folder.
     pub free_bytes: u64,
@@ -104,6 +111,14 @@ pub struct NodeStatus {
     /// started. The server fills it in.
     pub commit_latency: Vec<(u64, u64)>,
     pub replicas: Vec<ReplicaStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OldClient {
+    pub host: std::net::IpAddr,
+    pub name: String,
+    pub purpose: crate::wire::Purpose,
+    pub build: Build,
 }
 
 /// The split that made this group, or a move of one of its replicas.

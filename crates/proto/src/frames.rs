@@ -6,8 +6,9 @@
 //! A limit on the length is not enough, since one byte on the wire can stand for an empty key that takes dozens in
 //! memory. So the *structure*, which is every byte outside keys, values and names, has a lower limit of its own.
 
+use crate::format;
 use crate::limits::{CHUNK_BYTES, MAX_FRAME_BYTES, MAX_ITEMS};
-use crate::wire::WireError;
+use crate::wire::{self, WireError};
 use postcard::de_flavors::{self, Slice};
 use postcard::ser_flavors;
 use serde::{Serialize, de::DeserializeOwned};
@@ -26,7 +27,8 @@ impl Size {
     pub const PEER: Size = Size { bytes: MAX_FRAME_BYTES + CHUNK_BYTES, structure: 256 * MAX_ITEMS };
 
     pub fn of(message: &impl Serialize) -> Size {
-        postcard::serialize_with_flavor(message, Counter::default()).expect("counting cannot fail")
+        format::within(format::NEWEST, || postcard::serialize_with_flavor(message, Counter::default()))
+            .expect("counting cannot fail")
     }
 
     pub fn is_within(self, limit: Size) -> bool {
@@ -36,18 +38,12 @@ impl Size {
 
 /// Like [`crate::wire::decode`], for a stranger's bytes.
 pub fn decode<T: DeserializeOwned>(buffer: &[u8], limit: Size) -> Result<Option<(T, usize)>, WireError> {
-    let Some((header, rest)) = buffer.split_first_chunk() else { return Ok(None) };
-    let length = u32::from_le_bytes(*header) as usize;
-    if length > limit.bytes {
-        return Err(WireError::TooLarge(length));
-    }
-    let Some(body) = rest.get(..length) else { return Ok(None) };
-    let mut decoder = postcard::Deserializer::from_flavor(Metered { body: Slice::new(body), left: limit.structure });
-    match T::deserialize(&mut decoder) {
-        Ok(message) => Ok(Some((message, header.len() + length))),
-        Err(OUT_OF_STRUCTURE) => Err(WireError::TooManyItems),
-        Err(error) => Err(error.into()),
-    }
+    wire::decode_with(buffer, limit.bytes, |body| {
+        let mut decoder =
+            postcard::Deserializer::from_flavor(Metered { body: Slice::new(body), left: limit.structure });
+        T::deserialize(&mut decoder)
+            .map_err(|error| if error == OUT_OF_STRUCTURE { WireError::TooManyItems } else { error.into() })
+    })
 }
 
 /// An error that decoding gives for no other reason.

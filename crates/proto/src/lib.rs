@@ -1,13 +1,13 @@
 //! The messages that coordinators and nodes exchange, and the limits that both enforce.
 //!
-//! Messages are encoded by position, so within one [`wire::VERSION`] an enum may only gain variants
-//! at its end, and a struct may not change.
+//! Messages are encoded by position, so any change to them needs a gate from [`mod@format`].
 
 mod admin;
 mod call;
 pub mod counter;
 mod damage;
 mod feed;
+pub mod format;
 pub mod frames;
 mod hold;
 mod ids;
@@ -32,6 +32,7 @@ pub use bytes::Bytes;
 pub use call::*;
 pub use damage::*;
 pub use feed::*;
+pub use format::{Build, Format};
 pub use hold::*;
 pub use ids::*;
 pub use inspect::*;

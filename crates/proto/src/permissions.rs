@@ -243,6 +243,7 @@ impl Permissions {
             }
             Response::Activity(activity) => self.redact_activity(activity),
             Response::Status(status) => {
+                status.old_clients.clear();
                 for replica in &mut status.replicas {
                     self.redact_activity(&mut replica.activity);
                     replica.integrity.lost_ranges.clear();

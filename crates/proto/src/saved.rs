@@ -5,7 +5,7 @@
 //! The layout is that of the coordinator's `Saved`, whose tests keep the two in step.
 
 use crate::limits::{MAX_BOUND_BYTES, MAX_LOCKS};
-use crate::{GroupId, Permissions, Timestamp};
+use crate::{GroupId, Permissions, Timestamp, format};
 use serde::de::DeserializeOwned;
 use std::io::{self, Read};
 
@@ -74,6 +74,10 @@ impl<'a, I: Iterator<Item = &'a [u8]>> Judge<'_, 'a, I> {
         if self.parts.current.is_empty() && self.parts.next_part().is_empty() {
             return Some(());
         }
+        format::within(format::known(self.take()?).ok()?, || self.footprint())
+    }
+
+    fn footprint(&mut self) -> Option<()> {
         self.each(|judge| judge.key().and(judge.take::<(Timestamp, bool)>()).map(drop))?;
         self.each(|judge| judge.range(size_of::<u64>()))?;
         self.take::<Option<Timestamp>>().map(drop)

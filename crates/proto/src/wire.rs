@@ -1,7 +1,8 @@
-//! Frames: a little-endian `u32` length, then that many bytes of postcard.
+//! Frames: a little-endian `u32`, then postcard. The low 25 bits are its length, and the others its format less the first.
 //!
-//! Each side of a connection sends a [`Hello`] first.
+//! Each side of a connection sends a [`Hello`] first. Since frames name their format, neither waits for the other's.
 
+use crate::format::{self, Build, Format, FormatError, NEWEST, OLDEST};
 use crate::limits::MAX_FRAME_BYTES;
 use crate::{GroupId, META, NodeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -9,18 +10,21 @@ use std::io;
 use std::time::Duration;
 
 pub const MAGIC: [u8; 4] = *b"LSHD";
-pub const VERSION: u16 = 6;
 /// Either side gives up a client's connection on which what it sent has made no progress for this long. After a cut, a
 /// new connection is back sooner than TCP's next retransmission, which can be as far off as the cut was long.
 pub const STALL: Duration = Duration::from_secs(2);
 const HEADER: usize = size_of::<u32>();
+const LENGTH_BITS: u32 = 25;
+const LENGTH_MASK: u32 = (1 << LENGTH_BITS) - 1;
 const MAX_HELLO_BYTES: usize = 1 << 10;
 
-/// It starts with the magic and the version in every version, so that two builds can tell why they cannot talk.
+/// It starts with the magic and the format in every release, so that two builds can tell why they cannot talk. It is sent
+/// before anything is known of its reader, so it may only gain fields at its end, which earlier builds ignore.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub magic: [u8; 4],
-    pub version: u16,
+    /// The other side must know this one. From a node it is the cluster's, and from a client the oldest that it writes.
+    pub format: Format,
     /// Zero from a client that has no map yet, and from a node that is in no cluster yet.
     pub cluster: u64,
     /// `None` from a client.
@@ -37,6 +41,9 @@ pub struct Hello {
     pub reactor: u8,
     /// From a node that was dialled, and now closes the connection.
     pub refusal: Option<Refusal>,
+    pub build: Build,
+    /// What a client calls itself.
+    pub name: String,
 }
 
 impl Hello {
@@ -44,7 +51,7 @@ impl Hello {
         let purpose = Purpose::Application;
         Hello {
             magic: MAGIC,
-            version: VERSION,
+            format: OLDEST,
             cluster,
             node,
             start: 0,
@@ -53,6 +60,8 @@ impl Hello {
             purpose,
             reactor: 0,
             refusal: None,
+            build: Build::own(),
+            name: String::new(),
         }
     }
 
@@ -64,18 +73,24 @@ impl Hello {
             Some(&header) if u32::from_le_bytes(header) as usize > MAX_HELLO_BYTES => return Err(Refusal::Protocol),
             _ => {}
         }
-        match decode::<([u8; 4], u16)>(buffer) {
+        match decode::<([u8; 4], Format)>(buffer) {
             Ok(None) => Ok(None),
-            Ok(Some(((MAGIC, VERSION), _))) => decode(buffer).map_err(|_| Refusal::Protocol),
-            Ok(Some(((MAGIC, version), _))) => Err(Refusal::Version(version)),
+            Ok(Some(((MAGIC, format::FIRST..=NEWEST), _))) => decode(buffer).map_err(|_| Refusal::Protocol),
+            Ok(Some(((MAGIC, theirs), _))) if theirs > NEWEST => Err(Refusal::Format { needed: theirs, known: NEWEST }),
+            Ok(Some(((MAGIC, known), _))) => Err(Refusal::Format { needed: OLDEST, known }),
             _ => Err(Refusal::Protocol),
         }
     }
 
-    /// Whether its sender will work with a member of `cluster`. A side that is in no cluster yet suits any.
-    pub fn check(&self, cluster: u64) -> Result<(), Refusal> {
+    /// Whether its sender will work with that of `own`. A side that is in no cluster yet suits any.
+    pub fn check(&self, own: &Hello) -> Result<(), Refusal> {
+        let cluster = own.cluster;
         if self.cluster != 0 && cluster != 0 && self.cluster != cluster {
             return Err(Refusal::Cluster { theirs: self.cluster, ours: cluster });
+        }
+        let (needed, known) = (self.format.max(own.format), self.build.format.min(own.build.format));
+        if needed > known {
+            return Err(Refusal::Format { needed, known });
         }
         self.refusal.clone().map_or(Ok(()), Err)
     }
@@ -93,7 +108,7 @@ pub fn reactor_of(group: GroupId, reactors: usize) -> usize {
 }
 
 /// What a client connects for. A node keeps room for the later ones when the earlier ones have filled theirs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Purpose {
     #[default]
     Application,
@@ -112,8 +127,9 @@ pub enum Refusal {
     NoTls,
     #[error("{0}")]
     Certificate(String),
-    #[error("it speaks version {0} of the protocol, and this build version {VERSION}")]
-    Version(u16),
+    /// One side needs a format, and the other's build knows none after `known`.
+    #[error("{}", mismatch(*.needed, *.known))]
+    Format { needed: Format, known: Format },
     #[error("it belongs to cluster {theirs:016x}, which is another cluster than {ours:016x}")]
     Cluster { theirs: u64, ours: u64 },
     #[error("the address led to another node, which advertises {0:?}")]
@@ -122,6 +138,14 @@ pub enum Refusal {
     Full,
     #[error("the certificate's role does not allow this connection")]
     Role,
+}
+
+fn mismatch(needed: Format, known: Format) -> String {
+    if needed > NEWEST {
+        format!("it needs format {needed}, and this build knows only formats up to {known}, so upgrade this side")
+    } else {
+        format!("its build knows only formats up to {known}, and this side needs format {needed}")
+    }
 }
 
 impl Refusal {
@@ -157,50 +181,74 @@ pub enum WireError {
     TooManyItems,
     #[error("malformed frame: {0}")]
     Malformed(#[from] postcard::Error),
+    #[error("cannot read a frame: {0}")]
+    Format(#[from] FormatError),
 }
 
 /// Appends `message` to `buffer` as one frame.
 pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER]);
-    postcard::serialize_with_flavor(message, Append(buffer)).expect("writing to memory cannot fail");
-    let length = (buffer.len() - start - HEADER) as u32;
-    buffer[start..start + HEADER].copy_from_slice(&length.to_le_bytes());
-}
-
-/// `postcard::to_io` would call `memcpy` for each number, though most take one byte.
-struct Append<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for Append<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match *bytes {
-            [byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
+    let format = format::append(message, buffer);
+    // A length that its bits cannot hold is over every reader's limit.
+    let length = (buffer.len() - start - HEADER).min(LENGTH_MASK as usize) as u32;
+    let header = length | u32::from(format - format::FIRST) << LENGTH_BITS;
+    buffer[start..start + HEADER].copy_from_slice(&header.to_le_bytes());
 }
 
 /// The first frame of `buffer` and the bytes it took, or `None` until all of it has arrived.
 pub fn decode<T: DeserializeOwned>(buffer: &[u8]) -> Result<Option<(T, usize)>, WireError> {
-    let Some((header, rest)) = buffer.split_first_chunk::<HEADER>() else { return Ok(None) };
-    let length = u32::from_le_bytes(*header) as usize;
-    if length > MAX_FRAME_BYTES {
+    decode_with(buffer, MAX_FRAME_BYTES, |body| Ok(postcard::from_bytes(body)?))
+}
+
+#[inline]
+pub(crate) fn decode_with<T>(
+    buffer: &[u8],
+    max_bytes: usize,
+    read: impl FnOnce(&[u8]) -> Result<T, WireError>,
+) -> Result<Option<(T, usize)>, WireError> {
+    let Some((&header, rest)) = buffer.split_first_chunk::<HEADER>() else { return Ok(None) };
+    let header = u32::from_le_bytes(header);
+    let length = (header & LENGTH_MASK) as usize;
+    if length > max_bytes {
         return Err(WireError::TooLarge(length));
     }
+    let format = format::known(format::FIRST + (header >> LENGTH_BITS) as Format)?;
     let Some(body) = rest.get(..length) else { return Ok(None) };
-    Ok(Some((postcard::from_bytes(body)?, HEADER + length)))
+    Ok(Some((format::within(format, || read(body))?, HEADER + length)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hello(format: Format, newest: Format) -> Hello {
+        Hello { format, build: Build { format: newest, ..Build::own() }, ..Hello::new(0, None, Lane::Work) }
+    }
+
+    #[test]
+    fn two_sides_agree_if_each_knows_the_format_that_the_other_needs() {
+        let (old, new, finalized, newer) = (hello(6, 6), hello(6, 7), hello(7, 7), hello(7, 8));
+        for (one, other) in [(&old, &new), (&new, &finalized), (&new, &newer), (&finalized, &newer)] {
+            assert_eq!((one.check(other), other.check(one)), (Ok(()), Ok(())));
+        }
+        let refusal = Err(Refusal::Format { needed: 7, known: 6 });
+        for other in [finalized, newer] {
+            assert_eq!([&old.check(&other), &other.check(&old)], [&refusal; 2]);
+        }
+    }
+
+    #[test]
+    fn a_hello_may_gain_fields() {
+        let (later, mut frame) = (hello(OLDEST, NEWEST + 1), Vec::new());
+        encode(&(&later, "more"), &mut frame);
+        assert_eq!(Hello::decode(&frame), Ok(Some((later, frame.len()))));
+    }
+
+    #[test]
+    fn a_frame_of_a_later_format_is_refused_at_its_header() {
+        let header = 1 | u32::from(NEWEST + 1 - format::FIRST) << LENGTH_BITS;
+        assert!(matches!(decode::<u8>(&header.to_le_bytes()), Err(WireError::Format(_))));
+        assert!(crate::frames::Size::PEER.bytes < LENGTH_MASK as usize);
+    }
 }

@@ -28,8 +28,9 @@ mod steal;
 mod stopwatch;
 mod upgrade;
 
-/// Builds can talk if their wire formats are the same, whatever their versions.
+/// Builds can be in one cluster if they have a format in common, whatever their versions.
 pub fn version() -> &'static str {
-    let (wire, disk) = (leasehold_proto::wire::VERSION, leasehold_store::FORMAT);
-    format!("{} (wire format {wire}, disk format {disk})", env!("CARGO_PKG_VERSION")).leak()
+    use leasehold_proto::format::{Build, NEWEST, OLDEST};
+    let formats = if OLDEST == NEWEST { format!("format {NEWEST}") } else { format!("formats {OLDEST} to {NEWEST}") };
+    format!("{} ({formats})", Build::own().version).leak()
 }

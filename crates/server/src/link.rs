@@ -3,8 +3,8 @@
 use crate::buffer::{self, Buffer};
 use crate::frames::{self, Limit};
 use leasehold_net::{Access, Credential, Tls, rustls};
-use leasehold_proto::Issued;
 use leasehold_proto::wire::{self, Hello, Refusal};
+use leasehold_proto::{Format, Issued};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -25,6 +25,8 @@ pub struct Link {
     /// The poll reports only changes, so these remember what it last said.
     readable: bool,
     hung_up: bool,
+    /// The newest format that the other side knows, once its hello has been taken.
+    known_format: Option<Format>,
     /// When a message to a peer last had padding.
     pub padded_at: Option<u64>,
 }
@@ -40,6 +42,7 @@ impl Link {
         let mut link = Link {
             socket,
             padded_at: None,
+            known_format: None,
             tls: tls.map(Box::new),
             outbox: Buffer::default(),
             credential: None,
@@ -98,6 +101,14 @@ impl Link {
         }
     }
 
+    /// Fails once the cluster has a format that the other side does not know.
+    pub fn check_format(&self, needed: Format) -> io::Result<()> {
+        match self.known_format {
+            Some(known) if known < needed => Err(Refusal::Format { needed, known }.into()),
+            _ => Ok(()),
+        }
+    }
+
     /// Reads the socket at most once, and says how many bytes came.
     pub fn fill(&mut self, scratch: &mut [u8]) -> io::Result<usize> {
         if !self.readable {
@@ -138,6 +149,7 @@ impl Link {
     pub fn take_hello(&mut self, tls: Option<&Tls>) -> Result<Option<Hello>, Refusal> {
         let Some((hello, used)) = Hello::decode(self.inbox.rest())? else { return Ok(None) };
         self.inbox.taken += used;
+        self.known_format = Some(hello.build.format);
         if let Some((tls, connection)) = tls.zip(self.tls.as_deref()) {
             self.credential = Some(tls.credential(connection).ok_or(Refusal::Role)?);
             self.sealer = self.access().permissions.is_limited().then(|| tls.clone());
@@ -207,5 +219,10 @@ impl Link {
 
 pub fn hello(node: &leasehold_core::node::Node, lane: wire::Lane) -> Hello {
     let (cluster, id) = node.identity().unzip();
-    Hello { start: node.start_id(), reactor: node.reactor() as u8, ..Hello::new(cluster.unwrap_or(0), id, lane) }
+    Hello {
+        format: node.format(),
+        start: node.start_id(),
+        reactor: node.reactor() as u8,
+        ..Hello::new(cluster.unwrap_or(0), id, lane)
+    }
 }

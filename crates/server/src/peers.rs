@@ -145,7 +145,7 @@ impl Peers {
                 break theirs;
             }
         };
-        theirs.check(hello(node, peer.lane).cluster)?;
+        theirs.check(&hello(node, peer.lane))?;
         if link.access().role < Role::Node {
             return Err(Refusal::Role.into());
         }

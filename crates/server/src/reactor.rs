@@ -118,7 +118,7 @@ impl Reactor {
             shared.check()?;
             if now >= next_sweep {
                 next_sweep = now + SWEEP_MICROS;
-                self.callers.sweep(now)?;
+                self.callers.sweep(now, node.format())?;
                 self.peers.sweep(node, &mut self.callers, now);
                 // After a failure to accept, the listener reports nothing new for those that already wait.
                 accepting = self.listener.is_some();

@@ -1,6 +1,6 @@
 //! What a node's reactors, and the threads that talk to them, have in common.
 
-use crate::callers::Room;
+use crate::callers::{OldClients, Room};
 use crate::clock::Clock;
 use crate::mailbox::Mailbox;
 use crate::polling::Work;
@@ -31,6 +31,7 @@ pub struct Shared {
     pub clock: Clock,
     pub mailboxes: Vec<Mailbox>,
     room: Mutex<Room>,
+    pub old_clients: OldClients,
     pub histograms: Histograms,
     /// The operator has asked the node to stop.
     pub stop: Arc<AtomicBool>,
@@ -55,6 +56,7 @@ impl Shared {
             clock: Clock,
             mailboxes: polls.iter().map(|poll| Mailbox::new(poll, MAILBOX)).collect::<io::Result<_>>()?,
             room: Mutex::new(Room::new(settings.connections, settings.reactors)),
+            old_clients: OldClients::default(),
             histograms: Histograms::default(),
             stop: Arc::default(),
             leading: polls.iter().map(|_| true.into()).collect(),

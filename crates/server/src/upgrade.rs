@@ -7,6 +7,7 @@ use anyhow::{Error, Result, anyhow};
 use leasehold_core::node::recorded_peers;
 use leasehold_net::{Routes, Session, Tls, rustls};
 use leasehold_proto::NodeId;
+use leasehold_proto::format::OLDEST;
 use leasehold_proto::wire::{self, Hello, Refusal};
 use leasehold_store::DataFolder;
 use std::io::Read;
@@ -32,7 +33,7 @@ pub fn check_peers(dir: &Path, tls: Option<&Tls>) -> Result<bool> {
     let deadline = Instant::now() + PATIENCE;
     while let Ok((peer, error)) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
         let (why, remedy) = match error.as_ref().and_then(Refusal::of) {
-            Some(why @ Refusal::Version(_)) => (why, "To upgrade"),
+            Some(why @ Refusal::Format { known: ..OLDEST, .. }) => (why, "To upgrade"),
             // These hide the peer's version.
             Some(why @ (Refusal::Tls | Refusal::NoTls | Refusal::Certificate(_))) => (why, "Check --tls. To upgrade"),
             _ => continue,
@@ -73,9 +74,10 @@ fn old_peer(socket: TcpStream, tls: Option<Tls>) -> Option<(NodeId, Refusal)> {
     loop {
         let count = stream.read(&mut chunk).ok().filter(|&count| count > 0)?;
         hello.extend_from_slice(&chunk[..count]);
-        match Hello::decode(&hello) {
+        let own = Hello::new(0, None, wire::Lane::Work);
+        match Hello::decode(&hello).and_then(|theirs| theirs.map(|(theirs, _)| theirs.check(&own)).transpose()) {
             Ok(None) => {}
-            Err(why @ Refusal::Version(_)) => {
+            Err(why @ Refusal::Format { known: ..OLDEST, .. }) => {
                 // The magic, the version, the cluster and the node come first in every release.
                 let ((.., node), _) = wire::decode::<([u8; 4], u16, u64, Option<NodeId>)>(&hello).ok()??;
                 return Some((node?, why));

@@ -6,6 +6,7 @@
 use crate::direct::{DirectFile, PIECE_BYTES};
 use crate::error::{At, Result, damaged, unknown, unless_damaged, unless_missing};
 use crate::os;
+use leasehold_proto::format;
 use serde::{Serialize, de::DeserializeOwned};
 use std::fs::{self, File};
 use std::io::Write;
@@ -19,8 +20,16 @@ const FREED_BYTES: usize = 1 << 20;
 const FREEING_PAUSE: Duration = Duration::from_millis(1);
 
 pub fn write<T: Serialize + ?Sized>(path: &Path, value: &T) -> Result<()> {
-    let contents = postcard::to_stdvec(value).expect("serialising into memory cannot fail");
-    replace(path, &[&xxh3_64(&contents).to_le_bytes(), &contents])
+    write_contents(path, &postcard::to_stdvec(value).expect("serialising into memory cannot fail"))
+}
+
+/// For a type that later formats may change.
+pub fn write_with_format(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_contents(path, &format::encode(value))
+}
+
+fn write_contents(path: &Path, contents: &[u8]) -> Result<()> {
+    replace(path, &[&xxh3_64(contents).to_le_bytes(), contents])
 }
 
 /// As [`write()`] for bytes that may be many. They are not copied, and `pace` is called before each piece but the first.
@@ -42,6 +51,10 @@ pub fn write_bytes(path: &Path, bytes: &[u8], pace: impl Fn(u64)) -> Result<()> 
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
     postcard::from_bytes(contents(path, &fs::read(path).reading(path)?)?).map_err(|error| unknown(path, error))
+}
+
+pub fn read_with_format<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    format::decode(contents(path, &fs::read(path).reading(path)?)?).map_err(|error| unknown(path, error))
 }
 
 /// Whether the disk itself has the file as it was written.

@@ -1,18 +1,20 @@
 //! Claims a data folder.
 //!
-//! Invariant: one process at a time uses a folder, and only one that is empty or in this format.
+//! Invariant: one process at a time uses a folder, and only one that is empty or in a format that it knows. Nothing
+//! in the folder has a later format than the folder itself.
 
+use crate::error::At;
 use crate::file;
 use leasehold_core::rows::StoreError;
+use leasehold_proto::format::{Format, NEWEST, OLDEST};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
 /// The format is in a file's name, where no damage to contents can change it.
 const FORMAT_PREFIX: &str = "leasehold-format-";
-pub const FORMAT: &str = "5";
-/// What they hold is converted as it is read.
-const OLD_FORMATS: [&str; 4] = ["1", "2", "3", "4"];
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -20,7 +22,7 @@ pub enum OpenError {
     InUse(PathBuf),
     #[error("{0} is not empty and is not a Leasehold data folder")]
     Foreign(PathBuf),
-    #[error("the data folder {0} has format {1:?}, and this version reads only formats 1 to {FORMAT}")]
+    #[error("the data folder {0} has format {1:?}, and this version reads only formats 1 to {NEWEST}")]
     Format(PathBuf, String),
     #[error("cannot use {0} as a data folder: {1}")]
     Unusable(PathBuf, io::Error),
@@ -31,8 +33,7 @@ pub enum OpenError {
 pub struct Folder {
     pub path: PathBuf,
     lock: File,
-    /// The file that names an old format, if the folder has one.
-    old_format: Option<PathBuf>,
+    pub format: Arc<FormatFile>,
 }
 
 /// Closing would not do while a child process, between its fork and its exec, has a copy of the descriptor.
@@ -42,9 +43,22 @@ impl Drop for Folder {
     }
 }
 
-/// Whether an earlier release was the last to use the folder.
+/// The empty file whose name gives the folder's format.
+pub struct FormatFile {
+    folder: PathBuf,
+    named: Mutex<Format>,
+    wanted: AtomicU8,
+    /// Stays open through its renamings.
+    pub file: File,
+}
+
+fn format_path(folder: &Path, format: Format) -> PathBuf {
+    folder.join(format!("{FORMAT_PREFIX}{format}"))
+}
+
+/// Whether opening the folder raises its format, so that the release which used it last cannot go on.
 pub fn is_old(path: &Path) -> bool {
-    OLD_FORMATS.iter().any(|format| path.join(format!("{FORMAT_PREFIX}{format}")).exists())
+    (1..OLDEST).any(|format| format_path(path, format).exists())
 }
 
 impl Folder {
@@ -65,31 +79,42 @@ impl Folder {
         let entries = file::list(&path)?;
         let names: Vec<_> =
             entries.iter().filter_map(|entry| entry.file_name()).map(|name| name.to_string_lossy()).collect();
-        let named = |format| path.join(format!("{FORMAT_PREFIX}{format}"));
-        let old_format = match names.iter().find_map(|name| name.strip_prefix(FORMAT_PREFIX)) {
-            Some(FORMAT) => None,
-            Some(old) if OLD_FORMATS.contains(&old) => Some(named(old)),
+        let format = match names.iter().find_map(|name| name.strip_prefix(FORMAT_PREFIX)) {
+            Some(name) if let Some(format) = (1..=NEWEST).find(|format| format.to_string() == name) => format,
             Some(other) => return Err(OpenError::Format(path, other.into())),
             None if names.iter().any(|name| name != "lost+found") => return Err(OpenError::Foreign(path)),
             None => {
-                File::create(named(FORMAT)).and_then(|_| lock.sync_all()).map_err(unusable)?;
+                File::create(format_path(&path, OLDEST)).and_then(|_| lock.sync_all()).map_err(unusable)?;
                 file::sync_parent(&path)?;
-                None
+                OLDEST
             }
         };
-        Ok(Folder { path, lock, old_format })
+        let file = File::open(format_path(&path, format)).map_err(unusable)?;
+        let format = FormatFile { folder: path.clone(), named: format.into(), wanted: format.max(OLDEST).into(), file };
+        Ok(Folder { path, lock, format: format.into() })
+    }
+}
+
+impl FormatFile {
+    pub fn get(&self) -> Format {
+        self.wanted.load(SeqCst)
     }
 
-    /// The empty file whose name gives the format.
-    pub fn format_file(&self) -> PathBuf {
-        self.path.join(format!("{FORMAT_PREFIX}{FORMAT}"))
+    /// Does not wait for the disk. The next writer renames the file.
+    pub fn raise(&self, format: Format) {
+        self.wanted.fetch_max(format, SeqCst);
     }
 
-    /// Makes older releases refuse the folder. It must come before anything is written in the current format.
-    pub fn upgrade(&self) -> Result<(), OpenError> {
-        let Some(old) = &self.old_format else { return Ok(()) };
-        let renamed = fs::rename(old, self.format_file());
-        renamed.and_then(|()| self.lock.sync_all()).map_err(|error| OpenError::Unusable(self.path.clone(), error))
+    /// Returns the newest format that may be written, once builds that do not know it are sure to refuse the folder.
+    pub fn settle(&self) -> Result<Format, StoreError> {
+        let (mut named, wanted) = (self.named.lock().unwrap(), self.get());
+        if *named < wanted {
+            let path = format_path(&self.folder, wanted);
+            fs::rename(format_path(&self.folder, *named), &path).writing(&path)?;
+            file::sync_parent(&path)?;
+            *named = wanted;
+        }
+        Ok(wanted)
     }
 }
 

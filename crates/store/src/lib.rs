@@ -22,7 +22,7 @@ mod report;
 mod space;
 mod wal;
 
-pub use folder::{FORMAT, OpenError};
+pub use folder::OpenError;
 pub use lsm::{Held, ReadAhead, Ready};
 pub use meter::{Meter, Readings};
 pub use os::write_back;
@@ -32,7 +32,7 @@ use bytes::Bytes;
 use leasehold_core::node::disk::{ClockSetting, Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
 use leasehold_core::node::holes::LogScrub;
 use leasehold_core::rows::StoreError;
-use leasehold_proto::{GroupId, NodeId, Room};
+use leasehold_proto::{Format, GroupId, NodeId, Room};
 use report::Reporter;
 use space::DiskSpace;
 use std::path::{Path, PathBuf};
@@ -99,13 +99,21 @@ impl DataFolder {
         let reporter = Arc::new(Reporter::new(notify));
         let markers = marker::Markers::open(&options.markers, &folder.path)?;
         let (pacer, space) = (Arc::new(lsm::Pacer::default()), Arc::new(DiskSpace::new(folder.path.clone())));
-        let purge = wal::Purge::new(purge::Schedule { period: options.purge_period }, folder.format_file());
-        let (wal, mut recovered) =
-            wal::Wal::open(&folder.path.join("log"), &options, purge, pacer.clone(), space.clone(), reporter.clone())?;
-        folder.upgrade()?;
+        let purge = wal::Purge::new(purge::Schedule { period: options.purge_period }, folder.format.clone());
+        let (wal, mut recovered) = wal::Wal::open(
+            &folder.path.join("log"),
+            &options,
+            folder.format.clone(),
+            purge,
+            pacer.clone(),
+            space.clone(),
+            reporter.clone(),
+        )?;
+        folder.format.settle()?;
         let stores = lsm::Stores::open(
             folder.path.join("stores"),
             &options,
+            folder.format.clone(),
             wal.newest_segment(),
             pacer,
             space.clone(),
@@ -132,7 +140,7 @@ impl DataFolder {
     /// `on_sync` is called by the WAL's thread, with how long each write took to become durable. It must not block.
     pub fn meter(&self, on_sync: impl Fn(Duration) + Send + Sync + 'static) -> Meter {
         self.wal.time_syncs(on_sync);
-        Meter { stores: self.stores.meter(), stamp: self.folder.format_file() }
+        Meter { stores: self.stores.meter(), stamp: self.folder.format.clone() }
     }
 
     /// For one reactor. `wake` is called from others when a call is ready, and must not block.
@@ -150,6 +158,15 @@ impl Drop for DataFolder {
 impl Disk for DataFolder {
     fn recover(&mut self) -> Result<Recovered, StoreError> {
         Ok(std::mem::take(&mut self.recovered))
+    }
+
+    fn format(&self) -> Format {
+        self.folder.format.get()
+    }
+
+    fn raise_format(&mut self, format: Format) {
+        tracing::info!("the cluster has format {format}, so builds that do not know it can no longer use this folder");
+        self.folder.format.raise(format);
     }
 
     fn write(&mut self, write: LogWrite) {

@@ -1,7 +1,8 @@
 //! What a data folder tells the node's metrics.
 
+use crate::folder::FormatFile;
 use crate::{lsm, wal};
-use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 #[derive(Debug)]
@@ -20,7 +21,7 @@ pub struct Readings {
 /// For any thread.
 pub struct Meter {
     pub(crate) stores: lsm::StoresMeter,
-    pub(crate) stamp: PathBuf,
+    pub(crate) stamp: Arc<FormatFile>,
 }
 
 impl Meter {

@@ -14,7 +14,7 @@ use futures_util::future::BoxFuture;
 use leasehold::{Bytes, Client, Error};
 use leasehold_backup::{Grant, Journal, Part, Position, Unreachable};
 use leasehold_proto::wire::Purpose;
-use leasehold_proto::{Command, NodeId, Request, Response};
+use leasehold_proto::{Command, NodeId, Request, Response, format};
 use leasehold_server::jobs::Home;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::{Arc, Weak};
@@ -40,11 +40,11 @@ pub enum Job {
 impl Job {
     async fn run(self, db: &Client, home: &Home) -> Result<Vec<u8>> {
         Ok(match self {
-            Job::Load { grant, task } => postcard::to_stdvec(&task.run(db, &grant.open()?).await?)?,
-            Job::Check { grant, parts } => postcard::to_stdvec(&restore::task::check(&grant.open()?, parts).await?)?,
+            Job::Load { grant, task } => format::encode(&task.run(db, &grant.open()?).await?),
+            Job::Check { grant, parts } => format::encode(&restore::task::check(&grant.open()?, parts).await?),
             Job::Save { to, task } => {
                 let open = |(grant, name): (Grant, String)| Journal::open(&grant.open()?, &name, Position::default());
-                postcard::to_stdvec(&task.run(db, Some(home), to.map(open).transpose()?.as_ref()).await?)?
+                format::encode(&task.run(db, Some(home), to.map(open).transpose()?.as_ref()).await?)
             }
         })
     }
@@ -59,15 +59,15 @@ enum Outcome {
 
 /// An error [may pass](may_pass) if the job's own does, or if the node is down or hangs.
 pub async fn run_on<T: DeserializeOwned>(db: &Client, node: NodeId, job: &Job) -> Result<T> {
-    let job = Command::Job(leasehold_proto::Job(postcard::to_stdvec(&(db.map().cluster, job))?.into()));
+    let job = Command::Job(leasehold_proto::Job(format::encode(&(db.map().cluster, job)).into()));
     let ask = async {
         let response = tokio::select! {
             response = db.call_node(node, Request::Command(job.into())) => response?,
             error = until_silent(db, node) => bail!(error),
         };
         let Response::JobDone(outcome) = response else { bail!(Error::from(response)) };
-        match postcard::from_bytes(&outcome)? {
-            Outcome::Done(answer) => Ok(postcard::from_bytes(&answer)?),
+        match format::decode(&outcome)? {
+            Outcome::Done(answer) => Ok(format::decode(&answer)?),
             Outcome::TooOld => bail!(Error::TooOld),
             Outcome::Failed { why, may_pass: true } => bail!(Unreachable(why)),
             Outcome::Failed { why, .. } => Err(anyhow!(why)),
@@ -89,7 +89,7 @@ async fn until_silent(db: &Client, node: NodeId) -> Error {
 /// The node's side.
 pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, Bytes> {
     let run = async move {
-        let ((cluster, job), db) = (postcard::from_bytes::<(u64, Job)>(&job.0)?, client(&home).await?);
+        let ((cluster, job), db) = (format::decode::<(u64, Job)>(&job.0)?, client(&home).await?);
         ensure!(cluster == db.map().cluster, Error::Unavailable("its address leads to another cluster".into()));
         job.run(&db, &home).await
     };
@@ -98,7 +98,7 @@ pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, By
         Err(error) if error.downcast_ref() == Some(&Error::TooOld) => Outcome::TooOld,
         Err(error) => Outcome::Failed { why: output::message(&error), may_pass: may_pass(&error) },
     });
-    outcome.map(|outcome| postcard::to_stdvec(&outcome).expect("writing to memory cannot fail").into()).boxed()
+    outcome.map(|outcome| format::encode(&outcome).into()).boxed()
 }
 
 async fn client(home: &Home) -> Result<Arc<Client>> {

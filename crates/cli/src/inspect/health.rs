@@ -1,24 +1,27 @@
 //! Turns a survey into a report that says what is wrong and what to do.
 
 use super::consumers::{self, Consumer};
+use super::formats::{self, OldClient};
 use super::survey::{Absence, Survey};
 use crate::damage::Lost;
 use crate::output::count;
 use crate::spelling::spell;
 use leasehold_proto::wire::Refusal;
-use leasehold_proto::{GroupId, META, Move, NodeId, NodeInfo, Role, Room};
+use leasehold_proto::{Build, Format, GroupId, META, Move, NodeId, NodeInfo, Role, Room};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
 #[derive(Serialize)]
 pub struct Health {
     pub cluster: String,
+    pub format: Format,
     /// Every shard and the meta group has a leader.
     pub serving: bool,
     /// It serves, and there is no problem.
     pub healthy: bool,
     pub problems: Vec<Problem>,
     pub nodes: Vec<Node>,
+    pub old_clients: Vec<OldClient>,
     pub shards: Vec<Group>,
     pub meta: Group,
     pub oldest_snapshot: Option<Snapshot>,
@@ -85,6 +88,7 @@ pub struct Node {
     pub refusal: Option<String>,
     pub draining: bool,
     pub uptime_ms: Option<u64>,
+    pub build: Option<Build>,
     pub replicas: usize,
     pub leads: usize,
     /// Of the shards that it leads.
@@ -171,7 +175,7 @@ impl Health {
         let groups = || shards.iter().chain([&meta]);
         let nodes: Vec<Node> = survey.map.nodes.iter().map(|info| node(survey, info)).collect();
 
-        let mut problems = super::disks::problems(survey, &nodes);
+        let mut problems = Vec::from_iter(formats::problems(survey).chain(super::disks::problems(survey, &nodes)));
         let mut alike: BTreeMap<_, Vec<&Group>> = BTreeMap::new();
         for group in groups() {
             for problem in group_problem(group).into_iter().chain(super::damage::problem(group)) {
@@ -217,6 +221,8 @@ impl Health {
             last_split: last_split.map(ended),
             last_move: last_move.map(ended),
             cluster,
+            format: formats::of_cluster(survey),
+            old_clients: formats::old_clients(survey),
             serving,
             healthy: problems.is_empty(),
             problems,
@@ -248,6 +254,7 @@ fn node(survey: &Survey, info: &NodeInfo) -> Node {
         refusal,
         draining: info.draining,
         uptime_ms: status.map(|status| status.uptime_ms),
+        build: status.map(|status| status.build.clone()),
         replicas: groups().filter(|&group| survey.map.replicas(group).contains(&info.id)).count(),
         leads: led().count(),
         calls_per_sec: status.iter().flat_map(|it| &it.replicas).map(|it| it.activity.load.calls_per_sec).sum(),
@@ -390,7 +397,7 @@ fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {
     let (what, advice) = match &survey.nodes[&node.id] {
         Err(Absence::Refused(refusal)) => {
             let advice = match refusal {
-                Refusal::Version(_) => "Run the same build everywhere: compare `leasehold --version`.",
+                Refusal::Format { .. } => "Run builds that have a format in common: compare `leasehold --version`.",
                 Refusal::Full => {
                     "Find who holds its connections, or raise its limit on open files. An operator's certificate has room of its own."
                 }

@@ -3,6 +3,7 @@
 mod consumers;
 pub mod damage;
 mod disks;
+pub mod formats;
 pub mod health;
 pub mod locks;
 pub mod status;

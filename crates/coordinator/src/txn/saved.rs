@@ -2,7 +2,8 @@
 //!
 //! Invariant: a resumer has the locks and writes that were saved, and a snapshot of its own.
 //!
-//! The resumer may be of a later build, so the layout may change only at its end. [`Transaction::save`] names every field, so that a new one does not compile until it is saved or left out.
+//! The resumer may be of another build. [`Saved`] names no format and cannot change, so new fields go after it.
+//! [`Transaction::save`] names every field, so that a new one does not compile until it is saved or left out.
 //! A field with keys or values must also be judged by [`Permissions::covers_saved`].
 
 use super::counters::Counter;
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-/// A [`Footprint`] and the ttls follow it. Releases up to 0.3.0 wrote neither, and used `pinned` and `reads` instead.
+/// A format, a [`Footprint`] and the ttls follow it. Releases up to 0.3.0 wrote none of those, and used `pinned` and `reads` instead.
 #[derive(Serialize, Deserialize)]
 struct Saved<'a> {
     start_ts: Timestamp,
@@ -41,14 +42,17 @@ pub(crate) fn beyond_prefixes() -> Error {
 impl Transaction {
     /// It must be established, with no call or release open.
     pub fn save(&self) -> Bytes {
-        postcard::to_stdvec(&self.saved()).expect("writing to memory cannot fail").into()
+        let (saved, rest) = self.saved();
+        let mut bytes = postcard::to_stdvec(&saved).expect("writing to memory cannot fail");
+        bytes.extend(format::encode(&rest));
+        bytes.into()
     }
 
     pub fn saved_bytes(&self) -> usize {
-        postcard::serialize_with_flavor(&self.saved(), postcard::ser_flavors::Size::default()).expect("it only counts")
+        format::size(&self.saved()) + size_of::<Format>()
     }
 
-    fn saved(&self) -> (Saved<'_>, Footprint, Vec<Option<Ttl>>) {
+    fn saved(&self) -> (Saved<'_>, (Footprint, Vec<Option<Ttl>>)) {
         let &Transaction {
             start_ts,
             ref reads,
@@ -106,13 +110,13 @@ impl Transaction {
             met_holder,
             secondaries: identity.as_ref().expect("it is established").all_secondaries(),
         };
-        (saved, footprint, self.saved_ttls())
+        (saved, (footprint, self.saved_ttls()))
     }
 
     /// For a transaction that has done nothing but take the identity over. `own_ts` is as in [`Resumed::start_ts`].
     pub fn restore(&mut self, world: &mut World, saved: &[u8], own_ts: Timestamp) -> Result<(), Error> {
-        let unreadable = |_| Error::Invalid("the transaction was detached by a client of another version".into());
-        let (saved, rest) = postcard::take_from_bytes(saved).map_err(unreadable)?;
+        let unreadable = || Error::Invalid("the transaction was detached by a client of another version".into());
+        let (saved, rest) = postcard::take_from_bytes(saved).map_err(|_| unreadable())?;
         let Saved {
             start_ts,
             pinned,
@@ -129,7 +133,7 @@ impl Transaction {
         let (mut footprint, ttls) = match rest {
             [] if pinned => (Footprint::unkept(), Vec::new()),
             [] => Default::default(),
-            rest => postcard::from_bytes(rest).map_err(unreadable)?,
+            rest => format::decode(rest).map_err(|_| unreadable())?,
         };
         footprint.add_all(&reads);
         footprint.hand_on(start_ts);
@@ -183,7 +187,7 @@ mod tests {
         let mut footprint = Footprint::default();
         footprint.add_key(&key(5), true);
         footprint.add_range((&key(6), &prefix_end(&key(6))), &[key(6)], [&key(6)[..]; 40].into_iter());
-        [postcard::to_stdvec(&saved).unwrap(), postcard::to_stdvec(&footprint).unwrap()]
+        [postcard::to_stdvec(&saved).unwrap(), format::encode(&footprint)]
     }
 
     #[test]

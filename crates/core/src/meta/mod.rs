@@ -268,7 +268,7 @@ impl Machine for Meta {
     fn apply(&mut self, entry: &[u8], _: &mut WriteBatch) -> Result {
         match format::stored(entry)? {
             Stored::V1(mut body) | Stored::V2(mut body) => self.applied.apply::<MapV2>(format::take(&mut body)?),
-            Stored::Current(mut body) => self.applied.apply::<ClusterMap>(format::take(&mut body)?),
+            Stored::Current(mut body) => self.applied.apply::<ClusterMap>(body.take()?),
         }
     }
 
@@ -280,19 +280,19 @@ impl Machine for Meta {
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
-        let (map, mut rest) = format::upgraded::<MapV2, _>(checkpoint)?;
+        let (map, mut body) = format::upgraded::<MapV2, _>(checkpoint)?;
         *self = Meta::new(map, self.wall_clock);
-        (self.applied.bound, self.applied.clock) = format::take(&mut rest)?;
+        (self.applied.bound, self.applied.clock) = body.take()?;
         // One from disk format 1 or 2 ends here, one from format 3 after the next field, and one from format 4 before the last three.
-        if !rest.is_empty() {
-            self.applied.repaired = format::take(&mut rest)?;
+        if !body.rest.is_empty() {
+            self.applied.repaired = body.take()?;
         }
-        if !rest.is_empty() {
+        if !body.rest.is_empty() {
             let MetaState { bookmarks, marks, pinned, absences, .. } = &mut self.applied;
-            (*bookmarks, *marks, *pinned, *absences) = format::take(&mut rest)?;
+            (*bookmarks, *marks, *pinned, *absences) = body.take()?;
         }
-        if !rest.is_empty() {
-            (self.applied.witness, self.applied.named, self.applied.calendar) = format::take(&mut rest)?;
+        if !body.rest.is_empty() {
+            (self.applied.witness, self.applied.named, self.applied.calendar) = body.take()?;
         }
         Ok(())
     }

@@ -43,6 +43,10 @@ pub fn command(map: &mut ClusterMap, command: Command) -> Result<(), String> {
             }
             map.nodes.retain(|info| info.id != node);
         }
+        Command::Finalize(format) if format > format::NEWEST => {
+            return Err(format!("the build of the meta group's leader does not know format {format}"));
+        }
+        Command::Finalize(format) => map.format = map.format.max(format),
         _ => return Err("that command does not change the map".into()),
     }
     Ok(())

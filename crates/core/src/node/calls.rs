@@ -41,6 +41,11 @@ impl Node {
         self.io.issued.hear(self.io.map.cluster, issued);
         let from = ReplyTo { caller: self.io.caller(connection), id };
         let response = match request {
+            _ if let Err(why) = self.check_format(&request) => match self.leader_of(group) {
+                Some(_) => Response::Invalid(why),
+                // A node that has been away hears of the format no later than of a leader.
+                None => Response::NotLeader { leader: None, epoch: self.io.map.epoch },
+            },
             Request::Map => Response::Map(self.map().cloned()),
             Request::Echo(bytes) => Response::Echo(bytes),
             Request::Status => return self.pass_status(from, Box::new(self.status())),
@@ -83,6 +88,13 @@ impl Node {
             request => return self.for_leader(group, group, u8::from(relay), Work::Call(from, request, layout)),
         };
         self.reply(from, group, response);
+    }
+
+    fn check_format(&self, request: &Request) -> Result<(), String> {
+        match self.format() {
+            format::NEWEST => Ok(()),
+            has => format::require(format::needed_by(request), has),
+        }
     }
 
     /// Runs `deliver`, and refuses whatever new work that brings. Only a shard can tell what is new: a waiter

@@ -41,6 +41,8 @@ pub struct Tuning {
     pub shuffles_coordinators: bool,
     /// Without it no snapshot can be found by its time of day.
     pub wall_clock: Option<crate::meta::calendar::WallClock>,
+    /// The simulator lowers it, to stand in for the build before.
+    pub newest_format: crate::format::Format,
 }
 
 impl Default for Tuning {
@@ -59,6 +61,7 @@ impl Default for Tuning {
             mesh_nodes: 200,
             shuffles_coordinators: false,
             wall_clock: None,
+            newest_format: crate::format::NEWEST,
         }
     }
 }

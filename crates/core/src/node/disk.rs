@@ -3,7 +3,7 @@
 //! Invariant: a [`LogWrite`] survives whole or not at all, and only if all earlier ones do.
 //!
 //! No method may wait for a sync. The records and checkpoints are the node's own bytes, which carry
-//! their format's version. The disk checks that it returns what it was given.
+//! their format. The disk checks that it returns what it was given.
 
 use super::holes::{Holes, LogScrub};
 pub use super::record::LogEnd;
@@ -11,7 +11,7 @@ use crate::machine::Checkpoint;
 use crate::retention::Retention;
 use crate::rows::{Put, Rows, StoreError};
 use crate::write_batch::WriteBatch;
-use leasehold_proto::{Bytes, GroupId, LeaseTime, NodeId, Room};
+use leasehold_proto::{Bytes, Format, GroupId, LeaseTime, NodeId, Room};
 use serde::{Deserialize, Serialize};
 use std::sync::mpsc::Receiver;
 
@@ -105,6 +105,12 @@ pub struct Opened {
 pub trait Disk: Send {
     /// Called once, first.
     fn recover(&mut self) -> Result<Recovered, StoreError>;
+
+    /// The newest format that it may hold.
+    fn format(&self) -> Format;
+
+    /// Before anything that is queued later is written, the disk makes builds that do not know `format` refuse it.
+    fn raise_format(&mut self, format: Format);
 
     /// Queues a write. Queued writes share a sync, after which the driver passes the last one's
     /// sequence to [`super::Node::synced`]. If a write or sync fails, the driver stops the node.

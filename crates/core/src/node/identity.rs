@@ -150,6 +150,8 @@ impl Node {
             return Err(format!("this node already belongs to cluster {cluster:016x}"));
         } else if !founding.map.is_valid() || !founding.map.moves.is_empty() || !founding.map.parents.is_empty() {
             return Err("the cluster map is not valid".into());
+        } else if !self.knows(founding.map.format) {
+            return Err(format!("this node's build does not know format {}", founding.map.format));
         }
         let own = founding.map.nodes.iter().zip(&founding.starts).find(|(_, start)| **start == self.io.start);
         let (own, _) = own.ok_or("this node is not one of the founders, or has restarted since it was asked")?;
@@ -170,6 +172,7 @@ impl Node {
         if self.init(founding.clone()).is_err()
             && is_wanted
             && founding.map.is_valid()
+            && self.knows(founding.map.format)
             && founding.map.node(id).is_some()
         {
             self.join_as(id, founding.map);
@@ -183,7 +186,12 @@ impl Node {
             let Part::Map { map, .. } = part else { continue };
             let own = &self.io.map;
             let listed = map.node(id).is_some_and(|node| node.address == self.address);
-            if !listed || map.cluster != own.cluster || map.epoch < own.epoch || !map.is_valid() {
+            if !listed
+                || map.cluster != own.cluster
+                || map.epoch < own.epoch
+                || !map.is_valid()
+                || !self.knows(map.format)
+            {
                 return;
             } else if own.node(self.io.id).is_some() {
                 return self.adopt_map(*map);
@@ -208,7 +216,11 @@ impl Node {
     }
 
     pub(super) fn adopt_map(&mut self, map: ClusterMap) {
-        if map.cluster == self.io.map.cluster && map.epoch > self.io.map.epoch && map.is_valid() {
+        if map.cluster == self.io.map.cluster
+            && map.epoch > self.io.map.epoch
+            && map.is_valid()
+            && self.knows(map.format)
+        {
             self.io.outputs.events.push(Event::Map { epoch: map.epoch });
             if map.node(self.io.id).is_none() {
                 self.io.outputs.events.push(Event::Removed);

@@ -181,6 +181,9 @@ impl Io {
         self.traffic.log_writes += u64::from(self.wal.write(&self.disk, self.now));
         let before = outputs.peers.len();
         self.transport.flush(self.now, self.id, &self.map, self.issued.proof(), &mut outputs.peers);
+        // The node may have heard of it before its map has.
+        let format = self.disk.format();
+        outputs.peers[before..].iter_mut().for_each(|(_, message)| message.format = format);
         self.traffic.peer_messages_sent += (outputs.peers.len() - before) as u64;
         let to_peers = outputs.peers[before..].iter().map(|(_, message)| encoded_size(&message.parts));
         let to_clients = self.outputs.notices.iter().map(|(_, notice)| match notice {

@@ -23,6 +23,7 @@ pub(in crate::node) struct MapDelta {
     groups: Vec<(GroupId, Vec<NodeId>)>,
     moves: Vec<Move>,
     layout: Layout,
+    format: Format,
     /// The parent and the slots of each new shard.
     splits: Vec<(GroupId, Slots)>,
 }
@@ -45,15 +46,22 @@ impl MapDelta {
             groups: changed.map(|group| (group, new.replicas(group).to_vec())).collect(),
             moves: new.moves.clone(),
             layout: new.layout,
+            format: new.format,
             splits: children.filter_map(|child| Some((new.parent(child)?, new.slots_of(child, child + 1)))).collect(),
         }
     }
 
     /// The map that follows from `map`, unless this was made from another.
     pub fn apply(self, map: &ClusterMap) -> Option<ClusterMap> {
-        let MapDelta { epoch, last_node, moves, layout, .. } = self;
-        let mut map =
-            (self.from_epoch == map.epoch).then(|| ClusterMap { epoch, last_node, moves, layout, ..map.clone() })?;
+        let MapDelta { epoch, last_node, moves, layout, format, .. } = self;
+        let mut map = (self.from_epoch == map.epoch).then(|| ClusterMap {
+            epoch,
+            last_node,
+            moves,
+            layout,
+            format,
+            ..map.clone()
+        })?;
         for (parent, slots) in self.splits {
             map.shards.get(parent as usize).filter(|_| map.shards.len() < MAX_SHARDS as usize)?;
             map.plan_split(parent, slots.iter());
@@ -130,7 +138,7 @@ mod tests {
         new.meta.push(8);
         new.plan_split(0, 0..100);
         new.plan_split(1, 50..60);
-        new.layout = 2;
+        (new.layout, new.format) = (2, old.format + 1);
         let delta = MapDelta::between(&old, &new);
         assert_eq!(delta.clone().apply(&old), Some(new));
 

@@ -124,6 +124,16 @@ impl Node {
         (self.io.id != 0).then_some(&*self.io.map)
     }
 
+    /// The cluster's format. The node hears of a new one from its map or from any peer's message, and so before it is given
+    /// anything in it. It never goes back.
+    pub fn format(&self) -> Format {
+        self.io.disk.format()
+    }
+
+    fn knows(&self, format: Format) -> bool {
+        format <= self.io.tuning.newest_format
+    }
+
     /// The log writes up to this [`disk::Position::sequence`] are durable.
     pub fn synced(&mut self, micros: u64, sequence: u64) {
         self.advance(micros);
@@ -174,6 +184,9 @@ impl Node {
             zone: self.zone.clone(),
             start: self.io.start,
             uptime_ms: (self.io.now - self.started_at) / MS,
+            build: Build { format: self.io.tuning.newest_format, ..Build::own() },
+            format: self.format(),
+            old_clients: Vec::new(),
             commit_latency: Vec::new(),
             overloaded: self.replicas.values().any(|replica| replica.exec.shed(&self.io, &replica.raft) > Shed::NONE),
             free_bytes: self.io.disk.free_bytes(),
@@ -316,6 +329,12 @@ impl Node {
         }
         self.pass_on_newborns();
         if let Some(map) = newer_map {
+            if !self.knows(map.format) {
+                return self
+                    .io
+                    .disk
+                    .stop(&format!("the cluster has been finalized at format {}, so start a newer build", map.format));
+            }
             self.adopt_map(map);
             if self.leader_of(META) == Some(self.io.id) {
                 self.greet_everybody();

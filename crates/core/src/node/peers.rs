@@ -13,14 +13,18 @@ use leasehold_proto::*;
 const MAX_HOPS: u8 = 2;
 
 impl Node {
-    /// A message from another node, on any lane. One that is for another cluster or node is ignored.
+    /// A message from another node, on any lane. One that is for another cluster or node is ignored, and so is a cluster
+    /// that was finalized without this build.
     pub fn peer(&mut self, micros: u64, message: PeerMessage) {
         self.advance(micros);
         let owner = usize::from(message.reactor) % self.io.place.reactors;
         if owner != self.reactor() {
             return self.io.outputs.mail.push((owner, Mail::Peer(message)));
         }
-        let PeerMessage { cluster, from, to, epoch, issued, .. } = message;
+        let PeerMessage { cluster, from, to, format, epoch, issued, .. } = message;
+        if !self.knows(format) {
+            return;
+        }
         if self.io.id != 0 && to > self.io.id {
             return self.rejoin(to, message.parts);
         }
@@ -39,6 +43,7 @@ impl Node {
             }
             return;
         }
+        self.io.disk.raise_format(format);
         self.io.issued.hear(cluster, issued);
         if self.io.place.is_first() {
             self.heard_from(from, epoch);

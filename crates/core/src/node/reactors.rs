@@ -153,6 +153,7 @@ impl Node {
     /// On the first reactor: has all reactors follow its map, and gives each its own of these. Their records go in this
     /// reactor's write, before any other reactor hears of them.
     pub(super) fn share_out(&mut self, mut replicas: Vec<Stored>, mut orphans: Vec<StoreId>) {
+        self.io.disk.raise_format(self.io.map.format);
         for number in 0..self.io.place.reactors {
             let place = Place { number, ..self.io.place };
             let replicas: Vec<_> = replicas.extract_if(.., |(group, ..)| place.owns(*group)).collect();

@@ -1,4 +1,4 @@
-//! The bytes that a node keeps on its disk. Each kind starts with the format's version.
+//! The bytes that a node keeps on its disk. Each kind starts with its format.
 
 use super::raft::{Bond, Known};
 use super::transport::message::MAX_NUMBER;
@@ -15,7 +15,8 @@ const MAX_MEMBERS: usize = 7;
 
 /// The record, and the bytes after it.
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), StoreError> {
-    postcard::take_from_bytes(format::body(bytes)?).map_err(format::malformed)
+    let mut body = format::body(bytes)?;
+    Ok((body.take()?, body.rest))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,19 +117,19 @@ pub(super) struct ReplicaRecord {
 
 impl ReplicaRecord {
     pub fn encode(&self) -> Bytes {
-        let mut bytes = encode(self);
-        format::append(&self.bond, &mut bytes);
+        let mut bytes = encode(&(self, &self.bond));
         self.incarnations.iter().for_each(|known| format::append(known, &mut bytes));
         bytes.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<ReplicaRecord, StoreError> {
-        let (record, mut rest) = decode(bytes)?;
+        let mut body = format::body(bytes)?;
+        let record = body.take()?;
         let bond = match format::stored(bytes)? {
             Stored::V1(_) | Stored::V2(_) => None,
-            Stored::Current(_) => format::take(&mut rest)?,
+            Stored::Current(_) => body.take()?,
         };
-        Ok(ReplicaRecord { bond, incarnations: format::sequence(rest).collect::<Result<_, _>>()?, ..record })
+        Ok(ReplicaRecord { bond, incarnations: format::sequence(body.rest).collect::<Result<_, _>>()?, ..record })
     }
 
     pub fn founding(voters: &[NodeId]) -> ReplicaRecord {

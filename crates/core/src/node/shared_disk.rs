@@ -5,7 +5,8 @@
 use super::disk::{Change, ClockSetting, Disk, Entry, LogWrite, Opened, Position, StoreId};
 use super::holes::LogScrub;
 use crate::rows::StoreError;
-use leasehold_proto::{GroupId, NodeId, Room};
+use leasehold_proto::{Format, GroupId, NodeId, Room};
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -19,11 +20,27 @@ struct Inner {
 }
 
 #[derive(Clone)]
-pub(super) struct SharedDisk(Arc<Mutex<Inner>>);
+pub(super) struct SharedDisk {
+    inner: Arc<Mutex<Inner>>,
+    format: Arc<AtomicU8>,
+}
 
 impl SharedDisk {
     pub fn new(disk: Box<dyn Disk>, last: Position) -> SharedDisk {
-        SharedDisk(Arc::new(Mutex::new(Inner { disk, last, marked: last.sequence })))
+        let format = Arc::new(disk.format().into());
+        SharedDisk { inner: Arc::new(Mutex::new(Inner { disk, last, marked: last.sequence })), format }
+    }
+
+    /// The cluster's, as far as any reactor has heard.
+    pub fn format(&self) -> Format {
+        self.format.load(SeqCst)
+    }
+
+    pub fn raise_format(&self, format: Format) {
+        if format > self.format() {
+            self.lock().disk.raise_format(format);
+            self.format.fetch_max(format, SeqCst);
+        }
     }
 
     /// Returns the write's [`Position::sequence`].
@@ -104,6 +121,6 @@ impl SharedDisk {
     }
 
     fn lock(&self) -> MutexGuard<'_, Inner> {
-        self.0.lock().expect("a node that panics stops")
+        self.inner.lock().expect("a node that panics stops")
     }
 }

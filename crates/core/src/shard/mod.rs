@@ -207,7 +207,7 @@ impl Machine for Shard {
         let empty = State::new(self.applied.table.step_bytes());
         self.applied = match format::stored(checkpoint)? {
             Stored::V1(body) => migrate::shard_checkpoint(empty, body)?,
-            Stored::V2(body) | Stored::Current(body) => checkpoint::read(empty, body)?,
+            Stored::V2(_) | Stored::Current(_) => checkpoint::read(empty, format::body(checkpoint)?)?,
         };
         self.charge.set(&self.applied.memory());
         Ok(())

@@ -6,6 +6,7 @@ mod zones;
 
 pub use layout::{Layout, Slots};
 
+use crate::format::{self, Format};
 use crate::{GroupId, META, NodeId};
 use memchr::memchr;
 use serde::{Deserialize, Serialize};
@@ -83,6 +84,8 @@ pub struct ClusterMap {
     pub layout: Layout,
     /// Of the last shards, which were split off.
     pub parents: Vec<GroupId>,
+    /// Every node and client knows this one, so what it has may be used. [`crate::Command::Finalize`] raises it.
+    pub format: Format,
 }
 
 impl ClusterMap {
@@ -126,6 +129,7 @@ impl ClusterMap {
             moves: Vec::new(),
             layout: shards,
             parents: Vec::new(),
+            format: format::NEWEST,
         };
         map.place(shards, replicas);
         Ok(map)
@@ -149,6 +153,7 @@ impl ClusterMap {
                 && (0..).zip(replicas).all(|(at, &id)| self.node(id).is_some() && !replicas[..at].contains(&id))
         };
         self.cluster != 0
+            && self.format >= format::FIRST
             && self.epoch < 1 << 62
             && self.nodes.iter().all(|node| node.id != 0)
             && self.nodes.is_sorted_by(|a, b| a.id < b.id)

@@ -12,10 +12,11 @@ use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::stopwatch::Stopwatch;
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Call, Issued, NodeId, Notice, Reply, Request, Response};
+use leasehold_proto::{Call, Issued, NodeId, Notice, OldClient, Reply, Request, Response};
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -73,6 +74,8 @@ pub struct Connection {
     pub counted: usize,
     /// The highest in its replies.
     pub issued: Issued,
+    /// Keeps it in [`super::OldClients`].
+    pub old_client: Option<Arc<OldClient>>,
 }
 
 impl Connection {
@@ -94,6 +97,7 @@ impl Connection {
             heard: false,
             counted: 0,
             issued: Issued::default(),
+            old_client: None,
         }
     }
 

@@ -12,7 +12,7 @@
 use super::pairs::{Key, Pairs};
 use leasehold_net::Tls;
 use leasehold_proto::limits::MAX_FRAME_BYTES;
-use leasehold_proto::{Errand, GroupId, Issued, Notice, Reply, Request, Response};
+use leasehold_proto::{Errand, GroupId, Issued, Notice, Reply, Request, Response, format};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +71,7 @@ pub fn seal(tls: &Tls, pairs: &mut Pairs, cluster: u64, issued: Issued, notice: 
         return;
     };
     let Errand { from, to, ref request } = *errand;
-    let (address, letter) = (encode(&(cluster, to)), encode(&(from, request)));
+    let (address, letter) = (encode(&(cluster, to)), format::encode(&(from, request)));
     let copy = pairs.recall(tls, to).map(|(key, card)| (encrypt_for_pair(&key, &address, issued, &letter), card));
     let copy = copy.as_ref().map(|(sealed, card)| ForPair { sealed, card });
     let sealed = encrypt(&tls.envelope_key(), &address, letter);
@@ -85,13 +85,14 @@ impl Opener<'_> {
         let with_common_key = |pairs: &mut Pairs, ForPair { sealed, card }| {
             let key = pairs.key(tls, card, now)?;
             let plain = decrypt(&key, &encode(&(cluster, group)), sealed)?;
-            let (issued, (from, request)): (Issued, Letter) = postcard::from_bytes(&plain).ok()?;
+            let (issued, letter) = postcard::take_from_bytes(&plain).ok()?;
+            let (from, request): Letter = format::decode(letter).ok()?;
             pairs.remember(from, key);
             Some(Opened::Request(request, issued))
         };
         Some(match postcard::from_bytes(bytes).ok()? {
             Contents::First { from, sealed, copy } => match with_own_key(group, sealed) {
-                Some(letter) => Opened::Request(postcard::from_bytes::<Letter>(&letter).ok()?.1, Issued::default()),
+                Some(letter) => Opened::Request(format::decode::<Letter>(&letter).ok()?.1, Issued::default()),
                 None if let Some(opened) = copy.and_then(|copy| with_common_key(pairs, copy)) => opened,
                 None if !(NONCE_LEN + MAX_TAG_LEN..MAX_FRAME_BYTES / 2).contains(&sealed.len()) => return None,
                 None if !pairs.may_send_back(now) => return None,
@@ -227,7 +228,7 @@ mod tests {
         fn forge_for(&mut self, other: &mut Node) -> Envelope {
             let card = self.pairs.card(&self.tls).unwrap().to_vec();
             let key = self.pairs.agree(*other.pairs.card(&other.tls).unwrap().first_chunk().unwrap()).unwrap();
-            let letter = encode(&(ISSUED, 0u32, Request::Answer(answer())));
+            let letter = [encode(&ISSUED), format::encode(&(0u32, Request::Answer(answer())))].concat();
             Contents::Again(ForPair { sealed: &encrypt(&key, &encode(&(1u64, 1u32)), letter), card: &card })
                 .addressed(1)
         }

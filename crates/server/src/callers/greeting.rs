@@ -19,6 +19,7 @@ pub struct Seat {
     pub class: Class,
     pub reactor: usize,
     pub offer: Option<(Lane, u64)>,
+    pub hello: Hello,
 }
 
 pub struct Greeter<'a>(pub &'a Shared);
@@ -32,7 +33,7 @@ impl Greeter<'_> {
             let (kind, class) = self.seat(id, &theirs, link.access().role, node)?;
             let reactor = usize::from(theirs.reactor) % settings.reactors;
             let offer = (reactor == usize::from(theirs.reactor)).then_some((theirs.lane, theirs.start));
-            Ok(Seat { kind, class, reactor, offer })
+            Ok(Seat { kind, class, reactor, offer, hello: theirs })
         });
         link.push(&Hello {
             refusal: seat.as_ref().err().cloned(),
@@ -48,7 +49,7 @@ impl Greeter<'_> {
     }
 
     fn seat(&self, id: u64, theirs: &Hello, role: Role, node: &Node) -> Result<(Kind, Class), Refusal> {
-        theirs.check(node.map().map_or(0, |map| map.cluster))?;
+        theirs.check(&hello(node, Lane::Work))?;
         if theirs.callee.as_ref().is_some_and(|(callee, address)| !self.answers_to(*callee, address, node)) {
             return Err(Refusal::OtherNode(self.0.settings.address.clone()));
         }

@@ -9,6 +9,7 @@
 mod connection;
 mod envelopes;
 mod greeting;
+mod old_clients;
 mod pairs;
 mod peer_links;
 mod room;
@@ -26,7 +27,7 @@ use greeting::{Greeter, Seat};
 use leasehold_core::node::Node;
 use leasehold_net::rustls;
 use leasehold_proto::wire::STALL;
-use leasehold_proto::{Notice, Reply, Response};
+use leasehold_proto::{Format, Notice, Reply, Response};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Registry, Token};
@@ -39,6 +40,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use connection::Connection;
+pub use old_clients::OldClients;
 pub use room::Room;
 
 /// Accepted connections have the tokens from this one up, each used once. A token modulo the number of reactors
@@ -197,12 +199,13 @@ impl Callers {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if let Notice::Reply(Reply { id: call, issued, response, .. }) = &mut notice {
             self.stopwatch.stop(id, *call, response, now);
-            connection.link.access().redact(response);
             connection.issued = connection.issued.max(*issued);
             *issued = connection.link.sealed(*issued);
             if let Response::Status(status) = response {
                 status.commit_latency = self.stopwatch.commit_latency();
+                status.old_clients = self.shared.old_clients.list();
             }
+            connection.link.access().redact(response);
             let crowded = connection.link.unsent() > REFUSE_BYTES || self.buffered > self.buffer_bytes / 2;
             if crowded
                 && connection.link.unsent() > PAUSE_BYTES
@@ -258,9 +261,9 @@ impl Callers {
         self.enforce_budget();
     }
 
-    /// Gives back memory, and closes the connections that never said hello or whose certificate has been withdrawn.
+    /// Gives back memory, and closes the connections that never said hello, or whose certificate or build is no longer accepted.
     /// Fails once the connections' numbers are running out.
-    pub fn sweep(&mut self, now: u64) -> io::Result<()> {
+    pub fn sweep(&mut self, now: u64, format: Format) -> io::Result<()> {
         if self.next_id > u64::from(u32::MAX - (1 << 24)) {
             return Err(io::Error::other("the node has used up its connection numbers, and must restart"));
         }
@@ -274,12 +277,15 @@ impl Callers {
                 }
                 _ => {}
             }
-            unwanted.extend(connection.link.check_trust().err().map(|error| (id, error)));
+            unwanted.extend(
+                connection.link.check_trust().and(connection.link.check_format(format)).err().map(|error| (id, error)),
+            );
             connection.link.shrink();
             connection.recount(&mut self.buffered);
         }
         unwanted.into_iter().for_each(|(id, error)| self.close(id, &error));
         self.stopwatch.sweep(now);
+        self.shared.old_clients.forget_closed();
         Ok(())
     }
 
@@ -308,7 +314,8 @@ impl Callers {
     fn greet(&mut self, id: u64, node: &Node) -> io::Result<()> {
         let connection = self.connections.get_mut(&id).expect("it is its turn");
         connection.link.fill(&mut self.scratch)?;
-        let Some(Seat { kind, class, reactor, offer }) = Greeter(&self.shared).greet(id, &mut connection.link, node)?
+        let Some(Seat { kind, class, reactor, offer, hello }) =
+            Greeter(&self.shared).greet(id, &mut connection.link, node)?
         else {
             if connection.link.readable() {
                 connection.mark_ready(id, &mut self.ready);
@@ -317,6 +324,7 @@ impl Callers {
             return Ok(());
         };
         (connection.kind, connection.class, connection.offer) = (kind, class, offer);
+        connection.old_client = self.shared.old_clients.note(connection.from.ip(), hello);
         if kind == Kind::Client {
             SockRef::from(connection.link.socket()).set_tcp_user_timeout(Some(STALL))?;
         }

@@ -59,7 +59,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let targets: Vec<String> = addresses.iter().map(|address| routes.resolve(address).to_owned()).collect();
     let mut nodes = reach_all(&targets, tls.as_ref(), Instant::now() + *args.wait)?;
-    let map = map_of(nodes.iter().map(|(_, _, status)| (status.address.clone(), status.zone.clone())).collect())?;
+    let mut map = map_of(nodes.iter().map(|(_, _, status)| (status.address.clone(), status.zone.clone())).collect())?;
+    map.format = nodes.iter().map(|(_, _, status)| status.build.format).fold(map.format, Ord::min);
     let founding = Founding { starts: nodes.iter().map(|(_, _, status)| status.start).collect(), map };
     let joined = in_parallel(&mut nodes, |(address, session, _)| {
         let request = Request::Command(Box::new(Command::Init(founding.clone())));

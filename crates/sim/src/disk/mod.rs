@@ -12,7 +12,7 @@ pub use holes::Rot;
 use crate::time::{Micros, NEVER};
 use leasehold_core::node::disk::*;
 use leasehold_core::rows::{Hole, Put, Space, StoreError};
-use leasehold_proto::{Bytes, GroupId, NodeId, Room};
+use leasehold_proto::{Bytes, Format, GroupId, NodeId, Room, format};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -61,6 +61,8 @@ pub struct Tmpfs {
 /// A node's data folder. A clone of it is a backup.
 #[derive(Clone, Default)]
 pub struct Folder {
+    /// Zero until it is raised.
+    pub format: Format,
     pub log: Log,
     pub stores: BTreeMap<StoreId, Files>,
 }
@@ -228,9 +230,16 @@ impl MemoryDisk {
     }
 }
 
+impl MemoryDisk {
+    fn check_format(&self, stored: &[u8]) {
+        let allowed = self.format();
+        assert!(stored.first() <= Some(&allowed), "a folder of format {allowed} was given format {}", stored[0]);
+    }
+}
+
 impl Disk for MemoryDisk {
     fn recover(&mut self) -> Result<Recovered, StoreError> {
-        let Folder { log, stores } = &self.medium().folder;
+        let Folder { log, stores, .. } = &self.medium().folder;
         let replicas = log.records.iter().map(|(&group, record)| RecoveredReplica {
             group,
             record: record.clone(),
@@ -240,7 +249,22 @@ impl Disk for MemoryDisk {
         Ok(Recovered { position: log.position, node: log.node.clone(), replicas, stores })
     }
 
+    fn format(&self) -> Format {
+        self.medium().folder.format.max(format::OLDEST)
+    }
+
+    fn raise_format(&mut self, format: Format) {
+        self.medium().folder.format = format;
+    }
+
     fn write(&mut self, write: LogWrite) {
+        for change in &write.changes {
+            match change {
+                Change::Node(record) | Change::Replica(_, record) => self.check_format(record),
+                Change::Append(_, entries) => entries.iter().for_each(|entry| self.check_format(&entry.data)),
+                Change::Trim(..) | Change::Remove(_) => {}
+            }
+        }
         let mut medium = self.medium();
         if medium.stopped.is_none() {
             medium.written.extend(entries_of(&write));

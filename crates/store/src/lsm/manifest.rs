@@ -9,6 +9,7 @@ use super::table::{Summary, Table};
 use super::version::Version;
 use super::writer::Site;
 use crate::error::Result;
+use crate::file;
 use leasehold_core::node::disk::LogEnd;
 use leasehold_proto::Slots;
 use serde::{Deserialize, Serialize};
@@ -48,8 +49,9 @@ struct ListedHole {
     is_bottomless: bool,
 }
 
+/// Its contents name their format, so the name stays that of the first.
 pub fn path(folder: &Path) -> PathBuf {
-    folder.join("manifest-5")
+    folder.join("manifest-6")
 }
 
 fn list(runs: &[Run]) -> Vec<ListedRun> {
@@ -79,6 +81,12 @@ impl Manifest {
             passes: version.passes,
             slots: version.slots.as_deref().cloned(),
         }
+    }
+
+    pub fn write(&self, site: &Site, folder: &Path) -> Result<()> {
+        // The checkpoint that it names may be of a format that the WAL has yet to hold.
+        site.format.settle()?;
+        file::write_with_format(&path(folder), self)
     }
 
     /// Of the files in the site's folder.

@@ -129,7 +129,7 @@ pub fn upgrade(site: &Site) -> Result<()> {
     } else {
         return Err(damaged(&current, "it is missing"));
     };
-    file::write(&current, &manifest.map_err(fatal_if_unreadable)?)
+    manifest.map_err(fatal_if_unreadable)?.write(site, &site.folder)
 }
 
 /// It has never been scrubbed, so a pass begins at once.

@@ -50,6 +50,7 @@ mod workers;
 mod writer;
 
 use crate::error::{At, Result, unless_missing};
+use crate::folder::FormatFile;
 use crate::report::Reporter;
 use crate::space::DiskSpace;
 use crate::{Options, file};
@@ -88,6 +89,7 @@ impl Stores {
     pub fn open(
         folder: PathBuf,
         options: &Options,
+        format: Arc<FormatFile>,
         segment: Arc<AtomicU64>,
         pacer: Arc<Pacer>,
         space: Arc<DiskSpace>,
@@ -101,6 +103,7 @@ impl Stores {
         let [flushes, compactions, mends] = workers.each_ref().map(|workers| workers.queue.clone());
         let shared = Shared {
             folder,
+            format,
             options: options.clone(),
             caches: Arc::new(Caches::new(options.memory_bytes / 2)),
             gauges: Arc::new(Gauges { memtable_bytes: 0.into(), segment }),

@@ -242,7 +242,7 @@ fn newcomer(request: &Request) -> Option<TxnId> {
 }
 
 fn wire_bytes(request: &Request) -> usize {
-    postcard::experimental::serialized_size(request).expect("it has come over the wire")
+    leasehold_proto::format::size(request)
 }
 
 fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::error::Result<()> {

@@ -8,6 +8,7 @@ use super::table::Caches;
 use super::tree::Tree;
 use super::writer::Site;
 use crate::Options;
+use crate::folder::FormatFile;
 use crate::report::Reporter;
 use crate::space::DiskSpace;
 use leasehold_core::node::disk::StoreId;
@@ -20,6 +21,7 @@ const MIN_MEMTABLE_BYTES: usize = 256 << 10;
 
 pub struct Shared {
     pub folder: PathBuf,
+    pub format: Arc<FormatFile>,
     pub options: Options,
     pub caches: Arc<Caches>,
     pub gauges: Arc<Gauges>,
@@ -38,6 +40,7 @@ impl Shared {
     pub fn empty_tree(&self, id: StoreId) -> Tree {
         Tree::new(Site {
             folder: self.path(id),
+            format: self.format.clone(),
             caches: self.caches.clone(),
             table_bytes: self.space.piece_bytes().min(self.options.table_bytes as u64),
             pacer: Some(self.pacer.clone()),

@@ -80,7 +80,7 @@ impl Tree {
     /// Takes over a folder that has this version's files.
     pub fn create_from(&self, draft: &Path, version: Version) -> Result<()> {
         self.site.space.wait_to_write(0)?;
-        file::write(&manifest::path(draft), &Manifest::new(self.site.last_number.load(SeqCst), None, &version))?;
+        Manifest::new(self.site.last_number.load(SeqCst), None, &version).write(&self.site, draft)?;
         std::fs::rename(draft, &self.site.folder).writing(&self.site.folder)?;
         file::sync_parent(&self.site.folder)?;
         // Reads go to the parent's tables until now, and those are open.
@@ -95,7 +95,7 @@ impl Tree {
     pub fn load(&self) -> Result<Option<Bytes>> {
         migrate::upgrade(&self.site)?;
         let path = manifest::path(&self.site.folder);
-        let manifest: Manifest = file::read(&path)?;
+        let manifest: Manifest = file::read_with_format(&path)?;
         let checkpoint = manifest.checkpoint.map(|number| file::read(&self.checkpoint_path(number))).transpose()?;
         let mut files = self.files.lock().unwrap();
         self.site.last_number.store(manifest.last_number, SeqCst);
@@ -125,8 +125,7 @@ impl Tree {
         let numbers = version.value_numbers();
         Arc::make_mut(&mut version.values).retain(|number, _| numbers.contains(number));
         let manifest = Manifest::new(self.site.last_number.load(SeqCst), number.or(files.checkpoint), &version);
-        file::write(&manifest::path(&self.site.folder), &manifest)
-            .inspect_err(|fault| files.fault = Some(fault.clone()))?;
+        manifest.write(&self.site, &self.site.folder).inspect_err(|fault| files.fault = Some(fault.clone()))?;
         files.add(version.tables(), &version.values);
         self.publish(version);
         let replaced = number.zip(checkpoint).and_then(|(number, contents)| files.set_checkpoint(number, &contents));

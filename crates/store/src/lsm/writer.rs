@@ -7,6 +7,7 @@ use super::table::{Caches, Entry, Residence, TableWriter};
 use super::value_writer::{Spares, Tail, ValueWriter};
 use super::values::{Extent, Pointer, ValueFiles};
 use crate::error::{Result, unless_damaged};
+use crate::folder::FormatFile;
 use crate::space::DiskSpace;
 use leasehold_core::rows::{BLIND, EXPIRES, NEWEST, REPLACES, header};
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ const VALUE_TABLES: u64 = 8;
 #[derive(Clone)]
 pub struct Site {
     pub folder: PathBuf,
+    pub format: Arc<FormatFile>,
     pub caches: Arc<Caches>,
     pub table_bytes: u64,
     /// `None` for writes that are paced at their source, or that nothing is served beside.

@@ -12,6 +12,7 @@ mod writer;
 
 use crate::Options;
 use crate::error::{At, Result, damaged, unknown};
+use crate::folder::FormatFile;
 use crate::lsm::{Pacer, Priority, Workers};
 use crate::report::Reporter;
 use crate::space::DiskSpace;
@@ -66,6 +67,7 @@ impl Wal {
     pub fn open(
         folder: &Path,
         options: &Options,
+        format: Arc<FormatFile>,
         purge: Purge,
         pacer: Arc<Pacer>,
         space: Arc<DiskSpace>,
@@ -115,8 +117,16 @@ impl Wal {
             pacer: pacer.clone(),
             period: options.scrub_period,
         };
-        let writer =
-            Writer { shared: shared.clone(), tail, inbox, spares: ready, nudge, pacer, spacing: Spacing::default() };
+        let writer = Writer {
+            shared: shared.clone(),
+            format,
+            tail,
+            inbox,
+            spares: ready,
+            nudge,
+            pacer,
+            spacing: Spacing::default(),
+        };
         let mut recycler = Recycler {
             shared: shared.clone(),
             segment_bytes,

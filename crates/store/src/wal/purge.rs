@@ -6,13 +6,12 @@
 //! began is the modification time of an empty file, so noting it needs no room.
 
 use super::index::{self, Index};
+use crate::folder::FormatFile;
 use crate::purge::Schedule;
 use leasehold_proto::GroupId;
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Instant, SystemTime};
 
 /// The last entry of each group that is to be trimmed.
@@ -27,7 +26,7 @@ enum Stage {
 
 pub struct Purge {
     schedule: Schedule,
-    stamp: PathBuf,
+    stamp: Arc<FormatFile>,
     began: SystemTime,
     stage: Stage,
     /// No entry that the stage dooms is younger than this.
@@ -36,12 +35,12 @@ pub struct Purge {
     pub fence: u64,
 }
 
-pub fn purged_at(stamp: &Path) -> SystemTime {
-    stamp.metadata().and_then(|about| about.modified()).unwrap_or(SystemTime::UNIX_EPOCH)
+pub fn purged_at(stamp: &FormatFile) -> SystemTime {
+    stamp.file.metadata().and_then(|about| about.modified()).unwrap_or(SystemTime::UNIX_EPOCH)
 }
 
 impl Purge {
-    pub fn new(schedule: Schedule, stamp: PathBuf) -> Purge {
+    pub fn new(schedule: Schedule, stamp: Arc<FormatFile>) -> Purge {
         Purge { schedule, began: purged_at(&stamp), stamp, stage: Stage::Idle, since: Instant::now(), fence: 0 }
     }
 
@@ -55,8 +54,8 @@ impl Purge {
             Stage::Idle => {}
             Stage::Retiring if newest < self.fence => self.since = Instant::now(),
             Stage::Retiring if files.start >= self.fence => {
-                if let Err(error) = File::open(&self.stamp).and_then(|file| file.set_modified(self.began)) {
-                    tracing::warn!("cannot set the time of {}: {error}", self.stamp.display());
+                if let Err(error) = self.stamp.file.set_modified(self.began) {
+                    tracing::warn!("cannot set the time of the data folder's format file: {error}");
                 }
                 self.stage = Stage::Idle;
             }

@@ -10,6 +10,7 @@ use super::segment::{BLOCK_BYTES, FIRST_RECORD, Segment};
 use super::spacing::Spacing;
 use crate::direct::Aligned;
 use crate::error::Result;
+use crate::folder::FormatFile;
 use crate::lsm::Pacer;
 use leasehold_core::node::disk::{Change, LogWrite};
 use std::ops::Range;
@@ -70,6 +71,7 @@ impl Tail {
 
 pub struct Writer {
     pub shared: Arc<Shared>,
+    pub format: Arc<FormatFile>,
     pub tail: Tail,
     pub inbox: Receiver<Message>,
     pub spares: Receiver<Segment>,
@@ -105,6 +107,7 @@ impl Writer {
             }
             if !writes.is_empty() || !moves.is_empty() || sound_from > 0 {
                 let began = Instant::now();
+                self.format.settle()?;
                 self.commit(&writes, &moves, sound_from)?;
                 self.shared.timer.get().inspect(|timer| timer(began.elapsed()));
                 let gap = self.spacing.after(began, bytes);

@@ -251,7 +251,7 @@ fn a_lost_value_file_of_many_flushes_makes_few_holes_and_hides_no_other_row() {
 fn a_scrub_writes_a_damaged_manifest_and_checkpoint_anew() {
     let mut replica = Replica::with_rows(10, 20, |_| ());
     flip(&paths(replica.root.path(), "checkpoint")[0], 10);
-    flip(&paths(replica.root.path(), "table")[0].with_file_name("manifest-5"), 10);
+    flip(&paths(replica.root.path(), "table")[0].with_file_name("manifest-6"), 10);
     scrub(&mut *replica.store);
     assert_eq!(replica.store.scrub().found, 2);
     let (replica, index) = replica.restart(|_| ());

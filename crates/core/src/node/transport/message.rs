@@ -27,6 +27,8 @@ pub struct PeerMessage {
     pub to: NodeId,
     /// The reactor whose table of links the stamps belong to. Each node takes this modulo its number of reactors.
     pub reactor: u8,
+    /// The cluster's, as far as the sender has heard. The parts have nothing of a later one.
+    pub format: Format,
     /// Of the sender's map.
     pub(in crate::node) epoch: u64,
     pub(super) stamps: Stamps,
@@ -52,7 +54,18 @@ impl PeerMessage {
     pub(in crate::node) fn with_map(from: NodeId, to: NodeId, map: &ClusterMap) -> PeerMessage {
         let parts = vec![Part::Map { map: Box::new(map.clone()), starts: Vec::new() }];
         let (stamps, issued) = Default::default();
-        PeerMessage { cluster: map.cluster, from, to, reactor: 0, epoch: map.epoch, stamps, issued, relay: None, parts }
+        PeerMessage {
+            cluster: map.cluster,
+            from,
+            to,
+            reactor: 0,
+            format: map.format,
+            epoch: map.epoch,
+            stamps,
+            issued,
+            relay: None,
+            parts,
+        }
     }
 
     /// The clients' requests that it carries.
@@ -442,6 +455,7 @@ mod tests {
             from: 2,
             to: 1,
             reactor: 0,
+            format: format::OLDEST,
             epoch: 3,
             stamps: Stamps::default(),
             relay: None,

@@ -22,6 +22,8 @@ pub(super) use leaders::Leaders;
 pub(super) use links::TEST_INTERVAL;
 pub(super) use trials::{Demand, PROMPT};
 
+pub(super) use leasehold_proto::format::size as encoded_size;
+
 use super::health::{Delay, Vitals};
 use crate::timing::LINK_TIMEOUT;
 use leasehold_proto::wire::Lane;
@@ -298,7 +300,10 @@ impl Channel {
                 parts.push(Part::Padding(Bytes::from_static(&PADDING)));
             }
             let (cluster, epoch, stamps) = (map.cluster, map.epoch, links.stamps(now, to));
-            messages.push((lane, PeerMessage { cluster, from, to, reactor, epoch, stamps, issued, relay, parts }));
+            messages.push((
+                lane,
+                PeerMessage { cluster, from, to, reactor, format: map.format, epoch, stamps, issued, relay, parts },
+            ));
         };
         while let Some(((next, lane, last), mut parts)) = self.outbox.pop_first() {
             let relay =
@@ -322,10 +327,6 @@ fn split(parts: &mut Vec<Part>) -> Option<Vec<Part>> {
         bytes > MESSAGE_BYTES
     })?;
     Some(parts.split_off(over.max(1)))
-}
-
-pub(super) fn encoded_size(value: &impl serde::Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! A shard's state as bytes: the format version, the header, the counters, each transaction followed by its locks,
+//! A shard's state as bytes: the format, the header, the counters, each transaction followed by its locks,
 //! carried values, the holds that have been resumed, repairs, and the keys that commits held and did not write.
 //!
 //! Invariant: a checkpoint is of the moment at which it was begun, however much later its pieces are asked for.
@@ -37,10 +37,13 @@ enum Item<'a, T, L> {
 
 /// Each piece is one step's work.
 pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
+    let format = state.format;
+    let mut header = vec![format];
+    format::append_fitting(format, &state.header, &mut header);
     let (txns, mut next) = (state.table.txns().clone(), Some(START));
     let pieces = std::iter::from_fn(move || {
         let mut piece = Vec::new();
-        let mut add = |item: Item<&TxnState, &RowLock>| format::append(&item, &mut piece);
+        let mut add = |item: Item<&TxnState, &RowLock>| format::append_fitting(format, &item, &mut piece);
         next = txns.walk(next?, |_, slot, numbers| {
             if numbers.start == 0 {
                 add(Item::Txn(&slot.state, slot.lease));
@@ -56,10 +59,10 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         });
         Some(piece)
     });
-    let carried = state.carried.chunks().into_iter().map(|(shard, chunk)| {
+    let carried = state.carried.chunks().into_iter().map(move |(shard, chunk)| {
         let mut piece = Vec::with_capacity(chunk.values().map(|(_, writes)| writes.len() + 32).sum());
         let items = chunk.values().map(|(txn, writes)| Item::<(), ()>::Carried(shard, txn, writes));
-        items.for_each(|item| format::append(&item, &mut piece));
+        items.for_each(|item| format::append_fitting(format, &item, &mut piece));
         piece
     });
     let holds = state.holds.clone().into_items().map(|(txn, hold)| Item::<(), ()>::Hold(txn, hold));
@@ -76,25 +79,26 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         while piece.len() < step_bytes
             && let Some(item) = items.next()
         {
-            format::append(&item, &mut piece);
+            format::append_fitting(format, &item, &mut piece);
         }
         (!piece.is_empty()).then_some(piece)
     });
     let counters = state.counters.clone();
     let counters = std::iter::once_with(move || {
         let mut piece = Vec::new();
-        format::append(&counters, &mut piece);
+        format::append_fitting(format, &counters, &mut piece);
         piece
     });
-    std::iter::once(format::encode(&state.header)).chain(counters).chain(pieces).chain(carried).chain(rest)
+    std::iter::once(header).chain(counters).chain(pieces).chain(carried).chain(rest)
 }
 
-/// Reads a checkpoint, without its version, into an empty state.
-pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
+/// Reads a checkpoint into an empty state.
+pub fn read(mut state: State, mut body: format::Body) -> Result<State> {
     let (mut txn, mut ttl) = (None, None);
-    state.header = format::take(&mut body)?;
-    state.counters = format::take(&mut body)?;
-    for item in format::sequence::<Item<TxnState, RowLock>>(body) {
+    state.format = state.format.max(body.format);
+    state.header = body.take()?;
+    state.counters = body.take()?;
+    for item in body.sequence::<Item<TxnState, RowLock>>() {
         match item? {
             Item::Txn(holder, lease) => {
                 txn = Some(holder.txn.id);

@@ -233,6 +233,9 @@ changes! {
     131 Finish { verdict, store_verdict, keep, values }
 }
 
+/// The next byte is the format of the effect after it. All others are spelled as in the first format.
+pub const LATER_FORMAT: u8 = 254;
+
 /// The changes that follow are to the next of the entry's transactions.
 pub const NEXT_TXN: u8 = 255;
 

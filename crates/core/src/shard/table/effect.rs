@@ -1,8 +1,8 @@
 //! What a shard's log says: changes that the leader has already decided on.
 //!
-//! An entry is the format version, the lease clock as a `u64`, the [effects](codec), the transactions that those are to, and
-//! the length of that list as a `u32`, both little-endian. So a replica can [prefetch](crate::prefetch) the transactions.
-//! An entry of version 2 ends with its effects.
+//! An entry is the newest format that it needs, the lease clock as a `u64`, the [effects](codec), the transactions that those
+//! are to, and the length of that list as a `u32`, both little-endian. So a replica can [prefetch](crate::prefetch) the
+//! transactions. An entry of version 2 ends with its effects.
 //!
 //! The state after any prefix of the effects is a valid one. Effects borrow their keys and values from
 //! the request or the entry, so reading and writing them allocates nothing.
@@ -282,7 +282,7 @@ pub struct Entry {
 impl Entry {
     pub fn new(capacity: usize) -> Entry {
         let mut bytes = Vec::with_capacity(capacity);
-        bytes.push(format::VERSION);
+        bytes.push(format::OLDEST);
         bytes.resize(CLOCK.end, 0);
         Entry { bytes, txns: Vec::with_capacity(capacity / 16), last_txn: None }
     }
@@ -292,7 +292,16 @@ impl Entry {
     }
 
     pub fn add(&mut self, effect: &Effect) {
-        format::append(effect, &mut self.bytes);
+        self.append(effect);
+    }
+
+    fn append(&mut self, effect: &impl Serialize) {
+        if !format::append_in(format::FIRST, effect, &mut self.bytes) {
+            let later = format::encode(effect);
+            self.bytes[0] = self.bytes[0].max(later[0]);
+            self.bytes.push(codec::LATER_FORMAT);
+            self.bytes.extend(later);
+        }
     }
 
     /// As [`Effect::Change`], which would take the change by value.
@@ -303,7 +312,7 @@ impl Entry {
             self.bytes.push(codec::NEXT_TXN);
         }
         if !codec::put(change, &mut self.bytes) {
-            format::append(&(VARIANT, change), &mut self.bytes);
+            self.append(&(VARIANT, change));
         }
     }
 
@@ -313,6 +322,16 @@ impl Entry {
         self.bytes.extend((self.txns.len() as u32).to_le_bytes());
         self.bytes
     }
+}
+
+/// Takes an effect that is in postcard.
+pub fn take<'a>(bytes: &mut &'a [u8]) -> Result<Effect<'a>> {
+    let format;
+    (format, *bytes) = match **bytes {
+        [codec::LATER_FORMAT, format, ref rest @ ..] => (format, rest),
+        _ => (format::FIRST, *bytes),
+    };
+    format::take_in(format, bytes)
 }
 
 /// All that comes before an entry's transactions, and those.

@@ -62,6 +62,8 @@ impl Repairs {
 }
 
 pub struct State {
+    /// The newest of the entries that made it, and so one that can hold it.
+    pub format: Format,
     pub header: Header,
     pub repairs: Repairs,
     /// An operator has given up some verdicts below this.
@@ -85,6 +87,7 @@ pub struct State {
 impl State {
     pub fn new(step_bytes: usize) -> State {
         State {
+            format: format::OLDEST,
             header: Header::default(),
             repairs: Repairs::default(),
             verdicts_erased: Timestamp::NONE,
@@ -104,6 +107,7 @@ impl State {
     /// A copy for a new leader to run ahead of its log.
     pub fn fork(&mut self) -> State {
         State {
+            format: self.format,
             header: self.header.clone(),
             repairs: self.repairs.clone(),
             verdicts_erased: self.verdicts_erased,
@@ -134,9 +138,10 @@ impl State {
         self.table.into_garbage().chain(self.carried.chunks().into_iter().map(drop))
     }
 
-    /// Takes an entry without its version, and returns its lease clock.
-    pub fn apply_entry(&mut self, body: &[u8], puts: &mut Puts) -> Result<LeaseTime> {
-        let (body, txns) = effect::split_txns(body)?;
+    /// Returns its lease clock.
+    pub fn apply_entry(&mut self, format::Body { format, rest }: format::Body, puts: &mut Puts) -> Result<LeaseTime> {
+        self.format = self.format.max(format);
+        let (body, txns) = effect::split_txns(rest)?;
         let (clock, effects) = body.split_first_chunk().ok_or_else(|| format::malformed("no clock"))?;
         let (clock, [mut reader, mut txns]) = (LeaseTime::from_le_bytes(*clock), [effects, txns].map(Reader::new));
         let (mut batch, mut left) = ([TxnId { coordinator: 0, number: 0 }; BATCH], 0..0);
@@ -164,7 +169,7 @@ impl State {
                 reader.check()?;
                 self.selected.into_iter().for_each(|txn| self.change(txn, change, puts));
             } else {
-                self.apply(&format::take(&mut reader.rest)?, puts);
+                self.apply(&effect::take(&mut reader.rest)?, puts);
             }
         }
         self.table.catch_up_index();

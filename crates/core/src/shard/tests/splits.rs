@@ -139,7 +139,7 @@ fn a_repair_that_has_lost_a_split_logs_it_again_with_a_birth_that_loses_to_the_f
     let at = LogEnd { index: 9, term: 4 };
     assert!(rig.shard.take_child(at).is_some());
     let mut logged = crate::format::body(&rig.shard.last_birth().unwrap().founders).unwrap();
-    let founders: crate::node::Founders = crate::format::take(&mut logged).unwrap();
+    let founders: crate::node::Founders = logged.take().unwrap();
     assert_eq!(founders.start(at).term, LogEnd::FOUNDING.term);
     assert_eq!((rig.shard.applied.lineage.layout, rig.shard.applied.table.totals().locks), (AFTER, 0));
 }
