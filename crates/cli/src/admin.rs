@@ -1,5 +1,6 @@
 //! The commands that change a cluster's nodes and consumers. Each is harmless when repeated.
 
+use crate::inspect::formats::describe;
 use crate::inspect::health::needs_consent;
 use crate::inspect::survey::{Survey, node_status};
 use crate::output::{self, count};
@@ -97,6 +98,18 @@ fn add(dialler: &Dialler, address: &str) -> Result<String> {
     ensure!(
         [0, map.cluster].contains(&status.cluster),
         "{address} has been in another cluster: start it on an empty folder"
+    );
+    ensure!(
+        status.build.format >= map.format,
+        "{address} runs {}, and the cluster has format {}: start a newer build there",
+        describe(&status.build),
+        map.format
+    );
+    ensure!(
+        status.format <= map.format,
+        "{address} needs format {}, and the cluster has format {}: start the cluster's build there, on an empty folder",
+        status.format,
+        map.format
     );
     tell_meta(dialler, Command::AddNode { address: status.address.clone(), zone: status.zone.clone() })?;
     // Only now, since the map that was read may not show a drain yet.

@@ -10,6 +10,7 @@ mod dashboard;
 mod data;
 mod demo;
 mod file;
+mod finalize;
 mod inspect;
 mod output;
 mod shell;
@@ -69,6 +70,7 @@ enum Command {
     Admin(admin::Admin),
     /// Split shards while the cluster serves
     Split(split::Args),
+    Finalize(finalize::Args),
     AbandonShard(abandon_shard::Args),
 }
 
@@ -119,6 +121,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => demo::run(args),
         Command::Admin(command) => admin::run(command),
         Command::Split(args) => split::run(args),
+        Command::Finalize(args) => finalize::run(args),
         Command::AbandonShard(args) => abandon_shard::run(args),
     };
     result.unwrap_or_else(|error| {

@@ -4,6 +4,7 @@ use super::health::{Ended, Health, HotTag, Moving, Snapshot};
 use super::survey::Survey;
 use crate::damage::group_name;
 use crate::output::{self, count, size};
+use crate::spelling::spell;
 use crate::target::Target;
 use anyhow::Result;
 use std::process::ExitCode;
@@ -33,6 +34,21 @@ fn seconds(ms: u64) -> String {
     humantime::format_duration(Duration::from_secs(ms / 1000)).to_string()
 }
 
+fn print_format(health: &Health) -> Result<()> {
+    let known = || health.nodes.iter().filter_map(|node| Some(node.build.as_ref()?.format));
+    output::line(format!("\nThe cluster has format {}.", health.format))?;
+    if let Some(newest) = known().max().filter(|&newest| newest > health.format) {
+        let (ready, nodes) = (known().filter(|&format| format == newest).count(), count(health.nodes.len(), "node"));
+        output::line(format!(
+            "Format {newest} is known to {ready} of {nodes}. `leasehold finalize` ends the upgrade."
+        ))?;
+    }
+    for client in &health.old_clients {
+        output::line(format!("{client}."))?;
+    }
+    Ok(())
+}
+
 fn print(health: &Health) -> Result<()> {
     let nodes = health.nodes.iter().map(|node| {
         let state = match (node.up, node.draining) {
@@ -44,9 +60,10 @@ fn print(health: &Health) -> Result<()> {
         let uptime = node.uptime_ms.map(seconds).unwrap_or_default();
         let (calls, free) = (node.calls_per_sec.to_string(), node.free_bytes.map(size).unwrap_or_default());
         let (replicas, leads) = (node.replicas.to_string(), node.leads.to_string());
-        [node.address.clone(), state.into(), replicas, leads, calls, free, uptime, node.zone.clone()]
+        let build = node.build.as_ref().map(|build| spell(&build.version)).unwrap_or_default();
+        [node.address.clone(), state.into(), replicas, leads, calls, free, uptime, build, node.zone.clone()]
     });
-    output::table(["NODE", "STATE", "REPLICAS", "LEADS", "CALLS/S", "FREE", "UPTIME", "ZONE"], nodes)?;
+    output::table(["NODE", "STATE", "REPLICAS", "LEADS", "CALLS/S", "FREE", "UPTIME", "BUILD", "ZONE"], nodes)?;
     output::line("")?;
 
     let groups = health.shards.iter().chain([&health.meta]).map(|group| {
@@ -91,6 +108,8 @@ fn print(health: &Health) -> Result<()> {
     if !changes.is_empty() {
         output::line(format!("\n{}", changes.join("\n")))?;
     }
+
+    print_format(health)?;
 
     let verdict = match (health.healthy, health.serving) {
         (true, _) => "is healthy",
