@@ -171,6 +171,12 @@ impl Cluster {
         self.restart(node)
     }
 
+    /// Takes effect when the node next starts.
+    pub fn set_binary(&mut self, node: usize, binary: &Path) -> Result<()> {
+        self.nodes[node].entry.argv[0] = text(binary)?.to_owned();
+        Ok(())
+    }
+
     /// Kills the node if it runs, and starts it on whatever its folder now holds. Returns once it listens.
     pub fn restart(&mut self, node: usize) -> Result<()> {
         self.kill(node);

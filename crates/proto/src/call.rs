@@ -147,6 +147,9 @@ pub enum Request {
     Stamp(Ticket),
     /// To that shard, with a timestamp that was issued after the ticket had arrived: [`Response::Done`].
     Stamped(Ticket, Timestamp),
+    /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
+    #[cfg(feature = "next-format")]
+    Mark(format::New<{ format::NEXT }, u64>),
 }
 
 pub fn longer_bound(start: &Key, end: &Option<Key>) -> usize {

@@ -48,6 +48,9 @@ pub struct LeaseInfo {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
+    /// A number that the shard keeps, and that only rises. Every entry raises it to one.
+    #[cfg(feature = "next-format")]
+    pub mark: crate::format::Since<{ crate::format::NEXT }, u64>,
     pub counters: Counters,
     pub load: Load,
     /// Transactions whose primary this shard is.

@@ -118,6 +118,8 @@ impl Permissions {
             Request::Map | Request::Timestamp | Request::OracleClock | Request::Probe | Request::Echo(_) => Ok(()),
             Request::Check { .. } | Request::Reserve { .. } | Request::Unreserve { .. } => Ok(()),
             // `confine` deals with the first, and `redact` with the replies to the others.
+            #[cfg(feature = "next-format")]
+            Request::Mark(_) => Ok(()),
             Request::Pin(_) | Request::Leases { .. } | Request::Activity | Request::Status => Ok(()),
             Request::Get(Get { at: _, keys }) => keys.iter().try_for_each(|key| self.read(key)),
             Request::Scan(Scan { at: _, start, end, limit: _, order: _ }) => self.read_range(start, end.as_deref()),
@@ -305,6 +307,8 @@ impl Permissions {
     fn redact_activity(
         &self,
         Activity {
+            #[cfg(feature = "next-format")]
+                mark: _,
             hottest,
             oldest,
             oldest_hold_ms: _,

@@ -151,3 +151,9 @@ fn a_seed_replays_exactly() {
         assert_eq!(run(seed, Shape::Small, false).events, first.events, "tracing changes the run");
     }
 }
+
+#[test]
+#[cfg(feature = "next-format")]
+fn the_promises_hold_through_an_upgrade() {
+    assert!(run_all(Shape::Upgrading, 0..20).get("upgrades finalized") > 0);
+}

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use super::recorded::Session;
 use super::stage::{Stage, node_names, random_cut};
 use super::tail::Tail;
+use super::upgrade::Upgrade;
 use super::workload::OWN;
 use super::{Args, audit, load};
 use crate::history::{Fault, FaultKind, Micros, now};
@@ -39,6 +40,7 @@ pub struct Fleet<'a> {
     pub doors: Vec<String>,
     pub auditor: Arc<Session>,
     pub runtime: Handle,
+    pub upgrade: Option<&'a Upgrade>,
 }
 
 struct Coordinator {
@@ -46,6 +48,8 @@ struct Coordinator {
     process: Process,
     links: Links,
     tail: Option<Tail>,
+    /// It runs the build from before the upgrade.
+    is_old: bool,
 }
 
 impl Fleet<'_> {
@@ -53,11 +57,17 @@ impl Fleet<'_> {
     /// always wants the rows of the others.
     pub fn run(&self, slot: u32) -> Result<()> {
         let (mut rng, mut probes) = (load::rng(self.seed, ("coordinator", slot)), JoinSet::new());
-        let mut lives = (0..).map(|life| self.start(format!("c{slot}.{life}")));
+        let mut lives = (0..)
+            .map(|life| self.start(format!("c{slot}.{life}"), self.old_build().filter(|_| (slot + life) % 2 == 0)));
         let mut start = || lives.next().expect("lives never run out");
         let mut coordinator = start()?;
         while self.stage.sleep(&mut rng, 1_500..8_000) && coordinator.process.exit_status().is_none() {
             match rng.random_range(0..10) {
+                _ if coordinator.is_old && self.old_build().is_none() => {
+                    self.stage.say(&format!("{}: terminate, for the new build", coordinator.name));
+                    self.terminate(&mut coordinator);
+                    coordinator = start()?;
+                }
                 _ if self.args.local.spare_coordinators => {}
                 choice if slot == 0 || choice == 0 => self.cut_some_links(&coordinator, &mut rng)?,
                 1..4 => {
@@ -67,6 +77,18 @@ impl Fleet<'_> {
                 choice => self.silence(&mut coordinator, choice < 7, &mut rng, &mut probes)?,
             }
         }
+        self.terminate(&mut coordinator);
+        if !self.stage.is_aborted() {
+            self.runtime.block_on(probes.join_all()).into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
+    }
+
+    fn old_build(&self) -> Option<&Path> {
+        self.upgrade?.old_build_for_clients()
+    }
+
+    fn terminate(&self, coordinator: &mut Coordinator) {
         coordinator.process.terminate();
         if !self.stage.is_aborted() {
             match coordinator.process.wait(PATIENCE) {
@@ -74,16 +96,14 @@ impl Fleet<'_> {
                 Some(status) => self.stage.incident(format!("{} did not end cleanly ({status})", coordinator.name)),
                 None => self.stage.incident(format!("{} ignored SIGTERM", coordinator.name)),
             }
-            self.runtime.block_on(probes.join_all()).into_iter().collect::<Result<()>>()?;
         }
-        Ok(())
     }
 
     /// Returns once it has ended or has created its file. Until then SIGTERM would kill it.
-    fn start(&self, name: String) -> Result<Coordinator> {
+    fn start(&self, name: String, old_build: Option<&Path>) -> Result<Coordinator> {
         let links = Links::new(&self.doors)?;
         let route = |(node, advertised)| format!("{advertised}={}", links.to(node).address());
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(old_build.unwrap_or(&std::env::current_exe()?));
         command
             .args(["chaos", "--secs", "86400", "--client", &name, "--endpoints", &self.endpoints.join(",")])
             .args(["--seed", &self.seed.to_string(), "--tasks", &self.args.tasks.to_string()])
@@ -97,7 +117,7 @@ impl Fleet<'_> {
         while !file.exists() && process.wait(Duration::from_millis(5)).is_none() {
             ensure!(since.elapsed() < PATIENCE, "{name} did not start");
         }
-        Ok(Coordinator { name, process, links, tail: None })
+        Ok(Coordinator { name, process, links, tail: None, is_old: old_build.is_some() })
     }
 
     fn kill(&self, victim: &mut Coordinator, rng: &mut SmallRng, probes: &mut JoinSet<Result<()>>) -> Result<()> {

@@ -22,6 +22,7 @@ use super::node_faults::{Nemesis, NodeFault};
 use super::operator::Operator;
 use super::stage::{Stage, node_name};
 use super::tail::Tail;
+use super::upgrade::Upgrade;
 use super::{Args, audit, load};
 use crate::checker::{self, Report};
 use crate::command::exit_code;
@@ -83,6 +84,7 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
     let (history, logs, data) = (dir.join("history"), dir.join("logs"), dir.join("cluster"));
     eprintln!("Seed {seed}: {nodes} nodes and {} coordinators for {} s", args.local.coordinators, args.secs);
     let mut cluster = Cluster::start(Options {
+        binary: args.local.upgrade_from.clone(),
         nodes,
         shards: args.local.shards,
         history: Some(args.local.history),
@@ -102,7 +104,10 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
     }
     let stage = Arc::new(Stage::new(recorder.clone(), Duration::from_secs(args.secs)));
     let watcher = runtime.spawn(watch(stage.clone()));
+    let upgrade = args.local.upgrade_from.as_deref().map(Upgrade::starting_from).transpose()?;
+    stage.hold(upgrade.is_some());
     let fleet = Fleet {
+        upgrade: upgrade.as_ref(),
         args,
         seed,
         stage: &stage,
@@ -185,7 +190,7 @@ fn harm(fleet: &Fleet, nemesis: Nemesis) -> Result<()> {
     std::thread::scope(|scope| {
         let slots = 0..fleet.args.local.coordinators;
         let threads: Vec<_> = slots.map(|slot| scope.spawn(move || or_abort(fleet.run(slot)))).collect();
-        let result = or_abort(nemesis.run(&fleet.args.local.faults.concat()));
+        let result = or_abort(nemesis.run(&fleet.args.local.faults.concat(), fleet.upgrade));
         threads.into_iter().map(|thread| thread.join().expect("no thread panics")).fold(result, Result::and)
     })
 }

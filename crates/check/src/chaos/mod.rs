@@ -23,6 +23,7 @@ mod rot;
 mod splits;
 mod stage;
 mod tail;
+mod upgrade;
 mod workload;
 
 use leasehold_flags::{self as flags, List};
@@ -81,6 +82,12 @@ pub struct LocalArgs {
     /// Leave the coordinators alone
     #[arg(long)]
     pub spare_coordinators: bool,
+    /// Meanwhile, upgrade the cluster to this program, go back, upgrade again and finalize. The run lasts until that is done
+    #[arg(long, value_name = "BINARY")]
+    pub upgrade_to: Option<PathBuf>,
+    /// The program that has handed the run to this one
+    #[arg(long, hide = true, requires = "upgrade_to")]
+    pub upgrade_from: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -115,6 +122,9 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if let LocalArgs { upgrade_to: Some(new), upgrade_from: None, .. } = &args.local {
+        return upgrade::hand_over(new);
+    }
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     match (&args.remote.client, &args.dir) {
         (Some(name), Some(dir)) => load::run(&args, name, dir, seed).map(|()| ExitCode::SUCCESS),

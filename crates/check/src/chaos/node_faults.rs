@@ -16,6 +16,7 @@ use super::disks;
 use super::membership::Change;
 use super::operator::Operator;
 use super::stage::{Stage, node_name, node_names, random_cut};
+use super::upgrade::{Plan, Upgrade};
 use crate::history::{Fault, FaultKind, Micros, now};
 
 /// Something that can be done to the nodes.
@@ -100,10 +101,11 @@ pub struct Nemesis<'a> {
 }
 
 impl Nemesis<'_> {
-    pub fn run(mut self, allowed: &[NodeFault]) -> Result<()> {
+    pub fn run(mut self, allowed: &[NodeFault], upgrade: Option<&Upgrade>) -> Result<()> {
         let nodes = self.cluster.node_count();
         let half = self.stage.time_left() / 2;
         let bad_disk = self.rng.random_range(0..nodes);
+        let mut plan = upgrade.map(|upgrade| Plan::new(upgrade, nodes, &mut self.rng));
         loop {
             let quiet_since = now();
             let goes_on = self.stage.sleep(&mut self.rng, 500..5_500);
@@ -112,6 +114,7 @@ impl Nemesis<'_> {
                 return self.finish_change();
             }
             self.advance_change()?;
+            plan.iter_mut().try_for_each(|plan| self.advance_upgrade(plan))?;
             let gentle = self.stage.time_left() > half;
             let fault = match allowed.choose(&mut self.rng) {
                 Some(fault) => *fault,

@@ -19,6 +19,12 @@ impl Operator {
         Ok(self.output(args)?.status.success())
     }
 
+    /// What the command says, if it fails.
+    pub fn refusal(&self, args: &[&str]) -> Result<Option<String>> {
+        let output = self.output(args)?;
+        Ok((!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).trim().to_owned()))
+    }
+
     /// What `status --json` prints, or null.
     pub fn status(&self) -> Result<Value> {
         Ok(serde_json::from_slice(&self.output(&["status", "--json"])?.stdout).unwrap_or_default())

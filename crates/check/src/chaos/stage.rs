@@ -16,16 +16,35 @@ pub struct Stage {
     start: Instant,
     length: Duration,
     aborted: AtomicBool,
+    /// The run goes on past its length.
+    held: AtomicBool,
     incidents: Mutex<Vec<String>>,
 }
 
 impl Stage {
     pub fn new(recorder: Arc<Recorder>, length: Duration) -> Self {
-        Self { recorder, start: Instant::now(), length, aborted: AtomicBool::new(false), incidents: Mutex::default() }
+        Self {
+            recorder,
+            start: Instant::now(),
+            length,
+            aborted: AtomicBool::new(false),
+            held: AtomicBool::new(false),
+            incidents: Mutex::default(),
+        }
     }
 
     pub fn time_left(&self) -> Duration {
-        if self.is_aborted() { Duration::ZERO } else { self.length.saturating_sub(self.start.elapsed()) }
+        let least = Duration::from_millis(self.held.load(Ordering::Relaxed).into());
+        if self.is_aborted() { Duration::ZERO } else { self.length.saturating_sub(self.start.elapsed()).max(least) }
+    }
+
+    /// How much of its length has passed.
+    pub fn progress(&self) -> f64 {
+        self.start.elapsed().div_duration_f64(self.length)
+    }
+
+    pub fn hold(&self, held: bool) {
+        self.held.store(held, Ordering::Relaxed);
     }
 
     pub fn abort(&self) {

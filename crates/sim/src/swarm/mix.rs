@@ -6,7 +6,7 @@
 use super::nemesis::{AppFault, NodeFault};
 use super::plan::Kind;
 use crate::time::{MS, Micros, SECOND};
-use crate::world::Setup;
+use crate::world::{Setup, Upgrade};
 use leasehold_core::node::Tuning;
 use leasehold_proto::{DEFAULT_HISTORY_MS, Key};
 use rand::seq::IndexedRandom;
@@ -41,6 +41,9 @@ pub enum Shape {
     Loading,
     /// A small or stormy run whose nodes spare messages as hundreds would.
     Sparing,
+    /// Nodes change between two builds during a small, stormy, echoing or splitting run, and then the cluster is finalized.
+    /// While this build has one format, that takes the feature `next-format`.
+    Upgrading,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -157,6 +160,11 @@ impl Mix {
                 let base = Mix { overlapping: true, ..Mix::draw(rng, base) };
                 if rng.random() { base } else { Mix { node_faults: Vec::new(), noisy: false, ..base } }
             }
+            Shape::Upgrading => {
+                let base = pick(rng, &[Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Splitting]);
+                let base = Mix::draw(rng, base);
+                Mix { setup: Setup { upgrade: Upgrade::Trying, ..base.setup }, ..base }
+            }
             Shape::Counting => {
                 let base = pick(rng, &[Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Echoing]);
                 let base = Mix::draw(rng, base);
@@ -238,6 +246,7 @@ impl Mix {
             reactors: 5,
             round: pick(rng, &[0, 100, 2 * MS]),
             drift: pick(rng, &[0, 100, 1_000]),
+            upgrade: Upgrade::None,
         };
         let (apps, workers_per_app) = (rng.random_range(2..=4), rng.random_range(1..=3));
         Mix {

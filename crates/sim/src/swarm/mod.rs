@@ -15,6 +15,7 @@ mod relapse;
 mod retries;
 mod rot;
 mod splits;
+mod upgrades;
 
 pub use mix::Shape;
 
@@ -59,6 +60,7 @@ enum Cue {
     Noise,
     Operate,
     Split,
+    Upgrade,
     /// A child has been born, and one of its nodes may fail.
     AfterBirth(GroupId),
     /// A fault that was drawn earlier, and for how long.
@@ -147,6 +149,7 @@ impl Run {
             (self.mix.split_gap.is_some(), Cue::Split),
             (shape == Shape::Filling, Cue::FillDisks),
             (shape == Shape::Stealing, Cue::FillHosts),
+            (shape == Shape::Upgrading, Cue::Upgrade),
             (shape == Shape::Rebooting, Cue::Absence(None)),
         ];
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
@@ -242,6 +245,7 @@ impl Run {
             Cue::GatewayFault(app) => self.gateway_fault(app),
             Cue::Noise => self.noise(),
             Cue::Operate => self.operate(),
+            Cue::Upgrade => self.upgrade(),
             Cue::Split => self.split(),
             Cue::AfterBirth(child) => self.fault_in(child),
         }

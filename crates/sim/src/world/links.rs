@@ -78,6 +78,7 @@ impl World {
     pub(super) fn send(&mut self, from: Host, to: Host, lane: Lane, message: Message) {
         let (size, limit) = message.size();
         assert!(size.is_within(limit), "{from} sends {to} a message that its receiver would refuse");
+        self.check_format(&message);
         let packet = Box::new(Packet { from, to, lane, message });
         let leaves = self.pass(from, &packet, self.now).max(self.pass_congestion(&packet));
         let ([first, copy], in_time) = self.net.arrivals(&mut self.rng, leaves, (from, to, lane));

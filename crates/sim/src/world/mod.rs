@@ -17,6 +17,7 @@ mod reactors;
 mod server;
 mod session;
 mod sickness;
+mod upgrade;
 mod witness;
 
 pub use capacity::Capacity;
@@ -27,6 +28,7 @@ pub use machine::Damage;
 pub use server::address;
 pub use session::TxnIndex;
 pub use sickness::Sickness;
+pub use upgrade::Upgrade;
 
 use crate::check::{self, Findings};
 use crate::history::History;
@@ -65,6 +67,7 @@ pub struct Setup {
     pub round: Micros,
     /// How far a node's clock may be from the true speed, in parts per million.
     pub drift: u64,
+    pub upgrade: Upgrade,
 }
 
 impl Default for Setup {
@@ -81,6 +84,7 @@ impl Default for Setup {
             reactors: 1,
             round: 0,
             drift: 0,
+            upgrade: Upgrade::None,
         }
     }
 }
@@ -88,7 +92,8 @@ impl Default for Setup {
 impl Setup {
     pub fn map(&self) -> ClusterMap {
         let nodes = (1..=self.nodes).map(|id| (server::address(id), String::new())).collect();
-        ClusterMap::new(1, nodes, self.shards, 3, self.history_ms).expect("a cluster that can exist")
+        let map = ClusterMap::new(1, nodes, self.shards, 3, self.history_ms).expect("a cluster that can exist");
+        ClusterMap { format: self.upgrade.format(), ..map }
     }
 }
 

@@ -9,7 +9,7 @@ use crate::disk::MemoryDisk;
 use crate::net::Host;
 use crate::time::{MS, Micros, SECOND};
 use crate::trouble::{RECOVERY, Spell, Trouble};
-use leasehold_core::node::{self, Config, Node, Outputs};
+use leasehold_core::node::{self, Config, Node, Outputs, Tuning};
 use leasehold_core::rows::{Hole, Part, Space};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
@@ -110,8 +110,8 @@ impl World {
     }
 
     pub(super) fn start_node(&mut self, id: NodeId) {
-        let (now, tuning) = (self.now, self.setup.tuning.clone());
-        let seed: u64 = self.rng.random();
+        let (now, seed): (_, u64) = (self.now, self.rng.random());
+        let tuning = Tuning { newest_format: self.draw_build(), ..self.setup.tuning.clone() };
         let reactors = 1 + (seed % self.setup.reactors) as usize;
         let config = Config { address: address(id), zone: String::new(), seed, reactors, tuning };
         let server = self.server(id);

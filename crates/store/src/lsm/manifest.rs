@@ -11,7 +11,7 @@ use super::writer::Site;
 use crate::error::Result;
 use crate::file;
 use leasehold_core::node::disk::LogEnd;
-use leasehold_proto::Slots;
+use leasehold_proto::{Format, Slots};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -22,6 +22,9 @@ pub type Runs = [Vec<Run>; 3];
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
+    /// It moves every other field.
+    #[cfg(feature = "next-format")]
+    heading: leasehold_proto::format::Since<{ leasehold_proto::format::NEXT }, String>,
     pub last_number: u64,
     pub checkpoint: Option<u64>,
     /// By number, each with its [`Table::marks`].
@@ -72,6 +75,8 @@ impl Manifest {
             is_bottomless: hole.is_bottomless,
         };
         Manifest {
+            #[cfg(feature = "next-format")]
+            heading: Default::default(),
             last_number,
             checkpoint,
             tables: version.tables().map(line).collect(),
@@ -83,10 +88,20 @@ impl Manifest {
         }
     }
 
-    pub fn write(&self, site: &Site, folder: &Path) -> Result<()> {
+    pub fn write(self, site: &Site, folder: &Path) -> Result<()> {
         // The checkpoint that it names may be of a format that the WAL has yet to hold.
-        site.format.settle()?;
-        file::write_with_format(&path(folder), self)
+        let format = site.format.settle()?;
+        file::write_with_format(&path(folder), &self.laid_out_for(format))
+    }
+
+    fn laid_out_for(self, format: Format) -> Manifest {
+        match format {
+            #[cfg(feature = "next-format")]
+            leasehold_proto::format::NEXT.. => {
+                Manifest { heading: leasehold_proto::format::Since("next-format".into()), ..self }
+            }
+            _ => self,
+        }
     }
 
     /// Of the files in the site's folder.

@@ -179,6 +179,8 @@ pub fn activity(
     let aged = |(at, handoff): &(LeaseTime, Handoff)| Handoff { ago_ms: now.saturating_sub(*at), ..handoff.clone() };
     let oldest = || oldest.iter().filter_map(|txn| graph.state.table.get(txn)).filter(|it| it.verdict.is_none());
     Activity {
+        #[cfg(feature = "next-format")]
+        mark: graph.state.header.mark,
         oldest: oldest().filter_map(|holder| first_lock(graph, holder)).collect(),
         oldest_hold_ms: oldest().next().map_or(0, |holder| now.saturating_sub(holder.since)),
         counters,

@@ -196,6 +196,8 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::Heartbeat(_) | Request::Held { .. } | Request::Locks { .. } | Request::Leases { .. } => {
             Timestamp::NONE
         }
+        #[cfg(feature = "next-format")]
+        Request::Mark(_) => Timestamp::NONE,
         // For the node or the meta group.
         Request::Map | Request::Timestamp | Request::Probe | Request::Echo(_) | Request::Status => Timestamp::NONE,
         Request::Check { .. } | Request::Reserve { .. } | Request::Unreserve { .. } | Request::Activity => {

@@ -9,6 +9,8 @@ mod errands;
 mod expiry;
 mod freeze;
 mod intake;
+#[cfg(feature = "next-format")]
+mod next_format;
 mod packed;
 mod repair;
 mod split;
@@ -185,6 +187,8 @@ impl Leader {
             _ if self.is_under_repair(cx) && !matches!(call.request, Request::Locks { .. }) => {
                 self.out.send_now([Output::Dropped(from)])
             }
+            #[cfg(feature = "next-format")]
+            Request::Mark(mark) => self.mark_for(from, mark.0),
             _ => _ = self.serve(cx, call)?,
         }
         Ok(())
@@ -704,6 +708,8 @@ impl Leader {
         let [table, carried] = self.state.memory();
         self.charge.set(&[table, carried, self.queues.memory()]);
         let draft = self.out.take();
+        #[cfg(feature = "next-format")]
+        let draft = self.marked(cx, draft);
         let entry = draft.entry.map(|entry| {
             self.overlay.logged(cx.next_index);
             self.counters.entries += 1;

@@ -75,6 +75,8 @@ pub enum Effect<'a> {
         head: Position,
         in_use: Vec<(Ttl, Timestamp, Blob)>,
     },
+    #[cfg(feature = "next-format")]
+    Mark(format::New<{ format::NEXT }, u64>),
 }
 
 /// An effect on one transaction.

@@ -31,6 +31,8 @@ use std::collections::BTreeMap;
 /// What belongs to no transaction. Copying it must cost next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Header {
+    #[cfg(feature = "next-format")]
+    pub mark: format::Since<{ format::NEXT }, u64>,
     pub clock: LeaseTime,
     pub retention: Retention,
     /// At least the confirmed start timestamp of every transaction whose primary this is.
@@ -179,6 +181,8 @@ impl State {
     pub fn apply(&mut self, effect: &Effect, puts: &mut Puts) {
         let header = &mut self.header;
         match *effect {
+            #[cfg(feature = "next-format")]
+            Effect::Mark(format::New(mark)) => header.mark.0 = header.mark.0.max(mark),
             Effect::Txn(txn) => self.selected = Some(txn),
             Effect::Change(ref change) => self.selected.into_iter().for_each(|txn| self.change(txn, change, puts)),
             Effect::Renew { coordinator, ref numbers, from } => {

@@ -1,0 +1,162 @@
+//! Changes the nodes' builds both ways between the other faults, and then finalizes while nodes are killed.
+//!
+//! Half of the coordinators run the old build until just before that, so holds pass between the two.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use leasehold::proto::format::NEWEST;
+use rand::Rng;
+use rand::seq::index::sample;
+
+use super::node_faults::Nemesis;
+use super::operator::Operator;
+use super::stage::{Stage, node_name};
+use crate::history::FaultKind;
+
+/// The part of the run over which the steps are spread.
+const SHARE: f64 = 0.6;
+/// How long `finalize` may refuse once nothing should stand in its way. A coordinator may be paused for 14 s.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// The new build carries out the run, since this process's own clients could not outlive the old format.
+pub fn hand_over(new: &Path) -> Result<ExitCode> {
+    let mut command = Command::new(new);
+    command.args(std::env::args_os().skip(1)).arg("--upgrade-from").arg(std::env::current_exe()?);
+    Err(command.exec()).with_context(|| format!("cannot run {}", new.display()))
+}
+
+pub struct Upgrade {
+    old: PathBuf,
+    new: PathBuf,
+    clients_are_due: AtomicBool,
+}
+
+impl Upgrade {
+    pub fn starting_from(old: &Path) -> Result<Upgrade> {
+        Ok(Upgrade { old: old.into(), new: std::env::current_exe()?, clients_are_due: false.into() })
+    }
+
+    pub fn old_build_for_clients(&self) -> Option<&Path> {
+        (!self.clients_are_due.load(Relaxed)).then_some(&self.old)
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Forward(usize),
+    Back(usize),
+    Finalize,
+    TryOldBuild,
+}
+
+pub struct Plan<'a> {
+    upgrade: &'a Upgrade,
+    steps: Vec<Step>,
+    done: usize,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(upgrade: &'a Upgrade, nodes: usize, rng: &mut impl Rng) -> Plan<'a> {
+        let rounds: [fn(usize) -> Step; 3] = [Step::Forward, Step::Back, Step::Forward];
+        let changes = rounds.into_iter().flat_map(|step| sample(rng, nodes, nodes).into_iter().map(step));
+        Plan { upgrade, steps: changes.chain([Step::Finalize, Step::TryOldBuild]).collect(), done: 0 }
+    }
+}
+
+impl Nemesis<'_> {
+    /// Takes the steps that are due. The run goes on for at least one fault and one pause after the last.
+    pub(super) fn advance_upgrade(&mut self, plan: &mut Plan) -> Result<()> {
+        let Plan { upgrade, steps, done } = plan;
+        self.stage.hold(*done < steps.len());
+        while let Some(&step) = steps.get(*done)
+            && self.stage.progress() >= SHARE * *done as f64 / steps.len() as f64
+            && !self.stage.is_aborted()
+        {
+            match step {
+                Step::Forward(node) => {
+                    if self.change.is_none() {
+                        self.expect_obstacle(&format!("Node {} ", self.cluster.node(node).address))?;
+                    }
+                    self.change_build(node, &upgrade.new, "new")?;
+                }
+                Step::Back(node) => self.change_build(node, &upgrade.old, "old")?,
+                Step::Finalize => self.finalize(upgrade)?,
+                Step::TryOldBuild => self.try_old_build(upgrade)?,
+            }
+            *done += 1;
+        }
+        Ok(())
+    }
+
+    fn expect_obstacle(&self, name: &str) -> Result<()> {
+        let refusal = self.operator.refusal(&["finalize"])?;
+        let refusal =
+            refusal.context("`finalize` does not refuse an old node: do the two builds have the same format?")?;
+        if !refusal.contains(name) {
+            self.stage.incident(format!("`finalize` does not name {name:?}: {refusal}"));
+        }
+        Ok(())
+    }
+
+    fn change_build(&mut self, node: usize, binary: &Path, which: &str) -> Result<()> {
+        let is_killed = self.rng.random_ratio(1, 3);
+        let detail = format!("{}, for the {which} build", if is_killed { "kill" } else { "terminate" });
+        let from = self.announce(&detail, &[node]);
+        if !is_killed {
+            self.cluster.terminate(node)?;
+        }
+        self.cluster.set_binary(node, binary)?;
+        self.cluster.restart(node)?;
+        self.record(FaultKind::Kill, node, from, &detail)?;
+        self.sleep(300..1_000);
+        Ok(())
+    }
+
+    fn finalize(&mut self, upgrade: &Upgrade) -> Result<()> {
+        let (stage, operator, nodes) = (self.stage, self.operator, self.cluster.node_count());
+        upgrade.clients_are_due.store(true, Relaxed);
+        self.finish_change()?;
+        insist(stage, operator, &["finalize", "--dry-run"])?;
+        stage.say("finalize");
+        let count = self.rng.random_range(1..=nodes);
+        let victims = sample(&mut self.rng, nodes, count).into_vec();
+        std::thread::scope(|scope| {
+            let command = scope.spawn(|| insist(stage, operator, &["finalize"]));
+            self.sleep(0..60);
+            self.kill(&victims).and(command.join().expect("no thread panics"))
+        })
+    }
+
+    fn try_old_build(&mut self, upgrade: &Upgrade) -> Result<()> {
+        self.finish_change()?;
+        let node = self.rng.random_range(0..self.cluster.node_count());
+        let (raised, start) = (self.cluster.node(node).dir.join(format!("leasehold-format-{NEWEST}")), Instant::now());
+        while !raised.exists() {
+            ensure!(start.elapsed() < PATIENCE && !self.stage.is_aborted(), "{} keeps the old format", node_name(node));
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        let from = self.announce("kill, and try the old build", &[node]);
+        self.cluster.set_binary(node, &upgrade.old)?;
+        match self.cluster.restart(node) {
+            Err(error) if format!("{error:#}").contains("reads only formats") => {}
+            other => self.stage.incident(format!("the old build does not refuse a finalized folder: {other:?}")),
+        }
+        self.cluster.set_binary(node, &upgrade.new)?;
+        self.cluster.restart(node)?;
+        self.record(FaultKind::Kill, node, from, "")
+    }
+}
+
+fn insist(stage: &Stage, operator: &Operator, args: &[&str]) -> Result<()> {
+    let start = Instant::now();
+    while let Some(refusal) = operator.refusal(args)? {
+        ensure!(start.elapsed() < PATIENCE && !stage.is_aborted(), "`finalize` still refuses: {refusal}");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    Ok(())
+}

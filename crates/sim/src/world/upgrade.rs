@@ -1,0 +1,62 @@
+//! Two builds in one cluster.
+//!
+//! Both run this code, so the old one would understand more than it should. The checks make up for that: before the
+//! operator finalizes, no message may need the new format, and no folder may be given it.
+
+use super::World;
+use super::links::Message;
+use leasehold_proto::format::{self, Format, NEWEST, OLDEST};
+use rand::Rng;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Upgrade {
+    /// The cluster is founded with the newest format.
+    None,
+    /// A node starts with either build.
+    Trying,
+    /// A node starts with the new build.
+    Rolling,
+    /// The command has been sent, and may have been lost.
+    Finalizing,
+}
+
+impl Upgrade {
+    /// The newest that may be in use.
+    pub(super) fn format(self) -> Format {
+        if matches!(self, Upgrade::Trying | Upgrade::Rolling) { OLDEST } else { NEWEST }
+    }
+}
+
+/// Checks that a message reads back, and gives the format that it is written in.
+macro_rules! format_of {
+    ($message:expr) => {{
+        let bytes = format::encode($message);
+        assert_eq!(format::decode(&bytes).as_ref(), Ok($message));
+        bytes[0]
+    }};
+}
+
+impl World {
+    pub fn upgrade(&mut self) -> &mut Upgrade {
+        &mut self.setup.upgrade
+    }
+
+    /// The newest format of a node that starts now.
+    pub(super) fn draw_build(&mut self) -> Format {
+        if self.setup.upgrade == Upgrade::Trying { self.rng.random_range(OLDEST..=NEWEST) } else { NEWEST }
+    }
+
+    pub(super) fn check_format(&self, message: &Message) {
+        let needed = match message {
+            _ if self.setup.upgrade == Upgrade::None => return,
+            Message::Peer(message) => {
+                assert!(format_of!(message) <= message.format, "a message needs a later format than it says");
+                message.format
+            }
+            Message::Call(_, call) => format_of!(call),
+            Message::Notice(_, notice) => format_of!(notice),
+            Message::PeerClosed(_) | Message::Closed(_) => return,
+        };
+        assert!(needed <= self.setup.upgrade.format(), "a message has format {needed} before the cluster has");
+    }
+}
