@@ -10,6 +10,7 @@ use crate::output;
 use crate::spelling::spell;
 use crate::target::Target;
 use anyhow::{Result, ensure};
+use leasehold_proto::format::NEWEST;
 use leasehold_proto::{Command, Format};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -35,7 +36,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn finalize(args: &Args) -> Result<String> {
     let dialler = args.target.dialler()?;
     let survey = Survey::take(&dialler)?;
-    let format = formats::newest(&survey).max(leasehold_proto::format::NEWEST);
+    let format = Some(formats::newest(&survey)).filter(|&newest| newest > survey.map.format).unwrap_or(NEWEST);
     if survey.map.format >= format {
         return Ok(format!("The cluster has format {format} already."));
     }

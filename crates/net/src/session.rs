@@ -3,7 +3,7 @@
 use crate::{Credential, Tls, explain, withdrawn};
 use leasehold_proto::wire::{self, Hello, Lane, Purpose};
 use leasehold_proto::{
-    Call, ClusterMap, GroupId, META, NodeId, NodeStatus, Notice, ReplicaStatus, Request, Response, Role,
+    Call, ClusterMap, Format, GroupId, META, NodeId, NodeStatus, Notice, ReplicaStatus, Request, Response, Role,
 };
 use serde::Serialize;
 use std::io::{self, ErrorKind, Read, Write};
@@ -23,6 +23,8 @@ pub struct Session {
     stream: Box<dyn Stream>,
     /// The node's certificate.
     pub credential: Option<Arc<Credential>>,
+    /// The cluster's, as the node had it when it answered.
+    pub format: Format,
     received: Vec<u8>,
     last_id: u64,
 }
@@ -72,10 +74,12 @@ impl Session {
     }
 
     fn greet(stream: Box<dyn Stream>, credential: Option<Arc<Credential>>) -> io::Result<Session> {
-        let mut session = Session { stream, credential, received: Vec::new(), last_id: 0 };
+        let mut session = Session { stream, credential, format: 0, received: Vec::new(), last_id: 0 };
         let hello = Hello { purpose: Purpose::Operator, ..Hello::new(0, None, Lane::Work) };
         session.send(&hello)?;
-        session.receive(|bytes| Ok(Hello::decode(bytes)?))?.check(&hello)?;
+        let theirs = session.receive(|bytes| Ok(Hello::decode(bytes)?))?;
+        theirs.check(&hello)?;
+        session.format = theirs.format;
         Ok(session)
     }
 

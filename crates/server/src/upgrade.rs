@@ -3,7 +3,7 @@
 //! Invariant: a folder stays as the old build left it while a peer answers that this build cannot join. Upgraded, the
 //! node could neither serve nor go back.
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Error, Result, anyhow, bail};
 use leasehold_core::node::recorded_peers;
 use leasehold_net::{Routes, Session, Tls, rustls};
 use leasehold_proto::NodeId;
@@ -26,13 +26,22 @@ pub fn check_peers(dir: &Path, tls: Option<&Tls>) -> Result<bool> {
     let (routes, (report, answers)) = (Routes::from_env()?, channel());
     for peer in recorded_peers(&record)? {
         let (address, tls, report) = (routes.resolve(&peer).to_owned(), tls.cloned(), report.clone());
-        std::thread::Builder::new()
-            .spawn(move || report.send((peer, Session::open(&address, tls.as_ref(), PATIENCE).err())).is_ok())?;
+        std::thread::Builder::new().spawn(move || {
+            report.send((peer, Session::open(&address, tls.as_ref(), PATIENCE).map(|it| it.format))).is_ok()
+        })?;
     }
     drop(report);
     let deadline = Instant::now() + PATIENCE;
-    while let Ok((peer, error)) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-        let (why, remedy) = match error.as_ref().and_then(Refusal::of) {
+    while let Ok((peer, format)) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+        if let Ok(format @ ..OLDEST) = format {
+            // Its peers would take the format from this node, without the checks of `finalize`.
+            bail!(
+                "this build needs format {OLDEST}, and {peer} has format {format}. {} has not been upgraded: \
+                 start the build before on it, and run `leasehold finalize` first",
+                dir.display()
+            );
+        }
+        let (why, remedy) = match format.as_ref().err().and_then(Refusal::of) {
             Some(why @ Refusal::Format { known: ..OLDEST, .. }) => (why, "To upgrade"),
             // These hide the peer's version.
             Some(why @ (Refusal::Tls | Refusal::NoTls | Refusal::Certificate(_))) => (why, "Check --tls. To upgrade"),

@@ -14,7 +14,7 @@ const MAX_HOPS: u8 = 2;
 
 impl Node {
     /// A message from another node, on any lane. One that is for another cluster or node is ignored, and so is a cluster
-    /// that was finalized without this build.
+    /// whose format this build does not write.
     pub fn peer(&mut self, micros: u64, message: PeerMessage) {
         self.advance(micros);
         let owner = usize::from(message.reactor) % self.io.place.reactors;
@@ -22,7 +22,7 @@ impl Node {
             return self.io.outputs.mail.push((owner, Mail::Peer(message)));
         }
         let PeerMessage { cluster, from, to, format, epoch, issued, .. } = message;
-        if !self.knows(format) {
+        if format < format::OLDEST || !self.knows(format) {
             return;
         }
         if self.io.id != 0 && to > self.io.id {
