@@ -116,3 +116,10 @@ impl Manifest {
         archive.store.replace(MANIFEST, self.frame(archive)?).await
     }
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("backup", |samples| {
+        samples.add::<Manifest>().add::<crate::base::BaseEntry>().add::<crate::changes::Synced>()
+    });
+}

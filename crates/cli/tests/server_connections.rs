@@ -65,7 +65,7 @@ fn greet(address: &str, hello: &Hello) -> Result<TcpStream, Refusal> {
     stream.write_all(&frame(hello)).unwrap();
     loop {
         if let Some((theirs, _)) = wire::decode::<Hello>(&bytes).unwrap() {
-            return theirs.check(0).map(|()| stream);
+            return theirs.check(hello).map(|()| stream);
         }
         let mut byte = [0];
         stream.read_exact(&mut byte).unwrap();

@@ -3,7 +3,7 @@
 mod server_support;
 
 use leasehold::{Client, Cursor, Error, Range};
-use leasehold_local::{Process, free_ports};
+use leasehold_local::{Cluster, Options, Process, free_ports};
 use leasehold_net::BootInstant;
 use leasehold_proto::wire::{Hello, Lane};
 use serde_json::{Value, json};
@@ -187,6 +187,36 @@ async fn folders_of_format_4_keep_their_feed_and_their_detached_holds() {
     }
     rows.insert("tickets".into(), "14".into());
     assert_eq!(all_rows(&db).await, rows);
+}
+
+/// `formats/write-files` has made them.
+#[tokio::test]
+async fn the_sample_files_of_each_format_open_whole() {
+    for format in leasehold_proto::format::FIRST..leasehold_proto::format::NEXT {
+        let dir = unpack(&format!("../../../../formats/{format}/files.tar.gz"));
+        let saved = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap().trim().to_owned();
+        _ = fs::remove_file(marker(&dir, &saved("cluster"), 1));
+        let mut rows = committed_rows();
+        rows.remove("seat");
+        for backup in ["backup", "followed"] {
+            let options = Options {
+                binary: Some(BINARY.into()),
+                nodes: 1,
+                shards: 1,
+                ..Options::new(dir.path().join(backup).with_extension("restored"))
+            };
+            let cluster = Cluster::start(options).unwrap();
+            let mut restore = Command::new(BINARY);
+            restore.args(["restore", backup, "--endpoints", &cluster.node(0).address]).current_dir(&dir);
+            let output = restore.output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            assert_eq!(all_rows(&Client::builder().connect(cluster.endpoints()).await.unwrap()).await, rows);
+        }
+        let (_node, db) = start(dir.path(), &[("node", "sample.invalid:7400")], &dir.path().join("node.log")).await;
+        db.resume(saved("handle").parse().unwrap()).await.unwrap().commit().await.unwrap();
+        rows.insert("seat".into(), "ann".into());
+        assert_eq!(all_rows(&db).await, rows);
+    }
 }
 
 /// The cursors that an earlier build's `watch --json` printed lead to the commits that it printed.

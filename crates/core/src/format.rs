@@ -3,7 +3,7 @@
 //! Releases up to 0.3.0 had a version of 1 or 2 in its place. [`crate::migrate`] has their layouts.
 
 use crate::rows::StoreError;
-pub use leasehold_proto::format::{FIRST, Format, NEWEST, NEXT, New, OLDEST, Since, append_in, encode};
+pub use leasehold_proto::format::{FIRST, Format, NEWEST, OLDEST, append_in, encode};
 use leasehold_proto::format::{known, within};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 

@@ -118,3 +118,8 @@ async fn client(home: &Home) -> Result<Arc<Client>> {
     tokio::spawn(sleep(LINGER).map(|()| drop(kept)));
     Ok(db)
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("jobs", |samples| samples.add::<(u64, Job)>().add::<Outcome>().add::<export::Done>());
+}

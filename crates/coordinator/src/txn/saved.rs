@@ -202,3 +202,10 @@ mod tests {
         assert!((0..whole.len()).all(|end| seats.covers_saved([&whole[..end]]) == (end == as_in_0_3_0.len())));
     }
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("coordinator", |samples| {
+        samples.add::<Saved>().add::<(Footprint, Vec<Option<Ttl>>)>().add::<crate::retry::Retry>()
+    });
+}

@@ -49,6 +49,8 @@ const REPLAN_MICROS: u64 = 10_000_000;
 
 type Result<T = ()> = std::result::Result<T, StoreError>;
 
+#[derive(Serialize)]
+#[cfg_attr(test, derive(Deserialize))]
 struct MetaState {
     map: ClusterMap,
     /// No tick at or above this has been issued.
@@ -273,10 +275,7 @@ impl Machine for Meta {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        let MetaState { map, bound, clock, repaired, bookmarks, marks, pinned, absences, witness, named, calendar } =
-            &self.applied;
-        format::encode(&(map, bound, clock, repaired, bookmarks, marks, pinned, absences, witness, named, calendar))
-            .into()
+        format::encode(&self.applied).into()
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
@@ -556,4 +555,9 @@ mod tests {
         assert!(repair.is_none() && timeline.before(timeline.latest(), 600_000) < last);
         assert!(timeline.age_ms(last) < 1_000);
     }
+}
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("meta", |samples| samples.add::<(LeaseTime, Vec<Effect>)>().add::<MetaState>());
 }

@@ -166,3 +166,15 @@ pub(super) struct CheckpointHeader {
     pub group: GroupId,
     pub at: LogEnd,
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("records", |samples| {
+        samples
+            .add::<NodeRecord>()
+            .add::<(ReplicaRecord, Option<Bond>)>()
+            .add::<Known>()
+            .add::<CheckpointHeader>()
+            .add::<super::Founders>()
+    });
+}

@@ -369,3 +369,8 @@ mod tests {
         assert!(node.seal_for(&mut new).is_some());
     }
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("envelope", |samples| samples.add::<Contents>());
+}

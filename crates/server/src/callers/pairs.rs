@@ -131,3 +131,8 @@ fn derive(secret: &Key) -> Key {
     let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, PURPOSE), secret);
     tag.as_ref().try_into().expect("it is as long as the hash")
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("card", |samples| samples.add::<Card>());
+}

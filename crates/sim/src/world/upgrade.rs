@@ -7,6 +7,7 @@ use super::World;
 use super::links::Message;
 use leasehold_proto::format::{self, Format, NEWEST, OLDEST};
 use rand::Rng;
+use serde::{Serialize, de::DeserializeOwned};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Upgrade {
@@ -27,13 +28,12 @@ impl Upgrade {
     }
 }
 
-/// Checks that a message reads back, and gives the format that it is written in.
-macro_rules! format_of {
-    ($message:expr) => {{
-        let bytes = format::encode($message);
-        assert_eq!(format::decode(&bytes).as_ref(), Ok($message));
-        bytes[0]
-    }};
+/// Checks that a message reads back, and gives the format that it is written in. Bytes are compared, since prefetched rows
+/// stay on their node.
+fn format_of<T: Serialize + DeserializeOwned>(message: &T) -> Format {
+    let bytes = format::encode(message);
+    assert_eq!(format::decode::<T>(&bytes).map(|read| format::encode(&read)).as_ref(), Ok(&bytes));
+    bytes[0]
 }
 
 impl World {
@@ -50,11 +50,11 @@ impl World {
         let needed = match message {
             _ if self.setup.upgrade == Upgrade::None => return,
             Message::Peer(message) => {
-                assert!(format_of!(message) <= message.format, "a message needs a later format than it says");
+                assert!(format_of(message) <= message.format, "a message needs a later format than it says");
                 message.format
             }
-            Message::Call(_, call) => format_of!(call),
-            Message::Notice(_, notice) => format_of!(notice),
+            Message::Call(_, call) => format_of(call),
+            Message::Notice(_, notice) => format_of(notice),
             Message::PeerClosed(_) | Message::Closed(_) => return,
         };
         assert!(needed <= self.setup.upgrade.format(), "a message has format {needed} before the cluster has");

@@ -134,3 +134,8 @@ impl Manifest {
         Ok(version)
     }
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("manifest", |samples| samples.add::<Manifest>().add::<super::values::Pointer>());
+}

@@ -121,3 +121,15 @@ fn checked_body(bytes: &[u8], offset: usize, salt: Salt) -> Option<&[u8]> {
     let checked = checked.get(..4 + length).filter(|checked| xxh3_64(checked) == u64::from_le_bytes(*sum))?;
     Some(&checked[4..])
 }
+
+#[test]
+fn the_format_samples_hold() {
+    let mut record = Aligned::default();
+    let mut builder =
+        Builder::new(&mut record, Head { serial: 1, oldest: 2, position: Position { lineage: 3, sequence: 4 } });
+    builder.append(5, &[Entry { index: 6, term: 7, members: false, data: "entry".into() }]);
+    builder.finish(*b"the salt");
+    leasehold_samples::check("wal", |samples| {
+        samples.add::<Head>().add::<Item>().add::<Vec<Entry>>().add_bytes("a record", &record)
+    });
+}

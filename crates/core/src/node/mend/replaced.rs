@@ -191,3 +191,8 @@ impl Replaced {
         Ok(())
     }
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("replaced-store", |samples| samples.add::<Trailer>());
+}

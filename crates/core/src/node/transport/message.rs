@@ -467,3 +467,18 @@ mod tests {
         assert_eq!(mixed, message(vec![Part::AskTerm { id: 1 }, call(1)]));
     }
 }
+
+#[test]
+fn the_format_samples_hold() {
+    let mut frame = Vec::new();
+    wire::encode(&Request::Map, &mut frame);
+    leasehold_samples::check("messages", |samples| {
+        samples
+            .add::<wire::Hello>()
+            .add::<Call>()
+            .add::<Notice>()
+            .add::<Part>()
+            .add::<PeerMessage>()
+            .add_bytes("a frame's length", &frame[..3])
+    });
+}

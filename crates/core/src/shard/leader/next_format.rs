@@ -2,11 +2,11 @@
 //! leader adds by itself.
 
 use super::Leader;
-use crate::format::{NEXT, New};
 use crate::machine::{Context, ReplyTo};
 use crate::shard::outbox::Draft;
 use crate::shard::table::effect::Effect;
 use leasehold_proto::Response;
+use leasehold_proto::format::{NEXT, New};
 
 impl Leader {
     /// It needs no gate, since the node refuses the request until the cluster has its format.

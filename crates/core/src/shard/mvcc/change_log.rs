@@ -161,3 +161,8 @@ impl View<'_> {
         self.get(Space::Verdicts, &record_key(number), NEWEST)?.map(Record::parse).transpose()
     }
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("change-log", |samples| samples.add::<Item>());
+}

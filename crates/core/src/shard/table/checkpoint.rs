@@ -131,3 +131,10 @@ pub fn read(mut state: State, mut body: format::Body) -> Result<State> {
     }
     Ok(state)
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("shard-checkpoint", |samples| {
+        samples.add::<super::state::Header>().add::<super::counters::CounterTable>().add::<Item<TxnState, RowLock>>()
+    });
+}

@@ -76,7 +76,7 @@ pub enum Effect<'a> {
         in_use: Vec<(Ttl, Timestamp, Blob)>,
     },
     #[cfg(feature = "next-format")]
-    Mark(format::New<{ format::NEXT }, u64>),
+    Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }
 
 /// An effect on one transaction.
@@ -348,4 +348,17 @@ pub fn split_txns(body: &[u8]) -> Result<(&[u8], &[u8])> {
 pub fn decode<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<(LeaseTime, impl Iterator<Item = Result<T>>)> {
     let (clock, effects) = body.split_first_chunk().ok_or_else(|| format::malformed("no clock"))?;
     Ok((LeaseTime::from_le_bytes(*clock), format::sequence(effects)))
+}
+
+#[test]
+fn the_format_samples_hold() {
+    let entry = |effect: &Effect| {
+        let mut entry = Entry::new(0);
+        match effect {
+            Effect::Change(change) => entry.add_change(TxnId { coordinator: 1, number: 2 }, change),
+            effect => entry.add(effect),
+        }
+        entry.finish(3).split_off(CLOCK.start)
+    };
+    leasehold_samples::check("shard-entry", |samples| samples.add_with(entry));
 }

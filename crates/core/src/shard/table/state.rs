@@ -32,7 +32,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Header {
     #[cfg(feature = "next-format")]
-    pub mark: format::Since<{ format::NEXT }, u64>,
+    pub mark: leasehold_proto::format::Since<{ leasehold_proto::format::NEXT }, u64>,
     pub clock: LeaseTime,
     pub retention: Retention,
     /// At least the confirmed start timestamp of every transaction whose primary this is.
@@ -182,7 +182,7 @@ impl State {
         let header = &mut self.header;
         match *effect {
             #[cfg(feature = "next-format")]
-            Effect::Mark(format::New(mark)) => header.mark.0 = header.mark.0.max(mark),
+            Effect::Mark(leasehold_proto::format::New(mark)) => header.mark.0 = header.mark.0.max(mark),
             Effect::Txn(txn) => self.selected = Some(txn),
             Effect::Change(ref change) => self.selected.into_iter().for_each(|txn| self.change(txn, change, puts)),
             Effect::Renew { coordinator, ref numbers, from } => {
