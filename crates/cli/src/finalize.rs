@@ -24,6 +24,9 @@ pub struct Args {
     /// Only say whether it would go ahead
     #[arg(long)]
     dry_run: bool,
+    /// Do not wait for old clients that have fallen silent. If they are only cut off, they lose their locks
+    #[arg(long)]
+    ignore_silent_clients: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -40,7 +43,7 @@ fn finalize(args: &Args) -> Result<String> {
     if survey.map.format >= format {
         return Ok(format!("The cluster has format {format} already."));
     }
-    let obstacles = obstacles(&survey, format);
+    let obstacles = obstacles(&survey, format, args);
     ensure!(obstacles.is_empty(), "the cluster cannot move to format {format} yet:\n- {}", obstacles.join("\n- "));
     if args.dry_run {
         return Ok(format!(
@@ -61,7 +64,7 @@ fn finalize(args: &Args) -> Result<String> {
     Ok(format!("The cluster has format {format}."))
 }
 
-fn obstacles(survey: &Survey, format: Format) -> Vec<String> {
+fn obstacles(survey: &Survey, format: Format, args: &Args) -> Vec<String> {
     let nodes = survey.nodes.iter().filter_map(|(&node, status)| {
         let what = match status {
             Ok(status) if status.build.format >= format => return None,
@@ -73,5 +76,10 @@ fn obstacles(survey: &Survey, format: Format) -> Vec<String> {
         };
         Some(format!("Node {} {what}.", spell(survey.address(node))))
     });
-    nodes.chain(formats::old_clients(survey).iter().map(|client| format!("{client}. Upgrade or stop it."))).collect()
+    let clients = formats::old_clients(survey).into_iter().filter_map(|client| match client.silent {
+        true if args.ignore_silent_clients => None,
+        true => Some(format!("{client}. If it is gone for good, add --ignore-silent-clients.")),
+        false => Some(format!("{client}. Upgrade or stop it.")),
+    });
+    nodes.chain(clients).collect()
 }

@@ -97,7 +97,7 @@ pub struct NodeStatus {
     pub build: Build,
     /// The cluster's, as far as it has heard.
     pub format: Format,
-    /// The first of those that are connected and do not know its build's format. The server fills it in.
+    /// The first of those that do not know its build's format. The server fills it in.
     pub old_clients: Vec<OldClient>,
     pub overloaded: bool,
     /// On the disk of its folder.
@@ -119,6 +119,8 @@ pub struct OldClient {
     pub name: String,
     pub purpose: crate::wire::Purpose,
     pub build: Build,
+    /// Its last connection has timed out, so it may only be cut off, and still have leases.
+    pub is_silent: bool,
 }
 
 /// The split that made this group, or a move of one of its replicas.

@@ -97,7 +97,7 @@ impl Deserializer<'static> for &mut Draw {
 
     draw! {
         deserialize_any() => |_, _visitor| panic!("no sample has a {} yet", type_name::<V::Value>());
-        deserialize_bool() => |this, visitor| visitor.visit_bool(this.small() % 2 == 0);
+        deserialize_bool() => |this, visitor| visitor.visit_bool(this.small().is_multiple_of(2));
         deserialize_u8() => |this, visitor| visitor.visit_u8(this.small());
         deserialize_u16() => |this, visitor| visitor.visit_u16(1 << 8 | u16::from(this.small()));
         deserialize_u32() => |this, visitor| visitor.visit_u32(1 << 16 | u32::from(this.small()));

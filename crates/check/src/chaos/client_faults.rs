@@ -48,8 +48,8 @@ struct Coordinator {
     process: Process,
     links: Links,
     tail: Option<Tail>,
-    /// It runs the build from before the upgrade.
-    is_old: bool,
+    /// If it runs the one from before the upgrade.
+    old_build: Option<Arc<Path>>,
 }
 
 impl Fleet<'_> {
@@ -57,13 +57,14 @@ impl Fleet<'_> {
     /// always wants the rows of the others.
     pub fn run(&self, slot: u32) -> Result<()> {
         let (mut rng, mut probes) = (load::rng(self.seed, ("coordinator", slot)), JoinSet::new());
-        let mut lives = (0..)
-            .map(|life| self.start(format!("c{slot}.{life}"), self.old_build().filter(|_| (slot + life) % 2 == 0)));
+        let mut lives = (0..).map(|life| {
+            self.start(format!("c{slot}.{life}"), self.old_build().filter(|_| (slot + life).is_multiple_of(2)))
+        });
         let mut start = || lives.next().expect("lives never run out");
         let mut coordinator = start()?;
         while self.stage.sleep(&mut rng, 1_500..8_000) && coordinator.process.exit_status().is_none() {
             match rng.random_range(0..10) {
-                _ if coordinator.is_old && self.old_build().is_none() => {
+                _ if coordinator.old_build.is_some() && self.old_build().is_none() => {
                     self.stage.say(&format!("{}: terminate, for the new build", coordinator.name));
                     self.terminate(&mut coordinator);
                     coordinator = start()?;
@@ -84,7 +85,7 @@ impl Fleet<'_> {
         Ok(())
     }
 
-    fn old_build(&self) -> Option<&Path> {
+    fn old_build(&self) -> Option<Arc<Path>> {
         self.upgrade?.old_build_for_clients()
     }
 
@@ -100,10 +101,10 @@ impl Fleet<'_> {
     }
 
     /// Returns once it has ended or has created its file. Until then SIGTERM would kill it.
-    fn start(&self, name: String, old_build: Option<&Path>) -> Result<Coordinator> {
+    fn start(&self, name: String, old_build: Option<Arc<Path>>) -> Result<Coordinator> {
         let links = Links::new(&self.doors)?;
         let route = |(node, advertised)| format!("{advertised}={}", links.to(node).address());
-        let mut command = Command::new(old_build.unwrap_or(&std::env::current_exe()?));
+        let mut command = Command::new(old_build.as_deref().unwrap_or(&std::env::current_exe()?));
         command
             .args(["chaos", "--secs", "86400", "--client", &name, "--endpoints", &self.endpoints.join(",")])
             .args(["--seed", &self.seed.to_string(), "--tasks", &self.args.tasks.to_string()])
@@ -117,7 +118,7 @@ impl Fleet<'_> {
         while !file.exists() && process.wait(Duration::from_millis(5)).is_none() {
             ensure!(since.elapsed() < PATIENCE, "{name} did not start");
         }
-        Ok(Coordinator { name, process, links, tail: None, is_old: old_build.is_some() })
+        Ok(Coordinator { name, process, links, tail: None, old_build })
     }
 
     fn kill(&self, victim: &mut Coordinator, rng: &mut SmallRng, probes: &mut JoinSet<Result<()>>) -> Result<()> {

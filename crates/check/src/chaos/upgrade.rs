@@ -5,7 +5,7 @@
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -20,7 +20,7 @@ use crate::history::FaultKind;
 
 /// The part of the run over which the steps are spread.
 const SHARE: f64 = 0.6;
-/// How long `finalize` may refuse once nothing should stand in its way. A coordinator may be paused for 14 s.
+/// How long a step may have to wait. A coordinator may be paused for 14 s.
 const PATIENCE: Duration = Duration::from_secs(90);
 
 /// The new build carries out the run, since this process's own clients could not outlive the old format.
@@ -33,16 +33,17 @@ pub fn hand_over(new: &Path) -> Result<ExitCode> {
 pub struct Upgrade {
     old: PathBuf,
     new: PathBuf,
-    clients_are_due: AtomicBool,
+    /// Each coordinator of the old build has a clone. It is taken away when they are due to be upgraded.
+    for_clients: Mutex<Option<Arc<Path>>>,
 }
 
 impl Upgrade {
     pub fn starting_from(old: &Path) -> Result<Upgrade> {
-        Ok(Upgrade { old: old.into(), new: std::env::current_exe()?, clients_are_due: false.into() })
+        Ok(Upgrade { old: old.into(), new: std::env::current_exe()?, for_clients: Mutex::new(Some(old.into())) })
     }
 
-    pub fn old_build_for_clients(&self) -> Option<&Path> {
-        (!self.clients_are_due.load(Relaxed)).then_some(&self.old)
+    pub fn old_build_for_clients(&self) -> Option<Arc<Path>> {
+        self.for_clients.lock().expect("no holder panics").clone()
     }
 }
 
@@ -119,14 +120,16 @@ impl Nemesis<'_> {
 
     fn finalize(&mut self, upgrade: &Upgrade) -> Result<()> {
         let (stage, operator, nodes) = (self.stage, self.operator, self.cluster.node_count());
-        upgrade.clients_are_due.store(true, Relaxed);
+        // Behind a proxy, a coordinator that is cut off looks to the nodes like one that has ended.
+        let in_use = upgrade.for_clients.lock().expect("no holder panics").take().expect("it finalizes once");
+        wait_for(stage, "the old coordinators have ended", || Arc::strong_count(&in_use) == 1)?;
         self.finish_change()?;
-        insist(stage, operator, &["finalize", "--dry-run"])?;
+        insist(stage, operator, &["finalize", "--ignore-silent-clients", "--dry-run"])?;
         stage.say("finalize");
         let count = self.rng.random_range(1..=nodes);
         let victims = sample(&mut self.rng, nodes, count).into_vec();
         std::thread::scope(|scope| {
-            let command = scope.spawn(|| insist(stage, operator, &["finalize"]));
+            let command = scope.spawn(|| insist(stage, operator, &["finalize", "--ignore-silent-clients"]));
             self.sleep(0..60);
             self.kill(&victims).and(command.join().expect("no thread panics"))
         })
@@ -135,11 +138,8 @@ impl Nemesis<'_> {
     fn try_old_build(&mut self, upgrade: &Upgrade) -> Result<()> {
         self.finish_change()?;
         let node = self.rng.random_range(0..self.cluster.node_count());
-        let (raised, start) = (self.cluster.node(node).dir.join(format!("leasehold-format-{NEWEST}")), Instant::now());
-        while !raised.exists() {
-            ensure!(start.elapsed() < PATIENCE && !self.stage.is_aborted(), "{} keeps the old format", node_name(node));
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        let raised = self.cluster.node(node).dir.join(format!("leasehold-format-{NEWEST}"));
+        wait_for(self.stage, &format!("{} has the new format", node_name(node)), || raised.exists())?;
         let from = self.announce("kill, and try the old build", &[node]);
         self.cluster.set_binary(node, &upgrade.old)?;
         match self.cluster.restart(node) {
@@ -150,6 +150,15 @@ impl Nemesis<'_> {
         self.cluster.restart(node)?;
         self.record(FaultKind::Kill, node, from, "")
     }
+}
+
+fn wait_for(stage: &Stage, what: &str, holds: impl Fn() -> bool) -> Result<()> {
+    let start = Instant::now();
+    while !holds() {
+        ensure!(start.elapsed() < PATIENCE && !stage.is_aborted(), "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
 }
 
 fn insist(stage: &Stage, operator: &Operator, args: &[&str]) -> Result<()> {

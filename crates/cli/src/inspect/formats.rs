@@ -10,19 +10,21 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::net::IpAddr;
 
-/// It does not know the format of a node that it is connected to.
+/// It does not know the format of a node that it has connected to.
 #[derive(Serialize)]
 pub struct OldClient {
     host: IpAddr,
     name: String,
     kind: &'static str,
     build: Build,
+    pub silent: bool,
 }
 
 impl fmt::Display for OldClient {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = if self.name.is_empty() { String::new() } else { format!(" \"{}\"", self.name) };
-        write!(f, "The {}{name} on {} runs {}", self.kind, self.host, describe(&self.build))
+        let silence = if self.silent { ", and has fallen silent" } else { "" };
+        write!(f, "The {}{name} on {} runs {}{silence}", self.kind, self.host, describe(&self.build))
     }
 }
 
@@ -50,6 +52,7 @@ pub fn old_clients(survey: &Survey) -> Vec<OldClient> {
             Purpose::Operator => "command",
         },
         build: client.build.clone(),
+        silent: client.is_silent,
     };
     clients.into_iter().map(spelled).collect()
 }

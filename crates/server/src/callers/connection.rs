@@ -16,7 +16,6 @@ use leasehold_proto::{Call, Issued, NodeId, Notice, OldClient, Reply, Request, R
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -74,8 +73,8 @@ pub struct Connection {
     pub counted: usize,
     /// The highest in its replies.
     pub issued: Issued,
-    /// Keeps it in [`super::OldClients`].
-    pub old_client: Option<Arc<OldClient>>,
+    /// As it counts in [`super::OldClients`].
+    pub old_client: Option<Box<OldClient>>,
 }
 
 impl Connection {

@@ -203,7 +203,7 @@ impl Callers {
             *issued = connection.link.sealed(*issued);
             if let Response::Status(status) = response {
                 status.commit_latency = self.stopwatch.commit_latency();
-                status.old_clients = self.shared.old_clients.list();
+                status.old_clients = self.shared.old_clients.list(now);
             }
             connection.link.access().redact(response);
             let crowded = connection.link.unsent() > REFUSE_BYTES || self.buffered > self.buffer_bytes / 2;
@@ -285,7 +285,7 @@ impl Callers {
         }
         unwanted.into_iter().for_each(|(id, error)| self.close(id, &error));
         self.stopwatch.sweep(now);
-        self.shared.old_clients.forget_closed();
+        self.shared.old_clients.sweep(now);
         Ok(())
     }
 
@@ -324,7 +324,7 @@ impl Callers {
             return Ok(());
         };
         (connection.kind, connection.class, connection.offer) = (kind, class, offer);
-        connection.old_client = self.shared.old_clients.note(connection.from.ip(), hello);
+        connection.old_client = self.shared.old_clients.connected(connection.from.ip(), hello);
         if kind == Kind::Client {
             SockRef::from(connection.link.socket()).set_tcp_user_timeout(Some(STALL))?;
         }
@@ -403,6 +403,9 @@ impl Callers {
     fn close(&mut self, id: u64, error: &io::Error) {
         let Some(mut connection) = self.connections.remove(&id) else { return };
         self.buffered -= connection.counted;
+        if let Some(client) = &connection.old_client {
+            self.shared.old_clients.closed(client, error.kind(), self.clock.now());
+        }
         if !connection.dialled {
             self.shared.room().leave(id, matches!(connection.kind, Kind::Peer(_)));
         }

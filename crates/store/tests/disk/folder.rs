@@ -33,6 +33,21 @@ fn somebody_elses_folder_is_refused_and_left_alone() {
 }
 
 #[test]
+fn a_folder_has_its_new_format_before_the_next_write_or_checkpoint_is_durable() {
+    let root = tempfile::tempdir().unwrap();
+    let is_named = |format: u8| root.path().join(format!("data/leasehold-format-{format}")).exists();
+    let mut node = Node::open(root.path());
+    let first = node.disk.format();
+    node.disk.raise_format(first + 1);
+    node.write(Vec::new());
+    node.sync().unwrap();
+    assert_eq!([first, first + 1].map(is_named), [false, true]);
+    node.disk.raise_format(first + 2);
+    checkpoint(&mut *node.open_store().unwrap().0, 1);
+    assert_eq!([first + 1, first + 2].map(is_named), [false, true]);
+}
+
+#[test]
 fn a_mark_follows_the_node_and_not_its_folder() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
