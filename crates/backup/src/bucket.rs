@@ -37,7 +37,8 @@ impl std::error::Error for Unreachable {}
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Access {
     url: String,
-    settings: Vec<(AmazonS3ConfigKey, String)>,
+    /// By name, since the node may have another version of the library, which numbers them differently.
+    settings: Vec<(String, String)>,
     /// The key's id, its secret, and a session's token.
     credential: Option<(String, String, Option<String>)>,
 }
@@ -52,7 +53,8 @@ impl Bucket {
     pub fn from_env(url: &str) -> Result<Bucket> {
         let setting = |(name, value): (std::ffi::OsString, std::ffi::OsString)| {
             let name = name.to_str().filter(|name| name.starts_with("AWS_"))?.to_ascii_lowercase();
-            Some((name.parse().ok()?, value.into_string().ok().filter(|value| !value.is_empty())?))
+            name.parse::<AmazonS3ConfigKey>().ok()?;
+            Some((name, value.into_string().ok().filter(|value| !value.is_empty())?))
         };
         Bucket::open(Access {
             url: url.into(),
@@ -85,9 +87,10 @@ impl Bucket {
         let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: Duration::from_secs(60) };
         // Only an endpoint that says http:// is reached without TLS.
         let mut builder = AmazonS3Builder::new().with_allow_http(true).with_retry(retry);
-        for (key, value) in &access.settings {
-            check_setting(key, value)?;
-            builder = builder.with_config(*key, value);
+        for (name, value) in &access.settings {
+            let key = name.parse()?;
+            check_setting(&key, value)?;
+            builder = builder.with_config(key, value);
         }
         if let Some((key_id, secret_key, token)) = access.credential.clone() {
             let fixed = StaticCredentialProvider::new(AwsCredential { key_id, secret_key, token });
