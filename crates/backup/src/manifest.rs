@@ -120,6 +120,10 @@ impl Manifest {
 #[test]
 fn the_format_samples_hold() {
     leasehold_samples::check("backup", |samples| {
-        samples.add::<Manifest>().add::<crate::base::BaseEntry>().add::<crate::changes::Synced>()
+        samples
+            .with_string("00000000000000c1.2.00000000000000c3.4.k")
+            .add::<Manifest>()
+            .add::<crate::base::BaseEntry>()
+            .add::<crate::changes::Synced>()
     });
 }

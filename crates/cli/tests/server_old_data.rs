@@ -195,7 +195,7 @@ async fn the_sample_files_of_each_format_open_whole() {
     for format in leasehold_proto::format::FIRST..leasehold_proto::format::NEXT {
         let dir = unpack(&format!("../../../../formats/{format}/files.tar.gz"));
         let saved = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap().trim().to_owned();
-        _ = fs::remove_file(marker(&dir, &saved("cluster"), 1));
+        leave_lease_clocks(&marker(&dir, &saved("cluster"), 1));
         let mut rows = committed_rows();
         rows.remove("seat");
         for backup in ["backup", "followed"] {

@@ -15,10 +15,10 @@ type Names = &'static [&'static str];
 pub type Seen = BTreeSet<(&'static str, usize)>;
 
 /// Each value comes with the names that are new in it. A variant that the current format lacks is left out.
-pub fn all<T: Deserialize<'static>>(seen: &mut Seen) -> Vec<(String, T)> {
+pub fn all<T: Deserialize<'static>>(seen: &mut Seen, string: Option<&'static str>) -> Vec<(String, T)> {
     let (mut values, mut wanted) = (Vec::new(), VecDeque::from([Vec::new()]));
     while let Some(choices) = wanted.pop_front() {
-        let mut draw = Draw { choices, enums: 0, parts: Vec::new(), count: 0 };
+        let mut draw = Draw { string, choices, enums: 0, parts: Vec::new(), count: 0 };
         let value = match T::deserialize(&mut draw) {
             Err(error) if error.to_string() == TOO_NEW => continue,
             value => value.unwrap_or_else(|error| panic!("cannot make up a {}: {error}", type_name::<T>())),
@@ -39,6 +39,7 @@ pub fn all<T: Deserialize<'static>>(seen: &mut Seen) -> Vec<(String, T)> {
 }
 
 struct Draw {
+    string: Option<&'static str>,
     /// The variant of each enum in turn. Later ones get their first.
     choices: Vec<usize>,
     enums: usize,
@@ -104,7 +105,8 @@ impl Deserializer<'static> for &mut Draw {
         deserialize_u64() => |this, visitor| visitor.visit_u64(1 << 32 | u64::from(this.small()));
         deserialize_u128() => |this, visitor| visitor.visit_u128(1 << 64 | u128::from(this.small()));
         deserialize_i64() => |this, visitor| visitor.visit_i64(-(1 << 32 | i64::from(this.small())));
-        deserialize_str() => |this, visitor| visitor.visit_borrowed_str(this.text());
+        deserialize_i128() => |this, visitor| visitor.visit_i128(-(1 << 64 | i128::from(this.small())));
+        deserialize_str() => |this, visitor| visitor.visit_borrowed_str(this.string.unwrap_or(this.text()));
         deserialize_string() => |this, visitor| this.deserialize_str(visitor);
         deserialize_bytes() => |this, visitor| visitor.visit_borrowed_bytes(this.text().as_bytes());
         deserialize_byte_buf() => |this, visitor| this.deserialize_bytes(visitor);
@@ -136,7 +138,7 @@ impl Deserializer<'static> for &mut Draw {
     }
 
     serde::forward_to_deserialize_any! {
-        <V: Visitor<'static>> i8 i16 i32 i128 f32 f64 char unit_struct identifier ignored_any
+        <V: Visitor<'static>> i8 i16 i32 f32 f64 char unit_struct identifier ignored_any
     }
 }
 

@@ -16,13 +16,20 @@ pub struct Samples {
     format: Format,
     lines: Vec<String>,
     seen: draw::Seen,
+    string: Option<&'static str>,
 }
 
 impl Samples {
     fn of(format: Format, fill: impl Fn(&mut Samples) -> &mut Samples) -> Vec<String> {
-        let mut samples = Samples { format, lines: Vec::new(), seen: Default::default() };
+        let mut samples = Samples { format, lines: Vec::new(), seen: Default::default(), string: None };
         fill(&mut samples);
         samples.lines
+    }
+
+    /// For types that parse their strings. All later ones are this.
+    pub fn with_string(&mut self, string: &'static str) -> &mut Samples {
+        self.string = Some(string);
+        self
     }
 
     /// Enough values to have each struct and variant within `T` that no earlier sample has.
@@ -45,7 +52,7 @@ impl Samples {
 
     /// The same for a type with an encoding of its own.
     pub fn add_with<T: Deserialize<'static>>(&mut self, encode: impl Fn(&T) -> Vec<u8>) -> &mut Samples {
-        for (names, value) in format::within(self.format, || draw::all(&mut self.seen)) {
+        for (names, value) in format::within(self.format, || draw::all(&mut self.seen, self.string)) {
             self.add_bytes(&names, &encode(&value));
         }
         self

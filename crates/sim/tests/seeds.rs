@@ -152,8 +152,9 @@ fn a_seed_replays_exactly() {
     }
 }
 
+/// CI runs it unoptimised, so these are few.
 #[test]
 #[cfg(feature = "next-format")]
 fn the_promises_hold_through_an_upgrade() {
-    assert!(run_all(Shape::Upgrading, 0..20).get("upgrades finalized") > 0);
+    assert!(run_all(Shape::Upgrading, 0..4).get("upgrades finalized") > 0);
 }

@@ -104,7 +104,8 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
     }
     let stage = Arc::new(Stage::new(recorder.clone(), Duration::from_secs(args.secs)));
     let watcher = runtime.spawn(watch(stage.clone()));
-    let upgrade = args.local.upgrade_from.as_deref().map(Upgrade::starting_from).transpose()?;
+    let starting_from = |old| Upgrade::starting_from(old, auditor.db().map().format);
+    let upgrade = args.local.upgrade_from.as_deref().map(starting_from).transpose()?;
     stage.hold(upgrade.is_some());
     let fleet = Fleet {
         upgrade: upgrade.as_ref(),

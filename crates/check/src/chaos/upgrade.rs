@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use leasehold::proto::format::NEWEST;
+use leasehold::proto::format::{Format, NEWEST};
 use rand::Rng;
 use rand::seq::index::sample;
 
@@ -33,13 +33,20 @@ pub fn hand_over(new: &Path) -> Result<ExitCode> {
 pub struct Upgrade {
     old: PathBuf,
     new: PathBuf,
+    /// Otherwise there is nothing to finalize.
+    has_new_format: bool,
     /// Each coordinator of the old build has a clone. It is taken away when they are due to be upgraded.
     for_clients: Mutex<Option<Arc<Path>>>,
 }
 
 impl Upgrade {
-    pub fn starting_from(old: &Path) -> Result<Upgrade> {
-        Ok(Upgrade { old: old.into(), new: std::env::current_exe()?, for_clients: Mutex::new(Some(old.into())) })
+    pub fn starting_from(old: &Path, format: Format) -> Result<Upgrade> {
+        Ok(Upgrade {
+            old: old.into(),
+            new: std::env::current_exe()?,
+            has_new_format: format < NEWEST,
+            for_clients: Mutex::new(Some(old.into())),
+        })
     }
 
     pub fn old_build_for_clients(&self) -> Option<Arc<Path>> {
@@ -65,7 +72,8 @@ impl<'a> Plan<'a> {
     pub fn new(upgrade: &'a Upgrade, nodes: usize, rng: &mut impl Rng) -> Plan<'a> {
         let rounds: [fn(usize) -> Step; 3] = [Step::Forward, Step::Back, Step::Forward];
         let changes = rounds.into_iter().flat_map(|step| sample(rng, nodes, nodes).into_iter().map(step));
-        Plan { upgrade, steps: changes.chain([Step::Finalize, Step::TryOldBuild]).collect(), done: 0 }
+        let last = [Step::Finalize, Step::TryOldBuild].into_iter().filter(|_| upgrade.has_new_format);
+        Plan { upgrade, steps: changes.chain(last).collect(), done: 0 }
     }
 }
 
@@ -80,7 +88,7 @@ impl Nemesis<'_> {
         {
             match step {
                 Step::Forward(node) => {
-                    if self.change.is_none() {
+                    if upgrade.has_new_format && self.change.is_none() {
                         self.expect_obstacle(&format!("Node {} ", self.cluster.node(node).address))?;
                     }
                     self.change_build(node, &upgrade.new, "new")?;
@@ -96,8 +104,7 @@ impl Nemesis<'_> {
 
     fn expect_obstacle(&self, name: &str) -> Result<()> {
         let refusal = self.operator.refusal(&["finalize"])?;
-        let refusal =
-            refusal.context("`finalize` does not refuse an old node: do the two builds have the same format?")?;
+        let refusal = refusal.context("`finalize` does not refuse an old node")?;
         if !refusal.contains(name) {
             self.stage.incident(format!("`finalize` does not name {name:?}: {refusal}"));
         }
