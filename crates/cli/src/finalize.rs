@@ -44,7 +44,8 @@ fn finalize(args: &Args) -> Result<String> {
         return Ok(format!("The cluster has format {format} already."));
     }
     let obstacles = obstacles(&survey, format, args);
-    ensure!(obstacles.is_empty(), "the cluster cannot move to format {format} yet:\n- {}", obstacles.join("\n- "));
+    obstacles.iter().for_each(|obstacle| output::note(format_args!("{obstacle}")));
+    ensure!(obstacles.is_empty(), "the cluster cannot move to format {format} yet");
     if args.dry_run {
         return Ok(format!(
             "Every node and connected client knows format {format}, so `leasehold finalize` would go ahead."

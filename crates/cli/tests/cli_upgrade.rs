@@ -78,7 +78,7 @@ fn holds_and_a_consumer_outlive_an_upgrade_that_goes_back_once() {
     assert_eq!(manifest_formats(&site), [OLDEST; 3]);
     assert!(site.ok(&["status"]).contains(&format!("Format {NEWEST} is known to 3 of 3 nodes")));
     let refusal = site.refused(&["finalize"]);
-    assert!(refusal.contains("The client \"box-office\" on 127.0.0.1"), "{refusal}");
+    assert!(refusal.lines().any(|line| line.starts_with("The client \"box-office\" on 127.0.0.1")), "{refusal}");
     eventually(|| site.refused(&["finalize", "--dry-run"]), |refusal| refusal.contains("The gateway"));
 
     holder.ok(&["commit"]);
