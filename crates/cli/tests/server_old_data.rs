@@ -317,6 +317,6 @@ fn refuses_to_upgrade(dir: TempDir, peer: &str) {
         dial(&address, &old_hello(Some(3)));
         said().contains("stop every node")
     });
-    assert!(said().contains(peer) && said().contains("version 4"), "{}", said());
+    assert!(said().contains(peer) && said().contains("formats up to 4"), "{}", said());
     assert!(contents(&folder) == before);
 }

@@ -78,7 +78,7 @@ fn a_wrong_hello_is_answered_and_the_connection_closed() {
         assert_eq!((theirs.format, theirs.node), (leasehold_proto::format::NEWEST, Some(1)));
     }
     let log = || std::fs::read_to_string(&cluster.node(0).log).unwrap();
-    for reason in ["version 999", "belongs to cluster 000000000000002a", "does not speak"] {
+    for reason in ["needs format 99", "belongs to cluster 000000000000002a", "does not speak"] {
         eventually(reason, || log().contains(reason));
     }
 }

@@ -113,6 +113,7 @@ impl Consensus {
         let well_formed = prev.term != 0
             && ends().all(|end| end.in_range() && end.term <= term)
             && ends().zip(ends().skip(1)).all(|(a, b)| b.index == a.index + 1 && b.term >= a.term)
+            && entries.iter().all(|entry| entry.data.first() <= Some(&io.disk.format()))
             && entries.iter().all(|entry| !entry.members || members::of_entry(entry).is_some());
         if !well_formed || self.log().cached_bytes() > io.tuning.max_cached_bytes {
             return;

@@ -1,0 +1,58 @@
+# Rolling upgrades
+
+Every release up to 0.4.0 needed all nodes, gateways and clients to stop. Three numbers described the bytes (wire 6, folder 5, log 3), and postcard
+goes by position, so one new field made two builds strangers.
+
+## Which format does a writer use?
+
+The first design was etcd's. Two hellos agree on the highest common format for their connection, and everything that is stored or passed on unread is encoded in the cluster's.
+It was not built, because reading the code showed what it would cost:
+
+- Nodes and clients both encode messages before the other side's hello has come. They would have to queue them unencoded, and a node's first message would wait a round trip.
+- Every encoder of records, checkpoints, pieces, envelopes, saved holds and jobs would need the cluster's format passed in. Some run on other threads, or in a client with an old map.
+- A value decoded from a new connection might not fit an old one, so every relay needs an error path.
+- The map's checksum would depend on who computes it.
+
+What was built has no choice of format at all. Bytes name their format, and a value is written in the oldest that holds it. The encoder tries the old one, and starts again if a
+`Since` field or a `New` variant objects. Encoding is then a function of the value alone. The hellos only check that each side knows the format that the other needs, and
+the cluster's format only gates who may make a new value. Connections stay open through `finalize`.
+
+The price is that a message with a new value is encoded partly twice, for one release. An advisory field cannot be sent early, even between two new builds.
+And a missing gate writes the new format, where the other design would have given an error. The simulator looks for that.
+
+A frame's length needs 25 of its 32 bits, so the format takes the rest, and a frame of format 6 has the bytes that it had before.
+A shard's entry is built one effect at a time, and cannot start again. So an effect of a later format has two bytes in front, and raises the entry's first byte.
+
+## How a node learns the format
+
+The map alone is not enough. A shard's leader can have the new map, and send a follower an entry of the new format, before the follower's map has changed. The old build would then
+still open that folder. Dropping such messages until the map comes would stall the follower for 200 ms or more. So every message between nodes has the format, in one byte,
+and the folder is renamed by the thread that next writes the WAL or a manifest. That byte is all that a checkout's messages gain.
+
+The entry that finalizes is itself in the old format. It may never commit, and then every node must still be able to go back.
+
+## Samples
+
+The samples are drawn through `Deserialize`, so nobody has to remember to add a variant. Bytes alone missed two fields of one type changing places, so each line has the names too.
+
+The first run found a fault. A backup job named its S3 settings by their position in an enum of `object_store`, which showed as 50 lines of that library's variants.
+A new version of it could have turned one setting into another between two builds. They now go by name.
+
+Tables, WAL segments and backups have random salts and ids, so they are kept as an archive that must open.
+
+## The second program in CI
+
+| Build of `next-format`, with the dependencies already built | Processor time |
+|---|---|
+| As the other tests, at opt-level 1 | 678 s |
+| This project's crates at opt-level 0 | 168 s |
+
+The three tests on real processes took 47 s with the first and 37 s with the second, on a busy machine, since they mostly wait. The simulator suffers: 20 seeds take 64 s unoptimised, so CI runs four.
+One program with a switch at run time would cost no build. But its old side would know the new types, which is the very thing to be tested.
+
+## Wrong guesses
+
+- `chaos` first left it to `finalize` to wait for the old coordinators. One was cut off behind a proxy, had closed its connections, and was not seen. So nodes now remember an old client whose connections
+  have timed out, for the longest lease.
+- The old program cannot conduct the run, because its own clients would hold `finalize` up. It hands over to the new one.
+- The simulator first compared each decoded message with the original. Prefetched rows are never sent, so it now compares the bytes.
