@@ -56,3 +56,14 @@ One program with a switch at run time would cost no build. But its old side woul
   have timed out, for the longest lease.
 - The old program cannot conduct the run, because its own clients would hold `finalize` up. It hands over to the new one.
 - The simulator first compared each decoded message with the original. Prefetched rows are never sent, so it now compares the bytes.
+
+## Results
+
+Under 5,000 payments a second over TLS, nine restarts (forward, back, forward) and a `finalize` refused no transaction and lost no lease. Eight `chaos` runs of 40 s had no violation.
+
+Of 400 `upgrading` seeds, 286 reached `finalize`, and one failed P4. Ten seconds after the command, its shard waited for a meta group without a majority, which is the
+[known cost of receipts](receipts-while-running.md#what-it-costs). The shape restarts nodes more often than the others do.
+
+The simulated disk refuses bytes of a later format than its folder's. That made the test of garbled messages fail: a follower stored any entry that a leader sent. It now refuses one of a later format.
+
+Between its restart and `finalize`, a build with two formats measures each call once more, to see which format it needs. That has not been timed.
