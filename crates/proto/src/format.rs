@@ -3,7 +3,7 @@
 //! Invariant: bytes name their format, and that is the oldest which can hold their value.
 //!
 //! So a new build writes exactly what the one before it would, until it is given a value that only the new format has.
-//! Nothing makes such a value before the cluster has been finalized. `docs/formats.md` says how to make each kind of change.
+//! Nothing makes such a value before the cluster has been finalized. `formats/README.md` says how to make each kind of change.
 //!
 //! postcard goes by position, and serde passes no context down. So [`Since`] and [`New`] find the format in a thread-local,
 //! which is set only during a call to this module. Plain postcard always reads and writes the [`FIRST`] format.

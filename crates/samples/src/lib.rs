@@ -85,7 +85,7 @@ pub fn check(name: &str, fill: impl Fn(&mut Samples) -> &mut Samples) {
             lines == recorded,
             "formats/{format}/{name}.txt no longer holds. {}\n- {}\n+ {}",
             if is_released {
-                "That format is released, so the change needs a gate: see docs/formats.md."
+                "That format is released, so the change needs a gate: see formats/README.md."
             } else {
                 "If the change is meant, run formats/rewrite."
             },
