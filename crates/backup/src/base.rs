@@ -5,7 +5,7 @@
 use crate::frame::{ENDS_EARLY, Frame, Kind, Seal};
 use crate::{Entries, Part, blocking};
 use anyhow::{Result, anyhow};
-use leasehold_proto::{GroupId, Key, Layout, Slots, Timestamp};
+use leasehold_proto::{GroupId, Key, Layout, Slots, Timestamp, format};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -143,7 +143,7 @@ impl Rows {
         }
         key.clone_into(&mut self.last);
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + (key.len() + value.len()) as u64);
-        postcard::to_io(&(Whole(key), Whole(value), ttl), &mut self.body).expect("writing to memory cannot fail");
+        format::append_tagged(&(Whole(key), Whole(value), ttl), &mut self.body);
     }
 
     /// Compresses and encrypts its rows, and takes them out.
@@ -166,9 +166,5 @@ pub fn rows(body: &[u8]) -> impl Iterator<Item = Result<Row<'_>>> {
 }
 
 pub(crate) fn records<'a, T: Deserialize<'a>>(mut body: &'a [u8]) -> impl Iterator<Item = Result<T>> {
-    std::iter::from_fn(move || {
-        let unread = Some(std::mem::take(&mut body)).filter(|unread| !unread.is_empty())?;
-        let taken = postcard::take_from_bytes(unread).inspect(|(_, rest)| body = rest);
-        Some(taken.map(|(record, _)| record).map_err(Into::into))
-    })
+    std::iter::from_fn(move || (!body.is_empty()).then(|| Ok(format::take_tagged(&mut body)?)))
 }

@@ -11,7 +11,7 @@ use crate::frame::Kind;
 use crate::{Archive, Frame, Part, blocking};
 use anyhow::Result;
 use leasehold_coordinator::Cursor;
-use leasehold_proto::{Key, SLOTS, Timestamp, Value, slot};
+use leasehold_proto::{Key, SLOTS, Timestamp, Value, format, slot};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -75,7 +75,7 @@ impl Segment {
 
     pub fn push(&mut self, at: Timestamp, key: &Key, value: Option<&Value>, ttl: Option<NonZeroU32>) {
         let (lane, start) = (slot(key) / (SLOTS / LANES), self.body.len());
-        postcard::to_io(&(at, key, value, ttl), &mut self.body).expect("writing to memory cannot fail");
+        format::append_tagged(&(at, key, value, ttl), &mut self.body);
         let length = (self.body.len() - start) as u32;
         self.writes.push((lane as u8, length));
         self.last = at;

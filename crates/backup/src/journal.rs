@@ -13,6 +13,7 @@ use crate::{Archive, Part, Store, blocking, create_private};
 use anyhow::{Context, Error, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use leasehold_proto::format::{self, FormatError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fs::File;
 use std::io::{Seek, SeekFrom, Write};
@@ -36,7 +37,7 @@ pub struct Position {
 
 impl Position {
     /// What the next entry must name.
-    fn link(&self, journal: &str) -> u128 {
+    pub(crate) fn link(&self, journal: &str) -> u128 {
         self.last.unwrap_or_else(|| xxh3_128(journal.as_bytes()))
     }
 }
@@ -65,8 +66,14 @@ pub struct Entries<T> {
 }
 
 impl<T: DeserializeOwned + Send + 'static> Entries<T> {
-    /// Fails only if the storage does.
+    /// Fails only if the storage does, or at an entry of a later format, which must not pass for a torn end.
     pub async fn after(archive: &Archive, journal: &str, end: Position) -> Result<Entries<T>> {
+        let mut entries = Entries::readable(archive, journal, end).await?;
+        let later = entries.rest.take_if(|rest| matches!(rest.downcast_ref(), Some(FormatError::Unknown(_))));
+        later.map_or(Ok(entries), Err)
+    }
+
+    async fn readable(archive: &Archive, journal: &str, end: Position) -> Result<Entries<T>> {
         let (mut entries, Archive { store, seal }) = (Entries { read: Vec::new(), end, rest: None }, archive.clone());
         if let Store::Bucket(bucket) = &store {
             entries.read_objects(bucket, &seal, journal).await?;
@@ -116,9 +123,10 @@ impl<T: DeserializeOwned + Send + 'static> Entries<T> {
 
     fn take(&mut self, seal: &Seal, journal: &str, frame: &[u8], offset: u64) -> Result<()> {
         let (id, body) = seal.open(Kind::Entry, frame)?;
-        let (link, entry) = postcard::take_from_bytes::<u128>(&body)?;
+        let mut body = &body[..];
+        let link: u128 = format::take_tagged(&mut body)?;
         ensure!(link == self.end.link(journal), "it is out of place, or what comes before it is damaged");
-        let entry = postcard::from_bytes(entry)?;
+        let entry = format::take_tagged(&mut body)?;
         self.end = Position { offset, last: Some(id) };
         self.read.push((entry, self.end));
         Ok(())
@@ -216,7 +224,7 @@ impl Journal {
 
     /// For [`Journal::append`].
     pub fn entry(&self, end: Position, entry: &impl Serialize) -> Result<Frame> {
-        self.archive.seal.close(Kind::Entry, &postcard::to_stdvec(&(end.link(&self.name), entry))?)
+        self.archive.seal.close(Kind::Entry, &[format::tagged(&end.link(&self.name)), format::tagged(entry)].concat())
     }
 
     /// Returns the new end, once it is durable. After [`Unreachable`](crate::Unreachable), repeat it with the same frame.

@@ -6,6 +6,7 @@ use crate::frame::Kind;
 use crate::{Archive, Position, Store, Summary};
 use anyhow::{Context, Result};
 use leasehold_coordinator::Cursor;
+use leasehold_proto::format;
 use serde::{Deserialize, Serialize};
 
 pub const MANIFEST: &str = "manifest";
@@ -83,7 +84,7 @@ impl Manifest {
     pub async fn read(archive: &Archive) -> Result<Option<Manifest>> {
         let Some(frame) = archive.store.get(MANIFEST, None).await.context(MANIFEST)? else { return Ok(None) };
         let (_, body) = archive.seal.open(Kind::Manifest, &frame).context(MANIFEST)?;
-        postcard::from_bytes(&body).map(Some).context(MANIFEST)
+        format::take_tagged(&mut &body[..]).map(Some).context(MANIFEST)
     }
 
     /// The first. In a bucket, which has no lock, it fails if another writer's is there.
@@ -101,7 +102,7 @@ impl Manifest {
         let Store::Bucket(bucket) = &archive.store else { return self.publish(archive).await };
         let reach = |manifest: &Manifest| manifest.followed.map(|it| (it.generation, it.end.offset));
         let is_older = |frame: &[u8]| {
-            let found = postcard::from_bytes(&archive.seal.open(Kind::Manifest, frame)?.1)?;
+            let found = format::take_tagged(&mut &archive.seal.open(Kind::Manifest, frame)?.1[..])?;
             anyhow::ensure!(reach(&found) <= reach(self), "another backup is writing to it");
             Ok(())
         };
@@ -109,7 +110,7 @@ impl Manifest {
     }
 
     fn frame(&self, archive: &Archive) -> Result<bytes::Bytes> {
-        Ok(archive.seal.close(Kind::Manifest, &postcard::to_stdvec(self)?)?.bytes)
+        Ok(archive.seal.close(Kind::Manifest, &format::tagged(self))?.bytes)
     }
 
     pub async fn publish(&self, archive: &Archive) -> Result<()> {

@@ -229,3 +229,18 @@ fn a_location_is_a_path_unless_it_has_a_scheme() {
         [const { None }; 5]
     );
 }
+
+#[tokio::test]
+async fn an_entry_of_a_later_format_is_named_and_does_not_pass_for_a_torn_end() {
+    let later = leasehold_proto::format::NEWEST + 1;
+    for (_dir, store) in stores() {
+        let archive = Archive::new(store.clone(), None);
+        follow(&archive).await.unwrap();
+        let Followed { generation, end, .. } = Manifest::read(&archive).await.unwrap().unwrap().followed.unwrap();
+        let journal = Journal::open(&archive, &generation.changes(), end).unwrap();
+        let body = [leasehold_proto::format::tagged(&end.link(&journal.name)), vec![0xfe, 0, later]].concat();
+        journal.append(end, archive.seal.close(frame::Kind::Entry, &body).unwrap()).await.unwrap();
+        let error = checked(&store, None).await.err().unwrap();
+        assert!(format!("{error:#}").contains(&format!("it has format {later}")), "{error:#}");
+    }
+}

@@ -280,7 +280,8 @@ async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello, pressure: P
         None => (Box::new(socket), None),
     };
     let (reader, mut writer) = tokio::io::split(stream);
-    send(&mut writer, &hello).await?;
+    writer.write_all(&hello.frame()).await?;
+    writer.flush().await?;
     let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1, backoff, credential, handover };
     let theirs = frames.hello().await?;
     theirs.check(&hello)?;

@@ -3,9 +3,9 @@
 //! Releases up to 0.3.0 had a version of 1 or 2 in its place. [`crate::migrate`] has their layouts.
 
 use crate::rows::StoreError;
-pub use leasehold_proto::format::{FIRST, Format, NEWEST, OLDEST, append_in, encode};
-use leasehold_proto::format::{known, within};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use leasehold_proto::format::{FIRST, Format, NEWEST, OLDEST, append_tagged as append, encode};
+use leasehold_proto::format::{known, take_tagged, within};
+use serde::{Deserialize, de::DeserializeOwned};
 
 /// What follows the first byte.
 pub enum Stored<'a> {
@@ -24,12 +24,10 @@ pub struct Body<'a> {
 impl<'a> Body<'a> {
     /// Takes one value from the front. After an error nothing is left.
     pub fn take<T: Deserialize<'a>>(&mut self) -> Result<T, StoreError> {
-        take_in(self.format, &mut self.rest)
-    }
-
-    /// Values that follow each other to the end.
-    pub fn sequence<T: Deserialize<'a>>(mut self) -> impl Iterator<Item = Result<T, StoreError>> {
-        std::iter::from_fn(move || (!self.rest.is_empty()).then(|| self.take()))
+        let bytes = std::mem::take(&mut self.rest);
+        let (value, rest) = within(self.format, || postcard::take_from_bytes(bytes)).map_err(malformed)?;
+        self.rest = rest;
+        Ok(value)
     }
 }
 
@@ -59,28 +57,15 @@ pub fn upgraded<Old: DeserializeOwned + Into<T>, T: DeserializeOwned>(
     Ok((value, body))
 }
 
-/// For a value that was made from nothing of a later format.
-pub fn append_fitting(format: Format, value: &impl Serialize, bytes: &mut Vec<u8>) {
-    assert!(append_in(format, value, bytes), "format {format} cannot hold this {}", std::any::type_name_of_val(value));
-}
-
-pub fn take_in<'a, T: Deserialize<'a>>(format: Format, bytes: &mut &'a [u8]) -> Result<T, StoreError> {
-    let (value, rest) = within(format, || postcard::take_from_bytes(std::mem::take(bytes))).map_err(malformed)?;
-    *bytes = rest;
-    Ok(value)
-}
-
-/// This and the next two are for bytes that name no format, such as those in rows. They have the first for ever.
-pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    append_fitting(FIRST, value, bytes);
-}
-
+/// This and the next read what [`append`] wrote.
+#[inline]
 pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, StoreError> {
-    take_in(FIRST, bytes)
+    take_tagged(bytes).map_err(malformed)
 }
 
-pub fn sequence<'a, T: Deserialize<'a>>(rest: &'a [u8]) -> impl Iterator<Item = Result<T, StoreError>> {
-    Body { format: FIRST, rest }.sequence()
+/// Values that follow each other to the end.
+pub fn sequence<'a, T: Deserialize<'a>>(mut rest: &'a [u8]) -> impl Iterator<Item = Result<T, StoreError>> {
+    std::iter::from_fn(move || (!rest.is_empty()).then(|| take(&mut rest)))
 }
 
 /// The bytes have passed the disk's checksum, so they are what some build wrote.

@@ -5,7 +5,6 @@ use leasehold_proto::wire::{self, Hello, Lane, Purpose};
 use leasehold_proto::{
     Call, ClusterMap, Format, GroupId, META, NodeId, NodeStatus, Notice, ReplicaStatus, Request, Response, Role,
 };
-use serde::Serialize;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::mpsc::channel;
@@ -76,7 +75,7 @@ impl Session {
     fn greet(stream: Box<dyn Stream>, credential: Option<Arc<Credential>>) -> io::Result<Session> {
         let mut session = Session { stream, credential, format: 0, received: Vec::new(), last_id: 0 };
         let hello = Hello { purpose: Purpose::Operator, ..Hello::new(0, None, Lane::Work) };
-        session.send(&hello)?;
+        session.send(&hello.frame())?;
         let theirs = session.receive(|bytes| Ok(Hello::decode(bytes)?))?;
         theirs.check(&hello)?;
         session.format = theirs.format;
@@ -91,7 +90,9 @@ impl Session {
     /// Gives the call its number.
     pub fn exchange(&mut self, call: Call) -> io::Result<Response> {
         self.last_id += 1;
-        self.send(&Call { id: self.last_id, ..call })?;
+        let mut frame = Vec::new();
+        wire::encode(&Call { id: self.last_id, ..call }, &mut frame);
+        self.send(&frame)?;
         loop {
             match self.receive(|bytes| wire::decode(bytes).map_err(io::Error::other))? {
                 Notice::Reply(reply) if reply.id == self.last_id => return Ok(reply.response),
@@ -123,13 +124,11 @@ impl Session {
         }
     }
 
-    fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+    fn send(&mut self, frame: &[u8]) -> io::Result<()> {
         if self.credential.as_ref().is_some_and(|credential| credential.is_withdrawn()) {
             return Err(withdrawn());
         }
-        let mut frame = Vec::new();
-        wire::encode(message, &mut frame);
-        self.stream.write_all(&frame)
+        self.stream.write_all(frame)
     }
 
     fn receive<T>(&mut self, decode: impl Fn(&[u8]) -> io::Result<Option<(T, usize)>>) -> io::Result<T> {

@@ -117,6 +117,47 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError>
     Ok(within(known(format)?, || postcard::from_bytes(body))?)
 }
 
+/// A number with a needless zero at its end, which postcard never writes. The format follows it.
+const TAG: [u8; 2] = [0xfe, 0];
+
+/// For a value with no header to name its format, such as one within a row. It must not begin with a raw byte.
+///
+/// It is bare if the first format holds it, and otherwise has a tag in front. So every build writes the same bytes for it.
+#[inline]
+pub fn append_tagged(value: &(impl Serialize + ?Sized), bytes: &mut Vec<u8>) -> Format {
+    let start = bytes.len();
+    for format in FIRST..NEWEST + 1 {
+        if format > FIRST {
+            bytes.truncate(start);
+            bytes.extend([TAG[0], TAG[1], format]);
+        }
+        if append_in(format, value, bytes) {
+            debug_assert_eq!(bytes[start..].starts_with(&TAG), format > FIRST, "a bare value looks like a tag");
+            return format;
+        }
+    }
+    unreachable!("the newest format holds every value")
+}
+
+pub fn tagged(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    append_tagged(value, &mut bytes);
+    bytes
+}
+
+/// Takes what [`append_tagged`] wrote from the front. After an error nothing is left.
+#[inline]
+pub fn take_tagged<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, FormatError> {
+    let all = std::mem::take(bytes);
+    let (format, body) = match all.strip_prefix(&TAG) {
+        Some([format, body @ ..]) => (known(*format)?, body),
+        _ => (FIRST, all),
+    };
+    let value;
+    (value, *bytes) = within(format, || postcard::take_from_bytes(body))?;
+    Ok(value)
+}
+
 /// A field that was added in format `N`. In earlier ones it takes no bytes and has its default, which must mean what the
 /// earlier builds did. They cannot hold any other value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -222,6 +263,15 @@ mod tests {
 
     #[test]
     fn a_later_format_is_named_and_not_read() {
-        assert_eq!(decode::<u8>(&[NEWEST + 1, 1]), Err(FormatError::Unknown(NEWEST + 1)));
+        let unknown = Err(FormatError::Unknown(NEWEST + 1));
+        assert_eq!(decode::<u32>(&[NEWEST + 1, 1]), unknown);
+        assert_eq!(take_tagged(&mut &[0xfe, 0, NEWEST + 1, 1][..]), unknown);
+    }
+
+    #[test]
+    fn no_number_is_taken_for_a_tag() {
+        for number in 0..1u32 << 15 {
+            assert_eq!(take_tagged(&mut &tagged(&(number, 0u32, 9u32))[..]), Ok((number, 0u32, 9u32)));
+        }
     }
 }

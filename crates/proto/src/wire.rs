@@ -18,8 +18,10 @@ const LENGTH_BITS: u32 = 25;
 const LENGTH_MASK: u32 = (1 << LENGTH_BITS) - 1;
 const MAX_HELLO_BYTES: usize = 1 << 10;
 
-/// It starts with the magic and the format in every release, so that two builds can tell why they cannot talk. It is sent
-/// before anything is known of its reader, so it may only gain fields at its end, which earlier builds ignore.
+/// It starts with the magic and the format in every release, so that two builds can tell why they cannot talk.
+///
+/// It is sent before anything is known of its reader. So it is written in its sender's newest format, and read in the newest
+/// that both know. It may gain [`format::Since`] fields only at its end, which earlier builds ignore.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub magic: [u8; 4],
@@ -29,6 +31,7 @@ pub struct Hello {
     pub cluster: u64,
     /// `None` from a client.
     pub node: Option<NodeId>,
+    pub build: Build,
     /// Names a node's process. Zero from a client.
     pub start: u64,
     pub lane: Lane,
@@ -41,9 +44,10 @@ pub struct Hello {
     pub reactor: u8,
     /// From a node that was dialled, and now closes the connection.
     pub refusal: Option<Refusal>,
-    pub build: Build,
     /// What a client calls itself.
     pub name: String,
+    #[cfg(feature = "next-format")]
+    pub mark: format::Since<{ format::NEXT }, u64>,
 }
 
 impl Hello {
@@ -62,7 +66,16 @@ impl Hello {
             refusal: None,
             build: Build::own(),
             name: String::new(),
+            #[cfg(feature = "next-format")]
+            mark: format::Since(1),
         }
+    }
+
+    /// In place of [`encode`]. Its header has no format, since any build must be able to read it.
+    pub fn frame(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        assert!(format::append_in(NEWEST, self, &mut body), "the newest format holds every value");
+        [&(body.len() as u32).to_le_bytes(), &body[..]].concat()
     }
 
     /// Like [`decode`], for the first bytes from a stranger.
@@ -75,11 +88,16 @@ impl Hello {
         }
         match decode::<([u8; 4], Format)>(buffer) {
             Ok(None) => Ok(None),
-            Ok(Some(((MAGIC, format::FIRST..=NEWEST), _))) => decode(buffer).map_err(|_| Refusal::Protocol),
+            Ok(Some(((MAGIC, format::FIRST..=NEWEST), _))) => decode_with(buffer, MAX_HELLO_BYTES, Hello::read).map_err(|_| Refusal::Protocol),
             Ok(Some(((MAGIC, theirs), _))) if theirs > NEWEST => Err(Refusal::Format { needed: theirs, known: NEWEST }),
             Ok(Some(((MAGIC, known), _))) => Err(Refusal::Format { needed: OLDEST, known }),
             _ => Err(Refusal::Protocol),
         }
+    }
+
+    fn read(body: &[u8]) -> Result<Hello, WireError> {
+        let (.., theirs): ([u8; 4], Format, u64, Option<NodeId>, Format) = postcard::from_bytes(body)?;
+        Ok(format::within(theirs.min(NEWEST), || postcard::from_bytes(body))?)
     }
 
     /// Whether its sender will work with that of `own`. A side that is in no cluster yet suits any.

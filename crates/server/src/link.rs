@@ -165,10 +165,15 @@ impl Link {
     }
 
     pub fn push(&mut self, message: &impl Serialize) {
-        match self.tls {
-            Some(_) => wire::encode(message, &mut self.plain),
-            None => wire::encode(message, &mut self.outbox.bytes),
-        }
+        wire::encode(message, self.frames());
+    }
+
+    pub fn push_hello(&mut self, hello: &Hello) {
+        self.frames().extend(hello.frame());
+    }
+
+    fn frames(&mut self) -> &mut Vec<u8> {
+        if self.tls.is_some() { &mut self.plain } else { &mut self.outbox.bytes }
     }
 
     fn encrypt(&mut self) -> io::Result<()> {

@@ -307,7 +307,7 @@ impl Peers {
         let socket = TcpStream::connect(target)?;
         let mut link = Link::new(socket, tls, &self.registry, Token(FIRST_TOKEN + at))?;
         limit_silence(&link, self.peers[at].patience)?;
-        link.push(&hello);
+        link.push_hello(&hello);
         first.iter().for_each(|message| link.push(message));
         self.peers[at].state = State::Greeting { link: Box::new(link), target, dialled_at: now };
         Ok(())

@@ -29,7 +29,7 @@ pub(in crate::node) struct MapDelta {
 }
 
 fn checksum(map: &ClusterMap) -> u64 {
-    xxh3_64(&crate::format::encode(map))
+    xxh3_64(&format::tagged(map))
 }
 
 impl MapDelta {

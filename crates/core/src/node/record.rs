@@ -118,7 +118,7 @@ pub(super) struct ReplicaRecord {
 impl ReplicaRecord {
     pub fn encode(&self) -> Bytes {
         let mut bytes = encode(&(self, &self.bond));
-        self.incarnations.iter().for_each(|known| format::append(known, &mut bytes));
+        self.incarnations.iter().for_each(|known| _ = format::append(known, &mut bytes));
         bytes.into()
     }
 

@@ -177,7 +177,7 @@ impl Machine for Shard {
         let layout = self.applied.lineage.layout;
         let clock = match format::stored(entry)? {
             Stored::V1(body) => migrate::shard_entry(&mut self.applied, body, &mut self.puts)?,
-            Stored::Current(body) => self.applied.apply_entry(body, &mut self.puts)?,
+            Stored::Current(body) => self.applied.apply_entry(body.rest, &mut self.puts)?,
             Stored::V2(body) => {
                 let (clock, mut effects) = effect::decode(body)?;
                 effects.try_for_each(|effect| effect.map(|effect| self.applied.apply(&effect, &mut self.puts)))?;
@@ -207,7 +207,7 @@ impl Machine for Shard {
         let empty = State::new(self.applied.table.step_bytes());
         self.applied = match format::stored(checkpoint)? {
             Stored::V1(body) => migrate::shard_checkpoint(empty, body)?,
-            Stored::V2(_) | Stored::Current(_) => checkpoint::read(empty, format::body(checkpoint)?)?,
+            Stored::V2(_) | Stored::Current(_) => checkpoint::read(empty, format::body(checkpoint)?.rest)?,
         };
         self.charge.set(&self.applied.memory());
         Ok(())

@@ -35,7 +35,7 @@ impl Greeter<'_> {
             let offer = (reactor == usize::from(theirs.reactor)).then_some((theirs.lane, theirs.start));
             Ok(Seat { kind, class, reactor, offer, hello: theirs })
         });
-        link.push(&Hello {
+        link.push_hello(&Hello {
             refusal: seat.as_ref().err().cloned(),
             reactor: self.reactors_for_clients(),
             ..hello(node, Lane::Work)

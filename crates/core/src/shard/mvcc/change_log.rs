@@ -93,7 +93,7 @@ impl ChangeLog {
         if others.is_some() && lineage.commit_layout != 0 {
             format::append(&Item::Planned(lineage.commit_layout), &mut puts.changes);
         }
-        others.into_iter().for_each(|others| format::append(&Item::Primary(others.into()), &mut puts.changes));
+        others.into_iter().for_each(|others| _ = format::append(&Item::Primary(others.into()), &mut puts.changes));
         keys.for_each(|key| {
             has_keys = true;
             if puts.changes.len() >= RECORD_BYTES {

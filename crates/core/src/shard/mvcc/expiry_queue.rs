@@ -86,7 +86,7 @@ impl ExpiryQueue {
         expiring.sort_by_key(|&(ttl, ..)| ttl);
         for rows in expiring.chunk_by(|one, other| one.0 == other.0).flat_map(|rows| rows.chunks(RECORD_ROWS)) {
             record.clear();
-            rows.iter().for_each(|(_, version, key)| format::append(&(version, key), &mut record));
+            rows.iter().for_each(|(_, version, key)| _ = format::append(&(version, key), &mut record));
             let due = self.clock.1 + u64::from(rows[0].0.get()) * 1_000 + MARGIN_MS;
             puts.add(Space::Verdicts, &Position { due, number: self.records }.key(), 0, Timestamp::NONE, &record);
             self.records += 1;

@@ -138,7 +138,7 @@ fn parse_verdict(stored: &[u8]) -> Result<Verdict> {
     let (at, _, reason) = verdict_parts(stored)?;
     Ok(match reason {
         [] => Verdict::Committed(at),
-        reason => Verdict::RolledBack { reason: postcard::from_bytes(reason).map_err(format::malformed)?, floor: at },
+        mut reason => Verdict::RolledBack { reason: format::take(&mut reason)?, floor: at },
     })
 }
 

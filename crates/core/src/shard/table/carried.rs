@@ -24,7 +24,7 @@ pub struct Carried {
 pub fn encode(writes: &[Mutation], at: Option<Timestamp>) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(writes.iter().map(|write| write.bytes() + 8).sum::<usize>() + 10);
     format::append(&writes, &mut bytes);
-    at.into_iter().for_each(|at| format::append(&at, &mut bytes));
+    at.into_iter().for_each(|at| _ = format::append(&at, &mut bytes));
     bytes
 }
 

@@ -37,13 +37,12 @@ enum Item<'a, T, L> {
 
 /// Each piece is one step's work.
 pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
-    let format = state.format;
-    let mut header = vec![format];
-    format::append_fitting(format, &state.header, &mut header);
+    let mut header = vec![format::OLDEST];
+    format::append(&state.header, &mut header);
     let (txns, mut next) = (state.table.txns().clone(), Some(START));
     let pieces = std::iter::from_fn(move || {
         let mut piece = Vec::new();
-        let mut add = |item: Item<&TxnState, &RowLock>| format::append_fitting(format, &item, &mut piece);
+        let mut add = |item: Item<&TxnState, &RowLock>| _ = format::append(&item, &mut piece);
         next = txns.walk(next?, |_, slot, numbers| {
             if numbers.start == 0 {
                 add(Item::Txn(&slot.state, slot.lease));
@@ -59,10 +58,10 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         });
         Some(piece)
     });
-    let carried = state.carried.chunks().into_iter().map(move |(shard, chunk)| {
+    let carried = state.carried.chunks().into_iter().map(|(shard, chunk)| {
         let mut piece = Vec::with_capacity(chunk.values().map(|(_, writes)| writes.len() + 32).sum());
         let items = chunk.values().map(|(txn, writes)| Item::<(), ()>::Carried(shard, txn, writes));
-        items.for_each(|item| format::append_fitting(format, &item, &mut piece));
+        items.for_each(|item| _ = format::append(&item, &mut piece));
         piece
     });
     let holds = state.holds.clone().into_items().map(|(txn, hold)| Item::<(), ()>::Hold(txn, hold));
@@ -79,26 +78,25 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         while piece.len() < step_bytes
             && let Some(item) = items.next()
         {
-            format::append_fitting(format, &item, &mut piece);
+            format::append(&item, &mut piece);
         }
         (!piece.is_empty()).then_some(piece)
     });
     let counters = state.counters.clone();
     let counters = std::iter::once_with(move || {
         let mut piece = Vec::new();
-        format::append_fitting(format, &counters, &mut piece);
+        format::append(&counters, &mut piece);
         piece
     });
     std::iter::once(header).chain(counters).chain(pieces).chain(carried).chain(rest)
 }
 
 /// Reads a checkpoint into an empty state.
-pub fn read(mut state: State, mut body: format::Body) -> Result<State> {
+pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
     let (mut txn, mut ttl) = (None, None);
-    state.format = state.format.max(body.format);
-    state.header = body.take()?;
-    state.counters = body.take()?;
-    for item in body.sequence::<Item<TxnState, RowLock>>() {
+    state.header = format::take(&mut body)?;
+    state.counters = format::take(&mut body)?;
+    for item in format::sequence::<Item<TxnState, RowLock>>(body) {
         match item? {
             Item::Txn(holder, lease) => {
                 txn = Some(holder.txn.id);

@@ -1,6 +1,6 @@
 //! How an entry spells the changes that every checkout makes. All other effects are in postcard.
 //!
-//! Invariant: the first byte tells the two apart, since postcard's is the number of a variant of `Effect`.
+//! Invariant: the first byte tells the two apart, since postcard's is the number of a variant of `Effect`, or 254 for a tag.
 //!
 //! | Type | Bytes, little-endian |
 //! |---|---|
@@ -18,7 +18,7 @@ use super::effect::{Change, Delta, Number, Record, Target, Values, Write};
 use crate::format;
 use crate::shard::Result;
 use leasehold_proto::{Timestamp, Ttl, TxnId, Verdict};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use smallvec::{Array, SmallVec};
 use std::borrow::Cow;
 use std::net::SocketAddr;
@@ -159,16 +159,22 @@ fn take_list<'a, T: Field<'a>>(from: &mut Reader<'a>, mut push: impl FnMut(T)) {
     }
 }
 
+/// The variant that is left to postcard.
+fn put_rare(value: &impl Serialize, to: &mut Vec<u8>) {
+    false.put(to);
+    format::append(value, to);
+}
+
 field!(for SocketAddr: |address, to| match address {
     SocketAddr::V4(address) => (true, (address.ip().octets(), address.port().to_le_bytes())).put(to),
-    SocketAddr::V6(_) => format::append(&(false, address), to),
+    SocketAddr::V6(_) => put_rare(address, to),
 }, |from| match bool::take(from) {
     true => (<[u8; 4]>::take(from), u16::from_le_bytes(Field::take(from))).into(),
     false => from.postcard().unwrap_or(([0; 4], 0).into()),
 });
 field!(for Verdict: |&verdict, to| match verdict {
     Verdict::Committed(at) => (true, at).put(to),
-    Verdict::RolledBack { .. } => format::append(&(false, verdict), to),
+    Verdict::RolledBack { .. } => put_rare(&verdict, to),
 }, |from| match bool::take(from) {
     true => Verdict::Committed(Field::take(from)),
     false => from.postcard().unwrap_or(Verdict::Committed(Timestamp::NONE)),
@@ -180,7 +186,7 @@ field!(for Target<'a>: |&target, to| match target {
     true => Target::Held(Field::take(from)),
     false => Target::Free(Field::take(from), Field::take(from)),
 });
-field!(for Box<super::holds::Detached>: |detached, to| format::append(detached, to), |from| from.postcard().unwrap_or_default());
+field!(for Box<super::holds::Detached>: |detached, to| _ = format::append(detached, to), |from| from.postcard().unwrap_or_default());
 field!(Timestamp { 0 });
 field!(Record { name, start_ts, address, hold_until, detached });
 field!(for Write<'a>: |write, to| {
@@ -232,9 +238,6 @@ changes! {
     130 Prewrite { min_commit, writes }
     131 Finish { verdict, store_verdict, keep, values }
 }
-
-/// The next byte is the format of the effect after it. All others are spelled as in the first format.
-pub const LATER_FORMAT: u8 = 254;
 
 /// The changes that follow are to the next of the entry's transactions.
 pub const NEXT_TXN: u8 = 255;

@@ -298,12 +298,8 @@ impl Entry {
     }
 
     fn append(&mut self, effect: &impl Serialize) {
-        if !format::append_in(format::FIRST, effect, &mut self.bytes) {
-            let later = format::encode(effect);
-            self.bytes[0] = self.bytes[0].max(later[0]);
-            self.bytes.push(codec::LATER_FORMAT);
-            self.bytes.extend(later);
-        }
+        let format = format::append(effect, &mut self.bytes);
+        self.bytes[0] = self.bytes[0].max(format);
     }
 
     /// As [`Effect::Change`], which would take the change by value.
@@ -324,16 +320,6 @@ impl Entry {
         self.bytes.extend((self.txns.len() as u32).to_le_bytes());
         self.bytes
     }
-}
-
-/// Takes an effect that is in postcard.
-pub fn take<'a>(bytes: &mut &'a [u8]) -> Result<Effect<'a>> {
-    let format;
-    (format, *bytes) = match **bytes {
-        [codec::LATER_FORMAT, format, ref rest @ ..] => (format, rest),
-        _ => (format::FIRST, *bytes),
-    };
-    format::take_in(format, bytes)
 }
 
 /// All that comes before an entry's transactions, and those.

@@ -64,8 +64,6 @@ impl Repairs {
 }
 
 pub struct State {
-    /// The newest of the entries that made it, and so one that can hold it.
-    pub format: Format,
     pub header: Header,
     pub repairs: Repairs,
     /// An operator has given up some verdicts below this.
@@ -89,7 +87,6 @@ pub struct State {
 impl State {
     pub fn new(step_bytes: usize) -> State {
         State {
-            format: format::OLDEST,
             header: Header::default(),
             repairs: Repairs::default(),
             verdicts_erased: Timestamp::NONE,
@@ -109,7 +106,6 @@ impl State {
     /// A copy for a new leader to run ahead of its log.
     pub fn fork(&mut self) -> State {
         State {
-            format: self.format,
             header: self.header.clone(),
             repairs: self.repairs.clone(),
             verdicts_erased: self.verdicts_erased,
@@ -141,9 +137,8 @@ impl State {
     }
 
     /// Returns its lease clock.
-    pub fn apply_entry(&mut self, format::Body { format, rest }: format::Body, puts: &mut Puts) -> Result<LeaseTime> {
-        self.format = self.format.max(format);
-        let (body, txns) = effect::split_txns(rest)?;
+    pub fn apply_entry(&mut self, entry: &[u8], puts: &mut Puts) -> Result<LeaseTime> {
+        let (body, txns) = effect::split_txns(entry)?;
         let (clock, effects) = body.split_first_chunk().ok_or_else(|| format::malformed("no clock"))?;
         let (clock, [mut reader, mut txns]) = (LeaseTime::from_le_bytes(*clock), [effects, txns].map(Reader::new));
         let (mut batch, mut left) = ([TxnId { coordinator: 0, number: 0 }; BATCH], 0..0);
@@ -171,7 +166,7 @@ impl State {
                 reader.check()?;
                 self.selected.into_iter().for_each(|txn| self.change(txn, change, puts));
             } else {
-                self.apply(&effect::take(&mut reader.rest)?, puts);
+                self.apply(&format::take(&mut reader.rest)?, puts);
             }
         }
         self.table.catch_up_index();
