@@ -126,5 +126,7 @@ fn the_format_samples_hold() {
             .add::<Manifest>()
             .add::<crate::base::BaseEntry>()
             .add::<crate::changes::Synced>()
+            .add::<crate::Row>()
+            .add::<crate::Write>()
     });
 }

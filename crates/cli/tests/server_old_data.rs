@@ -198,16 +198,18 @@ async fn the_sample_files_of_each_format_open_whole() {
         leave_lease_clocks(&marker(&dir, &saved("cluster"), 1));
         let mut rows = committed_rows();
         rows.remove("seat");
-        for backup in ["backup", "followed"] {
+        rows.insert("basket".into(), "full".into());
+        let bucket = format!("file://{}/encrypted", dir.path().display());
+        for (number, backup) in [&["backup"][..], &["followed"], &[&bucket, "--key-file", "key"]].iter().enumerate() {
             let options = Options {
                 binary: Some(BINARY.into()),
                 nodes: 1,
                 shards: 1,
-                ..Options::new(dir.path().join(backup).with_extension("restored"))
+                ..Options::new(dir.path().join(format!("restored-{number}")))
             };
             let cluster = Cluster::start(options).unwrap();
             let mut restore = Command::new(BINARY);
-            restore.args(["restore", backup, "--endpoints", &cluster.node(0).address]).current_dir(&dir);
+            restore.args(["restore", "--endpoints", &cluster.node(0).address]).args(*backup).current_dir(&dir);
             let output = restore.output().unwrap();
             assert!(output.status.success(), "{output:?}");
             assert_eq!(all_rows(&Client::builder().connect(cluster.endpoints()).await.unwrap()).await, rows);

@@ -9,7 +9,9 @@ mod draw;
 
 use leasehold_proto::format::{self, Format, NEXT, OLDEST};
 use serde::{Deserialize, Serialize};
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 /// Those of one format.
 pub struct Samples {
@@ -60,7 +62,18 @@ impl Samples {
 
     pub fn add_bytes(&mut self, name: &str, bytes: &[u8]) -> &mut Samples {
         let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-        self.lines.push(format!("{name} = {hex}").trim().into());
+        self.add_text(name, &hex)
+    }
+
+    /// For what users keep as text.
+    pub fn add_word<T: Display + FromStr + PartialEq>(&mut self, name: &str, value: T) -> &mut Samples {
+        let text = value.to_string();
+        assert!(text.parse().ok() == Some(value), "{text} does not read back");
+        self.add_text(name, &text)
+    }
+
+    pub fn add_text(&mut self, name: &str, text: &str) -> &mut Samples {
+        self.lines.push(format!("{name} = {text}").trim().into());
         self
     }
 }

@@ -160,3 +160,22 @@ fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn the_format_samples_hold() {
+    let parent = tempfile::tempdir().unwrap();
+    let mut markers = Markers::open(parent.path(), "/data".as_ref()).unwrap();
+    (markers.boot, markers.clock_origin) = (1, 2);
+    markers.set(0xc3, 40, Position { lineage: 5, sequence: 6 }).unwrap();
+    for group in [META, 1] {
+        markers.set_lease_clock(0xc3, 40, group, ClockSetting { ms: 7, term: 8, at_micros: 9 }).unwrap();
+    }
+    let path = markers.path(0xc3, 40);
+    let bytes = fs::read(&path).unwrap();
+    leasehold_samples::check("marker", |samples| {
+        samples
+            .add_text("its name", path.file_name().unwrap().to_str().unwrap())
+            .add_bytes("its start", &bytes[..32])
+            .add_bytes("from byte 8192", &bytes[8_192..])
+    });
+}

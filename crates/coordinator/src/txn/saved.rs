@@ -205,7 +205,21 @@ mod tests {
 
 #[test]
 fn the_format_samples_hold() {
+    let mut scanned = Footprint::default();
+    scanned.add_range((&"a".into(), &Some("z".into())), &["own".into()], [&b"seat"[..]].into_iter());
     leasehold_samples::check("coordinator", |samples| {
-        samples.add::<Saved>().add::<(Footprint, Vec<Option<Ttl>>)>().add::<crate::retry::Retry>()
+        samples.add::<Saved>().add::<(Footprint, Vec<Option<Ttl>>)>().add::<crate::retry::Retry>();
+        samples.add_bytes("a scan's footprint", &format::tagged(&scanned))
+    });
+
+    let (cluster, txn, at) = (0xc1, TxnId { coordinator: 0xc2, number: 30 }, Timestamp(40));
+    let token = Token { cluster: Some(cluster), txn, primary: 50, start_ts: at, opened: false, hold: None };
+    leasehold_samples::check("words", |samples| {
+        samples
+            .add_word("a token", token)
+            .add_word("a resumer's token", Token { opened: true, hold: Some(TxnId { number: 60, ..txn }), ..token })
+            .add_word("a handle", HoldHandle { cluster, txn, primary: 50, secret: 0xc7 })
+            .add_word("a cursor", Cursor::after(cluster, at))
+            .add_word("a cursor within a timestamp", Cursor { cluster, place: FeedPlace { at, txn: Some(txn) } })
     });
 }

@@ -41,3 +41,18 @@ impl KnownIssued {
         }
     }
 }
+
+/// Every build must compute the same.
+#[test]
+fn the_format_samples_hold() {
+    use leasehold_proto::{Permissions, Subscriber, slot};
+    let slots = ["seat", "{show}/seat", "seat/{show}", "{}/seat", "{a}{b}", ""].map(|key| slot(key.as_bytes()));
+    let scoped = Permissions::new(true, vec!["b".into(), "a".into()]);
+    leasehold_samples::check("hashes", |samples| {
+        samples
+            .add_bytes("an issued tick", &checksum(1, 2))
+            .add_text("slots", &format!("{slots:?}"))
+            .add_text("a scope and its owner", &format!("{} {}", scoped.scope(), scoped.owner()))
+            .add_with(|subscriber: &Subscriber| subscriber.share().to_be_bytes().into())
+    });
+}

@@ -134,5 +134,5 @@ fn derive(secret: &Key) -> Key {
 
 #[test]
 fn the_format_samples_hold() {
-    leasehold_samples::check("card", |samples| samples.add::<Card>());
+    leasehold_samples::check("card", |samples| samples.add::<Card>().add_bytes("a derived key", &derive(&[1; 32])));
 }

@@ -115,3 +115,11 @@ impl fmt::Display for Marker {
         write!(f, "the cluster has an unfinished restore, up to timestamp {}", self.until)
     }
 }
+
+#[test]
+fn the_format_samples_hold() {
+    leasehold_samples::check("restore-marker", |samples| {
+        let keys = samples.add_bytes("its key", KEY).add_bytes("its key in a backup", SOURCES_KEY);
+        keys.add_with(|marker: &Marker| serde_json::to_vec(marker).unwrap())
+    });
+}

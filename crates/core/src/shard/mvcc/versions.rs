@@ -191,3 +191,34 @@ impl View<'_> {
         self.get(Space::Verdicts, &verdict_key(hold), NEWEST)?.map_or(Ok(None), |stored| Ok(verdict_parts(&stored)?.1))
     }
 }
+
+#[test]
+fn the_format_samples_hold() {
+    use super::{change_log::ChangeLog, expiry_queue::*};
+    fn stored(write: impl Fn(&mut Puts)) -> Vec<u8> {
+        let mut puts = Puts::default();
+        write(&mut puts);
+        ExpiryQueue::default().add_records(&mut puts);
+        puts.batch.iter().flat_map(|put| [&[put.space as u8], put.key, put.value].concat()).collect()
+    }
+    let (txn, at, due) = (TxnId { coordinator: 1, number: 2 }, Timestamp(3), Position { due: 4, number: 5 });
+    let rows = [PackedRow { ttl: Ttl::new(6), ..PackedRow::new(b"a", Some(b"v")) }, PackedRow::new(b"b", None)];
+    let change = |puts: &mut Puts| {
+        let mut log = ChangeLog::default();
+        log.add((at, txn), Some(&[7]), [&b"k"[..]].into_iter(), (true, true), &Default::default(), puts);
+        log.end_record(puts);
+    };
+    leasehold_samples::check("rows", |samples| {
+        samples
+            .add_bytes("a new row", &stored(|puts| puts.row(b"k", Timestamp::NONE, Some(b"v"), None, at)))
+            .add_bytes("a deletion", &stored(|puts| puts.row(b"k", at, None, None, at)))
+            .add_bytes("a ttl and its expiry record", &stored(|puts| puts.row(b"k", at, Some(b"v"), Ttl::new(6), at)))
+            .add_bytes("that struck out", &stored(|puts| ExpiryQueue::default().strike_out(&[due], due, at, puts)))
+            .add_bytes("packed rows", &PackedRows::from_iter(rows).0)
+            .add_bytes("those loaded", &stored(|puts| rows.into_iter().for_each(|row| puts.loaded_row(row, at))))
+            .add_bytes("a change record", &stored(change))
+            .add_bytes("a plain commit's verdict", &stored(|puts| puts.verdict(txn, Verdict::Committed(at), None)))
+            .add_with(|&(verdict, secret)| stored(|puts| puts.verdict(txn, verdict, secret)))
+            .add_with(|writes: &Vec<Mutation>| crate::shard::table::carried::encode(writes, Some(at)))
+    });
+}
