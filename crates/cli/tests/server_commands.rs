@@ -120,6 +120,10 @@ fn metrics_and_the_log_show_a_commit_and_an_expiry() {
     for line in ["commit_seconds_count 1", "commits_total{group=\"0\"} 1", "expiries_total{group=\"0\"} 1"] {
         assert!(metrics.contains(&format!("\nleasehold_{line}\n")), "no {line} in {metrics}");
     }
+    let leasehold_proto::Build { version, format } = leasehold_proto::Build::own();
+    for name in ["format", &format!("build_format{{version=\"{version}\"}}")] {
+        assert!(metrics.contains(&format!("\nleasehold_{name} {format}\n")), "no {name} in {metrics}");
+    }
     for name in ["log_sync_seconds_count", "resident_bytes", "lock_free_bytes", "purge_timestamp_seconds"] {
         let value = metrics.lines().find_map(|line| line.strip_prefix(&format!("leasehold_{name} ")));
         assert!(value.is_some_and(|it| it != "0") || !cfg!(target_os = "linux"), "no {name} in {metrics}");

@@ -99,6 +99,7 @@ impl Endpoints {
         let (status, traffic) = (&report.status, report.status.traffic);
         let mut whole = vec![
             ("uptime_seconds", "Time since the node started", status.uptime_ms / 1000),
+            ("format", "The cluster's format, as far as this node has heard", status.format.into()),
             ("overloaded", "1 while new transactions are refused", status.overloaded.into()),
             (
                 "disk_pressure",
@@ -140,6 +141,10 @@ impl Endpoints {
                 registry.register(Box::new(gauge))?;
             }
         }
+        let help = "The newest format that the node's build knows";
+        let build = IntGauge::with_opts(Opts::new("build_format", help).const_label("version", &status.build.version))?;
+        build.set(status.build.format.into());
+        registry.register(Box::new(build))?;
         let help = "On the meta group's leader: how long the oldest transaction or snapshot has been open";
         let ages = IntGaugeVec::new(Opts::new("oldest_snapshot_age_seconds", help), &["name", "coordinator"])?;
         for oldest in status.replicas.iter().filter_map(|replica| replica.activity.oldest_snapshot.as_ref()) {

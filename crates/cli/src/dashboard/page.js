@@ -76,6 +76,14 @@ function showGrowth({ shards, split, moves, last_split, last_move }) {
   fill("busiest", busiest.map((group) => [String(group.id), number(group.calls_per_sec), size(group.bytes), tags(group)]), "");
 }
 
+function showBuilds({ format, nodes }) {
+  const builds = nodes.flatMap((node) => node.build ?? []);
+  const share = (version) => `${version} runs on ${builds.filter((build) => build.version === version).length} of ${nodes.length} nodes`;
+  const shares = [...new Set(builds.map((build) => build.version))].sort().map(share);
+  const unfinished = builds.some((build) => build.format > format) ? ", until the upgrade is finalized" : "";
+  $("builds").textContent = `The cluster has format ${format}${unfinished}. ${shares.map((it) => `Version ${it}.`).join(" ")}`;
+}
+
 function showHolds(title, locks, whenEmpty) {
   const address = (lock) => (lock.detached ? "detached" : (lock.address ?? "–"));
   const row = (lock) => [lock.key, lock.name ?? "", element("span", { className: "id" }, lock.holder), lock.age_ms === null ? "–" : age(lock.age_ms), address(lock)];
@@ -119,6 +127,7 @@ function show({ health, history, hottest, oldest, leases, handoffs }, sampledAt)
   plot("rate-plot", history.map((point) => point.commits_per_sec));
   plot("p99-plot", history.map((point) => point.p99_ms ?? 0));
   $("shards").replaceChildren(...[...health.shards, health.meta].map(shard));
+  showBuilds(health);
   showGrowth(health);
 
   const line = (lock) => `${lock.waiting}: ${lock.waiters.map(({ name, id }) => who(name, id)).join(", ")}`;
