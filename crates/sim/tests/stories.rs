@@ -100,6 +100,12 @@ fn splits() {
 }
 
 #[test]
+#[cfg(feature = "next-format")]
+fn upgrades() {
+    tell_all("upgrades");
+}
+
+#[test]
 fn votes() {
     tell_all("votes");
 }

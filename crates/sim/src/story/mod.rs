@@ -19,7 +19,7 @@ mod words;
 
 use crate::check::Violation;
 use crate::time::{MS, Micros, SECOND};
-use crate::world::{Fault, Happening, Setup, World};
+use crate::world::{Fault, Happening, Setup, Upgrade, World};
 use leasehold_core::node::{Event, Tuning};
 use leasehold_proto::{DEFAULT_HISTORY_MS, GroupId, NodeId, slot};
 use words::Words;
@@ -56,6 +56,9 @@ pub fn tell(script: &str, trace: bool) -> Telling {
     setup.tuning.shuffles_coordinators = script.lines().any(|line| line == "shuffled coordinators");
     if script.lines().any(|line| line == "large cluster") {
         setup.tuning = Tuning { mesh_nodes: 0, oracle_askers: 2, ..setup.tuning };
+    }
+    if script.lines().any(|line| line == "old builds") {
+        setup.upgrade = Upgrade::Planned;
     }
     if script.lines().any(|line| line == "instant disks") {
         setup.sync = (1, 1);

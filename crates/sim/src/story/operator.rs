@@ -9,6 +9,8 @@
 //! | `fill NODE` | Its disk is nearly full |
 //! | `stop NODE` | It transfers its groups, as at SIGTERM |
 //! | `shut down NODE` | It also gives receipts, as at SIGUSR1 |
+//! | `old builds`, `upgrade WHO..`, `downgrade WHO..` | The first sets the cluster up. The others restart nodes in turn. All need the feature `next-format` |
+//! | `finalize`, `formats GROUP` | The first makes none of the command's checks. The second tells of each node's build and folder |
 //! | `await NODE WORDS..`, `await end of split` | Lets time pass until the node logs these words, or no split is planned |
 //! | `leaders GROUP` | Who has led it, in order |
 //! | `watch GROUP for 2s gaps under 200ms` | Lets time pass, and tells the longest that no replica served |
@@ -16,9 +18,10 @@
 
 use super::Story;
 use super::words::{self, Words};
-use crate::time::{MS, Micros, SECOND};
-use crate::world::address;
+use crate::time::{MS, Micros, NEVER, SECOND};
+use crate::world::{Fault, Upgrade, address};
 use leasehold_core::node::Event;
+use leasehold_proto::format::NEWEST;
 use leasehold_proto::{Command, Cut, GroupId, META, NodeId, Request, Timestamp, slot};
 
 impl Story {
@@ -56,6 +59,25 @@ impl Story {
                 self.advance(100 * MS);
                 self.world.give_receipts(node);
             }
+            ["old", "builds"] => {}
+            [verb @ ("upgrade" | "downgrade"), ref whom @ ..] => {
+                *self.world.upgrade() = Upgrade::Rolling.max(*self.world.upgrade());
+                for node in Vec::from_iter(whom.iter().flat_map(|who| self.nodes(who))) {
+                    self.world.go_back(node, if verb == "upgrade" { 0 } else { NEVER });
+                    self.restart(node);
+                }
+            }
+            ["finalize"] => {
+                *self.world.upgrade() = Upgrade::Finalizing;
+                self.command(Command::Finalize(NEWEST));
+            }
+            ["formats", name] => {
+                for status in self.nodes(name).into_iter().filter_map(|node| self.world.status(node)) {
+                    let [build, folder] =
+                        [status.build.format, status.format].map(|it| if it < NEWEST { "old" } else { "new" });
+                    self.output.push(format!("{}: {build} build, {folder} folder", words::node_name(status.node)));
+                }
+            }
             ["await", "end", "of", "split"] => {
                 let has_ended = |_| {
                     self.advance(MS);
@@ -86,6 +108,15 @@ impl Story {
             }
             _ => panic!("no such command: {:?}", words.plain),
         }
+    }
+
+    fn restart(&mut self, node: NodeId) {
+        self.world.transfer_leaders(node);
+        self.advance(50 * MS);
+        let crash = Fault::Crash { node, power: false, damage: None };
+        self.world.inflict(&crash);
+        self.world.relieve(&crash);
+        self.advance(300 * MS);
     }
 
     fn command(&mut self, command: Command) {

@@ -51,6 +51,10 @@ impl Story {
         node(self.hosts(who)[0])
     }
 
+    pub(super) fn nodes(&mut self, who: &str) -> Vec<NodeId> {
+        self.hosts(who).into_iter().map(node).collect()
+    }
+
     fn hosts(&mut self, who: &str) -> Vec<Host> {
         if let Some(number) = who.strip_prefix("spare") {
             return vec![Host::Node(self.world.map.last_node + number.parse::<u64>().expect("a spare's number"))];

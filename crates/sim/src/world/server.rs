@@ -42,6 +42,7 @@ pub(super) struct Server {
     /// How many spells of trouble end once all its replicas are full members again.
     mending: u32,
     pub(super) mending_since: Micros,
+    pub(super) is_old_until: Micros,
 }
 
 pub fn address(node: NodeId) -> String {
@@ -102,6 +103,7 @@ impl World {
             synced: None,
             mending: 0,
             mending_since: 0,
+            is_old_until: 0,
         };
         self.servers.push(server);
         let node = self.servers.len() as NodeId;
@@ -111,7 +113,7 @@ impl World {
 
     pub(super) fn start_node(&mut self, id: NodeId) {
         let (now, seed): (_, u64) = (self.now, self.rng.random());
-        let tuning = Tuning { newest_format: self.draw_build(), ..self.setup.tuning.clone() };
+        let tuning = Tuning { newest_format: self.draw_build(id), ..self.setup.tuning.clone() };
         let reactors = 1 + (seed % self.setup.reactors) as usize;
         let config = Config { address: address(id), zone: String::new(), seed, reactors, tuning };
         let server = self.server(id);
@@ -120,6 +122,7 @@ impl World {
             server.process.clock.stand_still(server.process.suspended_at, now);
         }
         server.disk.medium().advance(now);
+        server.disk.medium().stopped = None;
         let node = Node::start(config, Box::new(server.disk.clone()), server.process.clock.read(now));
         server.node = Some(Reactors::new(node.unwrap_or_else(|error| panic!("n{id} cannot start: {error}"))));
         (server.powered, server.cold_rows) = (true, ColdRows::default());
@@ -195,7 +198,11 @@ impl World {
         let mut outputs = Outputs::default();
         let deadline = node.poll(micros, &mut outputs);
         node.each(|reactor| reactor.waited(micros, server.call_wait.max(self.sick.hold_up(id))));
-        assert_eq!(server.disk.medium().stopped, None, "node {id} could not read what a node of this build wrote");
+        let stopped = server.disk.medium().stopped.clone();
+        if let Some(why) = stopped {
+            // It says nothing more.
+            return assert!(self.is_shut_out(id) && why.contains("finalized"), "node {id} has stopped: {why}");
+        }
         let deadline = server.process.clock.when(deadline).min(server.cold_rows.next_due());
         self.witness_writes(id);
         self.send_outputs(id, outputs);
@@ -332,7 +339,7 @@ impl World {
     /// Whether the node runs, and each replica that the map gives it is a full member with a sound store.
     /// Nobody mends a node that is not in the cluster.
     pub fn is_whole(&self, node: NodeId) -> bool {
-        let Some(status) = self.status(node) else { return false };
+        let Some(status) = self.status(node).filter(|_| !self.is_shut_out(node)) else { return false };
         let map = self.newest_map();
         if map.node(node).is_none() {
             return true;

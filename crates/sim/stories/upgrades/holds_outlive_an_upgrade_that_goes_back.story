@@ -1,0 +1,23 @@
+# Ann holds a seat and Bob a detached one, while the seats' nodes change builds both ways. A new build that
+# commits before `finalize` writes only what the old one reads.
+old builds
+ann: lock seat/A1
+bob: lock seat/A2
+bob: put seat/A2 bob
+bob: detach 5m
+upgrade seat
+cat: put seat/A3 cat
+cat: commit
+downgrade seat2
+formats seat
+---
+
+upgrade seat2 account order meta
+finalize
+formats seat
+ann: put seat/A1 ann
+ann: commit
+dan: resume bob
+dan: commit
+rows seat
+---
