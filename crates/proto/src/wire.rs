@@ -88,7 +88,9 @@ impl Hello {
         }
         match decode::<([u8; 4], Format)>(buffer) {
             Ok(None) => Ok(None),
-            Ok(Some(((MAGIC, format::FIRST..=NEWEST), _))) => decode_with(buffer, MAX_HELLO_BYTES, Hello::read).map_err(|_| Refusal::Protocol),
+            Ok(Some(((MAGIC, format::FIRST..=NEWEST), _))) => {
+                decode_with(buffer, MAX_HELLO_BYTES, Hello::read).map_err(|_| Refusal::Protocol)
+            }
             Ok(Some(((MAGIC, theirs), _))) if theirs > NEWEST => Err(Refusal::Format { needed: theirs, known: NEWEST }),
             Ok(Some(((MAGIC, known), _))) => Err(Refusal::Format { needed: OLDEST, known }),
             _ => Err(Refusal::Protocol),

@@ -13,6 +13,13 @@ ann: commit
 formats seat
 formats account
 ---
+seat1: new build, new folder
+seat2: new build, new folder
+seat3: new build, new folder
+ann: committed
+account1: new build, new folder
+account2: new build, new folder
+account3: old build, old folder
 
 # With the new build they catch up, and can stand in for their peers.
 upgrade account3 meta3
@@ -22,3 +29,4 @@ kill meta1
 advance 1s
 bob: get account/ann
 ---
+bob: reads account/ann=90

@@ -11,6 +11,13 @@ cat: commit
 downgrade seat2
 formats seat
 ---
+ann: holds seat/A1=free
+bob: holds seat/A2=free
+bob: detached
+cat: committed
+seat1: new build, old folder
+seat2: old build, old folder
+seat3: new build, old folder
 
 upgrade seat2 account order meta
 finalize
@@ -21,3 +28,10 @@ dan: resume bob
 dan: commit
 rows seat
 ---
+seat1: new build, new folder
+seat2: new build, new folder
+seat3: new build, new folder
+ann: committed
+dan: resumed
+dan: committed
+seat: seat/A1=ann seat/A2=bob seat/A3=cat
