@@ -1,7 +1,7 @@
 # One scheduler for errands, which carry batches
 
 **Problem.** Clients [relay questions](shards-cut-apart.md) between groups that are cut apart. Each errand had one transaction, and four schedulers chose the clients: for rivals, for readers, for other callers and for the oracle.
-The first had no bound, so one rival could be given 40,000 errands a second. Between nodes with different private keys every envelope took three trips. That made [two known issues](envelopes-during-renewal.md#what-was-left).
+The first had no bound, so one rival could be given 40,000 errands a second. Between nodes with different private keys every envelope took three trips. That made [two known issues](bugs/envelopes-during-renewal.md#what-was-left).
 
 ## The design
 
@@ -39,12 +39,12 @@ In the first row the nodes used about 0.2 cores during the cut either way, and r
 
 | Option | Why not |
 |---|---|
-| Sign each batch, with a fresh key for its answer | Even the first would take one trip. But the client could read the question, since the sender does not know the receiver's key. And public-key work for each message [has overloaded nodes before](envelopes-during-renewal.md) |
+| Sign each batch, with a fresh key for its answer | Even the first would take one trip. But the client could read the question, since the sender does not know the receiver's key. And public-key work for each message [has overloaded nodes before](bugs/envelopes-during-renewal.md) |
 | Seal only under the remembered key | After a wrong guess, the reactor that gets the envelope back may not have that key |
 | Seal the request once, and its key twice | It halves the bytes. But a node that was later revoked would know the request's key, and could put another request beside it |
 | Batches of 256 at any distance | Four of those carry 5,000 transactions a second at a round trip of 0.1 s, which is 4 s for 20,000 |
 | Always reads first, then wanted rows | A read's question is repeated every 0.1 s, so reads could keep verdicts waiting for ever |
-| Relay the shards' own `GroupMessage` | A peer's message skips the checks that [a carried verdict](carried-verdicts.md) needs, such as that for a repair |
+| Relay the shards' own `GroupMessage` | A peer's message skips the checks that [a carried verdict](bugs/carried-verdicts.md) needs, such as that for a repair |
 
 ## Still open
 

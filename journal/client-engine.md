@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Moving the client to threads of its own](busy-runtime.md) kept a busy application's leases, and [cost 28% of the checkouts](checkout-cost.md). Every call crossed to a runtime with a thread for each core, even `begin` and `put`.
+[Moving the client to threads of its own](bugs/busy-runtime.md) kept a busy application's leases, and [cost 28% of the checkouts](checkout-cost.md). Every call crossed to a runtime with a thread for each core, even `begin` and `put`.
 A checkout made 16.8 system calls and 3.5 wake-ups, and calls left one by one where they used to share packets.
 
 Two bugs came with it. Hangs were guessed from tokio's metrics, and tasks that block and yield changed none of them, so a live application lost its locks. And the runtimes were static: a forked child had their handles but not their threads.

@@ -128,4 +128,4 @@ of their own pages made them look slow. A leader's network now does not count fo
 ## A rebuild under a congested leader
 
 In a story with the leader's link at 20 kB/s and the third replica wiped, the remaining follower cannot win an election, yet it deposes the leader every 2.7 s. Each time the snapshot starts over, and the run
-did not recover. With the takeover off, the replica is rebuilt in 13-18 s. It is [fixed since](congested-rebuild.md).
+did not recover. With the takeover off, the replica is rebuilt in 13-18 s. It is [fixed since](bugs/congested-rebuild.md).

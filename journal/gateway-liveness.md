@@ -86,7 +86,7 @@ timeout of ten minutes to make up for that. Plain sockets showed that this is no
 
 In the last two columns TCP sends probes, and counts them against `tcp_retries2` whatever the user timeout. A fixed cap would
 have cost a 60 s lease at a cut of 16 s. So the cap was an eighth of the connection's longest lease, which gives the last three
-rows for leases of 20, 60 and 600 s. It is now that [only while probes go unanswered](python-call-in-a-cut.md).
+rows for leases of 20, 60 and 600 s. It is now that [only while probes go unanswered](bugs/python-call-in-a-cut.md).
 
 How many holders could still commit, with the cut starting at three points between two pings:
 
@@ -101,7 +101,7 @@ How many holders could still commit, with the cut starting at three points betwe
 | 60 s, 45 s | 6 of 6 | 6 of 6 | 3 of 3 | 3 of 3 | |
 
 A 60 s lease also survived 40 s without the gateway's route, 3 times of 3. An inbound cut loses the echo, which then waits for the
-application's own timer. `grpcio` does not give access to its socket, so the client [dials again](python-cut-detour.md).
+application's own timer. `grpcio` does not give access to its socket, so the client [dials again](bugs/python-cut-detour.md).
 
 ## Requests that are sent ahead
 

@@ -18,4 +18,4 @@
 |---|---|
 | A zombie had the lease + 8 s without a timely majority | `check` and `chaos` allow the lease + 2 s everywhere, and the simulator no more while the clocks run |
 | A detached hold could be told `TooOld` | Its snapshot is kept, and the simulator fails a resumer's commit that is told so |
-| Noise excused P4 and P5 | [Only the messages that it strikes do](judging-under-noise.md) |
+| Noise excused P4 and P5 | [Only the messages that it strikes do](bugs/judging-under-noise.md) |

@@ -2,8 +2,8 @@
 
 **Problem.** The only unit of repair was a whole store. One bad bit recopied it, and when every replica was damaged somewhere, none could. Five mechanisms had grown around that:
 closing and reopening a store, turns at leading, voters with no store, copies of damaged files, and shortened pages of the feed. Five tests that were expected to fail showed what was left:
-[a lost row](newcomer-wiped-in-a-move.md), [a row in an old store](sound-row-in-an-old-store.md), [a minute's wait](turns-of-damaged-replicas.md),
-[copied damage](move-past-an-absent-sound-replica.md) and [a feed that stood still](feed-over-spread-damage.md).
+[a lost row](bugs/newcomer-wiped-in-a-move.md), [a row in an old store](bugs/sound-row-in-an-old-store.md), [a minute's wait](bugs/turns-of-damaged-replicas.md),
+[copied damage](bugs/move-past-an-absent-sound-replica.md) and [a feed that stood still](bugs/feed-over-spread-damage.md).
 
 **Chosen.** A replica fetches a range of rows from any peer, outside the log. [How it works](../docs/damage.md) is in the manual. The options below were reasoned, not built, unless they have numbers.
 

@@ -47,7 +47,7 @@ accepted, and one that loses an older entry discards its store.
 ## The cost
 
 At first a replica rejoined in a higher term, so a rebooted node cost each of its groups an election of about 10 ms.
-That was meant to void its old acknowledgements, and [did not](what-a-peer-said-before.md). It now rejoins in the same term.
+That was meant to void its old acknowledgements, and [did not](bugs/what-a-peer-said-before.md). It now rejoins in the same term.
 
 ## A folder that was left behind
 

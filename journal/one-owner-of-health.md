@@ -66,6 +66,6 @@ Counting only answers to heartbeats should depose such a leader. I did not make 
 
 ## Left as it is
 
-- [Starved nodes](starved-nodes.md) and [very slow disks](handoff-on-slow-disks.md) are still known issues. Neither is about the choice of a leader, and another system might be on time in both tests.
+- [Starved nodes](bugs/starved-nodes.md) and [very slow disks](bugs/handoff-on-slow-disks.md) are still known issues. Neither is about the choice of a leader, and another system might be on time in both tests.
   The first needs a shorter grace, which would put live leases at risk. The second needs votes synced side by side, which would break the rule that nothing leaves before its write, and would still not fit the worst case.
-- A congested leader stays [while no follower could be elected](congested-rebuild.md). With one replica sick and another wiped, that shard has no sound majority.
+- A congested leader stays [while no follower could be elected](bugs/congested-rebuild.md). With one replica sick and another wiped, that shard has no sound majority.

@@ -15,7 +15,7 @@ Among other rows it may not, since a key can be the cluster's own, so that case 
 | A file beside the command | A container loses it. Half-replayed rows could then not be told from the cluster's own. |
 | In the backup | A restore should need no right to write there. |
 | In the meta group | `status` could show it, but it takes a new command and a new stored form. |
-| **A row** | Chosen. It lives exactly as long as the rows, and its lock lets one command take over from another. [Earlier](restore-repeated-later.md) this was rejected since scans show it. It is now written only to a cluster that was empty, where that is a warning. |
+| **A row** | Chosen. It lives exactly as long as the rows, and its lock lets one command take over from another. [Earlier](bugs/restore-repeated-later.md) this was rejected since scans show it. It is now written only to a cluster that was empty, where that is a warning. |
 
 **Wrong guess.** A restore dropped that row from what it loaded. An independent tester backed up a half-restored cluster, and that backup restored without a word.
 The row is now loaded under another name, and the restore ends with an error.

@@ -454,7 +454,7 @@ having heard would not have given its other rows back, and would have called a s
 |---|---|---|
 | 93008413, 93027513, 93027670, 93038958 and 93098346, sick | A [congested leader](congested-links.md) resigned 0.74 to 0.82 s after its link was throttled | **Open.** 95d1109 makes these rarer, but leaves at least the second, third and fourth |
 | 93056725, counting | A leader's resignation passed its last entry, which made a follower loyal again for 0.3 s | Fixed in 95d1109. A story shows 354 ms without a leader before the fix, and under 200 after |
-| 95021460, echoing | A first lock was cancelled, at a snapshot below the safe point. Its rollback passed it, was told "too old" and left no verdict, so the lock was granted and kept for its lease | [The primary remembers such a rollback](too-old-rollback.md) |
+| 95021460, echoing | A first lock was cancelled, at a snapshot below the safe point. Its rollback passed it, was told "too old" and left no verdict, so the lock was granted and kept for its lease | [The primary remembers such a rollback](bugs/too-old-rollback.md) |
 
 **The check of stray locks was narrowed in three ways.** It wants a key that a call has given up to be free within 0.5 s unless a message may have been lost, which is no promise.
 

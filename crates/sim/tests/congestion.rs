@@ -20,7 +20,7 @@ fn a_commit_through_a_follower_is_on_time_beside_a_congested_leader() {
     }
 }
 
-/// An open bug: journal/congested-in-turn.md.
+/// An open bug: journal/bugs/congested-in-turn.md.
 #[test]
 #[should_panic(expected = "the congested leader stays")]
 fn a_congested_leader_is_replaced_although_its_followers_were_congested_earlier() {
@@ -33,7 +33,7 @@ fn a_congested_leader_is_replaced_although_its_followers_were_congested_earlier(
     assert_eq!(changes(8), 8, "the congested leader stays");
 }
 
-/// An open bug: journal/congested-in-turn.md. The split's entry reaches `seat3` as late as all that follows it.
+/// An open bug: journal/bugs/congested-in-turn.md. The split's entry reaches `seat3` as late as all that follows it.
 #[test]
 #[should_panic(expected = "the election is late")]
 fn a_childs_congested_leader_is_replaced_on_time_although_a_follower_is_born_late() {

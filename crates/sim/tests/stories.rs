@@ -170,7 +170,7 @@ fn a_late_copy_of_a_refused_first_lock_takes_nothing() {
     assert!(!told.contains("seat/A1: held"), "a refused call keeps its row");
 }
 
-/// An open bug: journal/starved-nodes.md.
+/// An open bug: journal/bugs/starved-nodes.md.
 #[test]
 #[should_panic(expected = "the handoff is late")]
 fn starved_nodes_hand_a_row_on_within_two_seconds_of_the_lease() {
@@ -238,7 +238,7 @@ fn a_waiter_hears_at_once_that_a_row_on_another_shard_is_sold() {
     assert!(hears_within("100ms"), "she still waits");
 }
 
-/// The leader's clock has missed 3 s, and Ann's only reading is the leader's own. See journal/lease-on-a-clock-that-is-behind.md.
+/// The leader's clock has missed 3 s, and Ann's only reading is the leader's own. See journal/bugs/lease-on-a-clock-that-is-behind.md.
 #[test]
 #[should_panic(expected = "a live holder's lease ended")]
 fn a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of() {

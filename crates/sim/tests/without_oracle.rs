@@ -1,6 +1,6 @@
 //! What goes on while the meta group is down.
 
-/// An open bug: journal/unwritten-primary-needs-oracle.md.
+/// An open bug: journal/bugs/unwritten-primary-needs-oracle.md.
 #[test]
 #[should_panic(expected = "the commit is refused")]
 fn a_commit_needs_no_oracle_after_an_election_at_a_primary_that_it_does_not_write() {

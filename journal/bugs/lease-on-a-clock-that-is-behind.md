@@ -15,7 +15,7 @@ On b7e674b the seed passes with this change alone.
 **Cost.** One comparison for each opening, on the checkout's path. It was not timed.
 
 **Still open.** If the coordinator's reading is the woken leader's own, nothing shows that the clock is behind, and the lease still loses the pause. The holder is told that it expired.
-[The promises](../docs/promises.md) exclude a pause that is hidden from a machine's clocks.
+[The promises](../../docs/promises.md) exclude a pause that is hidden from a machine's clocks.
 `a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of` shows it, and is expected to fail.
 
 **Attempts.** Moving deadlines when the clock jumps would revive zombies, since the leader cannot tell whether its pause came before an opening or after. Hearing a peer first would cost every checkout a round trip. Neither was built.

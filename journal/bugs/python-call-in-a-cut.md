@@ -9,7 +9,7 @@ Two seconds after the cut had ended it got "gateway has fallen silent", and its 
 so a call on the second took twice its `timeout` to fail. That broke the manual's promise, and is undone.
 
 **Fix.** The gateway caps its backoff at a second, whatever the lease. Its pings then show within a second whether the connection lives, and a call that hears none fails at `timeout`.
-A fixed cap [would end a connection after 15 unanswered probes](gateway-liveness.md#leases-lost-to-a-shorter-cut), so after six of those the cap is an eighth of the lease again.
+A fixed cap [would end a connection after 15 unanswered probes](../gateway-liveness.md#leases-lost-to-a-shorter-cut), so after six of those the cap is an eighth of the lease again.
 
 With `nft` dropping packets for 8 s, 0 of 3 holders committed with the old cap and without the first fix, and 3 of 3 with the new one. So they did with the cut in either direction alone, and with leases of 10 and 600 s.
 

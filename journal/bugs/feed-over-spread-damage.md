@@ -1,6 +1,6 @@
 # The feed stood still although every row could be read
 
-**Fixed** by [mending ranges](mending-ranges.md).
+**Fixed** by [mending ranges](../mending-ranges.md).
 
 **Found by** an independent tester of [the same fix for scans](scan-over-spread-damage.md). Each replica was damaged in another row. A watch and `backup --follow` gave none of 601 commits in a minute. None was skipped.
 

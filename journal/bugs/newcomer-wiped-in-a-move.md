@@ -1,6 +1,6 @@
 # A row is lost if a move's newcomer is wiped
 
-**Fixed** by [mending ranges](mending-ranges.md). Found by reading [an earlier fix](move-deleted-a-sound-row.md), and shown in the simulator only.
+**Fixed** by [mending ranges](../mending-ranges.md). Found by reading [an earlier fix](move-deleted-a-sound-row.md), and shown in the simulator only.
 
 **How it shows.** Every replica of a shard is damaged somewhere, and a row is sound only on the one that leaves. The newcomer gets its files and becomes a voter, and then loses its disk.
 The move goes on, and deletes the old store. The newcomer gets another replica's files, and reads of the row fail as unavailable for good. The other rows are served.

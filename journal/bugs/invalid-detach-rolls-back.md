@@ -2,7 +2,7 @@
 
 **Found by** comparing the manual with that of 0.2.0, which said that such a detach changes nothing.
 
-**Cause.** A detach now [prepares the commit](paid-holds.md), so it also finds that a counter would overflow. By then other shards may have prepared, which only a rollback undoes.
+**Cause.** A detach now [prepares the commit](../paid-holds.md), so it also finds that a counter would overflow. By then other shards may have prepared, which only a rollback undoes.
 In 0.2.0 that detach succeeded, and the commit failed after the card had been charged. One that is too large keeps the locks that it took on written rows.
 
 | Option | Why not, or why |

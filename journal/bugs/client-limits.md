@@ -5,4 +5,4 @@ another coordinator for each 20,000 transactions a second, up to 16.
 
 A client's coordinators now share the two sums. Dividing the limits among them would have refused a client that had room.
 
-Test: `the_coordinators_of_one_client_share_its_limit_on_locked_values`. The cost is a few atomic additions in each transaction, [timed with other fixes](checkout-cost.md).
+Test: `the_coordinators_of_one_client_share_its_limit_on_locked_values`. The cost is a few atomic additions in each transaction, [timed with other fixes](../checkout-cost.md).

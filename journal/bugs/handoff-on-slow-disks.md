@@ -5,7 +5,7 @@
 **How it showed.** Without that excuse 5 of 600 `slow` seeds missed P4. In a story whose syncs all take 0.2 s, the primary's leader dies as the lease ends and the row's a second later, and the handoff is up to 0.8 s late.
 One story with both failures was on time at 0.14 s a sync. No run had a wrong answer.
 
-**Cause.** [An election, a rollback and a grant are many syncs in a row](lease-limits.md), and two elections do not fit into 2 s. In the seeds, leaders also gave up their shards because their disks counted as stalled.
+**Cause.** [An election, a rollback and a grant are many syncs in a row](../lease-limits.md), and two elections do not fit into 2 s. In the seeds, leaders also gave up their shards because their disks counted as stalled.
 
 ## Candidates gave up too soon
 

@@ -1,6 +1,6 @@
 # A row that one replica can read is unavailable for up to a minute
 
-**Fixed** by [mending ranges](mending-ranges.md). Found in the simulator, while testing [moves of damaged shards](move-deleted-a-sound-row.md).
+**Fixed** by [mending ranges](../mending-ranges.md). Found in the simulator, while testing [moves of damaged shards](move-deleted-a-sound-row.md).
 
 **How it shows.** Every replica of a shard is damaged somewhere, and a row is sound on only one. With a node just added and a read every 100 ms, the first answer took 16 to 20 s, and in two stories 55 and 66 s.
 A call times out after 10 s, and the manual let it fail only if no replica can read the row. The answer came in the end every time.

@@ -11,4 +11,4 @@ Applying only what is durable here would have been shorter. But a leader would t
 
 **Tests.** `a_store_keeps_no_rows_that_its_log_never_had` and `no_write_reaches_the_disk_before_its_entry_is_logged`.
 
-**Cost.** A flush starts up to a sync and a tick of 10 ms later. While a WAL stalls, its memtables count as backlog, and its replica sends no snapshot. It was [timed with other fixes](checkout-cost.md).
+**Cost.** A flush starts up to a sync and a tick of 10 ms later. While a WAL stalls, its memtables count as backlog, and its replica sends no snapshot. It was [timed with other fixes](../checkout-cost.md).

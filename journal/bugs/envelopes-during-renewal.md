@@ -1,6 +1,6 @@
 # Nodes with different private keys could not open each other's envelopes
 
-**Found by** an independent tester of [couriers](shards-cut-apart.md). Two shards were cut apart while only one side had the nodes' renewed certificate. A rival with other prefixes than the dead holder's reached
+**Found by** an independent tester of [couriers](../shards-cut-apart.md). Two shards were cut apart while only one side had the nodes' renewed certificate. A rival with other prefixes than the dead holder's reached
 all nodes, and still waited after 25 s. By reading, limited certificates cannot carry [timestamps](shard-cut-from-meta.md) between such nodes either.
 
 **Cause.** The key for envelopes was derived from the node's own private key. The same holds where each machine has a node certificate of its own.
@@ -49,7 +49,7 @@ With the limit, 3,000 rows took 5.5 s at most, and 10,000 took 6.7 s. A limit of
 
 ## What was left
 
-[Batches and remembered keys](batched-errands.md) have since made both of these tests pass.
+[Batches and remembered keys](../batched-errands.md) have since made both of these tests pass.
 
 **With 20,000 wanted rows, handoffs are up to 5 s later than the lease's end,** where 2 s are promised. The errands that a shard gives to rivals still have no bound.
 That also shows with one key for all if the nodes get under half a core each: another client's writes were refused in five of seven such runs. It was so before these fixes too.

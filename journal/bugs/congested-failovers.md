@@ -1,8 +1,8 @@
 # Failovers behind a congested link were late, or came twice
 
-The three cases that this leaves open have since been fixed, by [one owner of health](one-owner-of-health.md) and by [changes to the coordinator](changes-of-leader-under-load.md).
+The three cases that this leaves open have since been fixed, by [one owner of health](../one-owner-of-health.md) and by [changes to the coordinator](../changes-of-leader-under-load.md).
 
-**Found by** the `sick` seeds 93027513, 93038958 and 120011152, which missed the 0.7 s for a failover, and by the [fifth check](final-check.md#findings-of-the-fifth-check), which saw handoffs up to 4.13 s after the lease.
+**Found by** the `sick` seeds 93027513, 93038958 and 120011152, which missed the 0.7 s for a failover, and by the [fifth check](../final-check.md#findings-of-the-fifth-check), which saw handoffs up to 4.13 s after the lease.
 
 I throttled one of three nodes, with 24 shards under `bench sale-night`, to between 200 kbit/s and 8 Mbit/s behind a queue of 300 ms, and stopped holders of 2 s leases throughout. The logs showed the second and third cause.
 

@@ -1,6 +1,6 @@
 # Takeovers restarted a rebuild for ever
 
-**Found by** a story written for the work on [congested links](congested-links.md#a-rebuild-under-a-congested-leader). Behind a link of 20 kB/s a wiped replica was never rebuilt, and the shard never served.
+**Found by** a story written for the work on [congested links](../congested-links.md#a-rebuild-under-a-congested-leader). Behind a link of 20 kB/s a wiped replica was never rebuilt, and the shard never served.
 
 **Cause.** The wiped replica votes only for a log as long as the leader's was when it rejoined. The other follower lacked that, so it deposed the leader and lost. The leader won again and began a new snapshot, and complained before its entries had arrived.
 

@@ -1,6 +1,6 @@
 # A leader expired leases before their noted heartbeats had come
 
-**Found by** a test of [the fix for dropped notes](noted-heartbeats.md) on real processes. Two replicas were paused for 45 s while 200 holders reached the third. The old leader came back and expired all 200.
+**Found by** a test of [the fix for dropped notes](../noted-heartbeats.md) on real processes. Two replicas were paused for 45 s while 200 holders reached the third. The old leader came back and expired all 200.
 
 **Cause.** I did not trace that run. A story shows two ways: a leader's grace is 0.2 s, however much its follower has to pass on, and the follower sent its notes once, as soon as it heard a peer, whether or not its own connections were back.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A heartbeat renews a gateway's transaction only up to its application's last sign of life, which is up to an interval old. The heartbeat is up to as old again when the standstill begins.
 
-**Fix.** The next sign shows that the application was alive when that heartbeat was answered. So the coordinator proves the rest of that renewal afterwards, as it does for [noted heartbeats](noted-heartbeats.md),
+**Fix.** The next sign shows that the application was alive when that heartbeat was answered. So the coordinator proves the rest of that renewal afterwards, as it does for [noted heartbeats](../noted-heartbeats.md),
 once the lease is half gone. A lease still counts from no later than a sign of life and a heartbeat that arrived. A sign after a gap of over two intervals proves nothing, or it could revive a silent application.
 
 **Rejected.** Letting a sign count for one interval more, which would free a dead application's rows that much later if its gateway died too. A heartbeat for each sign, whose number would grow with the applications.

@@ -1,6 +1,6 @@
 # A leader counted what a follower said before its disk went back
 
-**Found by** a model of [receipts](receipts.md), and then shown on the real nodes in lockstep: 11 seeds of 20 lost an acknowledged commit with one old disk.
+**Found by** a model of [receipts](../receipts.md), and then shown on the real nodes in lockstep: 11 seeds of 20 lost an acknowledged commit with one old disk.
 
 **How.** A leads. B syncs an entry, acknowledges it, and starts on a copy from before. C reports to B, and only then gets the entry. A commits it by B's old
 acknowledgement and C's new one, dies before its own sync, and reports without it. A and B then elect a leader that lacks it.

@@ -1,6 +1,6 @@
 # A busy Rust application lost its leases
 
-The design below has been [replaced](client-engine.md), and what it left open is fixed.
+The design below has been [replaced](../client-engine.md), and what it left open is fixed.
 
 **Found by** an independent tester of leases. With 2,000 tasks that each had a turn every 3.8 s, a 5 s lease expired. A tester of the clients found the related hang: once the runtime
 that had connected a client was shut down, every call waited for ever.
@@ -15,7 +15,7 @@ Stopping heartbeats altogether after some silence would add that silence to the 
 
 **Tests.** `client_runtimes.rs`: a busy runtime, a hung one, and one that has shut down.
 
-**Cost.** Each call crosses between two runtimes, and an idle client wakes ten times a second. [checkout-cost.md](checkout-cost.md) has the timings.
+**Cost.** Each call crosses between two runtimes, and an idle client wakes ten times a second. [checkout-cost.md](../checkout-cost.md) has the timings.
 
 ## Tasks that block
 

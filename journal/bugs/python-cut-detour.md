@@ -1,6 +1,6 @@
 # Behind a gateway, a cut of half the lease lost it
 
-**Found by** fault tests that drop packets. [gateway-liveness.md](gateway-liveness.md) has the earlier figures.
+**Found by** fault tests that drop packets. [gateway-liveness.md](../gateway-liveness.md) has the earlier figures.
 
 **Cause.** After a cut, the application's echo waits for TCP's next retransmission, up to as long again. `grpcio` gives no access to the socket on which that could be capped.
 

@@ -1,6 +1,6 @@
 # A move copies damage although a sound replica was only briefly away
 
-**Fixed** by [mending ranges](mending-ranges.md).
+**Fixed** by [mending ranges](../mending-ranges.md).
 
 **Found by** an independent tester of [the fixes for damaged moves](move-deleted-a-sound-row.md), in three runs of three, also on the build before the last of them.
 

@@ -1,6 +1,6 @@
 # A row whose only sound store is too old stays unreadable
 
-**Fixed** by [mending ranges](mending-ranges.md).
+**Fixed** by [mending ranges](../mending-ranges.md).
 
 **Found by** a developer, in random stories of [damaged replicas' turns](turns-of-damaged-replicas.md). The unreadable row was shown in the simulator only.
 

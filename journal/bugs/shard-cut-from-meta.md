@@ -4,7 +4,7 @@
 
 **Cause.** A request without a timestamp waits for its shard's own question to the oracle, and only nodes passed that on.
 
-**Fix.** [Couriers](shards-cut-apart.md) carry this question too. After 1 s without an answer, those who wait take the shard's ticket to the meta group, and bring it back with a timestamp.
+**Fix.** [Couriers](../shards-cut-apart.md) carry this question too. After 1 s without an answer, those who wait take the shard's ticket to the meta group, and bring it back with a timestamp.
 That counts like the node's own answer, so it also serves first locks, the feed and a new leader. Letting the client choose a timestamp would have served only reads.
 
 The shard takes it only for a ticket that this leader still waits for, and [only on a node's word](carried-timestamp.md) that it was issued. A limited certificate carries both ways in envelopes, since with an old

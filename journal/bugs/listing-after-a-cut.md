@@ -1,6 +1,6 @@
 # The first listing after a cut showed a dead holder's row as locked
 
-**Found by** reading. No node reached both shards and no coordinator was connected, so nothing could [bring the verdict](shards-cut-apart.md). The first caller then did, but its listing had been answered already.
+**Found by** reading. No node reached both shards and no coordinator was connected, so nothing could [bring the verdict](../shards-cut-apart.md). The first caller then did, but its listing had been answered already.
 
 **Cause.** Listings did not wait for couriers.
 

@@ -2,7 +2,7 @@
 
 **Found by** reading.
 
-**Cause.** The [last commit](commit-order.md) was kept only while some client of that cluster lived. A new transaction takes a timestamp above it anyway, but a resumed hold does not. So a process that connects for each
+**Cause.** The [last commit](../commit-order.md) was kept only while some client of that cluster lived. A new transaction takes a timestamp above it anyway, but a resumed hold does not. So a process that connects for each
 webhook could commit two holds out of order, within 50 ms of each other.
 
 **Fix.** It is kept until the process ends.

@@ -11,4 +11,4 @@ A commit that failed for another reason excused P5 from the moment that it was c
 | P4 | If a shard's messages were struck within 0.3 s of each other as the lease ended, or at all beside a node's failure. On disks that take up to 0.2 s to sync, also if a leader changed |
 
 **What it showed.** The first 1,000 seeds each of `small` and `echoing` had no failure, with 247 locks freed and 202 kept through noise. Ten of 1,000 `slow` seeds missed P4, all on those disks, and all in runs whose
-leaders gave up their shards as stalled. [lease-limits.md](lease-limits.md) says why an election on such disks does not fit into 2 s.
+leaders gave up their shards as stalled. [lease-limits.md](../lease-limits.md) says why an election on such disks does not fit into 2 s.

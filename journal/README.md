@@ -1,0 +1,189 @@
+# Journal
+
+Each entry is one design decision: the problem, the options with their numbers, the wrong guesses, and why one was chosen.
+An entry describes the code as it was then. The [manual](../README.md#manual) describes it as it is.
+
+[bugs/](bugs) has a report on each bug, with its cause, its fix and its test. The open ones are the README's [known issues](../README.md#known-issues).
+
+## Transactions and timestamps
+
+- [timestamps](timestamps.md): A transaction takes one timestamp, which its primary fetches while it grants the first lock.
+- [votes](votes.md): A lock's grant counts as a prepare, so a checkout commits in one round.
+- [commit-order](commit-order.md): The primary and the client's last commit keep commits in order.
+- [oracle-round-trips](oracle-round-trips.md): A timestamp costs one round trip to the oracle.
+- [oracle-safety](oracle-safety.md): No shard accepts a timestamp that the oracle has not issued.
+- [read-ceiling](read-ceiling.md): A leader answers reads below a logged ceiling without asking its followers.
+- [refresh](refresh.md): The client reads its rows again, so that a lock can move the start timestamp.
+- [guard-keys](guard-keys.md): A lock shows what its earlier holders committed, even if they did not write the key.
+- [serializable](serializable.md): Serializable transactions check their reads at the commit.
+- [counters](counters.md): Counters take concurrent changes and reservations, without a queue.
+- [rows-with-a-ttl](rows-with-a-ttl.md): Rows with a ttl wait in a queue, and are deleted by ordinary commits.
+- [reverse-scans](reverse-scans.md): Forward and reverse scans share one piece of code.
+- [old-snapshots](old-snapshots.md): An old snapshot keeps only the versions that it can see.
+- [snapshots-of-the-past](snapshots-of-the-past.md): Snapshots at a time of day, and by name.
+
+## Locks and leases
+
+- [waiting-lines](waiting-lines.md): A waiter for several seats may be passed a bounded number of times.
+- [lock-order](lock-order.md): The order in which a call locks its shards, and which becomes the primary.
+- [deadlocks](deadlocks.md): Probes between shards find a deadlock as it forms.
+- [baskets](baskets.md): The shard picks the first free group of keys.
+- [lock-table](lock-table.md): The lock table is copied on write, so no step grows with its size.
+- [stray-locks](stray-locks.md): A leader remembers recent rollbacks, so that a late request leaves no lock.
+- [starved-hot-row](starved-hot-row.md): What a full wait queue refuses, so that a hot row survives a burst.
+- [lease-clock](lease-clock.md): Each shard has a lease clock that outlasts elections and restarts.
+- [noted-heartbeats](noted-heartbeats.md): Every replica buffers heartbeats until a leader has logged them.
+- [asking-a-primary](asking-a-primary.md): When a shard asks a primary about a lock's holder.
+- [shards-cut-apart](shards-cut-apart.md): Clients relay verdicts between shards that cannot reach each other.
+- [batched-errands](batched-errands.md): One scheduler sends those relayed requests in batches.
+
+## Holds
+
+- [holds](holds.md): A transaction can be detached, listed and aborted.
+- [paid-holds](paid-holds.md): A resumer is a transaction of its own, so its failure leaves the hold.
+- [resumer-snapshot](resumer-snapshot.md): A resumer reads a new snapshot.
+- [extending-a-hold](extending-a-hold.md): Extending a hold moves its end forward, under the same handle.
+- [a-million-holds](a-million-holds.md): What a million idle holds may cost.
+
+## Replication and elections
+
+- [driving-raft](driving-raft.md): The Raft library matches logs and counts votes, and the node keeps the timers.
+- [leaders-decide](leaders-decide.md): The log holds effects, not commands.
+- [killed-node](killed-node.md): A dedicated connection tells peers at once that a process has died.
+- [changes-of-leader-under-load](changes-of-leader-under-load.md): A leader names its successor early, so that clients can connect first.
+- [handing-back](handing-back.md): A returning replica leads again only once it applies commits promptly.
+- [sick-nodes](sick-nodes.md): A node counts as slow by measures that load does not change.
+- [congested-links](congested-links.md): A follower replaces a congested leader after proving its own link.
+- [one-owner-of-health](one-owner-of-health.md): One module judges a node's health and picks a successor.
+- [steal-time](steal-time.md): A leader steps down if its host keeps taking its processor time.
+- [catching-up](catching-up.md): A snapshot is scanned while writes go on, and sent in a window of chunks.
+
+## Lost and damaged disks
+
+- [old-disks](old-disks.md): A marker in memory, and peers' records of each start, expose an old disk.
+- [receipts](receipts.md): A replica leaves a receipt with a peer before an orderly reboot.
+- [receipts-while-running](receipts-while-running.md): Two replicas exchange receipts while the third is away, in case of a power cut.
+- [cancelling-at-the-holder](cancelling-at-the-holder.md): Two replicas can cancel their receipts without the meta group.
+- [mending-ranges](mending-ranges.md): A replica fetches a damaged range from its peers, outside the log.
+- [holes-in-the-store](holes-in-the-store.md): A store sets a damaged range aside, and goes on.
+- [borrowed-log](borrowed-log.md): A replica that is behind may borrow log entries from a follower.
+- [finale-and-lost-ranges](finale-and-lost-ranges.md): Keeping an old store and the log that it needs, while its lender is away.
+- [mending-across-a-split](mending-across-a-split.md): A store that has missed a split still answers for the new shard.
+- [scrubbing](scrubbing.md): Every file is checked daily, past the page cache.
+- [scrubbing-the-wal](scrubbing-the-wal.md): A damaged segment of the WAL is retired before a restart needs it.
+- [operating-damage](operating-damage.md): What an operator sees of damage, and can do about it.
+- [last-store-does-not-open](last-store-does-not-open.md): A shard with no store left can be abandoned.
+- [full-disks](full-disks.md): A full shard refuses new writes, and lets open work finish.
+
+## Storage
+
+- [log-design](log-design.md): The WAL has segments of its own, instead of raft-engine.
+- [state-engine](state-engine.md): The store is a tree of its own, instead of fjall or RocksDB.
+- [versions](versions.md): Old versions stay in place, numbered by commit timestamp.
+- [value-files](value-files.md): Large values go to value files, so compaction moves only keys.
+- [disk-path](disk-path.md): Fewer rewrites, short restarts, and scans that jump over deletions.
+- [point-reads](point-reads.md): A hash index finds the last flush that had a key.
+- [sync-spacing](sync-spacing.md): Flushes and compaction stay out of the way of the WAL's syncs.
+- [busy-cores](busy-cores.md): The priority of the store's threads on busy cores.
+- [full-size](full-size.md): Other threads read a call's cold rows before the shard handles it.
+- [slow-disks](slow-disks.md): A disk that is too slow for the reads counts as overload.
+- [purges](purges.md): A periodic pass removes deleted rows from the files.
+
+## A node's threads and code
+
+- [reactors](reactors.md): A node divides its shards among reactor threads.
+- [rounds-and-wake-ups](rounds-and-wake-ups.md): Fewer rounds and wake-ups between the socket and the shard.
+- [shard-data-path](shard-data-path.md): Less time and fewer allocations in a shard.
+- [long-rounds](long-rounds.md): A backlog is worked off in bounded steps.
+- [slices](slices.md): Long reads run in slices, and idle watches share one reader.
+- [followers](followers.md): Followers pass calls on to a busy leader, and a client repeats only what it lacks.
+- [node-parts](node-parts.md): How the node's code is divided, with one way to relay.
+- [shard-parts](shard-parts.md): How the shard leader's code is divided.
+- [node-loop](node-loop.md): Replaced by reactors: one loop with worker threads.
+- [background-apply](background-apply.md): Replaced by reactors: followers apply on another thread.
+- [shifts](shifts.md): Replaced by reactors: the loop lends shards to workers.
+
+## Overload
+
+- [overload](overload.md): One controller turns a queue's wait into a share of work to refuse.
+- [backlogs](backlogs.md): A passing backlog waits, and reads are refused before transactions.
+- [admission](admission.md): The earlier controllers, and why coordinators refuse work themselves.
+
+## Growing and upgrading a cluster
+
+- [splits](splits.md): A shard splits in place, and its replicas move afterwards.
+- [splits-coordinator](splits-coordinator.md): A coordinator plans its transactions again after a split.
+- [forking-a-store](forking-a-store.md): The halves of a split share their files.
+- [placement](placement.md): Where replicas go, and when a leader goes back.
+- [planning-by-load](planning-by-load.md): Leaders move for load, and replicas for free space.
+- [large-clusters](large-clusters.md): Removing work that grew with the number of nodes.
+- [strangers](strangers.md): A failure must not make all nodes dial each other.
+- [rolling-upgrades](rolling-upgrades.md): One format number covers the wire and the disk, so two builds can share a cluster.
+
+## The feed and backups
+
+- [change-feed](change-feed.md): The feed reads a log of keys at each primary, and then the values.
+- [kept-history](kept-history.md): The meta group keeps history for consumers that are behind.
+- [feed-speed](feed-speed.md): How a consumer catches up quickly.
+- [continuous-backup](continuous-backup.md): A continuous backup is a consumer of the feed.
+- [backup-in-the-nodes](backup-in-the-nodes.md): The nodes read a backup's rows straight from their tables.
+- [backup-parts](backup-parts.md): Files, folders and buckets hold the same parts and journals.
+- [bulk-loads](bulk-loads.md): A bulk load commits packed rows, with no lookups.
+- [restoring-in-parallel](restoring-in-parallel.md): A restore runs on all nodes, and keeps its progress in a row.
+
+## Clients and the gateway
+
+- [client-design](client-design.md): The coordinator is a state machine that the simulator can drive.
+- [client-threads](client-threads.md): One client serves many threads.
+- [client-engine](client-engine.md): The client's I/O runs on the application's runtime, with a thread to fall back on.
+- [client-cpu](client-cpu.md): Where a client's processor time goes.
+- [client-packets](client-packets.md): Heartbeats and verdicts share packets with calls.
+- [attempts](attempts.md): A later attempt ends an earlier one that is in its way.
+- [gateway-liveness](gateway-liveness.md): The gateway pings, and the application echoes.
+- [multiplex](multiplex.md): One gRPC stream carries many transactions.
+- [thin-clients](thin-clients.md): The gateway decides retries and lost answers, so that clients need not.
+- [gateway-traces](gateway-traces.md): The gateway exports OpenTelemetry spans.
+- [python-client](python-client.md): One Python client serves threads and asyncio.
+- [typescript-client](typescript-client.md): The choices in the TypeScript client.
+- [conformance-suite](conformance-suite.md): One suite tests every client, through a driver.
+- [command-line](command-line.md): The choices in the command line.
+
+## Connections and certificates
+
+- [connections](connections.md): A connection is judged by who answers it.
+- [access](access.md): A transaction's id carries its certificate's prefixes.
+- [revocations](revocations.md): How a revocation reaches every folder and connection.
+
+## Limits of the design
+
+- [no-fix](no-fix.md): Limits of disks and clocks that no design removes.
+- [lease-limits](lease-limits.md): Why P4 to P6 keep their conditions.
+- [weaker-promises](weaker-promises.md): Where the manual promises less than that of 0.2.0.
+
+## Testing and the manual
+
+- [simulator-findings](simulator-findings.md): The simulator's design, and what its seeds found.
+- [chaos-findings](chaos-findings.md): The design of `chaos` and its checker, and what they found.
+- [sure-cases-in-chaos](sure-cases-in-chaos.md): Tests that failed by chance.
+- [review-findings](review-findings.md): What readings of the code found.
+- [final-check](final-check.md): Recorded checks of each promise, made from the manual alone.
+- [bench-design](bench-design.md): The benchmark audits a run without collecting its records.
+- [manual](manual.md): What the manual says, and what it leaves to the code.
+
+## Measurements
+
+- [baseline](baseline.md): The first build that ran a whole sale night.
+- [race](race.md): Every run against PostgreSQL.
+- [payments](payments.md): Where a payment's time goes, against PostgreSQL.
+- [handoff-measurements](handoff-measurements.md): Handoffs and heartbeats.
+- [night-tail](night-tail.md): What sets the sale night's p99 on one machine.
+- [store-costs](store-costs.md): What the store costs a sale night.
+- [checkout-cost](checkout-cost.md): What the fixes for 0.3.0 cost a checkout.
+- [earlier-figures](earlier-figures.md): The figures of early builds.
+- [release-figures](release-figures.md): The figures of 0.3.0 on one machine.
+- [nights-of-0.4](nights-of-0.4.md): Sale nights on one machine, on the way to 0.4.0.
+- [fleet](fleet.md): Sixty shards on separate machines.
+- [fleet-2](fleet-2.md): The node with reactors, on separate machines.
+- [fleet-3](fleet-3.md): The peak on 583 machines.
+- [fleet-4](fleet-4.md): Losing a zone at twice the peak, on 26 machines.
+- [fleet-5](fleet-5.md): 500 machines and 2 TB.
