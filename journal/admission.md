@@ -207,7 +207,7 @@ The kernel's round trip of each socket would leave the disk out, but misses that
   delay, and one congested node lowers the bar for the others. The same run then kept 3,873 a second, at a load of 14.
 - **Letting the last estimate decay at half speed.** After a queue of 4 s it refused everything for 7 s more. The model in
   `tests/gate.rs` found that.
-- **Counting calls as the crowd.** In seed 72000021 of the customer's shape a coordinator of four workers, whose scans ask 60 shards,
+- **Counting calls as the crowd.** In seed 72000021 of the `customer` shape a coordinator of four workers, whose scans ask 60 shards,
   refused after the faults around it had ended. It now counts transactions. The simulator's coordinators have at most four, so
   no seed reaches this code now: the model and the namespaces are its only tests.
 

@@ -78,7 +78,7 @@ closes the set of all who asked for the same rows, and wants one of them not to 
 
 ## A ring of 1,100
 
-A tester's ring of 1,100 transactions on 12 shards took 5.7 s to clear. Each waiter's search went all the way round, which is 1.2 million hops.
+A ring of 1,100 transactions on 12 shards took 5.7 s to clear. Each waiter's search went all the way round, which is 1.2 million hops.
 Now every search may go 32 hops between shards, half of them 64, a quarter 128, and so on. About 20 go round, whatever the ring's length.
 
 | From the first wait until all have ended, in turn on a busy machine | ms |

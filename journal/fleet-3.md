@@ -3,7 +3,7 @@
 Virtual machines whose network is a tunnel on their own cores, as in [fleet.md](fleet.md). Times are the checkout's p50 / p99 in ms. *Steal* is the share of a run that a host took from its machine.
 Every run is listed. None failed its audit. One lost a lease, [on machines of one core](#613-machines-of-one-core).
 
-## Tollgate's shape
+## The target's shape
 
 6eb14f4 with default settings: 183 nodes on machines of 4 cores in three zones, 400 coordinators on one core each, and a machine for the benchmark's leader. 30 million accounts.
 
@@ -112,7 +112,7 @@ I should have seen this after the first storm, whose fix covered a slow oracle b
 
 ### 613 machines of one core
 
-e4e8e42, with 453 nodes, 150 shards, 160 coordinators, 9 million accounts and 750 hot buyers. It started, and loaded in 9.4 s. 90,000 a second is Tollgate's rate for so many cores of storage.
+e4e8e42, with 453 nodes, 150 shards, 160 coordinators, 9 million accounts and 750 hot buyers. It started, and loaded in 9.4 s. 90,000 a second is the target's rate for so many cores of storage.
 
 | Rate | Cuts | p50 | Refused | Slowest handoff | Changes of leader |
 |---|---|---|---|---|---|

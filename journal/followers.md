@@ -2,7 +2,7 @@
 
 ## The problem
 
-On the customer's shape sixty leaders were full while 120 followers idled, and a bulk load by 400 clients put two shards through about a
+On the full fleet sixty leaders were full while 120 followers idled, and a bulk load by 400 clients put two shards through about a
 hundred elections. A fleet of 25 machines shows the first in a minute: 12 storage machines of 4 cores with one node each and 4 shards, 3 for the meta group,
 and 10 for 400 coordinators. Its network is a tunnel on the same cores, so packets are dear. At 10,000 transactions a second a leader's machine
 had 29,000-37,000 packets a second and used two cores, of which the node had 0.6. A follower's had 1,300-3,900. At 20,000, `8952d13` refused 7-14%.

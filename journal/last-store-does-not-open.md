@@ -1,6 +1,6 @@
 # A last store that did not open kept every shard down
 
-**Found by** an independent tester of the operator's tools. Two disks were lost, and a bit was flipped in one shard's checkpoint or manifest on the third. The sound shards could not be read or backed up either, and `status` advised `accept-risk`.
+**Found by** an independent check of the operator's tools. Two disks were lost, and a bit was flipped in one shard's checkpoint or manifest on the third. The sound shards could not be read or backed up either, and `status` advised `accept-risk`.
 
 **Cause.** That shard has no state, and a repair of any other group waits for every shard: each may hold verdicts, and the highest timestamp.
 

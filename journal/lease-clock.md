@@ -55,5 +55,5 @@ The clock lived only in processes. Two replicas that restarted while the third p
 The setting is checksummed with the boot's identity and the process's time namespace, either of which moves the boot clock. The simulator's clocks now
 belong to machines, not processes, and it checks that no lease ends before its length while no machine of its shard has booted.
 
-An independent tester of leases had shown what the old way cost: two replicas that restarted in turn, each behind a delay of 0.375 s, lost that much at every restart, and a holder that was paused for 13 s on a lease of 5 s committed.
+An independent check of leases had shown what the old way cost: two replicas that restarted in turn, each behind a delay of 0.375 s, lost that much at every restart, and a holder that was paused for 13 s on a lease of 5 s committed.
 Both checkers allowed a zombie the lease plus 8 s wherever a majority was lost, and so had passed it. `leasehold check` now allows the lease plus 2 s everywhere, and the simulator the lease, one interval and one late first reading.

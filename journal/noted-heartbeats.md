@@ -1,7 +1,7 @@
 # Noted heartbeats were dropped before any leader had logged them
 
-**Found by** an independent tester of leases. With two replicas down for 15 s the third answered every heartbeat, and the holder was expired when they came back. So was one whose
-leader died after 13 s of commits that did not get through. After the first fix, reading showed the same once the notes passed 8 MiB, and a tester of the core showed it by restarting the third replica.
+**Found by** an independent check of leases. With two replicas down for 15 s the third answered every heartbeat, and the holder was expired when they came back. So was one whose
+leader died after 13 s of commits that did not get through. After the first fix, reading showed the same once the notes passed 8 MiB, and a check of the core showed it by restarting the third replica.
 
 **Cause.** Each note renews only a lease that the one before it kept alive, so losing the oldest breaks the chain. Replicas dropped them after 6 s, then at 8 MiB, and at every restart.
 
@@ -17,7 +17,7 @@ say so, and a leader accepts the run if the lease still ran at its beginning. A 
 **Cost.** While no leader answers, a heartbeat has up to 28 more bytes for each transaction. If one second of all coordinators' heartbeats for one shard passes 7 MiB, which takes over 200,000 transactions there, the oldest notes still go.
 `each_coordinators_last_note_is_kept_however_many_transactions_a_shard_has` showed that.
 
-**A fix that was undone.** In 018d755 a replica borrowed what it needed beyond its 8 MiB, up to half of what its node's locks may take. An independent tester then gave a shard 300,000 transactions and an outage of 20 s.
+**A fix that was undone.** In 018d755 a replica borrowed what it needed beyond its 8 MiB, up to half of what its node's locks may take. An independent check then gave a shard 300,000 transactions and an outage of 20 s.
 Each new leader spent up to 1.6 s on all those notes in one turn, was deposed for that, and had them sent again, so the shard stayed down for over 42 s. Without that fix it was back in 4 to 9 s, and all 300,000 committed, in three runs.
 Keeping more notes needs a leader that works through them in slices, and judges no lease until it has.
 
@@ -40,4 +40,4 @@ On real processes: one shard on three nodes, 30 coordinators, and two nodes stop
 | 300,000 | One election, no lease lost | Two elections within 0.8 s, no lease lost |
 | 600,000 | Two runs, at a lower priority: still changing leaders after 29 and 49 s, and neither had finished by its time limit | 14 elections in 14 s, and then steady. No lease lost |
 
-So the lost leases were shown only by the unit test, and not on processes. At 600,000, which is 240 times the customer's load on a shard, leaders still stall as they start and their links fill. My guess is that the notes fill them, and that pacing the followers' slices would help. I did not try it.
+So the lost leases were shown only by the unit test, and not on processes. At 600,000, which is 240 times the sale night's load on a shard, leaders still stall as they start and their links fill. My guess is that the notes fill them, and that pacing the followers' slices would help. I did not try it.

@@ -17,7 +17,7 @@ Among other rows it may not, since a key can be the cluster's own, so that case 
 | In the meta group | `status` could show it, but it takes a new command and a new stored form. |
 | **A row** | Chosen. It lives exactly as long as the rows, and its lock lets one command take over from another. [Earlier](bugs/restore-repeated-later.md) this was rejected since scans show it. It is now written only to a cluster that was empty, where that is a warning. |
 
-**Wrong guess.** A restore dropped that row from what it loaded. An independent tester backed up a half-restored cluster, and that backup restored without a word.
+**Wrong guess.** A restore dropped that row from what it loaded. An independent check backed up a half-restored cluster, and that backup restored without a word.
 The row is now loaded under another name, and the restore ends with an error.
 
 ## One range
@@ -25,7 +25,7 @@ The row is now loaded under another name, and the restore ends with an error.
 Deleting the range and replaying it would show applications sold seats as free, and fill the feed. So `--prefix` works out the moment's rows first, and writes only what differs.
 It runs in the command, since a range is spread over all shards, and any lane of the commits can have a key of any shard. It needs no record of its progress.
 
-The same tester found that `delete --prefix` took a new snapshot after an outage, and so deleted a row that was added after it began. It now keeps its first.
+The same check found that `delete --prefix` took a new snapshot after an outage, and so deleted a row that was added after it began. It now keeps its first.
 
 ## Tested
 

@@ -1,6 +1,6 @@
 # A dead holder's row stayed locked while two shards were cut apart
 
-**Found by** an independent tester of leases. Five nodes were split so that the row's shard had its majority on one side and the primary on the other. Clients reached all, yet the row stayed locked for as long as the cut lasted.
+**Found by** an independent check of leases. Five nodes were split so that the row's shard had its majority on one side and the primary on the other. Clients reached all, yet the row stayed locked for as long as the cut lasted.
 
 **Cause.** Only the row's shard asked the primary for the verdict.
 
@@ -9,7 +9,7 @@ Both shards treat these [like any request](bugs/carried-verdicts.md), so the ver
 
 `Outcome` and `Resolve` would not have done. They free no vote of a holder that died as it committed, and no lock whose primary has no record.
 
-The first version asked the same three rivals each time, and only for a wanted row. Reading, and an independent tester of the core, found what that missed:
+The first version asked the same three rivals each time, and only for a wanted row. Reading, and an independent check of the core, found what that missed:
 
 | Missed | Fix | Test |
 |---|---|---|

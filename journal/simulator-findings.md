@@ -31,7 +31,7 @@ own, and a story.
 
 | Commit | New seeds | Failed |
 |---|---|---|
-| 58a9dc6 | 100,000, and 12 of the customer's shape | 2: the removed node |
+| 58a9dc6 | 100,000, and 12 of the `customer` shape | 2: the removed node |
 | a551706 | 20,000 | 1: the wrong read |
 | a6c5bf6 | 72,000 | 0 |
 
@@ -53,7 +53,7 @@ Each made a sound run look broken, or hid a broken one.
 - **A relayed request lay behind a cut for 12 s**, and then took a stray lock that I took for one never freed.
   My first correction excused any relayed lock under any fault, which was weaker than P4. Only a cut that holds the
   relaying node's messages does now.
-- **The customer's shape** spent minutes in the checks, which searched every fault for every transaction.
+- **The `customer` shape** spent minutes in the checks, which searched every fault for every transaction.
 
 ## What the planted bugs showed
 
@@ -389,7 +389,7 @@ The story `p4_a_new_leader_whose_store_has_stalled_gives_way_soon` keeps the cas
 | 3270831 | | | | | | | 1 | 71500000 | 0 |
 | 7cc93ff | 7,000 | 8,000 | 3,000 | 1,000 | 6,000 | 2,000 | 2 | 71600000, 71700000, 71800000 | 0 |
 
-That is 142,000 seeds and 6 of the customer's shape, with no wrong answer.
+That is 142,000 seeds and 6 of the `customer` shape, with no wrong answer.
 
 | Seed | Showed as | Cause | Fix |
 |---|---|---|---|

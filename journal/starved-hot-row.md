@@ -2,7 +2,7 @@
 
 The first two sections are the first look, with its wrong guesses. [The causes](#the-causes) follow, and then [what is left](#what-is-left).
 
-**Found by** an independent tester's [burst](waiting-lines.md#a-burst-that-never-drained), run again on a busy machine. While a line stood, the row did 486 commits a second where the test wants 600.
+**Found by** an independent check's [burst](waiting-lines.md#a-burst-that-never-drained), run again on a busy machine. While a line stood, the row did 486 commits a second where the test wants 600.
 
 **That figure is the machine's.** A second cluster on the same cores at the same time, whose row had a steady line of 32, is the control. With a load average over 100, for the 42 s from 2 s after the burst:
 
@@ -71,7 +71,7 @@ One `sick` seed in 1,500 found that. Only the driver knows its connections, so i
 
 ## What a long wait queue costs
 
-The tester's burst still failed, at 130-252 commits a second. I expected a cost that grows with the wait queue, and one pair of runs in turn seemed to show it: 922 a second with 32 waiters, and 367 with 7,000.
+The original burst still failed, at 130-252 commits a second. I expected a cost that grows with the wait queue, and one pair of runs in turn seemed to show it: 922 a second with 32 waiters, and 367 with 7,000.
 That was the machine, whose speed changes threefold within a minute. Only clusters that run side by side can be compared. These four had high priority on 14 cores:
 
 | Waiters | Newcomers | Commits a second |
@@ -100,7 +100,7 @@ On real nodes, in one pair side by side, the row made 550 commits a second in th
 
 ### What is left
 
-At high priority on 7 cores the tester's burst passed three times of three, with 636-720 commits a second at the worst. The old build was also above 600 there, in a shorter run.
+At high priority on 7 cores the original burst passed three times of three, with 636-720 commits a second at the worst. The old build was also above 600 there, in a shorter run.
 At ordinary priority, with a load of 70 on 32 cores, it failed at 161. A control with 32 waiters fell to 176 in the same run, and a bare `fdatasync` took up to 2.5 ms. One log round for each handoff cannot make 600 on such a machine.
 
 One collapse is real. In one of three such runs the client got a fifth of a core, which is too little for 10,000 payments a second. The row made five commits in 6 s, and 46,000 payments were open at once. The old build, beside it, stood still for 3 s.

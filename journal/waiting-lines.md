@@ -61,8 +61,8 @@ each release, where the chosen rule looks at one waiter. The price of the order 
 
 ## Bounded passing, after all
 
-The customer asked for the faster rule to be judged by seats sold, the time to sell out, and how parties of four fare. Strict order was our
-own rule: the brief does not promise it, and a free seat could already go to a newcomer.
+The faster rule was to be judged by seats sold, the time to sell out, and how parties of four fare. Strict order was our
+own rule: none of the promises needs it, and a free seat could already go to a newcomer.
 
 This build is smaller than a2a46b0. A head that is tried and still blocked stops keeping its rows, which puts them in the state that a row
 that was free all along is in anyway. Those in their lines who are no longer blocked are tried in order. So the deadlock detector needs no new

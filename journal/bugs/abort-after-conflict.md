@@ -1,6 +1,6 @@
 # Python's `run` repeated work that was aborted after a conflict
 
-**Found by** an independent tester of the clients. A lock call raised `Conflict`, an operator aborted the transaction while the application tidied up, and `run` then sold the seat.
+**Found by** an independent check of the clients. A lock call raised `Conflict`, an operator aborted the transaction while the application tidied up, and `run` then sold the seat.
 
 **Cause.** `run` asked whether an attempt had been ended on purpose before every retry but one for a conflict.
 

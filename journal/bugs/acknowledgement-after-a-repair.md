@@ -1,6 +1,6 @@
 # After a repair a Python consumer could not acknowledge
 
-**Found by** an independent tester of the clients, in 11 of 12 consumers whose connections broke during a repair while they had commits at hand. None skipped a commit.
+**Found by** an independent check of the clients, in 11 of 12 consumers whose connections broke during a repair while they had commits at hand. None skipped a commit.
 
 **Cause.** Such a name takes no acknowledgement until a stream has said where it is, and a stream opened again only once those commits had been read.
 

@@ -1,6 +1,6 @@
 # An acknowledgement never ended after a repair
 
-**Found by** an independent tester, by reading. The test then showed a call that was still running after a minute.
+**Found by** an independent check, by reading. The test then showed a call that was still running after a minute.
 
 **Cause.** After a repair of the meta group without `--intact`, only a name's latest watch may move its bookmark. Any other caller, such as a gateway's `Acknowledge`, is told the old one, and asked again at once and for ever.
 

@@ -1,6 +1,6 @@
 # A write that had read nothing got a conflict
 
-**Found by** two independent testers, of the Python client and of recorded histories. A block with one `put` waited for the row's holder, and then failed as `Conflict`.
+**Found by** two independent checks, of the Python client and of recorded histories. A block with one `put` waited for the row's holder, and then failed as `Conflict`.
 
 **Cause.** Python asks for a token before each commit, as any careful program may. That takes a start timestamp, so the commit no longer knew that nothing had been read.
 

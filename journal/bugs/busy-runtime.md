@@ -2,7 +2,7 @@
 
 The design below has been [replaced](../client-engine.md), and what it left open is fixed.
 
-**Found by** an independent tester of leases. With 2,000 tasks that each had a turn every 3.8 s, a 5 s lease expired. A tester of the clients found the related hang: once the runtime
+**Found by** an independent check of leases. With 2,000 tasks that each had a turn every 3.8 s, a 5 s lease expired. A check of the clients found the related hang: once the runtime
 that had connected a client was shut down, every call waited for ever.
 
 **Cause.** The timer, the inbox and each socket were tasks on the application's runtime, so one renewal waited in its run queue several times.
@@ -19,7 +19,7 @@ Stopping heartbeats altogether after some silence would add that silence to the 
 
 ## Tasks that block
 
-**Found by** another independent tester, who lost a 5 s lease behind a queue of tasks that each blocked for 150 ms.
+**Found by** another independent check, which lost a 5 s lease behind a queue of tasks that each blocked for 150 ms.
 
 **Cause.** The task that gives signs of life waits in that queue, and tokio publishes a worker's busy time only every 61 tasks.
 

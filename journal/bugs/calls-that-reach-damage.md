@@ -1,6 +1,6 @@
 # Each call that reached damage stopped the shard
 
-**Found by** independent testers of the operator's tools. With one store left, a read of the damaged row stopped the shard for 5 s, and a backup for its whole minute of tries. With a read every 6 s, a store piled up
+**Found by** independent checks of the operator's tools. With one store left, a read of the damaged row stopped the shard for 5 s, and a backup for its whole minute of tries. With a read every 6 s, a store piled up
 250 tables, and writes were refused as overloaded. That happened too when each replica was damaged in another row.
 
 **Cause.** Any read error ended the leader's machine and closed the store, so that it would be rebuilt. With no peer to do that it was opened again after 5 s, and was never open for long enough to compact.

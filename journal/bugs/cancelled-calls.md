@@ -1,6 +1,6 @@
 # A call that was cancelled as it ended kept its effect
 
-**Found by** independent testers of the clients and of recorded histories, in four forms:
+**Found by** independent checks of the clients and of recorded histories, in four forms:
 
 - `run` gave `Ok` with nothing saved after its closure had given up a `detach`, for about a tenth of 2,000 buyers. The seat stayed held for the whole `ttl`.
 - A shell that got SIGTERM during `detach` printed no handle, said that it had rolled back, and kept the seat.

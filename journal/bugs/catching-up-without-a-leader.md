@@ -1,6 +1,6 @@
 # `status` said "catching up" of a group that had no leader, and the wait was needless
 
-**Found by** the independent tester of the last recorded check, in one run of 71. A wiped node had just got the meta group's snapshot, four entries short, when its sender's machine was rebooted.
+**Found by** the independent check of the last recorded check, in one run of 71. A wiped node had just got the meta group's snapshot, four entries short, when its sender's machine was rebooted.
 The group then stayed down for the last 90 s of the run. `status` said that the first node was catching up, not that it waited for an operator, although it did advise `accept-risk`.
 
 **Reproduced** in the simulator and on real processes. The third replica must lack one of the entries that the wiped one waits for. The wiped replica then refuses it its vote, and the

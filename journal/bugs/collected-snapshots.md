@@ -1,6 +1,6 @@
 # A live transaction's snapshot was collected
 
-**Found by** independent testers of holds, limits and backups. A hold that was resumed within its `ttl`, a holder that was paused within its lease, and a backup that was cut off for 7 s all got `TooOld`. Some holds' commits did too.
+**Found by** independent checks of holds, limits and backups. A hold that was resumed within its `ttl`, a holder that was paused within its lease, and a backup that was cut off for 7 s all got `TooOld`. Some holds' commits did too.
 
 **Causes.** Each was a time in which nobody pinned a timestamp that was still in use.
 

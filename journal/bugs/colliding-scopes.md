@@ -1,6 +1,6 @@
 # One tenant could end another's hold
 
-**Found by** an independent tester of limited certificates. The holder of `tenant/6868/` settled a hold of `tenant/1290/`, given its token.
+**Found by** an independent check of limited certificates. The holder of `tenant/6868/` settled a hold of `tenant/1290/`, given its token.
 
 **Cause.** A transaction's number has a 24-bit hash of its certificate's prefixes, and those two have the same.
 

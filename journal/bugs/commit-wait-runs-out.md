@@ -1,6 +1,6 @@
 # A commit whose wait had run out failed as `Locked`
 
-**Found by** an independent tester of the clients, with a `lock_wait` of 40 ms.
+**Found by** an independent check of the clients, with a `lock_wait` of 40 ms.
 
 **Cause.** A commit that met a holder locked with what was left of its wait. If nothing was left, that was taken for a call that had not asked to wait.
 

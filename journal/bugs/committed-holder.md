@@ -1,6 +1,6 @@
 # A holder that had committed still refused others
 
-**Found by** an independent tester of transactions. Right after an acknowledged commit, `no_wait` was refused as `Locked` 91 times
+**Found by** an independent check of transactions. Right after an acknowledged commit, `no_wait` was refused as `Locked` 91 times
 of 600, and `skip_locked` passed over the free row 117 times. `run` retries neither.
 
 **Cause.** A commit is acknowledged once its primary has it, and the other shards hear a moment later.

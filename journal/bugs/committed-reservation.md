@@ -1,6 +1,6 @@
 # A committed reservation refused an add
 
-**Found by** an independent tester of transactions, with no fault. Right after Ann's commit was acknowledged, Bob's negative `add` failed as `insufficient` because of her reservation.
+**Found by** an independent check of transactions, with no fault. Right after Ann's commit was acknowledged, Bob's negative `add` failed as `insufficient` because of her reservation.
 
 **Cause.** The counter's shard hears the verdict after the acknowledgement. It waited for credits that were in doubt, but not for reservations.
 

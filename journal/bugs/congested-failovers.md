@@ -42,7 +42,7 @@ The test is `a_congested_leader_is_replaced_although_a_followers_disk_has_just_s
 | 3,000 `slow` | 0, 0 | 49,578, 49,511 |
 | 4,000 `sick` in which each sickness is congestion, with a stall of a peer | 0, 0 | 49,184, 49,529 |
 
-On real processes an independent tester could measure no gain. In about 114 trials of each build on a busy machine, the median gap in writes was 0.75 s against 0.8 s before, and the worst 2.47 s against 1.97 s. The cause of those was not found. The change was kept, since it can only make a leader name a successor sooner, and the log of the worst trial shows no takeover that failed.
+On real processes an independent check could measure no gain. In about 114 trials of each build on a busy machine, the median gap in writes was 0.75 s against 0.8 s before, and the worst 2.47 s against 1.97 s. The cause of those was not found. The change was kept, since it can only make a leader name a successor sooner, and the log of the worst trial shows no takeover that failed.
 With stalls of each follower in turn, the worst of 12 was 3.6 s against 1.8 s. Elections were no more frequent, and no handoff was late.
 With a wiped follower, writes stopped for up to the whole 7 s of congestion in both builds, and 5 handoffs in 12 trials were late, against 4.
 

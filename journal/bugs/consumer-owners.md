@@ -1,6 +1,6 @@
 # A read-only certificate moved another program's consumer
 
-**Found by** an independent tester of the operator's tools. Somebody watched under the outbox's name while that was away, and the outbox then got none of ten orders, with no error.
+**Found by** an independent check of the operator's tools. Somebody watched under the outbox's name while that was away, and the outbox then got none of ten orders, with no error.
 
 **Cause.** Only the range was checked against the certificate. A name belonged to whoever could read that.
 
@@ -10,4 +10,4 @@
 
 **Test.** `a_consumers_name_belongs_to_certificates_with_the_same_limits`.
 
-**Cost.** A consumer that moves to other limits takes a new name, and starts from its latest cursor. The manual first said to drop the name and use the last commit's cursor, which another tester found too old on a quiet prefix. Certificates with the same limits can still move each other's consumers.
+**Cost.** A consumer that moves to other limits takes a new name, and starts from its latest cursor. The manual first said to drop the name and use the last commit's cursor, which another check found too old on a quiet prefix. Certificates with the same limits can still move each other's consumers.

@@ -1,6 +1,6 @@
 # One limited certificate could take every consumer's place
 
-**Found by** an independent tester of the clients. A read-only certificate opened 4,096 names, and a new `backup --follow` was then refused.
+**Found by** an independent check of the clients. A read-only certificate opened 4,096 names, and a new `backup --follow` was then refused.
 
 **Cause.** The places were counted only in all. So were the 16,384 for watches without a name that are behind.
 

@@ -1,6 +1,6 @@
 # `add-node` changed another node
 
-**Found by** an independent tester of the operator's tools. A new machine had a member's `--advertise`. The command said "Added", added nothing, and overwrote the member's zone.
+**Found by** an independent check of the operator's tools. A new machine had a member's `--advertise`. The command said "Added", added nothing, and overwrote the member's zone.
 
 **Cause.** The cluster knows a node by the address that it advertises, and nothing checked where that led.
 

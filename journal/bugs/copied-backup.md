@@ -1,6 +1,6 @@
 # A copy of a backup's folder shared its consumer
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** A folder and its copy were both followed. One follower was stopped for longer than the history window, and failed as too old, well within its `--keep`.
 

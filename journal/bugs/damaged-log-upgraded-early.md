@@ -1,14 +1,14 @@
 # A node with a damaged WAL upgraded beside old peers
 
-**Found by** an independent tester of the operator's tools. The node took disk format 4, and could then neither join nor go back.
+**Found by** an independent check of the operator's tools. The node took disk format 4, and could then neither join nor go back.
 
 **Cause.** The check of its peers reads their addresses from the WAL, and took a damaged WAL for one that has none.
 
 **Fix.** It takes the last record of the node that comes before the damage in any segment.
 
-**A second tester** found that this fix kept an old folder without `log/` from ever starting, since it took the missing folder for an error.
+**A second check** found that this fix kept an old folder without `log/` from ever starting, since it took the missing folder for an error.
 
-**Failed attempt.** That tester also damaged the first record of a young WAL. Reading on past the damage changed nothing, as no later record had the addresses.
+**Failed attempt.** That check also damaged the first record of a young WAL. Reading on past the damage changed nothing, as no later record had the addresses.
 
 **A second fix.** A node that knows no peer is still known to them, and they dial it at least twice a second. So it listens for 3 s before it changes its folder, and exits if a node of another version calls. Clients do not count.
 

@@ -1,6 +1,6 @@
 # A damaged old entry kept a shard down
 
-**Found by** an independent tester of nodes with several reactors. With one node dead and one behind, the third won each election and resigned, 78 times in 30 s.
+**Found by** an independent check of nodes with several reactors. With one node dead and one behind, the third won each election and resigned, 78 times in 30 s.
 
 **Cause.** A leader that could not read an old entry for a follower gave up its store, which was sound. It reopened it, won, and read the same entry again.
 

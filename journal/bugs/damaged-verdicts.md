@@ -1,6 +1,6 @@
 # A damaged table of verdicts stopped its shard
 
-**Found by** an independent tester of the repairs' fixes. One bit was flipped in such a table's footer, on the one good disk. Heartbeats that reached it stopped the shard for as long as they came. Once a client had died
+**Found by** an independent check of the repairs' fixes. One bit was flipped in such a table's footer, on the one good disk. Heartbeats that reached it stopped the shard for as long as they came. Once a client had died
 in a commit on two shards, the shard stayed down, and `backup`, `abort` and restarts did not help. No answer was wrong.
 
 **Cause.** Only [an action](calls-that-reach-damage.md) that reached damage failed alone. Every other read closed the store, and was repeated when that had been opened again.

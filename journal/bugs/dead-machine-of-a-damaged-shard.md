@@ -1,6 +1,6 @@
 # A damaged shard's dead machine could not be replaced
 
-**Found by** an independent tester of the repairs' fixes. All three replicas had the same damaged files, and the leader's machine died. A new node had no copy after 150 s, and `remove-node` was refused.
+**Found by** an independent check of the repairs' fixes. All three replicas had the same damaged files, and the leader's machine died. A new node had no copy after 150 s, and `remove-node` was refused.
 
 **Cause.** Damaged files were offered only while every voter was live. The dead one stays a voter until the new node has its copy.
 

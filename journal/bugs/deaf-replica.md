@@ -1,6 +1,6 @@
 # A deaf replica kept a cut-off coordinator's locks
 
-**Found by** an independent tester of leases. Nobody could connect to one replica, which still dialled out, and a coordinator reached only that one. It could neither commit nor roll back, yet kept its locks.
+**Found by** an independent check of leases. Nobody could connect to one replica, which still dialled out, and a coordinator reached only that one. It could neither commit nor roll back, yet kept its locks.
 
 **Cause.** The replica answered heartbeats with readings of its own clock and forwarded them one way, so no round trip involved the majority.
 

@@ -1,6 +1,6 @@
 # Deleted large rows kept their space
 
-**Found by** an independent tester of disks. Orders had a large row and a small one. Eight history windows after all were deleted, 167 of 168 MiB were still there.
+**Found by** an independent check of disks. Orders had a large row and a small one. Eight history windows after all were deleted, 167 of 168 MiB were still there.
 
 **Cause.** A flush estimates what its deletions free from a sample, which it took at strides of a power of two. With two rows for each order it always met the small one.
 

@@ -1,6 +1,6 @@
 # `drain-node` hung for a node that died while it was being filled
 
-**Found by** an independent tester who tried other systems' bug reports.
+**Found by** an independent check that tried other systems' bug reports.
 
 **Cause.** A move was called off only once its target had been silent for `--dead-after`.
 

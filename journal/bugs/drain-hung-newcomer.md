@@ -1,6 +1,6 @@
 # `drain-node` never ended for a new node whose disk hung
 
-**Found by** an independent tester of the operator's tools. The disk hung during the node's first copy, and the node went on answering. Its groups could make no other move meanwhile.
+**Found by** an independent check of the operator's tools. The disk hung during the node's first copy, and the node went on answering. Its groups could make no other move meanwhile.
 
 **Cause.** The planner called a move off only if its target was both drained and silent. And once the newcomer was a voter, the move's end waited for it to record the new members.
 

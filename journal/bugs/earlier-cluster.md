@@ -1,6 +1,6 @@
 # An empty node joined an earlier cluster
 
-**Found by** an independent tester of the operator's tools. A machine of a cluster that had been given up came back. When a disk of the new cluster was replaced, its node joined the old one, and never refilled.
+**Found by** an independent check of the operator's tools. A machine of a cluster that had been given up came back. When a disk of the new cluster was replaced, its node joined the old one, and never refilled.
 
 **Cause.** An empty node joined whoever offered it a map first.
 

@@ -1,6 +1,6 @@
 # Nodes with different private keys could not open each other's envelopes
 
-**Found by** an independent tester of [couriers](../shards-cut-apart.md). Two shards were cut apart while only one side had the nodes' renewed certificate. A rival with other prefixes than the dead holder's reached
+**Found by** an independent check of [couriers](../shards-cut-apart.md). Two shards were cut apart while only one side had the nodes' renewed certificate. A rival with other prefixes than the dead holder's reached
 all nodes, and still waited after 25 s. By reading, limited certificates cannot carry [timestamps](shard-cut-from-meta.md) between such nodes either.
 
 **Cause.** The key for envelopes was derived from the node's own private key. The same holds where each machine has a node certificate of its own.
@@ -9,7 +9,7 @@ all nodes, and still waited after 25 s. By reading, limited certificates cannot 
 and the highest timestamp that it knows to be issued. Each keeps that key until its TLS files change. So public-key work is done once for each pair of certificates and reactor, and not at all where the nodes share one.
 After a bad card a reactor checks no new one for 0.1 s.
 
-**A fix that was undone.** In 1b41ab3 a node signed each envelope with its certificate, and the answer was encrypted with HPKE to the node that asked. That freed the row in 5.3 s. But another tester showed that three
+**A fix that was undone.** In 1b41ab3 a node signed each envelope with its certificate, and the answer was encrypted with HPKE to the node that asked. That freed the row in 5.3 s. But another check showed that three
 limited viewers of a seat map with 3,000 holds then overloaded the nodes in a cut: they used 1.7 cores in place of 0.3, and refused 84 of another client's 91 writes. They also failed
 20-59% of limited clients' reads for 10 s after an outage of the meta group. Neither takes a renewal, so these were the worse bugs. Both went with the undoing.
 
@@ -25,14 +25,14 @@ With one certificate for all it was 5.2 s and 0.36 cores. The outage of the meta
 
 ## The fix let limited rivals overload the nodes
 
-**Found by** an independent tester of the fix. In a cut, eight limited clients waited for 20,000 rows, each with a live holder of its own. With a key for each node, two thirds of an unlimited client's writes to other rows were refused as overloaded.
+**Found by** an independent check of the fix. In a cut, eight limited clients waited for 20,000 rows, each with a live holder of its own. With a key for each node, two thirds of an unlimited client's writes to other rows were refused as overloaded.
 Before the fix none was, since the envelopes did not open.
 
 **Cause.** A shard tells a rival about every wanted holder each 0.5 s, whatever is still under way: 40,000 errands a second here. Between different keys each takes six calls in place of two.
 
 **Fix.** A reactor sends back 5,000 envelopes a second at most, and 2,048 at once. It refuses the rest as it used to refuse all, and the shard asks again. Nodes that share a key do not meet this limit.
 
-The tester's script was run on a busy machine, with a key for each node and a lease of 5 s:
+The original script was run on a busy machine, with a key for each node and a lease of 5 s:
 
 | | Without the limit | With it |
 |---|---|---|
@@ -57,7 +57,7 @@ That also shows with one key for all if the nodes get under half a core each: an
 
 A bound in the shard was considered and not tried. It would leave the rest to passes, which have 256 errands under way and do not put wanted rows first. That would slow every distant rival, whatever its certificate.
 
-**A limited rival that is 0.3 s or more away may not get the row.** The same tester found this. If the rows' shard is also cut off from the meta group, `lock` fails as unavailable after 10 s: sometimes with round trips of 0.3 s,
+**A limited rival that is 0.3 s or more away may not get the row.** The same check found this. If the rows' shard is also cut off from the meta group, `lock` fails as unavailable after 10 s: sometimes with round trips of 0.3 s,
 and always with 0.5 s. With one key for all it works at 0.5 s, and fails in the same way at 1.2 s. So the likely cause is that each envelope takes three trips, even after the two nodes have agreed on a key.
 Which time limit runs out was not traced. `an_envelope_takes_one_trip_between_nodes_that_have_agreed_on_a_key` was expected to fail.
 

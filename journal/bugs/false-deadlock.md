@@ -1,6 +1,6 @@
 # Two single calls were told that they had deadlocked
 
-**Found by** an independent tester of the core, with no fault. Four buyers each locked an order of their own, and then the same two rows on two shards in one call. About 70 of 1,200 calls failed as `Deadlock`.
+**Found by** an independent check of the core, with no fault. Four buyers each locked an order of their own, and then the same two rows on two shards in one call. About 70 of 1,200 calls failed as `Deadlock`.
 
 **Cause.** A call that waits gives back what it has on higher shards, so searches skip those locks. For a transaction with earlier locks they followed all, since they could not tell which call had taken one.
 

@@ -1,6 +1,6 @@
 # A watch never caught up on a slow link
 
-**Found by** an independent tester of the clients. With 6.4 MB to catch up and 0.5 Mbit/s to each node, a watch gave nothing in 180 s,
+**Found by** an independent check of the clients. With 6.4 MB to catch up and 0.5 Mbit/s to each node, a watch gave nothing in 180 s,
 while the links carried 35 MB.
 
 **Cause.** It asked every shard for a megabyte at once, gave each call up after the client's timeout, and asked again behind the abandoned

@@ -1,6 +1,6 @@
 # `backup --follow` gave up in an outage during its first copy
 
-**Found by** an independent tester of the operator's tools, by reading, and shown by a second. With two nodes down, the follower failed after 61 s, where the manual says that it waits. No data was wrong.
+**Found by** an independent check of the operator's tools, by reading, and shown by a second. With two nodes down, the follower failed after 61 s, where the manual says that it waits. No data was wrong.
 
 **Cause.** The first copy is a backup's, which gives a shard a minute.
 

@@ -1,6 +1,6 @@
 # A `take` that failed through a gateway had been applied
 
-**Found by** an independent tester of the clients. The application repeated it, and 4 of 10 were left instead of 7.
+**Found by** an independent check of the clients. The application repeated it, and 4 of 10 were left instead of 7.
 
 **Cause.** A take from the transaction's own write asks no shard. The gateway then asked for a token, which did, and gave that error as the take's.
 

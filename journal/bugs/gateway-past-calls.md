@@ -12,7 +12,7 @@ Their sum would be closer to the truth, but would refuse a transaction that fitt
 
 **Cost.** Two hashes for each locked key, and one allocation for each transaction that locks. That is on the checkout's path, and was not timed. A gateway refuses sooner if many open transactions have made large calls.
 
-**Two gaps,** found by an independent tester of this fix. The keys of `take` now count as locked ones do.
+**Two gaps,** found by an independent check of this fix. The keys of `take` now count as locked ones do.
 
 What a resumed hold brings along still does not count: twelve holds of 20 MB took a gateway with `--memory-mib 32` up by 356 MiB. To bound that it must refuse some resume, and then other transactions could keep
 [a paid hold](../paid-holds.md) from committing until its time ran out. The nodes' memory for locks bounds all holds together.

@@ -1,6 +1,6 @@
 # Small writes took 14 times a gateway's `--memory-mib`
 
-**Found by** an independent tester of limits. With `--memory-mib 64`, transactions of 100,000 one-byte rows took a gateway to 903 MiB.
+**Found by** an independent check of limits. With `--memory-mib 64`, transactions of 100,000 one-byte rows took a gateway to 903 MiB.
 
 **Cause.** A write was counted by its size on the wire, both in its transaction and while its request waited its turn. So were a waiting request's keys.
 

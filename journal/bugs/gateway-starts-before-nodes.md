@@ -1,6 +1,6 @@
 # A gateway exited if it started while the nodes were down
 
-**Found by** an independent tester.
+**Found by** an independent check.
 
 **Cause.** It connected once, before it served anything.
 

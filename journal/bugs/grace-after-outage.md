@@ -12,7 +12,7 @@
 
 **Cost.** After such an outage a dead holder's rows come free 1.3 s later than they did.
 
-**A second stall.** An independent tester of the core stopped a leader for 3 s, let it run for 0.5 s and stopped it for 7 s, and it expired every live lease. A stall that began inside a grace got none, so that a leader which keeps
+**A second stall.** An independent check of the core stopped a leader for 3 s, let it run for 0.5 s and stopped it for 7 s, and it expired every live lease. A stall that began inside a grace got none, so that a leader which keeps
 stalling would still expire something. Now a stall uses up only 150 ms of a grace, and one of over 0.7 s gets a new one: a shard with a majority has replaced its leader by then. The test is
 `p5_a_leader_that_stalls_twice_waits_for_notes_twice`. On a leader that stalls again and again, an expiry can come one stall later than it did.
 

@@ -1,6 +1,6 @@
 # One client could take every node's memory for locks
 
-**Found by** an independent tester of limits. One client filled its share on one shard after another with large holds, and 20 of 60 purchases by new clients were then refused.
+**Found by** an independent check of limits. One client filled its share on one shard after another with large holds, and 20 of 60 purchases by new clients were then refused.
 
 **Cause.** A leader compared a client's share of its own shard with what its own node had left. The share began anew on each shard, and followers were charged but never asked,
 so other leaders' grants took a node past its limit.
@@ -15,7 +15,7 @@ so other leaders' grants took a node past its limit.
 
 A first draft had only the reserve, with shares counted for each shard. That would have refused a newcomer's one large value, and left followers unbounded.
 
-The fix at first counted the asking transaction's own locks on other shards. An independent tester found a lone one refused at 260 MiB of keys, which had worked before. They are now left out
+The fix at first counted the asking transaction's own locks on other shards. An independent check found a lone one refused at 260 MiB of keys, which had worked before. They are now left out
 (`a_transaction_is_not_refused_for_what_it_holds_itself_on_other_shards`).
 
 The two new bytes in each message changed the simulator's draws, and `a_bulk_load_on_narrow_links_deposes_nobody` failed. It drew the size of its burst, and got 18 MB, which its link

@@ -1,6 +1,6 @@
 # A restart of all replicas ended leases an interval too soon
 
-**Found by** an independent tester of the core. All three nodes were down for 3.5 to 3.9 s, which a 5 s lease is promised to survive, and up to three holders in ten were expired.
+**Found by** an independent check of the core. All three nodes were down for 3.5 to 3.9 s, which a 5 s lease is promised to survive, and up to three holders in ten were expired.
 
 **Cause.** A heartbeat to a paused node waits in its socket, but one to a dead node is lost. The next was due up to an interval after the nodes were back.
 

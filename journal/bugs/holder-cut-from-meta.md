@@ -1,6 +1,6 @@
 # A live holder that could not reach the meta group lost its snapshot
 
-**Found by** an independent tester of the fix for collected snapshots. Reads failed as too old, and the commit went through.
+**Found by** an independent check of the fix for collected snapshots. Reads failed as too old, and the commit went through.
 
 **Causes.** A later lock had moved the start timestamp, which only the coordinator knows.
 

@@ -1,6 +1,6 @@
 # A gateway named another tenant's holder
 
-**Found by** an independent tester of limited certificates, in a `Locked` error.
+**Found by** an independent check of limited certificates, in a `Locked` error.
 
 **Cause.** Nodes hide names by the certificate that they see, which is the gateway's.
 

@@ -1,6 +1,6 @@
 # A huge time in a flag made `init` panic
 
-**Found by** an independent tester of the operator's tools, with `init --wait`.
+**Found by** an independent check of the operator's tools, with `init --wait`.
 
 **Cause.** The time was added to a clock, which overflowed. Any flag that sets a deadline could do that.
 

@@ -1,6 +1,6 @@
 # A node with a hung disk stopped the refill of another
 
-**Found by** an independent tester of storage. Four replicas of an emptied, healthy node waited for as long as another node's disk hung.
+**Found by** an independent check of storage. Four replicas of an emptied, healthy node waited for as long as another node's disk hung.
 
 **Cause.** A node sends two snapshots at a time, and both went to the sick node, which still answered heartbeats.
 

@@ -1,6 +1,6 @@
 # A hung application went on taking locks
 
-**Found by** an independent tester of the clients. Ten buyers waited for a seat when their application's only thread hung. It held the seat for 30 s on a 5 s lease, under five identities in turn.
+**Found by** an independent check of the clients. Ten buyers waited for a seat when their application's only thread hung. It held the seat for 30 s on a 5 s lease, under five identities in turn.
 
 **Cause.** A transaction's first lock call starts over if its lease ends while it waits. It did that on the client's own threads, with a new lease, without a look at whether the application ran.
 

@@ -1,6 +1,6 @@
 # `--intact` was believed for a disk that was known to be old
 
-**Found by** an independent tester of the operator's tools, by reading, and then shown in a unit test. The repair rolled back no hold and ended no consumer, although commits were lost. It took an operator's false word.
+**Found by** an independent check of the operator's tools, by reading, and then shown in a unit test. The repair rolled back no hold and ended no consumer, although commits were lost. It took an operator's false word.
 
 **Cause.** To count the good logs, a replica left out its peers' bad disks, but not its own. Reading showed a second way: a bad disk that had begun a repair called itself unproven and reported itself
 as proven, although it had yet to catch up. If a good disk then died, a second `--intact` counted the bad one.

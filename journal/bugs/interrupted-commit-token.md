@@ -1,6 +1,6 @@
 # The shell's interrupted commit gave no token
 
-**Found by** an independent tester of the command line. After a signal, a commit without an answer was `unknown`, and there was nothing to ask `outcome` with.
+**Found by** an independent check of the command line. After a signal, a commit without an answer was `unknown`, and there was nothing to ask `outcome` with.
 
 **Cause.** The shell dropped the transaction together with the call.
 

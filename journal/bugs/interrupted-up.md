@@ -1,6 +1,6 @@
 # Ctrl-C in the first `up` left a folder that it refused
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **Cause.** `up` caught signals only once the cluster served. One that came after `init`, and before `up` had recorded that, left nodes which belonged to a cluster in a folder that said there was none.
 

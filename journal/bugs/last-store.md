@@ -1,6 +1,6 @@
 # One flipped bit on the last disk kept every shard down
 
-**Found by** an independent tester of the operator's tools. Two disks were lost, and one of 300 rows was damaged on the third. No `accept-risk` ended the repair, `status` blamed the network,
+**Found by** an independent check of the operator's tools. Two disks were lost, and one of 300 rows was damaged on the third. No `accept-risk` ended the repair, `status` blamed the network,
 and the log advised a backup, which needs a serving cluster.
 
 **Cause.** The leader [kept its store](latent-damage.md), but every snapshot failed. An empty replica takes no log without one, so the shard had no majority, and the repair of every other group waited for it.
@@ -17,5 +17,5 @@ does not serve, and now says what to do, as `a_damaged_store_beside_two_old_ones
 
 **Cost.** None without damage.
 
-**A second tester** followed that cure on a damaged table of one shard in four. `--skip` then took only keys, and so left out 884 sound rows of other shards among 1,201. It now takes the shard too, as
+**A second check** followed that cure on a damaged table of one shard in four. `--skip` then took only keys, and so left out 884 sound rows of other shards among 1,201. It now takes the shard too, as
 `a_backup_skips_rows_only_on_the_shard_that_is_named` shows.

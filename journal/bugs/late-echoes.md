@@ -1,6 +1,6 @@
 # The gateway closed a healthy connection with all its holds
 
-**Found by** an independent tester of the clients, after some thousands of checkouts with frequent pings on a slow link.
+**Found by** an independent check of the clients, after some thousands of checkouts with frequent pings on a slow link.
 
 **Cause.** The `h2` crate counts small frames against their connection until they are read. An echo that crossed its stream's last answer was never read.
 

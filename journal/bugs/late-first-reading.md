@@ -1,6 +1,6 @@
 # Two boots and a slow link to the survivor expired every hold
 
-**Found by** an independent tester of the core. Two machines booted while the third's packets took 450 ms, and a hold with five minutes left was expired.
+**Found by** an independent check of the core. Two machines booted while the third's packets took 450 ms, and a hold with five minutes left was expired.
 
 **Cause.** A replica took a first reading of the lease clock only from a message under 0.4 s old. The two rejoined on the survivor's reports, threw its readings away, and started a new era.
 

@@ -1,6 +1,6 @@
 # A part of a named consumer that started late missed commits
 
-**Found by** an independent tester of the clients. Part 1 of 2 had run, twenty orders committed, and then part 2 started for the first time. The two got eleven, and no error.
+**Found by** an independent check of the clients. Part 1 of 2 had run, twenty orders committed, and then part 2 started for the first time. The two got eleven, and no error.
 A certificate with other limits could also take a part that had not yet started.
 
 **Cause.** Each part was a consumer of its own. Only the number of parts was compared with the others of its name.
@@ -15,7 +15,7 @@ A certificate with other limits could also take a part that had not yet started.
 
 ## Commits just after the first part's opening
 
-**Found by** a second independent tester of the clients, with no fault. In 21 of 90 rounds the late part missed an order that had committed just after the first part's `watch` returned.
+**Found by** a second independent check of the clients, with no fault. In 21 of 90 rounds the late part missed an order that had committed just after the first part's `watch` returned.
 
 **Cause.** A primary that has not been read at a timestamp may still commit below it. The first part read only its own primaries.
 

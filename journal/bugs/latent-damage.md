@@ -1,6 +1,6 @@
 # A flipped bit on every replica took a shard down
 
-**Found by** an independent tester of storage. With one bit changed on each replica, in different rows, one read left the shard with a leader for 50 ms in every 5 s.
+**Found by** an independent check of storage. With one bit changed on each replica, in different rows, one read left the shard with a leader for 50 ms in every 5 s.
 
 **Cause.** A leader whose snapshot met damage gave up its own store, also when it was the last. Each replica then reopened its store, led, tried a snapshot and gave up again.
 

@@ -1,6 +1,6 @@
 # A dead consumer's stream undid its successor's step back
 
-**Found by** an independent tester of the clients. A consumer's machine died, so its gateway kept the stream. The successor replayed from an older place. Within 20 s the name was back where the dead stream had opened, and after a restart 194 of 200 commits were missed.
+**Found by** an independent check of the clients. A consumer's machine died, so its gateway kept the stream. The successor replayed from an older place. Within 20 s the name was back where the dead stream had opened, and after a restart 194 of 200 commits were missed.
 
 **Cause.** A watch repeats its place to keep its history. The meta group ignores one such report after the name has been opened again, but its answer makes the next one count.
 

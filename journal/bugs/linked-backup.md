@@ -1,6 +1,6 @@
 # Following a linked copy of a backup changed the original
 
-**Found by** an independent tester of the operator's tools, with `cp -al`.
+**Found by** an independent check of the operator's tools, with `cp -al`.
 
 **How it showed.** The copy's new consumer appeared in the original's file too, so the original took a third name. Reading showed worse: two followers could write to the one file of changes.
 

@@ -1,6 +1,6 @@
 # `lock_if` waited for a row that differed
 
-**Found by** an independent tester of transactions. In three cases it ended as `LockTimeout` after the whole wait, where `Unexpected` is promised at once.
+**Found by** an independent check of transactions. In three cases it ended as `LockTimeout` after the whole wait, where `Unexpected` is promised at once.
 
 | The row | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A first lock call could start over for ever
 
-**Found by** an independent tester of the repairs' fixes. It locked a damaged row on its primary and a sound one on another shard, and had no answer after 120 s. A story needs no damage: it is enough that each opening request is 2 s late.
+**Found by** an independent check of the repairs' fixes. It locked a damaged row on its primary and a sound one on another shard, and had no answer after 120 s. A story needs no damage: it is enough that each opening request is 2 s late.
 
 **Cause.** A request that the primary finds stale starts over under a new identity. The other shard grants its row again, and each grant moved the call's deadline.
 

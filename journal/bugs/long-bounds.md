@@ -1,6 +1,6 @@
 # A watch with a huge bound stalled a gateway
 
-**Found by** an independent tester of limits. Beside a read-only watch with a bound of 16 MiB, another application's purchases fell from 174 a second to none.
+**Found by** an independent check of limits. Beside a read-only watch with a bound of 16 MiB, another application's purchases fell from 174 a second to none.
 
 **Cause.** Only scans had their bounds checked. The watch's requests were larger than a frame, so the nodes closed the connection that it shared, again and again.
 

@@ -1,6 +1,6 @@
 # Long keys were all kept in memory
 
-**Found by** an independent tester of disks. With keys of 4 KiB, an idle node with `--memory-mib 32` had 317 MiB, and its stores took three times their rows.
+**Found by** an independent check of disks. With keys of 4 KiB, an idle node with `--memory-mib 32` had 317 MiB, and its stores took three times their rows.
 
 **Cause.** Blocks and index partitions had 4 KiB, so each held one key, and the top of the index, which stays in memory, held them all.
 

@@ -1,6 +1,6 @@
 # A scan failed at the rows of thousands of dead holders across a cut
 
-**Found by** an independent tester of [couriers](../shards-cut-apart.md). With 9,000 dead holders the first scan failed as unavailable after 10 s, and the next took 3 s.
+**Found by** an independent check of [couriers](../shards-cut-apart.md). With 9,000 dead holders the first scan failed as unavailable after 10 s, and the next took 3 s.
 
 **Cause.** A coordinator was given 64 errands in each round of 0.5 s, however quickly it did them. That bound is for a primary that nobody reaches. It also kept such rows locked long past the lease and 2 s.
 

@@ -1,6 +1,6 @@
 # A move deleted the only sound copy of a row
 
-**Found by** an independent tester of the fixes for damaged stores. One replica was damaged in row A and two in row B, so both could be read. After `add-node` the balancer moved the first one. The newcomer got another's files, and B was then on no disk.
+**Found by** an independent check of the fixes for damaged stores. One replica was damaged in row A and two in row B, so both could be read. After `add-node` the balancer moved the first one. The newcomer got another's files, and B was then on no disk.
 [Replacing a dead machine](dead-machine-of-a-damaged-shard.md) had opened the same way to a shard with two survivors.
 
 **Cause.** Whichever replica was the last to fail at a snapshot sent its damaged files to the learner. The move then deleted a store that was damaged elsewhere.
@@ -18,10 +18,10 @@ asks instead that all rows be on the newcomer's disk then, and that the store op
 **A failed attempt.** A row that is sound on only one replica was unavailable for over 12 s in one story, while the replicas took turns. Letting those that had had their turn stand last did not help there, and
 kept a shard with an unreadable verdict down for longer. It was taken back.
 
-**A regression,** found by an independent tester of this fix. A leaving replica that had reopened its store at any earlier time sent its damaged files, although both peers were sound. No row was lost. Only a reopening during
+**A regression,** found by an independent check of this fix. A leaving replica that had reopened its store at any earlier time sent its damaged files, although both peers were sound. No row was lost. Only a reopening during
 that move counts now, as `a_move_copies_no_damage_while_a_peer_is_sound_although_a_rebuild_was_once_cut_short` shows.
 
-**The rest of that regression.** A tester confirmed on real processes that a reopening in the minute before the move still counted, since a store was kept for that minute whatever its peers had. Reading found three more ways to the same copy.
+**The rest of that regression.** A check confirmed on real processes that a reopening in the minute before the move still counted, since a store was kept for that minute whatever its peers had. Reading found three more ways to the same copy.
 Each took a kept store for a sign that the peers had tried and failed.
 
 | Way | Fix | Test |

@@ -2,7 +2,7 @@
 
 **Fixed** by [mending ranges](../mending-ranges.md).
 
-**Found by** an independent tester of [the fixes for damaged moves](move-deleted-a-sound-row.md), in three runs of three, also on the build before the last of them.
+**Found by** an independent check of [the fixes for damaged moves](move-deleted-a-sound-row.md), in three runs of three, also on the build before the last of them.
 
 **How it shows.** The leaving replica and one peer are damaged, and the third is down for 2 s as the drain begins. The newcomer gets the damaged files, so the row is sound on one disk where it could have been on three. No row is lost.
 

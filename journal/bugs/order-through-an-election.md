@@ -6,7 +6,7 @@
 
 **Fix.** A leader tells each waiter its place, which is the term and a number, and the repeat names it. A new leader that gets such a repeat in its first 50 ms hands nothing on until those are over, even if the row is free.
 
-**A bug in that fix.** It held such a waiter back by keeping its free rows for the head of their lines. An independent tester showed that this head could be blocked elsewhere, so that the waiter got a false `Deadlock` or
+**A bug in that fix.** It held such a waiter back by keeping its free rows for the head of their lines. An independent check showed that this head could be blocked elsewhere, so that the waiter got a false `Deadlock` or
 timed out. Now nothing is kept. Those who joined with nobody in their way are tried in order once the 50 ms are over.
 
 **Tests.** `waiters_keep_their_order_through_an_election`, `a_line_that_forms_again_keeps_no_free_row_for_a_blocked_waiter` and `a_line_forms_again_before_its_row_is_handed_on`.

@@ -1,6 +1,6 @@
 # Restarts during a refill filled the disk
 
-**Found by** an independent tester of disks. Each restart left a half-received store, until the node could not start.
+**Found by** an independent check of disks. Each restart left a half-received store, until the node could not start.
 
 **Cause.** A store that no record names is kept while its replica has none, since it may be the last copy. That included snapshots which were still arriving.
 

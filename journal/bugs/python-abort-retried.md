@@ -1,6 +1,6 @@
 # Python's `run` undid an operator's abort
 
-**Found by** an independent tester of the clients, who restarted the gateway between an `abort`, or the end of `max_hold`, and the commit.
+**Found by** an independent check of the clients, which restarted the gateway between an `abort`, or the end of `max_hold`, and the commit.
 
 **Cause.** `GetOutcome` did not say why a transaction was rolled back. Any other call on the broken stream gave a transient error too.
 

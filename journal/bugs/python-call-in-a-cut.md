@@ -1,6 +1,6 @@
 # A Python call timed out after a cut that was shorter than its timeout
 
-**Found by** an independent tester of the latest fixes. With a 30 s lease and a 10 s timeout, a holder called `get` as a cut of 8 s began.
+**Found by** an independent check of the latest fixes. With a 30 s lease and a 10 s timeout, a holder called `get` as a cut of 8 s began.
 Two seconds after the cut had ended it got "gateway has fallen silent", and its transaction was over.
 
 **Cause.** TCP resent the call after about 12.6 s. The gateway's pings would have told the call to wait, but their own backoff was capped only at an eighth of the lease.

@@ -1,6 +1,6 @@
 # Python calls that hung on a healthy gateway
 
-**Found by** an independent tester of the clients: `resume(None)`, and `outcome` with an infinite timeout.
+**Found by** an independent check of the clients: `resume(None)`, and `outcome` with an infinite timeout.
 
 **Cause.** Protobuf leaves out a field that is `None`, so the request had no call. In the same way `skip_locked` without a limit became a waiting `lock`. gRPC takes an infinite deadline for one that has passed.
 

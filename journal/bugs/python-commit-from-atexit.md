@@ -1,6 +1,6 @@
 # An `atexit` handler could not commit
 
-**Found by** an independent tester of the clients.
+**Found by** an independent check of the clients.
 
 **Cause.** `weakref.finalize` has an exit hook of its own, which broke the stream first.
 

@@ -1,6 +1,6 @@
 # One Python process's commits were out of order
 
-**Found by** an independent tester of the core, with two clients on two gateways, and with one client whose gateway was stopping.
+**Found by** an independent check of the core, with two clients on two gateways, and with one client whose gateway was stopping.
 
 **Cause.** The last commit was remembered only inside a gateway.
 

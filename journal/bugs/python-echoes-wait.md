@@ -1,6 +1,6 @@
 # A live Python process lost its holds
 
-**Found by** an independent tester of the clients: 300 holds beside four busy threads, and a commit of 40 MB on a link of 40 Mbit/s.
+**Found by** an independent check of the clients: 300 holds beside four busy threads, and a commit of 40 MB on a link of 40 Mbit/s.
 
 **Cause.** Each stream had its own ping and echo. Each costs several turns at the GIL, so a busy process fell further behind until every echo was a lease late. And an echo queued behind all the chunks of a commit.
 

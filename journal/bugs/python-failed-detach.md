@@ -1,6 +1,6 @@
 # A resumer's block ended well after its `detach` had failed
 
-**Found by** an independent tester of the clients, who broke the connection and caught the error inside the block. Nothing was committed.
+**Found by** an independent check of the clients, which broke the connection and caught the error inside the block. Nothing was committed.
 
 **Cause.** Looking for the handle that works marked the transaction as finished, so leaving the block did not commit.
 

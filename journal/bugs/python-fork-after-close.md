@@ -1,6 +1,6 @@
 # A child forked after `close` was refused
 
-**Found by** an independent tester of the clients, whose parent still had a watch or an error in a variable.
+**Found by** an independent check of the clients, whose parent still had a watch or an error in a variable.
 
 **Cause.** Either kept a gRPC call alive, and with it gRPC's threads.
 

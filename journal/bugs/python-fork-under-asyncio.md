@@ -1,6 +1,6 @@
 # A forked child ended its parent's holds
 
-**Found by** an independent tester of the clients. Under asyncio, a child that only called `sys.exit()` got the parent's transaction rolled back.
+**Found by** an independent check of the clients. Under asyncio, a child that only called `sys.exit()` got the parent's transaction rolled back.
 
 **Cause.** The child wrote to the connection that it had inherited, in two ways. `asyncio.run` ends by cancelling every task, and gRPC's own tasks then cancel their calls. And Python's exit collects the calls, whose finalizers cancel them too.
 

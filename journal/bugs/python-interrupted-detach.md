@@ -1,6 +1,6 @@
 # An interrupted Python `detach` kept its seat with no handle
 
-**Found by** an independent tester of the clients, with a signal and with a cancelled task. Reading then showed the reverse for a resumer: leaving its block ended the paid hold.
+**Found by** an independent check of the clients, with a signal and with a cancelled task. Reading then showed the reverse for a resumer: leaving its block ended the paid hold.
 
 **Cause.** An interruption only broke the stream, which a detached hold outlives. Giving a resumed hold back settled the resumer's token, which by then named the hold.
 

@@ -1,6 +1,6 @@
 # A large write as a Python transaction's first message failed on a slow link
 
-**Found by** an independent tester of the clients. Sixteen `db.put` of 1 MiB on a link of 8 Mbit/s all failed with "has fallen silent".
+**Found by** an independent check of the clients. Sixteen `db.put` of 1 MiB on a link of 8 Mbit/s all failed with "has fallen silent".
 
 **Cause.** A gateway sends no ping until a stream's first message, with its options, is whole. Python put the writes in that message.
 

@@ -1,6 +1,6 @@
 # `lease_lost` was false just after an interrupted call
 
-**Found by** an independent tester of the clients. An alarm interrupted a lock call, which rolls the transaction back. The application looked at once, and charged the card 39 times of 40.
+**Found by** an independent check of the clients. An alarm interrupted a lock call, which rolls the transaction back. The application looked at once, and charged the card 39 times of 40.
 
 **Cause.** The blocking client only posted the interruption to its own thread.
 

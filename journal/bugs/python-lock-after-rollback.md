@@ -1,6 +1,6 @@
 # A rolled-back Python transaction took a lock and kept it
 
-**Found by** an independent tester of the clients. Another thread called `rollback()` while the first lock call waited in line.
+**Found by** an independent check of the clients. Another thread called `rollback()` while the first lock call waited in line.
 
 **Cause.** The call took its broken stream for a dead gateway, and began again at the next.
 

@@ -1,6 +1,6 @@
 # A Python first call was turned away by its own copy
 
-**Found by** an independent tester of the clients. The gateway's packets were dropped for 2 s during the only buyer's first `take`, `lock(wait=0)` or `skip_locked`, and she was told that it was sold out.
+**Found by** an independent check of the clients. The gateway's packets were dropped for 2 s during the only buyer's first `take`, `lock(wait=0)` or `skip_locked`, and she was told that it was sold out.
 
 **Cause.** The call [began again](python-first-call-in-a-cut.md) on a new connection. Its first copy had run, and the word to end that was stuck on the old one. Moving to another gateway did the same.
 
@@ -16,7 +16,7 @@ To another transaction, as in `run`'s next attempt, the copy is a holder like an
 
 ## Gaps in that fix
 
-**Found by** another independent tester of the clients. With five seats free, `skip_locked` for four gave one, or passed over the best. A short wait ended as `LockTimeout`, and a commit with a negative `add` as `Insufficient`.
+**Found by** another independent check of the clients. With five seats free, `skip_locked` for four gave one, or passed over the best. A short wait ended as `LockTimeout`, and a commit with a negative `add` as `Insufficient`.
 
 **Cause.** The fix guarded some answers one by one.
 
@@ -32,7 +32,7 @@ A refused commit or detach has ended the transaction, so it waits for the copy t
 
 ## A later `skip_locked` took its own rows for the copy's
 
-**Found by** an independent tester of the fix above, which caused it. After a first `skip_locked` had begun again and got two seats, a second over the same list waited, or raised `Unavailable` and lost both.
+**Found by** an independent check of the fix above, which caused it. After a first `skip_locked` had begun again and got two seats, a second over the same list waited, or raised `Unavailable` and lost both.
 
 **Cause.** The first `limit` keys that it offered included repeats and rows that the transaction held. A gateway skips those, so the answer was always short.
 
@@ -42,7 +42,7 @@ A refused commit or detach has ended the transaction, so it waits for the copy t
 
 ## `run` met the copy of its earlier attempt
 
-**Found by** the same tester. The only gateway died with a first call unanswered, and the next attempt got `Insufficient`, `Locked` or no rows.
+**Found by** the same check. The only gateway died with a first call unanswered, and the next attempt got `Insufficient`, `Locked` or no rows.
 
 **Cause.** What a transaction knew of its copy ended with it.
 

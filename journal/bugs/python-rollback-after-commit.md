@@ -1,6 +1,6 @@
 # A Python resumer's `rollback()` returned after an unanswered commit or a detach
 
-**Found by** an independent tester of the clients. The application refunded the card, and a repeated webhook bought the hold.
+**Found by** an independent check of the clients. The application refunded the card, and a repeated webhook bought the hold.
 
 **Cause.** [The earlier fix](python-rollback-leaves-hold.md) left the early return of an ordinary transaction, whose `rollback()` never fails.
 

@@ -1,6 +1,6 @@
 # A Python resumer's `rollback()` returned although its hold lived on
 
-**Found by** an independent tester of the clients. The only gateway was down for a second. `rollback()` returned at once, the application refunded the card, and a repeated webhook bought the seat.
+**Found by** an independent check of the clients. The only gateway was down for a second. `rollback()` returned at once, the application refunded the card, and a repeated webhook bought the seat.
 
 **Cause.** If its own stream could not end the hold, it resumed once more, swallowed any error, and marked the hold as ended.
 

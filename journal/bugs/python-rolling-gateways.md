@@ -1,6 +1,6 @@
 # Python passed over a gateway that had once refused it
 
-**Found by** an independent tester of the clients. Two gateways were restarted in turn, and each client's next call failed although one was up. It came with [an earlier fix](python-stays-on-bad-gateway.md).
+**Found by** an independent check of the clients. Two gateways were restarted in turn, and each client's next call failed although one was up. It came with [an earlier fix](python-stays-on-bad-gateway.md).
 
 **Cause.** The client leaves a gateway that has not answered for half of `timeout`. A refused connection never stopped that clock. So when the gateway's turn came again it was taken for silent, and the call went back to the stopped one.
 

@@ -1,6 +1,6 @@
 # Python's `run` met its copy after a gateway had answered `unavailable`
 
-**Found by** an independent tester of the clients. With a lease of 20 s, a gateway was cut off from the nodes just after a first call had reached them. `run` moved to another gateway, where the only buyer got `Insufficient`, `Locked` or no rows: 9 of 9 times.
+**Found by** an independent check of the clients. With a lease of 20 s, a gateway was cut off from the nodes just after a first call had reached them. `run` moved to another gateway, where the only buyer got `Insufficient`, `Locked` or no rows: 9 of 9 times.
 
 **Cause.** The copy was recorded only when a stream broke, and without a token there was nothing to settle.
 

@@ -1,6 +1,6 @@
 # Python's `run` was told "sold out" by its own rolled-back attempt
 
-**Found by** an independent tester of the clients. The only buyer had taken the last ticket when the gateway restarted. `run` settled the attempt, and the next one's `take` raised `Insufficient`: 5 of 8 times.
+**Found by** an independent check of the clients. The only buyer had taken the last ticket when the gateway restarted. `run` settled the attempt, and the next one's `take` raised `Insufficient`: 5 of 8 times.
 
 **Cause.** Settling tells only the primary. The counter's shard refuses first and asks the primary afterwards. The client allowed for that only if the take itself had gone unanswered.
 

@@ -1,6 +1,6 @@
 # A second Python `commit()` called a saved order invalid
 
-**Found by** an independent tester of the clients, who interrupted commits with a signal and then settled them as the manual says.
+**Found by** an independent check of the clients, which interrupted commits with a signal and then settled them as the manual says.
 
 **Cause.** `commit()` settled only an outcome that was still open. If the answer had come meanwhile it raised `Invalid`, which means that the work may be done again.
 

@@ -1,6 +1,6 @@
 # An earlier resumer's `rollback()` ended a later one's hold
 
-**Found by** an independent tester of the clients. The first resumer was cut off, a second gave the hold back to be repeated, and the first then rolled back.
+**Found by** an independent check of the clients. The first resumer was cut off, a second gave the hold back to be repeated, and the first then rolled back.
 
 **Cause.** A Python resumer whose stream has ended resumes afresh to end the hold, which passed over the primary's check of whose turn it is.
 
@@ -10,7 +10,7 @@
 
 ## A false `AlreadyResumed`
 
-**Found by** an independent tester of the clients. A sole resumer's stream broke, so `rollback()` resumed again, and that answer was lost. Every `rollback()` then raised `AlreadyResumed`, and the hold stayed.
+**Found by** an independent check of the clients. A sole resumer's stream broke, so `rollback()` resumed again, and that answer was lost. Every `rollback()` then raised `AlreadyResumed`, and the hold stayed.
 
 **Cause.** In the first fix Python compared the numbers of its turns. Each resume that runs takes a turn, heard or not, and Python allowed for one.
 For the same reason an earlier resumer's refused `rollback()`, which took a turn, made a later one's fail.

@@ -1,6 +1,6 @@
 # Python never left a gateway that was cut off or paused
 
-**Found by** an independent tester of the clients, with a healthy gateway beside it.
+**Found by** an independent check of the clients, with a healthy gateway beside it.
 
 **Cause.** Only a broken or silent stream moved the client on. A gateway without its cluster answers `unavailable` on a healthy stream. And silence was counted for each call, so calls that were cancelled after 3 s never counted enough.
 

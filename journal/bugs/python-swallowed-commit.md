@@ -8,6 +8,6 @@
 
 **Test.** `test_a_block_does_not_end_well_after_its_commit_failed`, `test_run_does_not_end_well_after_its_work_hid_a_failed_commit` and `test_a_block_settles_a_commit_that_was_given_up`.
 
-An independent tester of the clients found one more: a resumer's `detach` that was interrupted as its answer came. Its block now raises too: `test_a_resumers_block_does_not_end_well_after_its_detach_was_interrupted_as_it_ended`.
+An independent check of the clients found one more: a resumer's `detach` that was interrupted as its answer came. Its block now raises too: `test_a_resumers_block_does_not_end_well_after_its_detach_was_interrupted_as_it_ended`.
 
 **Cost.** A program that handles a commit's error inside the block must now call `rollback()` there, or catch it outside.

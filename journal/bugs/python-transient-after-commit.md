@@ -1,6 +1,6 @@
 # Python's `run` called an error transient after its work had committed
 
-**Found by** an independent tester of the clients. `work` committed by itself, and a later read failed.
+**Found by** an independent check of the clients. `work` committed by itself, and a later read failed.
 
 **Cause.** `run` did not retry, but raised the read's error as it was, so that a caller's own retry paid twice.
 

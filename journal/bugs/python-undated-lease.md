@@ -1,6 +1,6 @@
 # Python's `lease_lost` was false while another buyer had the seat
 
-**Found by** an independent tester of the clients: right after a pause of 8 s, after a call that outlasted a cut, and after a rollback on a broken stream.
+**Found by** an independent check of the clients: right after a pause of 8 s, after a call that outlasted a cut, and after a rollback on a broken stream.
 
 **Cause.** "Held" was the default, and travelled as an undated boolean. Pings that had waited in the socket were believed as new, and those sent during a call always said that all was well.
 

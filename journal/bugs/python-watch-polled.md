@@ -1,6 +1,6 @@
 # A Python watch that was polled under a short limit got nothing
 
-**Found by** reading, and by an independent tester of the clients, who got 0 of 10 orders with `wait_for(anext(watch), 0.1)`.
+**Found by** reading, and by an independent check of the clients, which got 0 of 10 orders with `wait_for(anext(watch), 0.1)`.
 
 **Cause.** Cancelling gRPC's read ends its stream, so each wait began from scratch.
 

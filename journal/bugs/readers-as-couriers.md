@@ -1,6 +1,6 @@
 # A dead holder's row stayed unreadable while two shards were cut apart
 
-**Found by** an independent tester of [couriers](../shards-cut-apart.md). A reader reached both shards, yet its `get` failed as unavailable. Once twelve clients that reached only the row's shard kept calling it,
+**Found by** an independent check of [couriers](../shards-cut-apart.md). A reader reached both shards, yet its `get` failed as unavailable. Once twelve clients that reached only the row's shard kept calling it,
 and once 3,000 holders had died together.
 
 **Cause.** A waiting reader was only one of the shard's callers. It calls once, so those who keep calling took all eight places in each round. And when it had a place, its row came up in the order of all errands, 128 a second.

@@ -1,13 +1,13 @@
 # A reconnect moved a lost name past a commit that nobody had acknowledged
 
-**Found by** an independent tester of the clients. A Python consumer with `manual_ack` was given an order, and left it unacknowledged until its name was lost. Its gateway restarted.
+**Found by** an independent check of the clients. A Python consumer with `manual_ack` was given an order, and left it unacknowledged until its name was lost. Its gateway restarted.
 When the consumer itself restarted, it got neither the order nor `TooOld`.
 
 **Cause.** A broken stream is opened again from what it has received. The meta group took that for a lost name's new beginning.
 
 **Fix.** A stream that reopens while it owes an acknowledgement says how far it has acknowledged. A name that is lost, dropped or in doubt begins anew there, or fails as too old.
 
-**A failed attempt.** At first it said only that it owed one. Another tester showed that this ended a repair's doubt without saying where the name was, so a step back that the repair had lost was skipped in silence.
+**A failed attempt.** At first it said only that it owed one. Another check showed that this ended a repair's doubt without saying where the name was, so a step back that the repair had lost was skipped in silence.
 
 **Not chosen.** To ask first whether the name is lost leaves a race. To reopen without the name would show the consumer as stopped.
 

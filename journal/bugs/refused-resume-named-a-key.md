@@ -1,6 +1,6 @@
 # A refused `resume` named a key beyond the certificate's prefixes
 
-**Found by** an independent tester of the operator's tools, by reading. It took an unlimited client that had added the key to a tenant's hold.
+**Found by** an independent check of the operator's tools, by reading. It took an unlimited client that had added the key to a tenant's hold.
 
 **Cause.** The hold's keys were judged like the caller's own, and that error names the key.
 

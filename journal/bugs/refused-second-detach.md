@@ -1,6 +1,6 @@
 # A resumer's failed detach left its locks on the hold
 
-**Found by** an independent tester of the clients. A resumer locked another seat, took ten tickets, and had its `detach` refused on another shard. The hold was given back with that seat and those tickets, for the rest of its time.
+**Found by** an independent check of the clients. A resumer locked another seat, took ten tickets, and had its `detach` refused on another shard. The hold was given back with that seat and those tickets, for the rest of its time.
 
 **Cause.** Each shard gave the resumer's rows to the hold as soon as it was asked to prepare, and no rollback took them back.
 

@@ -1,6 +1,6 @@
 # A backup went on across a repair
 
-**Found by** an independent tester of backups.
+**Found by** an independent check of backups.
 
 **How it showed.** A continuous backup kept the commits that the repair gave up, added the later ones, and restored two orders for
 one seat. If the good disk had been down for 75 s, timestamps went back, and the folder lacked most orders since the repair.

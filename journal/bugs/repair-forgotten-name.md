@@ -19,4 +19,4 @@ would let a consumer that returns later skip after all.
 
 **Cost.** On a cluster whose meta group has had such a repair, every new name needs a place to begin at its first start, for good.
 
-**A second tester** saw `status` say that such a new name was behind, and its history given up. It now names the repair, as `a_name_that_a_repair_may_have_forgotten_is_not_said_to_be_behind` shows.
+**A second check** saw `status` say that such a new name was behind, and its history given up. It now names the repair, as `a_name_that_a_repair_may_have_forgotten_is_not_said_to_be_behind` shows.

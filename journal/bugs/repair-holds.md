@@ -1,6 +1,6 @@
 # Two buyers had one seat after a repair
 
-**Found by** independent testers of the operator's tools and of holds.
+**Found by** independent checks of the operator's tools and of holds.
 
 **How it showed.** Ann's lock on a seat was only on the two lost disks, and her primary was unharmed. After the repair Bob bought the
 seat, and her commit was acknowledged too. In the mirror case the lost entry was the verdict of an aborted hold, which then committed.

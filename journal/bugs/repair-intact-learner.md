@@ -1,6 +1,6 @@
 # `accept-risk --intact` waited for a learner that could not lead
 
-**Found by** an independent tester of the repair, in the change that added the flag.
+**Found by** an independent check of the repair, in the change that added the flag.
 
 **How it showed.** A dead leader's last entry had reached only a node that was being added. The shard never elected a leader.
 

@@ -1,6 +1,6 @@
 # A map that was given up replaced the cluster's
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** The good disk had missed several changes of nodes. After the repair a new machine got a number that a given-up
 one had. When that one booted, every node took its map, and the new machine vanished from the cluster.

@@ -1,6 +1,6 @@
 # A repair of the meta group ended a stopped backup
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** The good disk had the backup's name, but had been down for longer than the history window. The follower was stopped during the repair, and later failed as too old, well within its `--keep`.
 

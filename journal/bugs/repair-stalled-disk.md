@@ -1,6 +1,6 @@
 # A repair gave up a good disk that had only stalled
 
-**Found by** an independent tester of the repair.
+**Found by** an independent check of the repair.
 
 **How it showed.** One replica had rebooted with an older log, and another was empty. The good node stalled for 2 s while both were given
 `accept-risk`. The older log won, and the 100 orders on the good disk were gone.

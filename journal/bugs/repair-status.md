@@ -1,6 +1,6 @@
 # `status` blamed the network while a repair waited
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** After `accept-risk` on the meta group, text `status` said that no leader had been elected. Only the JSON named the shard
 that the repair waited for.

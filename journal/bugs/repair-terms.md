@@ -1,6 +1,6 @@
 # A disk that was given up came back, and won
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** After the repair from one good disk, a given-up machine was started again. Either it won the next election, and
 all 100 orders since the repair were gone, or it kept its own rows while `status` said healthy.

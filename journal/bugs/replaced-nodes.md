@@ -1,6 +1,6 @@
 # An idle client was shut out once every node had been replaced
 
-**Found by** an independent tester who tried other systems' bug reports. Each machine was removed and added again at its old address, and a client that had made no call meanwhile failed for good.
+**Found by** an independent check that tried other systems' bug reports. Each machine was removed and added again at its old address, and a client that had made no call meanwhile failed for good.
 
 **Cause.** The client used its endpoints once. It asked for later maps only of the nodes in its old one, by their numbers, which no longer existed.
 

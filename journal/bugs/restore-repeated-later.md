@@ -1,6 +1,6 @@
 # A repeated restore mixed two moments
 
-**Found by** an independent tester of the operator's tools. `restore DIR` was interrupted while the follower ran, and the source then turned 20 baskets into tickets.
+**Found by** an independent check of the operator's tools. `restore DIR` was interrupted while the follower ran, and the source then turned 20 baskets into tickets.
 The repeat with `--overwrite`, which the error advised, ended well and left both the baskets and the tickets.
 
 **Cause.** Each run went to the folder's present end. A restore deletes nothing, so a row stayed that the first run had written and the second moment lacked.

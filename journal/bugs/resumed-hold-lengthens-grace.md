@@ -1,6 +1,6 @@
 # A resumed hold delayed other handoffs at an election
 
-**Found by** an independent tester of the core. With somebody's hold resumed and past its `ttl`, a handoff across an election took 1.3 s longer, and across two it missed the 2 s.
+**Found by** an independent check of the core. With somebody's hold resumed and past its `ttl`, a handoff across an election took 1.3 s longer, and across two it missed the 2 s.
 
 **Cause.** A new leader takes a deadline that is 2 s past for [the sign of an outage](grace-after-outage.md). A resumed hold keeps its old deadline.
 
@@ -12,7 +12,7 @@
 
 ## The same, just after the resumer had ended
 
-**Found by** an independent tester of the core. A coordinator with 4,000 holds that were long past their `ttl` was paused, and a split forced an election as its leases ended. Two trials of 12 missed the limit, by up to 0.05 s.
+**Found by** an independent check of the core. A coordinator with 4,000 holds that were long past their `ttl` was paused, and a split forced an election as its leases ended. Two trials of 12 missed the limit, by up to 0.05 s.
 
 **Cause.** A hold can be rolled back in a later entry than its resumer. A leader that was elected between the two saw the hold's old deadline, and no resumer.
 

@@ -1,6 +1,6 @@
 # A store kept rows that its log never had
 
-**Found by** an independent tester of the operator's tools, with a survivor whose WAL stalled for 1.5 s before two disks were lost. After the repair the replicas differed for good, so a seat
+**Found by** an independent check of the operator's tools, with a survivor whose WAL stalled for 1.5 s before two disks were lost. After the repair the replicas differed for good, so a seat
 came and went with the leader. Or a transaction of one shard showed 3 of its 20 rows, beside a hold that was said to be rolled back.
 
 **Cause.** A replica applies what a majority has before its own sync, and its store flushed whenever a memtable was full, also in the middle of an entry. Replaying the log makes that right, but a repair gives up the entries that no surviving log has.

@@ -1,6 +1,6 @@
 # `run` misreported or repeated work
 
-**Found by** independent testers of the clients. The third was found in Python, and then by reading in Rust.
+**Found by** independent checks of the clients. The third was found in Python, and then by reading in Rust.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -17,7 +17,7 @@ reaches, and those are compared with what the transaction's calls failed with. T
 A type that drops the `Error` leaves only text to go by: the store's whole message, or the same variant and text as `From` makes. That counts only if the closure has not used the transaction since.
 Any other error is returned without a retry, which is the safe side.
 
-An independent tester of that fix found that `anyhow!("seat: {e:?}")` was no longer retried, as it was in 0.2.0. The store's `Debug` text now counts too, under the same condition, but only within a string, so that a variant of
+An independent check of that fix found that `anyhow!("seat: {e:?}")` was no longer retried, as it was in 0.2.0. The store's `Debug` text now counts too, under the same condition, but only within a string, so that a variant of
 the same name still does not: `a_string_with_the_debug_text_stands_for_it`. A string of the application's own that has the word `Overloaded` or `Deadlock` is taken for the store's, if the closure's last call failed with that.
 
 **Cost.** The error type needs `Debug`. A retry of an attempt that had locks takes one more round trip, or one timeout if its primary is away. It then goes ahead without the answer.

@@ -1,6 +1,6 @@
 # Rust's `run` was told "sold out" by its own earlier attempt
 
-**Found by** a developer who looked for [Python's bug](python-run-meets-its-own-take.md) in the Rust library.
+**Found by** looking for [Python's bug](python-run-meets-its-own-take.md) in the Rust library.
 
 **How it showed.** An attempt took from a counter, was cut off from the nodes, and failed with `Unavailable`. If the cut ended before the reservation did, the next attempt got `Insufficient`, which is final. Nothing wrong was stored.
 
@@ -10,8 +10,8 @@
 
 **Not chosen.** A shard could ask the debtors' primaries before it refuses, which would delay every true refusal. Repeating the rollback before the next attempt fails while the cut lasts.
 
-**The first form caused two bugs,** which an independent tester of it found. An attempt that gave up waiting counted as cut off, so the wait began anew each time, and a true refusal became `Unavailable` after 64 to 92 s. And `take_within` waited past its limit.
-It also missed a cancelled `take`, and a commit or a detach that the closure makes itself. All four are fixed. The limit and the cancelled `take` were checked only by that tester's program.
+**The first form caused two bugs,** which an independent check of it found. An attempt that gave up waiting counted as cut off, so the wait began anew each time, and a true refusal became `Unavailable` after 64 to 92 s. And `take_within` waited past its limit.
+It also missed a cancelled `take`, and a commit or a detach that the closure makes itself. All four are fixed. The limit and the cancelled `take` were checked only by the original program.
 
 **Tests.** `run_is_not_refused_by_what_its_earlier_attempt_took` and `only_a_cut_makes_the_doubt_last_longer`.
 

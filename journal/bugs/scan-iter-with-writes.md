@@ -1,6 +1,6 @@
 # `scan_iter` showed some of the writes that were made between its rows
 
-**Found by** an independent tester of the clients. A loop gave each of 2,000 orders a refund beside it, and was given one of those refunds as an order.
+**Found by** an independent check of the clients. A loop gave each of 2,000 orders a refund beside it, and was given one of those refunds as an order.
 
 **Cause.** Each page is a scan of its own, so it showed the writes that had been sent before it and fell past the page before.
 

@@ -1,6 +1,6 @@
 # A scan of its own counter pinned a transaction
 
-**Found by** an independent tester of transactions. After `take` and a `scan` that showed that counter, a lock on any newer row failed as `conflict`, though nothing that was read had changed.
+**Found by** an independent check of transactions. After `take` and a `scan` that showed that counter, a lock on any newer row failed as `conflict`, though nothing that was read had changed.
 
 **Cause.** The scan kept only the sum, so it had no committed value to compare later, and pinned the start timestamp instead.
 

@@ -1,6 +1,6 @@
 # `skip_locked` passed over a free row after a scan
 
-**Found by** an independent tester of the clients, with a model. A transaction deleted a key and scanned over it. After another had changed the row, `skip_locked` did not take it. `lock` uses the same check.
+**Found by** an independent check of the clients, with a model. A transaction deleted a key and scanned over it. After another had changed the row, `skip_locked` did not take it. `lock` uses the same check.
 
 **Cause.** A lock call whose keys have all been read does not move the start timestamp, since the refresh would fail. Every key of a scanned range counted as read, but a scan does not see the committed rows of its transaction's own writes.
 

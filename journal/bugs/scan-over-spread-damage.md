@@ -1,6 +1,6 @@
 # A backup failed although every row could be read
 
-**Found by** an independent tester of the operator's tools. Each replica was damaged in another row, all within one page of 250. `get` read each, but `backup` failed for good, and the manual's `--skip` would have left out sound rows.
+**Found by** an independent check of the operator's tools. Each replica was damaged in another row, all within one page of 250. `get` read each, but `backup` failed for good, and the manual's `--skip` would have left out sound rows.
 
 **Cause.** A scan that reached damage was dropped whole, and asked for the same page again. No replica could give all of it.
 

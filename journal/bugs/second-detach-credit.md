@@ -1,6 +1,6 @@
 # A second detach kept no room for a credit
 
-**Found by** an independent tester, by reading. A story confirmed it: a hold subtracted from a counter, its resumer turned that into a credit and detached, others filled the counter to its limit, and the commit failed on overflow.
+**Found by** an independent check, by reading. A story confirmed it: a hold subtracted from a counter, its resumer turned that into a credit and detached, others filled the counter to its limit, and the commit failed on overflow.
 
 **Cause.** The hold's share must cover both detaches, and has one delta. It kept the debit.
 

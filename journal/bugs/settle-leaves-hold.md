@@ -1,6 +1,6 @@
 # A recovery job refunded a hold that was still there
 
-**Found by** an independent tester of the clients. A job in the style of 0.2.0 settled a dead resumer's token, was told `ROLLED_BACK`, and refunded the card. The repeated webhook then bought the seat.
+**Found by** an independent check of the clients. A job in the style of 0.2.0 settled a dead resumer's token, was told `ROLLED_BACK`, and refunded the card. The repeated webhook then bought the seat.
 
 **Cause.** A resumer now only borrows its hold, and its token names its own commit. The upgrade steps did not say so for `settle` and `outcome`, and the example still refunded at once.
 

@@ -1,6 +1,6 @@
 # A shard that was cut off from the meta group served no new read
 
-**Found by** an independent tester's recorded run. Both groups had a majority, and the client reached both. `get` and `put` failed as unavailable until the cut healed. No answer was wrong.
+**Found by** an independent recorded run. Both groups had a majority, and the client reached both. `get` and `put` failed as unavailable until the cut healed. No answer was wrong.
 
 **Cause.** A request without a timestamp waits for its shard's own question to the oracle, and only nodes passed that on.
 

@@ -1,6 +1,6 @@
 # An outage of about one lease ended live leases
 
-**Found by** an independent tester of the core. Two replicas were off the network for 5 s while the third answered every heartbeat, and holders were expired when the two came back. An outage of 8 s did no harm.
+**Found by** an independent check of the core. Two replicas were off the network for 5 s while the third answered every heartbeat, and holders were expired when the two came back. An outage of 8 s did no harm.
 The same happened if the third replica restarted just as the outage ended.
 
 **Cause.** A new leader knew of an outage only by a lease that was 2 s overdue. Otherwise it waited 0.2 s, and not the [1.5 s](grace-after-outage.md) that the third replica needs to reconnect, or a coordinator to send its next heartbeat.

@@ -1,6 +1,6 @@
 # A signal in the first Python call hung the process
 
-**Found by** CI, where `test_it_works[signal_handlers]` failed now and then, and traced by an independent tester of the clients.
+**Found by** CI, where `test_it_works[signal_handlers]` failed now and then, and traced by an independent check of the clients.
 
 **Cause.** The first call made the client's event loop on the caller's thread, under a lock of asyncio. A signal handler that called the client at that moment waited for the same lock. A loop that lost the race to be the process's own was never closed, and printed an error at exit.
 

@@ -1,6 +1,6 @@
 # A large hold could never be resumed over a slow link
 
-**Found by** an independent tester of the clients, with 12 MB of writes and 1 MB/s between the gateway and the nodes.
+**Found by** an independent check of the clients, with 12 MB of writes and 1 MB/s between the gateway and the nodes.
 
 **Cause.** The gateway sent no pings while it fetched the hold, so Python took it for dead after 10 s.
 

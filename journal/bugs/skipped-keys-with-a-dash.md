@@ -1,6 +1,6 @@
 # `backup --skip` refused a key that begins with a dash
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **Cause.** The key was taken for a flag. Neither `--` nor `=` helps with a flag that has three values.
 

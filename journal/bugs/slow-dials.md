@@ -1,6 +1,6 @@
 # A holder on a slow link could not open a connection
 
-**Found by** an independent tester of leases. With round trips of 2.2 s and a lease of 20 s, a holder lost its locks when the leader was killed.
+**Found by** an independent check of leases. With round trips of 2.2 s and a lease of 20 s, a holder lost its locks when the leader was killed.
 
 **Cause.** A dial had to end within 2 s, whatever the lease, so the other replicas were never reached.
 

@@ -1,6 +1,6 @@
 # With round trips of over 2 s nobody got a lock
 
-**Found by** an independent tester of the core. On a lease of 30 s, with round trips of 2.4 s, a first `lock`, `detach` and `resume` always failed as unavailable. The failed `detach` lost the seat.
+**Found by** an independent check of the core. On a lease of 30 s, with round trips of 2.4 s, a first `lock`, `detach` and `resume` always failed as unavailable. The failed `detach` lost the seat.
 
 **Cause.** A leader refused a reading of the lease clock that was older than two heartbeat intervals, and an interval is 1 s at most. A reading is always one round trip old.
 

@@ -1,6 +1,6 @@
 # A slow watch without a name lost its history at a gateway's restart
 
-**Found by** an independent tester of the clients. With a window of 5 s, a connected Python consumer got 25 of 40 orders, and then `TooOld`. With a name it got all.
+**Found by** an independent check of the clients. With a window of 5 s, a connected Python consumer got 25 of 40 orders, and then `TooOld`. With a name it got all.
 
 **Cause.** For a watch without a name, the gateway takes all that it has sent for handled. gRPC's buffers can hold any length of time of a small feed.
 

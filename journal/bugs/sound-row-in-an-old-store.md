@@ -2,13 +2,13 @@
 
 **Fixed** by [mending ranges](../mending-ranges.md).
 
-**Found by** a developer, in random stories of [damaged replicas' turns](turns-of-damaged-replicas.md). The unreadable row was shown in the simulator only.
+**Found by** random stories of [damaged replicas' turns](turns-of-damaged-replicas.md). The unreadable row was shown in the simulator only.
 
 **How it shows.** Two replicas are damaged in the same row, and the third has fallen behind their trimmed log. The other rows are served, but that one fails as unavailable for good. A move of another replica waits as well.
 
 **Cause.** The third can catch up only by a snapshot, which fails at the damage. It keeps its store, but may not answer from it, since it cannot know that the row has not changed.
 
-**On real processes** an independent tester drained a node with all three replicas damaged, under large writes and with checkpoints every 64 KiB. Of 84 moves, 21 had not ended after 100 s, and two left the shard without a leader.
+**On real processes** an independent check drained a node with all three replicas damaged, under large writes and with checkpoints every 64 KiB. Of 84 moves, 21 had not ended after 100 s, and two left the shard without a leader.
 By the logs, a replica that had closed its store fell behind in this way. `status` often advised a restore, and not to set the folder aside.
 
 **No fix was tried.** Its answer could be stale. A cure must merge stores and prove the old row current, as for [a wiped newcomer](newcomer-wiped-in-a-move.md).

@@ -1,6 +1,6 @@
 # Damage to a spare segment cost the whole WAL
 
-**Found by** an independent tester of nodes with several reactors. One flipped bit in the header of a segment full of zeros set the WAL aside. With one replica the rows were gone.
+**Found by** an independent check of nodes with several reactors. One flipped bit in the header of a segment full of zeros set the WAL aside. With one replica the rows were gone.
 
 **Cause.** Recovery passed on any fault of any segment, and wanted no gap even among those that only waited to be reused.
 

@@ -1,6 +1,6 @@
 # A gateway of an earlier cluster called a good handle invalid
 
-**Found by** an independent tester of the clients. A cluster was made anew at the same addresses, and one of two gateways was not restarted. It refused the new cluster's handles, tokens and cursors as invalid, so a paid hold would have been refused, and Python never left that gateway.
+**Found by** an independent check of the clients. A cluster was made anew at the same addresses, and one of two gateways was not restarted. It refused the new cluster's handles, tokens and cursors as invalid, so a paid hold would have been refused, and Python never left that gateway.
 
 **Cause.** The Rust client compared them with the cluster that it had joined, and asked no node.
 

@@ -1,6 +1,6 @@
 # A leader whose store could not flush never gave way
 
-**Found by** an independent tester of disks. With the leader's table syncs hung, its shard refused all work for as long as that lasted.
+**Found by** an independent check of disks. With the leader's table syncs hung, its shard refused all work for as long as that lasted.
 
 **Cause.** The real store shows every write at once, so only a backlog of 128 MiB counted as a stall. New work is refused well before that. The simulator's store hides its writes when it stalls, so it never showed this.
 

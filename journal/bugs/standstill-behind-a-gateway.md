@@ -1,6 +1,6 @@
 # Behind a gateway, a shorter standstill ended live leases
 
-**Found by** an independent tester of the fix for [lost packets](standstill-with-lost-packets.md). All nodes were stopped for 3.2 to 3.9 s of a 5 s lease, where 4 s are promised. One to six of twelve Python holders expired each time, and no Rust holder.
+**Found by** an independent check of the fix for [lost packets](standstill-with-lost-packets.md). All nodes were stopped for 3.2 to 3.9 s of a 5 s lease, where 4 s are promised. One to six of twelve Python holders expired each time, and no Rust holder.
 
 **Cause.** A heartbeat renews a gateway's transaction only up to its application's last sign of life, which is up to an interval old. The heartbeat is up to as old again when the standstill begins.
 

@@ -1,6 +1,6 @@
 # A standstill in which packets were lost ended leases early
 
-**Found by** an independent tester of the core. All three nodes were stopped, and their packets dropped, for 3.4 s of a 5 s lease. Three or four of ten live holders expired, where 4 s are promised.
+**Found by** an independent check of the core. All three nodes were stopped, and their packets dropped, for 3.4 s of a 5 s lease. Three or four of ten live holders expired, where 4 s are promised.
 With 3.0 s none did, nor when only the processes were stopped.
 
 **Cause.** The heartbeats waited in TCP's back-off, and then in that of a new connection's first packet. The simulator has neither.

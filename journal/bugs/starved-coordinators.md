@@ -21,12 +21,12 @@ on one core, beside 40 busy loops and at 3,000 arrivals a second, two runs lost 
 
 **Wrong guess.** I took the inbox for the whole cause. With only that fixed, 16,687 were lost.
 
-**Two regressions,** both found by an independent tester of these fixes, and mended after the runs above. One more run beside 40 busy loops then lost 2,402.
+**Two regressions,** both found by an independent check of these fixes, and mended after the runs above. One more run beside 40 busy loops then lost 2,402.
 
 - I had also limited a tick to 256 timers. A timer that is 0.5 s late is put off, so with 100,000 calls open each was late again at its turn, and none ever timed out. The limit is gone, and a timer is put off only once: `every_call_times_out_although_every_tick_is_late`.
 - A step counted as a sign of life from any thread with the runtime's handle, so a blocking task that read `stats` kept a hung application's locks: `a_blocking_task_is_no_sign_of_life`.
 
-A third tester showed that the second was [only half mended](hung-application-signs.md).
+A third check showed that the second was [only half mended](hung-application-signs.md).
 
 ## What still lost leases
 

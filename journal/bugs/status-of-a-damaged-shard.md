@@ -1,6 +1,6 @@
 # `status` misled about a damaged shard's replicas
 
-**Found by** an independent tester of the operator's tools. A replica that had fallen behind the log could never catch up, and `status` named neither it nor the cure. It also said that a follower had the only current copy.
+**Found by** an independent check of the operator's tools. A replica that had fallen behind the log could never catch up, and `status` named neither it nor the cure. It also said that a follower had the only current copy.
 
 **Cause.** Once any replica reported damage, `status` spoke only of the first that did.
 

@@ -1,6 +1,6 @@
 # `status` reported an outage through a removed node
 
-**Found by** an independent tester of the operator's tools. The only endpoint was a node that had been removed and still ran. After a second replacement `status` said that shards had no leader, and `drain-node` never ended.
+**Found by** an independent check of the operator's tools. The only endpoint was a node that had been removed and still ran. After a second replacement `status` said that shards had no leader, and `drain-node` never ended.
 
 **Cause.** The commands took the map from the endpoints alone, and a removed node's map stands still. They fetched the members' newer maps and ignored them.
 

@@ -1,6 +1,6 @@
 # Short pauses make a failover late
 
-**Found by** an independent tester of the leases' fixes. Nodes were stopped for 0.2 s in each 0.3 s, and the primary's leader and the row's each failed once. The handoff came 2.6 s after the lease, where it had taken 0.4 s.
+**Found by** an independent check of the leases' fixes. Nodes were stopped for 0.2 s in each 0.3 s, and the primary's leader and the row's each failed once. The handoff came 2.6 s after the lease, where it had taken 0.4 s.
 
 **Cause.** [The fix for starved nodes](starved-nodes.md) makes the election timeout six times a node's usual hold-up.
 
@@ -9,7 +9,7 @@
 **Tests.** `a_leader_that_fails_after_short_pauses_is_replaced_in_time` and `a_stall_is_remembered_for_ten_seconds`.
 
 **Measured** on a busy machine. Three nodes were stopped for about 0.2 s in each 0.3 s, and one after another for 3.5 s. The median time to the first new leader fell from 1.4 s to 0.67 s, in 24 failovers each, and no leader was deposed in between.
-That build remembered a stall for 2 s. The tester's case with two failures was not run again. On nodes beside 70 busy loops the latest handoff of four runs was 4 to 14 s after the lease, and 6 to 34 s before the fix.
+That build remembered a stall for 2 s. The original case with two failures was not run again. On nodes beside 70 busy loops the latest handoff of four runs was 4 to 14 s after the lease, and 6 to 34 s before the fix.
 
 **Failed attempt.** With that memory of 2 s, two such runs had more late handoffs than before the fix. They also had more stalls, so this may have been the machine.
 

@@ -1,6 +1,6 @@
 # A lock timeout named a key that nobody held
 
-**Found by** an independent tester, in a recorded history. A call for two seats waited for the second, and the leader was paused as the wait ended. The error named the first.
+**Found by** an independent check, in a recorded history. A call for two seats waited for the second, and the leader was paused as the wait ended. The error named the first.
 
 **Cause.** Without an answer to its last try, the coordinator knew only the shard, and took that shard's first key.
 

@@ -28,4 +28,4 @@ That one story shows the same cause without the change: constant reads of damage
 
 **Test.** `a_row_that_one_damaged_replica_can_read_is_answered_within_a_calls_timeout` is expected to fail.
 
-**On real processes** an independent tester saw the lead go back and forth between two damaged replicas 24 times, while six reads in a row failed. By reading, an election favours the replica that is listed first, so the third gets no turn, and a move lists its newcomer last.
+**On real processes** an independent check saw the lead go back and forth between two damaged replicas 24 times, while six reads in a row failed. By reading, an election favours the replica that is listed first, so the third gets no turn, and a move lists its newcomer last.

@@ -1,6 +1,6 @@
 # Two hung disks stopped all of a node's snapshots
 
-**Found by** an independent tester of the operator's tools, by reading, and then shown in the simulator. A wiped node was not rebuilt while two new nodes' disks hung.
+**Found by** an independent check of the operator's tools, by reading, and then shown in the simulator. A wiped node was not rebuilt while two new nodes' disks hung.
 
 **Cause.** A node sends two snapshots at a time, and gives one up only when its receiver is silent. A node whose disk hangs still answers.
 

@@ -1,6 +1,6 @@
 # `lease_lost` turned false again for a seat that was sold
 
-**Found by** an independent tester of the clients, after a cut or a pause that outlasted the history window. It was also false for up to 2 s past `max_hold`. Reading found two more ways, below.
+**Found by** an independent check of the clients, after a cut or a pause that outlasted the history window. It was also false for up to 2 s past `max_hold`. Reading found two more ways, below.
 
 **Cause.** The coordinator took any answered heartbeat for a renewal of all its transactions.
 

@@ -1,6 +1,6 @@
 # A follower relied on a base that was not on disk
 
-**Found by** an independent tester of the operator's tools, who copied a backup's folder, followed the copy, cut the power and found its `base` cut short.
+**Found by** an independent check of the operator's tools, which copied a backup's folder, followed the copy, cut the power and found its `base` cut short.
 
 **Cause.** A follower synced `changes` and `manifest`, which it writes, but not a `base` that it found.
 

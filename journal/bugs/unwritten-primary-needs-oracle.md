@@ -1,6 +1,6 @@
 # Without the meta group, a commit fails if its primary has a new leader, although it writes nothing there (open)
 
-**Found by** an independent tester of the core. Ann locked a row that she only read, which made that shard her primary, and wrote on another. The meta group lost its majority and the primary its leader.
+**Found by** an independent check of the core. Ann locked a row that she only read, which made that shard her primary, and wrote on another. The meta group lost its majority and the primary its leader.
 Her commit failed as unavailable. The promise excepts only a shard that she writes. No answer was wrong.
 
 **Cause.** The primary chooses the commit timestamp, and a new leader chooses none before it has heard from the oracle. Its predecessor may have promised readers of her other rows, and the feed, that she commits

@@ -1,6 +1,6 @@
 # `watch` ignored SIGTERM as a container's first process
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **Cause.** The kernel gives the first process only the signals that it catches.
 

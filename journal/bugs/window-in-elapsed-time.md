@@ -1,6 +1,6 @@
 # Restarts and restores used up the history window
 
-**Found by** independent testers of the operator's tools. With 360 shards, a rolling restart of 25 s ended a cursor in a window of 60 s. A restore of one row from an older cluster ended open snapshots, cursors and the continuous backup.
+**Found by** independent checks of the operator's tools. With 360 shards, a rolling restart of 25 s ended a cursor in a window of 60 s. A restore of one row from an older cluster ended open snapshots, cursors and the continuous backup.
 
 **Cause.** The window, and a consumer's lag, were differences of timestamps. Those skip ahead at each shard's election, and at a restore.
 

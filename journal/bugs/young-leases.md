@@ -1,6 +1,6 @@
 # A young lease was first renewed half an interval late
 
-**Found by** an independent tester of leases. All nodes stood still for 3.75 s, and a live holder lost a lease of 5 s.
+**Found by** an independent check of leases. All nodes stood still for 3.75 s, and a live holder lost a lease of 5 s.
 
 **Cause.** A transaction younger than half an interval is left out of a heartbeat, and the next came a whole interval later.
 

@@ -1,6 +1,6 @@
 # A zombie was told that it might have committed
 
-**Found by** an independent tester of leases. A holder that had been paused for longer than the history window got `unknown` from a healthy cluster, and `outcome` said too old for ever.
+**Found by** an independent check of leases. A holder that had been paused for longer than the history window got `unknown` from a healthy cluster, and `outcome` said too old for ever.
 
 **Cause.** Its primary had collected the rollback, and could not tell the first commit request from a repeat. Nor can the coordinator once it has sent one, since a relay may repeat it.
 
