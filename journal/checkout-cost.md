@@ -52,6 +52,6 @@ The median is 1.5% lower, which is inside the earlier build's range.
 
 ## Not timed
 
-The fixes after eb03b07 were not timed, since the budget for the benchmark machine had run out. Those on the checkout's path are for starved clients, for waiters' places, for an ended transaction's memory,
+The fixes after eb03b07 were not timed, since no idle machine was available. Those on the checkout's path are for starved clients, for waiters' places, for an ended transaction's memory,
 and for a gateway's pings and arriving requests. The last ones add a few lookups or comparisons to each lock, refusal, heartbeat and client call, two hashes for each key at a gateway, and ten bytes to a commit that carries values. A commit that [first locks what it lacks](bugs/commit-deadlocks.md) takes one more round, which a story counts.
 A client also remembers which counters an attempt has reserved from, in [Python](bugs/python-run-meets-its-own-take.md) and in [Rust's `run`](bugs/rust-run-meets-its-own-take.md).

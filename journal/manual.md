@@ -22,3 +22,23 @@ the terms moved to the top of the promises, where a newcomer first meets them.
 | Votes, demotion and carried values | `crates/core/src/shard/actions/vote.rs`, [votes.md](votes.md) |
 | The layout of the WAL and the stores, and compaction | `crates/store/src/wal`, `crates/store/src/lsm`, [value-files.md](value-files.md) |
 | What a seed draws, and when the checkers judge | `crates/sim/src/swarm/mix.rs`, `crates/sim/src/check`, `crates/check/src/checker` |
+
+## Ordering it by task
+
+By 4bb7b0ad the manual had 40,289 words. Each client's page repeated the same rules, and the steps for an outage were cells of a table on the page about deployment.
+It was reordered by the reader's task, with one page for what all clients share, runbooks, and a glossary. That gave 30,188 words.
+
+Comparing the two versions sentence by sentence showed that this had cut too much:
+
+| Lost | Effect |
+|---|---|
+| That holds rest on the assumptions of P4 to P6, and ttls on the rate of the clocks | Two promises read as stronger than they are |
+| That a silent coordinator cannot detach, that a part of the feed is whole and in order, that an expiry shows in the feed, what a serializable commit is sure to notice, and what a snapshot of the past reads | Promises were missing from their page |
+| That SIGUSR1 is only for a machine that is going down, and that a cancelled detach may have rolled back | An operator or an application could go wrong |
+
+These are back. The room came from tables that repeated `--help` or the promises.
+
+Running the recipes found more than reading them. The runbook for an unsafe recovery linked to "Undoing a bad write", to list what had been lost. Under load the backup was behind the
+surviving shards, so that list had eight deletions of seats that had been sold, and the linked page's next step would have carried them out.
+
+Links and anchors are checked in CI by `lychee`, in 0.1 s after 7 s to install it. A script of our own had to copy GitHub's rule for anchors.
