@@ -257,16 +257,15 @@ mod tests {
     use super::*;
     use crate::disk::Rot;
     use crate::swarm::mix::{Mix, Shape};
-    use crate::world::{Setup, World};
+    use crate::world::{Filter, Packet, Setup, World};
     use leasehold_core::node::Tuning;
     use leasehold_core::rows::{Hole, Part, Space};
-    use leasehold_proto::{Lock, Pinned, Terms, Timestamp, Txn, TxnId, Wait};
+    use leasehold_proto::{Cut, Lock, META, Pinned, Terms, Timestamp, Txn, TxnId, Wait, slot};
     use rand::{SeedableRng, rngs::SmallRng};
 
-    /// Node 3 is down and too old for any log, and the others have damage in shard 0.
-    fn with_an_old_store(range: impl Fn(&Run) -> Hole) -> Run {
+    fn with_short_logs(setup: Setup) -> Run {
         let tuning = Tuning { checkpoint_bytes: 200, retained_bytes: 0, ..Tuning::default() };
-        let setup = Setup { tuning, ..Setup::default() };
+        let setup = Setup { tuning, ..setup };
         let (world, keys) = (World::new(1, setup.clone(), setup.map(), false), (0..12).map(|n| format!("k{n}").into()));
         let mix = Mix { setup, keys: keys.collect(), ..Mix::draw(&mut SmallRng::seed_from_u64(1), Shape::Small) };
         let (cues, parked, workers, owners, gateways, gossip, faults, pending, mislaid, ambush, calm, audit_answer) =
@@ -290,6 +289,15 @@ mod tests {
         run.await_whole().unwrap();
         run.audit().unwrap();
         run.run_until(run.world.now + SECOND);
+        run
+    }
+
+    fn with_an_old_store(range: impl Fn(&Run) -> Hole) -> Run {
+        leave_an_old_store(with_short_logs(Setup::default()), range)
+    }
+
+    /// Node 3 is down and too old for any log, and the others have damage in shard 0.
+    fn leave_an_old_store(mut run: Run, range: impl Fn(&Run) -> Hole) -> Run {
         run.strike(Fault::Crash { node: 3, power: false, damage: None }, 15 * SECOND);
         for _ in 0..10 {
             run.audit().unwrap();
@@ -314,6 +322,64 @@ mod tests {
         (1..=3).for_each(|node| run.strike(Fault::Crash { node, power: false, damage: None }, 0));
         run.run_until(run.world.now + MS);
         assert_eq!(run.audit().unwrap().written.len(), 11);
+    }
+
+    const CHILD: GroupId = 1;
+
+    /// Shard 0 loses a row that is about to be split off. No split would be planned afterwards.
+    fn with_a_loss_before_a_split() -> (Run, Key) {
+        let mut run = with_short_logs(Setup { nodes: 6, shards: 1, ..Setup::default() });
+        let key = key_of(&run, 0);
+        let picks = Box::new(|packet: &Packet| format!("{:?}", packet.message).contains("Split(Go"));
+        run.world.catch(Filter { picks, copies: false });
+        let split = Command::Split(Cut::Slot(slot(&key) as u16));
+        run.world.ask(run.world.leader(META).unwrap(), 0, META, Request::Command(split.into()));
+        run.await_that("it is planned", SECOND, |run| run.world.newest_map().planned().is_some()).unwrap();
+        let mut run = leave_an_old_store(run, |_| Hole::of_key(Space::Rows, &key));
+        run.await_that("the row is lost", 15 * SECOND, |run| run.is_lost(0, Some(&key))).unwrap();
+        (run, key)
+    }
+
+    fn finish_split(run: &mut Run) {
+        run.world.stop_catching();
+        run.await_whole().unwrap();
+    }
+
+    fn damage_every_copy(run: &Run, key: &Key) {
+        let rot = Rot { range: Hole::of_key(Space::Rows, key), spared: 0, found_at: run.world.now };
+        run.world.nodes().for_each(|node| run.world.medium(node).damage_range(CHILD, rot.clone()));
+    }
+
+    #[test]
+    fn a_child_may_inherit_a_row_that_its_parent_has_lost() {
+        let (mut run, key) = with_a_loss_before_a_split();
+        finish_split(&mut run);
+        let audit = run.recover().unwrap();
+        assert!(audit.written.len() == 11 && !audit.written.contains(&key));
+        run.give_up_lost_ranges(audit).unwrap();
+    }
+
+    #[test]
+    fn a_child_that_was_born_sound_may_not_lose_the_row_again() {
+        let (mut run, key) = with_a_loss_before_a_split();
+        let give_up = Command::GiveUp(run.lost_ranges().remove(0).1);
+        run.world.ask(run.world.leader(0).unwrap(), 0, 0, Request::Command(give_up.into()));
+        run.await_that("it is given up", 5 * SECOND, |run| run.rotten_shards().is_empty()).unwrap();
+        finish_split(&mut run);
+        assert!(run.audit().unwrap().written.contains(&key));
+        damage_every_copy(&run, &key);
+        assert!(run.recover().is_err_and(|evidence| evidence.ends_with("all damage is mended, or lost")));
+    }
+
+    #[test]
+    fn a_child_may_lose_no_row_beside_the_one_that_it_inherits() {
+        let (mut run, key) = with_a_loss_before_a_split();
+        finish_split(&mut run);
+        let other = (0..).map(|n| Key::from(format!("m{n}"))).find(|it| slot(it) == slot(&key)).unwrap();
+        run.mix.keys.push(other.clone());
+        assert!(run.recover().unwrap().written.contains(&other));
+        damage_every_copy(&run, &other);
+        assert!(run.recover().is_err_and(|evidence| evidence.starts_with("the audit failed")));
     }
 
     #[test]

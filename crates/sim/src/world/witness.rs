@@ -5,6 +5,7 @@ use crate::check::{Promise, TRANSFER};
 use crate::history::Inspection;
 use crate::time::{MS, NEVER};
 use leasehold_core::machine::Machine;
+use leasehold_core::range_set::RangeSet;
 use leasehold_core::shard::{Shard, verdict_in};
 use leasehold_core::write_batch::WriteBatch;
 use leasehold_proto::*;
@@ -38,8 +39,25 @@ impl World {
     }
 
     pub(super) fn witness_birth(&mut self, layout: Layout) {
-        (self.layout..layout).for_each(|_| self.findings.tally.count("splits"));
+        for child in self.layout..layout {
+            self.findings.tally.count("splits");
+            self.inherit_stranded(child);
+        }
         self.layout = self.layout.max(layout);
+    }
+
+    /// A child shares its parent's files. So what explains a loss there also explains the damage that the child is born with.
+    fn inherit_stranded(&mut self, child: GroupId) {
+        let mut born_with = RangeSet::default();
+        for node in self.nodes() {
+            born_with
+                .add(&self.medium(node).damaged_ranges().filter(|it| it.0 == child).map(|it| it.1.clone()).collect());
+        }
+        let parent = self.newest_map().parent(child);
+        for (_, node, hole) in self.history.stranded.clone().into_iter().filter(|it| Some(it.0) == parent) {
+            let shared = born_with.within(&RangeSet::of(hole));
+            self.history.stranded.extend(shared.iter().map(|hole| (child, node, hole.clone())));
+        }
     }
 
     /// Asks again for a while, since a leader may be transferring its group.
