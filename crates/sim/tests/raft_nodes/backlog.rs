@@ -118,3 +118,26 @@ fn a_line_that_only_such_refusals_keep_from_growing_is_cut_short() {
     let half_a_second_old = &last[last.len() - 64 * 50];
     assert!(cluster.replies.contains_key(half_a_second_old));
 }
+
+#[test]
+fn a_follower_that_answers_many_heartbeats_at_once_gets_one_probe() {
+    let mut cluster = Cluster::new(1);
+    let leader = cluster.leader(SHARD).unwrap();
+    let follower = leader % 3 + 1;
+    cluster.kill(follower);
+    assert!(cluster.put(leader, "seat"));
+    cluster.start(follower);
+    let mut probes = 0;
+    for _ in 0..500 {
+        cluster.step();
+        for message in std::mem::take(&mut cluster.in_flight) {
+            let text = format!("{message:?}");
+            let appends = if message.to == follower { text.matches("Append {").count() } else { 0 };
+            let copies = if message.from == follower && text.contains("HeartbeatAck") { 20 } else { 1 };
+            probes += appends;
+            cluster.in_flight.extend(vec![message; if appends > 0 { 0 } else { copies }]);
+        }
+    }
+    // The shard and the meta group have each sent ten heartbeats.
+    assert!((10..=24).contains(&probes), "{probes} probes");
+}

@@ -26,6 +26,8 @@ pub struct Follower {
     pub(super) catch_up: CatchUp,
     /// How much log it had acknowledged at its last answer to a heartbeat.
     matched_at_heartbeat: u64,
+    /// It has answered one since the last was sent.
+    has_answered: bool,
     next_test_at: u64,
 }
 
@@ -165,15 +167,18 @@ impl Consensus {
                     // Raft finds a loss by sending the next entry, which it cannot do once that has left the cache.
                     progress.become_probe();
                 }
-                // Raft sends again what may have been lost.
-                self.step(io, MessageType::MsgHeartbeatResponse, message);
+                // At each answer Raft sends again what may have been lost, and a follower that wakes answers many at once.
+                if !std::mem::replace(&mut follower.has_answered, true) || progress.state != raft::ProgressState::Probe
+                {
+                    self.step(io, MessageType::MsgHeartbeatResponse, message);
+                }
             }
             body => return Some(body),
         }
         None
     }
 
-    /// Raft repeats a probe for each heartbeat that is answered, and a follower that wakes answers many at once.
+    /// A probe is repeated with every heartbeat, until it is answered.
     pub(super) fn shorten_probes(&mut self) {
         for at in 0..self.raft.msgs.len() {
             let Message { to, ref entries, .. } = self.raft.msgs[at];
@@ -204,6 +209,7 @@ impl Consensus {
         let (base, committed, round) = (self.log().base().index, self.committed(), self.read_index.round());
         for at in 0..self.followers.len() {
             let to = self.followers[at].id;
+            self.followers[at].has_answered = false;
             let commit = self.log().at(self.matched(to).min(committed)).unwrap_or_default();
             self.send(to, Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round, silence }));
         }
