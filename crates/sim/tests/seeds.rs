@@ -90,7 +90,9 @@ fn loads_break_no_promise() {
 
 #[test]
 fn power_cuts_beside_a_dead_replica_break_no_promise() {
-    assert!(run_all(Shape::Rebooting, 0..40).get("judged: power cuts beside a dead replica") > 0);
+    let judges_one = |seeds| run_all(Shape::Rebooting, seeds).get("judged: power cuts beside a dead replica") > 0;
+    // Few seeds have a cut with no other fault, and any change of the code draws them anew.
+    assert!([0..40, 40..80, 80..120, 120..160].into_iter().any(judges_one));
 }
 
 #[test]
