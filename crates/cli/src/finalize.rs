@@ -5,13 +5,16 @@
 
 use crate::admin::{POLL, tell_meta};
 use crate::inspect::formats::{self, describe};
+use crate::inspect::locks::{self, Lock};
 use crate::inspect::survey::{Absence, Survey};
 use crate::output;
 use crate::spelling::spell;
-use crate::target::Target;
+use crate::target::{Dialler, Target};
 use anyhow::{Result, ensure};
 use leasehold_proto::format::NEWEST;
+use leasehold_proto::limits::MAX_LEASE_MS;
 use leasehold_proto::{Command, Format};
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -43,7 +46,10 @@ fn finalize(args: &Args) -> Result<String> {
     if survey.map.format >= format {
         return Ok(format!("The cluster has format {format} already."));
     }
-    let obstacles = obstacles(&survey, format, args);
+    let mut obstacles = obstacles(&survey, format, args);
+    if obstacles.is_empty() && !args.ignore_silent_clients {
+        obstacles = unseen_holders(&dialler, &survey)?;
+    }
     obstacles.iter().for_each(|obstacle| output::note(format_args!("{obstacle}")));
     ensure!(obstacles.is_empty(), "the cluster cannot move to format {format} yet");
     if args.dry_run {
@@ -83,4 +89,25 @@ fn obstacles(survey: &Survey, format: Format, args: &Args) -> Vec<String> {
         false => Some(format!("{client}. Upgrade or stop it.")),
     });
     nodes.chain(clients).collect()
+}
+
+/// A node forgets its clients when it restarts. So nobody may know the build of one that has been silent since before that.
+fn unseen_holders(dialler: &Dialler, survey: &Survey) -> Result<Vec<String>> {
+    let uptimes = survey.nodes.values().flatten().map(|status| status.uptime_ms);
+    let Some(uptime_ms) = uptimes.min().filter(|&ms| ms < MAX_LEASE_MS.into()) else { return Ok(Vec::new()) };
+    let report = locks::list(dialler, Default::default(), locks::MAX_LISTED)?;
+    let unseen = |lock: &Lock| {
+        let silent_ms = u64::from(lock.lease_ms?).saturating_sub(lock.lease_left_ms?);
+        let name = lock.name.iter().filter(|name| !name.is_empty()).map(|name| format!(" \"{name}\""));
+        let who = String::from_iter(name.chain(lock.address.map(|address| format!(" on {}", address.ip()))));
+        (!lock.detached && silent_ms > uptime_ms).then(|| {
+            format!("The client{who} holds locks, and has not been heard since a node restarted, so it may be old.")
+        })
+    };
+    let mut obstacles = BTreeSet::from_iter(report.locks.iter().filter_map(unseen));
+    if report.truncated || !report.unavailable_shards.is_empty() {
+        obstacles
+            .insert("A node has just restarted, and not all locks can be listed to look for silent holders.".into());
+    }
+    Ok(obstacles.into_iter().map(|what| format!("{what} Wait, or add --ignore-silent-clients.")).collect())
 }

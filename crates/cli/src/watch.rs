@@ -120,7 +120,7 @@ async fn reader_has_left() -> io::Result<()> {
 }
 
 async fn print(args: &Args, printing: &Printing) -> Result<ExitCode> {
-    let db = args.common.target.connect_when_up(Client::builder()).await?;
+    let db = args.common.target.connect_when_up(Client::builder().name("leasehold watch")).await?;
     let db = printing.db.get_or_init(|| db);
     let (range, (index, of)) = (Range::prefix(args.prefix.clone().unwrap_or_default()), args.part);
     ensure!(of <= db.map().layout as usize, "--part: there can be at most one part for each shard");

@@ -129,6 +129,27 @@ fn a_node_and_a_client_that_miss_the_upgrade_are_shut_out_unharmed() {
     change_build(&mut site, 2, BINARY);
     site.cluster.kill(0);
     assert_eq!(site.ok(&["scan"]), "order\t7\nseat\tann\n");
+
+    std::fs::remove_dir_all(&site.cluster.node(0).dir).unwrap();
+    site.cluster.set_binary(0, &old_binary()).unwrap();
+    site.cluster.restart(0).unwrap();
+    eventually(|| site.run(&["status"]).out, |status| status.contains(&format!("runs a build of format {OLDEST}")));
+}
+
+#[test]
+fn an_upgrade_waits_for_a_holder_that_was_paused_through_the_restarts() {
+    let mut site = old_site();
+    let mut holder = Talk::start(old_command(&site, &["shell", "--json", "--name", "box-office", "--lease", "10m"]));
+    holder.ok(&["begin", "lock seat", "put seat ann"]);
+    holder.process.pause();
+    (0..3).for_each(|node| change_build(&mut site, node, BINARY));
+    eventually(|| site.refused(&["finalize"]), |refusal| refusal.contains("\"box-office\" on 127.0.0.1 holds locks"));
+    site.ok(&["finalize", "--dry-run", "--ignore-silent-clients"]);
+
+    holder.process.resume();
+    holder.ok(&["commit"]);
+    drop(holder);
+    eventually(|| site.run(&["finalize"]), |ran| ran.code == 0);
 }
 
 #[test]

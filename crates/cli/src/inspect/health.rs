@@ -395,6 +395,10 @@ fn zone_problem(zone: &str) -> (String, String) {
 fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {
     let address = &node.address;
     let (what, advice) = match &survey.nodes[&node.id] {
+        &Err(Absence::Refused(Refusal::Format { known, .. })) if known < survey.map.format => (
+            format!("runs a build of format {known}, and the cluster has format {}.", survey.map.format),
+            "Restart it with the new build.".into(),
+        ),
         Err(Absence::Refused(refusal)) => {
             let advice = match refusal {
                 Refusal::Format { .. } => "Run builds that have a format in common: compare `leasehold --version`.",

@@ -13,6 +13,8 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
+pub const MAX_LISTED: u32 = 100_000;
+
 /// Show who holds which rows, since when and from where, who waits, and how much of each lease is left
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,7 +25,7 @@ pub struct Args {
     #[arg(long = "prefix", value_parser = spelling::parse, conflicts_with = "prefix", hide = true)]
     prefix_flag: Option<Key>,
     /// Show at most this many, in key order
-    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..=MAX_LISTED.into()))]
     limit: u32,
     /// Print one line of JSON
     #[arg(long)]
@@ -34,11 +36,11 @@ pub struct Args {
 
 #[derive(Serialize)]
 pub struct Report {
-    locks: Vec<Lock>,
+    pub locks: Vec<Lock>,
     /// There are more than the limit.
-    truncated: bool,
+    pub truncated: bool,
     /// Their locks are missing from the list.
-    unavailable_shards: Vec<GroupId>,
+    pub unavailable_shards: Vec<GroupId>,
 }
 
 #[derive(Serialize)]

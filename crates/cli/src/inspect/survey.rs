@@ -70,6 +70,9 @@ impl Survey {
                     sessions.insert(node.id, contact.session);
                     Ok(contact.status)
                 }
+                Some(Ok(contact)) if contact.status.cluster == 0 && contact.status.build.format < map.format => {
+                    Err(Absence::Refused(Refusal::Format { needed: map.format, known: contact.status.build.format }))
+                }
                 Some(Ok(contact)) if contact.status.cluster == 0 => Err(down("it is empty and has not joined yet")),
                 Some(Ok(contact)) if contact.status.cluster != map.cluster => Err(down(&format!(
                     "its folder is of another cluster, {:016x}. Stop that cluster's nodes, and empty the folder",
