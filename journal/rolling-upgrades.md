@@ -21,7 +21,26 @@ The price is that a message with a new value is encoded partly twice, for one re
 And a missing gate writes the new format, where the other design would have given an error. The simulator looks for that.
 
 A frame's length needs 25 of its 32 bits, so the format takes the rest, and a frame of format 6 has the bytes that it had before.
-A shard's entry is built one effect at a time, and cannot start again. So an effect of a later format has two bytes in front, and raises the entry's first byte.
+
+## Values with no header
+
+A shard's entry is built one effect at a time, and cannot start again. Verdicts in rows, change records, carried values and the rows of a backup have no header at all.
+At first only effects could be of a later format. A new reason for a rollback would have panicked where it is stored.
+
+| Option | Cost |
+|---|---|
+| A format byte before each value | A byte for every key of every commit, and a migration of all released rows |
+| A flag of its own in each place, once it is needed | Nothing now, and six chances to get it wrong later |
+| A tag only before a value that the first format cannot hold | A comparison of two bytes for each value read |
+
+The third was built. The tag is `fe 00`, a varint with a needless zero, which postcard never writes, and then the format. No stored byte changed.
+Checkpoints use it too. They used to take the highest format of any entry so far, which a value nested in the checkout's own codec would not have raised.
+
+## The release after next
+
+Reading the code as if the oldest format were 7 showed two faults that no test could reach. A hello's header would have named format 7, and been refused as a stranger's.
+And the two builds would have hashed different bytes for one map, so no delta would have applied. The hash now uses the tagged form, which depends on the value alone.
+A hello is written in its sender's newest format, and read in the newest that both know, so a new field at its end needs no reader of its own.
 
 ## How a node learns the format
 
@@ -54,6 +73,8 @@ One program with a switch at run time would cost no build. But its old side woul
 
 - `chaos` first left it to `finalize` to wait for the old coordinators. One was cut off behind a proxy, had closed its connections, and was not seen. So nodes now remember an old client whose connections
   have timed out, for the longest lease.
+- That memory was not enough, since an upgrade restarts every node. An independent check paused an old holder through the restarts, and `finalize` shut it out with 168 s of its lease left.
+  Logging each holder's format would cost every checkout a byte. Instead the command lists the locks, and waits for any holder that was last heard before the latest restart.
 - The old program cannot conduct the run, because its own clients would hold `finalize` up. It hands over to the new one.
 - The simulator first compared each decoded message with the original. Prefetched rows are never sent, so it now compares the bytes.
 
@@ -63,6 +84,9 @@ Under 5,000 payments a second over TLS, nine restarts (forward, back, forward) a
 
 Of 400 `upgrading` seeds, 286 reached `finalize`, and one failed P4. Ten seconds after the command, its shard waited for a meta group without a majority, which is the
 [known cost of receipts](receipts-while-running.md#what-it-costs). The shape restarts nodes more often than the others do.
+
+Later a node was also made to go back between the command's checks and its entry. Of 1,500 such seeds 1,149 reached `finalize`, and 263 shut a node out.
+One failed P4 before any `finalize`, again with no majority in the meta group.
 
 The simulated disk refuses bytes of a later format than its folder's. That made the test of garbled messages fail: a follower stored any entry that a leader sent. It now refuses one of a later format.
 
