@@ -73,6 +73,18 @@ That breaks wish 1. A receipt that expires would tell Y from Z, but it meets wis
 So before B works with C, it must reach somebody whom Y needs: A, or a majority of M. Wish 3 is given up, because its wait ends by itself when either is back, and wish 2's would need an operator.
 It takes three faults at once. It cannot happen if all groups span the same three zones and only whole zones fail.
 
+### A holder that has booted
+
+A's word is not enough if it has booted while M was down, unless a folder that was left may serve beside an old disk. The store waits for an operator there, and must go on doing so.
+
+| Run | What happens |
+|---|---|
+| X | M dies, and A boots. C returns, and A rejoins. A dies. B and C commit a write |
+| Y | A is paused, and B loses power. C stays dead. B boots, A wakes, and by wish 2 they serve |
+| Z | M is cut off. A is paused, and starts elsewhere on a copy of its folder, which looks like a boot. B and C commit as in X. C and the new A die, B boots on its copy, the old A wakes, and the cut heals |
+
+As before, Z looks like X until the commit, and like Y afterwards.
+
 ## The condition that P4 needs
 
 Two replicas are a majority unless one is still bound to ignore the other.
@@ -81,5 +93,25 @@ Two replicas are a majority unless one is still bound to ignore the other.
 - B asks to end that when it hears C, when its leader does, 0.2 s after it last worked with A, or when it restarts.
 - It ends with the first round trip after that, either with a meta group that can commit, or with A, if that is proven and has not booted since the bond began. It also ends if B boots.
 
-The proof covers a B that reaches neither. Two narrower waits are choices: A has booted, as above, or only C reaches A, and does not relay the question. Both need the meta group to be down too.
-`stormy` seed 3001448, one of 1,500, drew the first. To let any proven boot answer would end that wait and keep P1, but would lose commits in the double fault above.
+C relays that round trip if only it reaches both. I had listed this as not built, until a trace showed that the transport does it for every message.
+
+## What the checks excuse
+
+`rebooting` seed 3001170 drew the first proof's run X. The simulator now counts C as absent only while all of these hold:
+
+- B has logged a bond, and has neither logged its end nor booted.
+- C had been in trouble for the second before, less a heartbeat interval and a tick.
+- A is in trouble, and B is not.
+- Since C returned, or A and B had been apart for 0.6 s, B has had no 0.1 s in which it was well together with M, or with an A that has not booted unknown to M.
+
+The first alone would be exact for sound code, but would excuse any bug that keeps a bond. The others come from the faults, and not from the nodes.
+My first version lacked the third. A dead A's own bond never ends, so it excused every later wait for C.
+
+With a bug planted that keeps B's bond, the checks found P4 broken in four of six scripts that give B a chance to end it. In the other two C never hears a leader again, and an older rule counts such a replica as not caught up.
+The scripts' test fails in all six.
+
+## What is open
+
+In `stormy` seed 3001448, B was cut off just after it had bonded. A booted while M was up, and B returned only after M had failed. When A then failed too, B still ignored C.
+No proof covers that, and the checks do not excuse it. M could have recorded A's boot, which voids all receipts at its earlier process, and A could have brought B that word.
+It would take a commit of M after each boot, and a new field in the replica's record, for a run that needs five faults. To let any proven boot answer is simpler, but loses the commit of run Z.

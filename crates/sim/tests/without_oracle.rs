@@ -1,5 +1,7 @@
 //! What goes on while the meta group is down.
 
+use leasehold_sim::check::Promise;
+
 /// An open bug: journal/bugs/unwritten-primary-needs-oracle.md.
 #[test]
 #[should_panic(expected = "the commit is refused")]
@@ -38,20 +40,63 @@ fn a_resumer_reads_and_commits_however_long_its_shard_has_been_cut_off() {
     assert!(told.contains("bob: reads account/price=20\nbob: committed"), "{told}");
 }
 
-/// The price of receipts: journal/receipts-while-running.md.
-#[test]
-#[should_panic(expected = "the shard has no leader")]
-fn a_replica_that_returns_stands_in_for_one_that_failed_with_the_meta_group() {
-    let script = "cut seat3\nadvance 2s\npause meta\nkill seat1\nheal seat3\nadvance 1s\n\
-        watch seat for 1s gaps under 200ms\n---\n";
-    let told = leasehold_sim::story::tell(script, false).script;
-    assert!(told.contains("leaderless for under 200ms"), "the shard has no leader");
-}
-
 #[test]
 fn a_replica_that_returns_makes_a_majority_at_once() {
     let script = "cut seat3\nadvance 2s\npause meta\nheal seat3\nadvance 2s\nkill seat1\nadvance 1s\n\
         watch seat for 1s gaps under 200ms\n---\n";
     let told = leasehold_sim::story::tell(script, false).script;
     assert!(told.contains("leaderless for under 200ms"), "the shard has no leader");
+}
+
+/// Seat3 has been silent. After `faults` Ann falls silent, and no majority can free her lock without seat3.
+/// Returns whether it comes free, and whether the checks find P4 broken.
+fn handoff_after_a_return(faults: &str) -> (bool, bool) {
+    let script = format!(
+        "own machines\nann: lock seat/A1\nmute seat3\nadvance 2s\n{}\nadvance 3s\n\
+        pause ann\nadvance 8s\nlocks\nadvance 1s\n---\n",
+        faults.replace("; ", "\n")
+    );
+    let told = leasehold_sim::story::tell(&script, false);
+    (told.script.contains("no locks"), told.violations.iter().any(|it| it.promise == Promise::Freed))
+}
+
+const FREED: (bool, bool) = (true, false);
+const EXCUSED: (bool, bool) = (false, false);
+const CAUGHT: (bool, bool) = (false, true);
+
+/// The proofs are in journal/cancelling-at-the-holder.md.
+#[test]
+fn p4_does_not_count_a_replica_that_no_design_could_let_return() {
+    assert_eq!(handoff_after_a_return("pause meta; pause seat1; heal seat3"), EXCUSED);
+    let unheard_boot = "pause meta; power off seat1; restart seat1; heal seat3; advance 3s; pause seat1";
+    assert_eq!(handoff_after_a_return(unheard_boot), EXCUSED);
+}
+
+#[test]
+fn p4_counts_a_replica_once_its_peer_could_have_cancelled_its_receipts() {
+    let chances = [
+        "pause seat1; heal seat3",
+        "pause meta; heal seat3; advance 500ms; pause seat1",
+        "pause meta; pause seat1; heal seat3; advance 1s; resume seat1; advance 2s; pause seat1",
+        "pause meta; pause seat1; heal seat3; advance 1s; resume meta; advance 2s; pause meta",
+        "pause seat1; advance 1s; pause meta; heal seat3",
+        "cut seat1; advance 1s; pause meta; heal seat3",
+    ];
+    assert_eq!(chances.map(handoff_after_a_return), [FREED; 6]);
+}
+
+#[test]
+fn the_replica_that_returns_relays_a_cancellation() {
+    assert_eq!(handoff_after_a_return("pause meta; cut seat1 from seat2; advance 1s; heal seat3"), FREED);
+}
+
+/// An open bug: journal/cancelling-at-the-holder.md.
+#[test]
+#[should_panic(expected = "the lock stays")]
+fn a_bond_ends_although_its_holder_has_booted_if_the_meta_group_knows_that() {
+    let faults = "cut seat2; heal seat3; advance 3s; power off seat1; restart seat1; advance 4s; \
+        pause meta; heal seat2; advance 1s; pause seat3; advance 800ms; resume seat3; advance 3s; pause seat1";
+    let outcome = handoff_after_a_return(faults);
+    assert_ne!(outcome, CAUGHT, "the lock stays");
+    assert_eq!(outcome, FREED);
 }

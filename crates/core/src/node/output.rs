@@ -69,6 +69,17 @@ pub enum Event {
     Born {
         group: GroupId,
     },
+    /// The replica gives `holder` receipts from now on, and so counts nothing that `ignored` says.
+    Bound {
+        group: GroupId,
+        holder: NodeId,
+        ignored: NodeId,
+    },
+    /// Those receipts have been cancelled.
+    Unbound {
+        group: GroupId,
+        ignored: NodeId,
+    },
     /// A step in a replica's recovery, or in a change of its group's members.
     Replica {
         group: GroupId,
@@ -97,6 +108,12 @@ impl fmt::Display for Event {
                 write!(f, "{}: the node has run from another copy of its folder since, so this one is old", name(group))
             }
             Event::Born { group } => write!(f, "{}: the replica is born of a split", name(group)),
+            Event::Bound { group, holder, ignored } => {
+                write!(f, "{}: node {ignored} is silent, and is ignored while node {holder} has receipts", name(group))
+            }
+            Event::Unbound { group, ignored } => {
+                write!(f, "{}: the receipts are cancelled, so node {ignored} counts again", name(group))
+            }
             Event::Replica { group, what } => write!(f, "{}: {what}", name(group)),
         }
     }

@@ -76,6 +76,19 @@ impl Fault {
 
     /// What it puts on the timeline, apart from a coordinator's silence behind a cut.
     fn troubles(&self) -> Vec<Trouble> {
+        let mut troubles = self.excuses();
+        if let Fault::Crash { node, .. } | Fault::Pause { host: Host::Node(node), .. } = *self {
+            troubles.push(Trouble::Stopped(node));
+        }
+        troubles.extend(self.links().into_iter().filter_map(|link| match link {
+            (Host::Node(from), Host::Node(to)) => Some(Trouble::Severed(from, to)),
+            _ => None,
+        }));
+        troubles
+    }
+
+    /// Those that may lift a promise.
+    fn excuses(&self) -> Vec<Trouble> {
         match *self {
             Fault::Pause { host: Host::Node(node), suspend: true } => vec![Trouble::Node(node), Trouble::Frozen(node)],
             // A few milliseconds at a time excuse nothing.

@@ -278,6 +278,10 @@ impl World {
                 {
                     self.witness_stranded(what.split(' ').nth(2).unwrap().parse().unwrap(), group);
                 }
+                node::Event::Bound { group, holder, ignored } => {
+                    self.timeline.bind(group, [id, holder, ignored], self.now)
+                }
+                node::Event::Unbound { group, .. } => self.timeline.unbind(group, id, self.now),
                 node::Event::Superseded { group } => self.superseded(id, group),
                 node::Event::Map { .. } => {
                     let map =

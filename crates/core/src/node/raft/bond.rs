@@ -14,6 +14,7 @@
 use super::incarnation::Incarnation;
 use super::{Consensus, Outgoing};
 use crate::meta::receipts::{Answer, Outcome, Question, Wish};
+use crate::node::Event;
 use crate::node::io::{Helpers, Io};
 use crate::node::transport::message::{Body, Work};
 use crate::timing::{HEARTBEAT, MS, TICK};
@@ -137,6 +138,7 @@ impl Consensus {
     fn end_bond(&mut self, io: &mut Io, bond: BondId) {
         let Some(ended) = self.bonds.current.take_if(|it| it.id == bond) else { return };
         self.stable.changed = true;
+        io.outputs.events.extend(ended.ignored.map(|ignored| Event::Unbound { group: self.group, ignored }));
         // It may have ignored the third's vote.
         if let Some(to) = ended.ignored.filter(|_| self.is_candidate()) {
             let (recorded, term) = (self.persist(io), self.term());
@@ -170,7 +172,10 @@ impl Consensus {
             Some(bond) if self.bonds.is_open && bond.ignored == third && self.holder_of(bond) == Some(holder) => {
                 bond.id
             }
-            None if is_silent => self.enter_bond(third, Some(holder)),
+            None if is_silent => {
+                io.outputs.events.extend(third.map(|ignored| Event::Bound { group: self.group, holder, ignored }));
+                self.enter_bond(third, Some(holder))
+            }
             _ => return,
         };
         self.bonds.cancel_at = io.now + LAPSE;

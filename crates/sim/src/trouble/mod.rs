@@ -1,5 +1,7 @@
 //! The faults of a run on a timeline, which tells the checks when a timed promise applied.
 
+mod bonds;
+
 use crate::time::{MS, Micros, NEVER};
 use leasehold_proto::{ClusterMap, GroupId, NodeId};
 use rustc_hash::FxHashMap;
@@ -11,6 +13,10 @@ pub enum Trouble {
     Node(NodeId),
     /// A peer is cut off from the node, which may itself be well.
     Shunned(NodeId),
+    /// The node is down or paused. Unlike [`Trouble::Node`], this and the next end with their fault.
+    Stopped(NodeId),
+    /// No message of the first node reaches the second.
+    Severed(NodeId, NodeId),
     /// A link of the node that loses large packets first loses work of the reactor that has this group.
     LostWork(NodeId, GroupId),
     /// The queue of a congested node has first grown too long for a leader. That is no second failure.
@@ -59,6 +65,7 @@ pub struct Timeline {
     pub onsets: Vec<(Trouble, Micros)>,
     /// Every node that has ever had a replica of the group.
     hosts: BTreeMap<GroupId, BTreeSet<NodeId>>,
+    bonds: Vec<bonds::Bond>,
 }
 
 impl Timeline {
@@ -136,7 +143,8 @@ impl Timeline {
 
     /// Likewise, whatever the noise. Things only get worse when a spell begins, so those moments are enough to look at.
     pub fn majority_ran(&self, group: GroupId, from: Micros, until: Micros) -> bool {
-        let troubled = |at| self.hosts[&group].iter().filter(|&&node| self.has(Trouble::Node(node), at)).count();
+        let is_out = |node, at| self.has(Trouble::Node(node), at) || self.must_be_ignored(group, node, at);
+        let troubled = |at| self.hosts[&group].iter().filter(|&&node| is_out(node, at)).count();
         self.never(Trouble::Leap, from, until)
             && self.failures(group, from, until).chain([from]).all(|at| troubled(at) <= 1)
     }
