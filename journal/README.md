@@ -187,3 +187,4 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [fleet-3](fleet-3.md): The peak on 583 machines.
 - [fleet-4](fleet-4.md): Losing a zone at twice the peak, on 26 machines.
 - [fleet-5](fleet-5.md): 500 machines and 2 TB.
+- [fleet-6](fleet-6.md): Twice the peak on the full fleet.

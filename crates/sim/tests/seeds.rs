@@ -125,7 +125,7 @@ fn leaders_that_leave_full_hosts_break_no_promise() {
     assert!(run_all(Shape::Stealing, 0..12).get("transfers for steal") > 0);
 }
 
-/// In those that are listed, leaders once took the lead back from successors that were only slow.
+/// The listed seeds were chosen for leaders that might take the lead back from successors that are only slow.
 #[test]
 fn slow_clusters_give_right_answers_and_recover() {
     run_all(
