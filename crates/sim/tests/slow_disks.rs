@@ -26,3 +26,18 @@ fn a_handoff_is_on_time_although_both_leaders_fail_on_slow_disks() {
     assert!(on_time.contains("ann: holds seat/A1") && told.contains("bob: holds"), "{told}");
     assert!(on_time.contains("bob: holds"), "the handoff is late");
 }
+
+/// `order2` would have been the transferee. The story ends at Ann's lease plus 1 s, since the row's shard may need the rest.
+#[test]
+fn a_drained_leader_stays_for_a_handoff_on_slow_disks() {
+    for drained_at in [1_800, 2_400] {
+        let script = format!(
+            "sluggish disks\nown machines\nadd spare\nann: lock order/7\nadvance 2s\nann: lock seat/A1\nadvance 2s\n\
+            bob: lock seat/A1\nadvance 2s\npower off ann &\nadvance {drained_at}ms\ndrain order1 &\nadvance {}ms\n\
+            power off order2 &\nadvance 1s\n---\n\nawait order1 moved to another node\n",
+            5_000 - drained_at
+        );
+        let told = leasehold_sim::story::tell(&script, false).script;
+        assert!(told.contains("ann: holds seat/A1") && told.contains("bob: holds"), "{told}");
+    }
+}

@@ -117,6 +117,8 @@ impl Replica {
         }
         self.abandonment.take_if(|it| heartbeat && it.tick(io, &mut self.raft, &mut self.exec));
         self.react(io);
+        self.exec.note_vote(&self.raft);
+        self.raft.set_near_handoff(self.exec.is_near_handoff(io.now));
         self.raft.tick(io, heartbeat);
         self.react(io);
         if heartbeat && self.exec.is_serving() && self.raft.differs_from_map(io) {

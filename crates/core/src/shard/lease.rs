@@ -41,6 +41,8 @@ const STALL_MS: u64 = 150;
 const REPLACED_MS: u64 = FAILOVER / MS;
 /// Renewals are logged once in each period of this length.
 const RENEWAL_ENTRY_MS: u64 = 100;
+/// A handoff is near from so long before a lease may end, and for so long after its expiry.
+const NEAR_MS: (u64, u64) = (1_000, 500);
 /// Deadlines are swept no more often than this.
 const SWEEP_MS: u64 = 20;
 /// A fixed end is taken out at least this long beforehand, which is more than any grace, and at most twice as long.
@@ -64,6 +66,7 @@ pub struct Leases {
     sweep: Sweep,
     /// What the sweep has found, and has yet to be expired.
     overdue: Vec<TxnId>,
+    last_expiry: LeaseTime,
     /// Some are of transactions that have ended, or have been extended.
     fixed_ends: BTreeSet<(LeaseTime, TxnId)>,
     renewals: Vec<Effect<'static>>,
@@ -114,6 +117,12 @@ impl Leases {
 
     pub fn is_sweeping(&self, now: LeaseTime) -> bool {
         self.sweep_may_go_on(now) || self.fixed_ends.first().is_some_and(|&(end, _)| end < self.lapse_before(now))
+    }
+
+    /// A live lease never gets that close to its end. So while all are alive, each sweep makes this false for a while.
+    pub fn is_near_handoff(&self, now: LeaseTime) -> bool {
+        let next_end = self.fixed_ends.first().map_or(self.next_sweep, |&(end, _)| end.min(self.next_sweep));
+        next_end < now + NEAR_MS.0 || now < self.last_expiry + NEAR_MS.1 || self.is_sweeping(now)
     }
 
     fn lapse_before(&self, now: LeaseTime) -> LeaseTime {
@@ -259,9 +268,16 @@ impl Leases {
         let before = self.lapse_before(now);
         let ended = self.fixed_ends.extract_if(..(before, TxnId { coordinator: 0, number: 0 }), |_| true);
         let mut ended = Vec::from_iter(ended.take(most).map(|(_, txn)| txn));
-        if !self.sweep_may_go_on(now) {
-            return ended;
+        if self.sweep_may_go_on(now) {
+            ended.extend(self.next_overdue(table, now, most));
         }
+        if !ended.is_empty() {
+            self.last_expiry = now;
+        }
+        ended
+    }
+
+    fn next_overdue(&mut self, table: &LockTable, now: LeaseTime, most: usize) -> Vec<TxnId> {
         let horizon = self.horizon(now);
         if self.overdue.is_empty() {
             let mut sweep = std::mem::take(&mut self.sweep);
@@ -276,8 +292,7 @@ impl Leases {
         // A noted heartbeat may have saved one meanwhile.
         let deadlines = next.iter().filter_map(|&txn| Some(table.slot(txn)?.lease?.deadline));
         deadlines.filter(|&deadline| horizon <= deadline).for_each(|deadline| self.expect(deadline));
-        ended.extend(next);
-        ended
+        next
     }
 }
 

@@ -39,15 +39,25 @@ pub(super) struct Forwarded {
     in_touch: VecDeque<u64>,
     /// The last of those that ended an outage.
     outage_ended_at: Option<u64>,
+    voted_at: u64,
+    /// A vote since the last of those moments has shown that there was an outage.
+    is_ending_outage: bool,
 }
 
 impl Forwarded {
+    /// A long time without a leader was an outage if it ends with this replica's vote. Otherwise the replica alone was away.
+    /// A vote follows a majority's pre-votes, so a slow election is no outage unless it has such a gap itself.
+    fn note_vote(&mut self, voted_at: u64) {
+        let last = self.in_touch.front().map(|&led_at| led_at.max(self.voted_at));
+        self.is_ending_outage |= voted_at > last.map_or(0, |last| last + OUTAGE);
+        self.voted_at = voted_at;
+    }
+
     /// Its group has a leader, so the others' notes are reaching it.
-    ///
-    /// A long time without one was an outage if it ends with this replica's vote. Otherwise the replica alone was away.
     pub fn collect(&mut self, micros: u64, voted_at: u64) {
+        self.note_vote(voted_at);
         let last = self.in_touch.front().copied();
-        if voted_at > last.unwrap_or(0) && last.is_none_or(|last| micros > last + OUTAGE) {
+        if std::mem::take(&mut self.is_ending_outage) || voted_at > last.unwrap_or(0) && micros > voted_at + OUTAGE {
             self.outage_ended_at = Some(micros);
         }
         if last.is_none_or(|last| micros >= last + MOMENT) {
@@ -107,6 +117,16 @@ impl Executor {
         self.forwarded.notes.expire(micros, micros.saturating_sub(behind), transactions);
     }
 
+    pub fn note_vote(&mut self, raft: &Consensus) {
+        self.forwarded.note_vote(raft.voted_at());
+    }
+
+    /// See [`crate::shard::Shard::is_near_handoff`].
+    pub fn is_near_handoff(&mut self, micros: u64) -> bool {
+        let now = self.clock.now(micros);
+        self.state().and_then(|state| state.machine.shard()).is_some_and(|shard| shard.is_near_handoff(now))
+    }
+
     /// From another replica.
     pub fn hear_forwarded(&mut self, now: u64, LeaseHeartbeat { from, beat, arrived }: LeaseHeartbeat) {
         self.forwarded.notes.add(now, from, beat, Some(arrived));
@@ -153,6 +173,19 @@ mod tests {
             [1_000..=2_400, 2_401..=5_000, 20_000..=21_000, 30_000..=30_400].map(&mut collected),
             [0, 3_500, 4_600, 20_000]
         );
+    }
+
+    #[test]
+    fn a_long_election_is_an_outage_only_if_it_has_a_long_gap() {
+        let follows_outage = |votes: &[u64]| {
+            let mut notes = Forwarded::default();
+            (0..=5_000).for_each(|ms| notes.collect(ms * MS, 0));
+            votes.iter().for_each(|ms| notes.note_vote(ms * MS));
+            notes.collect(7_000 * MS, votes[votes.len() - 1] * MS);
+            notes.follows_outage()
+        };
+        let elections = [&[5_300, 6_200][..], &[5_300], &[6_200], &[5_300, 6_400], &[6_100, 6_400]];
+        assert_eq!(elections.map(follows_outage), [false, true, true, true, true]);
     }
 
     #[test]

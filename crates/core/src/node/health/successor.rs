@@ -83,6 +83,8 @@ pub struct View {
     pub is_refusing_work: bool,
     /// This is a good moment for a transfer that can wait.
     pub is_at_leisure: bool,
+    /// A transfer now could make one late.
+    pub waits_for_handoffs: bool,
     pub in_office: u64,
     /// The part of its node's delay that no load explains.
     pub sickness: Delay,
@@ -118,8 +120,8 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
         (Reason::Congested, challenger.filter(|_| view.is_congested)),
         (Reason::Slow, fresh.filter(is_quicker).filter(is_timely)),
         (Reason::Starved, fresh.filter(relieves).filter(is_timely)),
-        (Reason::Uneven, fit.filter(is_owed).find(is_timely).filter(|_| view.is_crowded)),
-        (Reason::Moving, best.filter(|_| view.is_moving && view.is_at_leisure)),
+        (Reason::Uneven, fit.filter(is_owed).find(is_timely).filter(|_| view.is_crowded && !view.waits_for_handoffs)),
+        (Reason::Moving, best.filter(|_| view.is_moving && view.is_at_leisure && !view.waits_for_handoffs)),
     ];
     choices.into_iter().find_map(|(why, to)| Some((to?.id, why)))
 }

@@ -24,8 +24,13 @@ impl Consensus {
         self.transfer.crowded = crowded;
     }
 
+    pub fn set_near_handoff(&mut self, is_near: bool) {
+        self.transfer.is_near_handoff = is_near;
+    }
+
     pub(super) fn tick_succession(&mut self, io: &mut Io) {
         self.note_unfit_voters();
+        self.transfer.watch_handoffs(io.now, self.leader_since);
         let choice = successor(&self.view(io), self.candidates(io));
         self.complain(io, choice.filter(|&(_, why)| why == Reason::Congested).map(|(to, _)| to));
         if self.transfer.tick(io.now, self.log_end().index, self.committed(), io.health.vitals.slack()) {
@@ -99,6 +104,7 @@ impl Consensus {
             is_at_leisure: io.now >= io.next_transfer_at
                 && self.transfer.is_settled(io.now)
                 && !self.execution.sending_snapshot,
+            waits_for_handoffs: self.transfer.waits_for_handoffs(io.now),
             in_office: io.now - self.leader_since,
             sickness: if self.transfer.is_hopeless() { Default::default() } else { sickness.total() },
             lasting_steal: io.health.steal.lasting().filter(|_| !self.transfer.is_hopeless()),

@@ -8,10 +8,13 @@
 //!
 //! A leader that works stays, unless its node leads more than its share. A transfer for that can wait. It goes only to a
 //! replica that has kept up for a while, measured in time, since a few entries can hold seconds of work.
+//!
+//! Where commits are slow, a transfer takes as long as a failover, and a handoff has time for only one of those at a shard. So
+//! one that is only to even the load or to move the replica keeps clear of handoffs, and of the leader's own election.
 
 use crate::node::health::{Readiness, Reason};
 use crate::node::transport::message::HeartbeatAck;
-use crate::timing::{ELECTION_TIMEOUT, MS, STALL};
+use crate::timing::{ELECTION_TIMEOUT, FREED_WITHIN, MS, STALL};
 use leasehold_proto::NodeId;
 
 /// A replica that is preferred, or quicker, gets the lead once it has been fit, and kept up, for this long.
@@ -47,6 +50,12 @@ const RECALL: u64 = ELECTION_TIMEOUT / 3;
 
 /// Those two hold only where commits take no longer than this. A slower transferee would lose the lead again.
 const QUICK_COMMIT: u64 = 25 * MS;
+
+/// A transfer and the new leader's grace take five commits or so. After one as slow as this, they could make a handoff late.
+const SLOW_COMMIT: u64 = 50 * MS;
+
+/// A transfer keeps clear of handoffs for no longer than this. On some shards a lease is always ending.
+const MAX_DEFERRAL: u64 = 10_000 * MS;
 
 /// Since when a follower has been fit, and has kept up.
 #[derive(Default)]
@@ -97,6 +106,12 @@ pub(super) struct Transfer {
     warned_of: NodeId,
     /// Its node or zone leads more than its share.
     pub crowded: bool,
+    /// A lease may be about to end, or has just done so.
+    pub is_near_handoff: bool,
+    /// When a commit was last seen to be slow.
+    slow_at: Option<u64>,
+    /// Since when a transfer could have made a handoff late.
+    risky_since: Option<u64>,
     /// The term that the last transferee stood in.
     transferees_term: u64,
     /// The last entry that was timed, and since when if it has not committed.
@@ -125,6 +140,18 @@ impl Transfer {
 
     pub fn is_settled(&self, now: u64) -> bool {
         now >= self.settled_until
+    }
+
+    /// In each of a leader's ticks.
+    pub fn watch_handoffs(&mut self, now: u64, took_office_at: u64) {
+        let is_slow = self.slow_at.is_some_and(|at| now < at + INTERVAL);
+        let is_risky = is_slow && (self.is_near_handoff || now < took_office_at + FREED_WITHIN);
+        self.risky_since = is_risky.then(|| self.risky_since.unwrap_or(now).max(took_office_at));
+    }
+
+    /// Once coordinators have been warned, it goes ahead.
+    pub fn waits_for_handoffs(&self, now: u64) -> bool {
+        self.risky_since.is_some_and(|since| now < since + MAX_DEFERRAL) && self.announced(now).is_none()
     }
 
     pub fn should_even_load(&self, now: u64, took_office_at: u64, coordinators: usize) -> bool {
@@ -197,6 +224,9 @@ impl Transfer {
         if self.timed.1.is_none() && last != self.timed.0 {
             self.timed = (last, Some(now));
         }
+        if self.timed.1.is_some_and(|since| now > since + SLOW_COMMIT) {
+            self.slow_at = Some(now);
+        }
         if let Some(since) = self.timed.1.take_if(|_| committed >= self.timed.0.min(last)) {
             self.commits = [self.commits[1], self.commits[2], Some(now - since)];
             // The entries that have come meanwhile are under way, and would look quicker than they are.
@@ -214,6 +244,20 @@ impl Transfer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_transfer_waits_for_handoffs_only_where_commits_are_slow_and_not_for_ever() {
+        let waited_secs = |commit_ms: u64| {
+            let mut transfer = Transfer { is_near_handoff: true, ..Transfer::default() };
+            let waits = (0..60_000).step_by(10).filter(|ms| {
+                transfer.tick(ms * MS, ms + commit_ms, *ms, 0);
+                transfer.watch_handoffs(ms * MS, 0);
+                transfer.waits_for_handoffs(ms * MS)
+            });
+            waits.count() / 100
+        };
+        assert_eq!([40, 100].map(waited_secs), [0, 10]);
+    }
 
     #[test]
     fn only_a_crowd_is_spared_a_second_change_of_leader() {

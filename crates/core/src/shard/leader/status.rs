@@ -14,6 +14,13 @@ use crate::shard::table::effect::{Change, Effect};
 use crate::shard::waits::parked::Event;
 use leasehold_proto::*;
 
+impl crate::shard::Shard {
+    /// Whether it leads, and a lease may be about to end or has just done so.
+    pub fn is_near_handoff(&self, now: LeaseTime) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.leases.is_near_handoff(now))
+    }
+}
+
 impl Leader {
     /// The transaction is in somebody's way.
     pub(super) fn suspect(&mut self, txn: TxnId, now: LeaseTime, by: Option<Caller>) {
