@@ -14,7 +14,7 @@ fn a_handoff_is_on_time_although_the_primarys_leader_fails_on_slow_disks() {
     }
 }
 
-/// An open bug: journal/handoff-on-slow-disks.md. The story ends at Ann's lease plus 2 s.
+/// An open bug: journal/bugs/handoff-on-slow-disks.md. The story ends at Ann's lease plus 2 s.
 #[test]
 #[should_panic(expected = "the handoff is late")]
 fn a_handoff_is_on_time_although_both_leaders_fail_on_slow_disks() {

@@ -21,8 +21,10 @@ pub struct Tuning {
     pub checkpoint_bytes: u64,
     /// It also takes one this long after the last, if it has applied anything.
     pub checkpoint_ms: u64,
-    /// How much log a replica keeps behind its checkpoint, so that a peer that was away needs no snapshot.
+    /// The least log that a replica keeps so that a peer that was away needs no snapshot.
     pub retained_bytes: u64,
+    /// With room, it keeps up to this many times its store's size. Log costs its sender far less than a snapshot does.
+    pub log_for_store: u64,
     /// How much applied log a replica keeps in memory.
     pub cached_bytes: usize,
     /// A follower whose disk or store has stopped takes no more entries than this into memory.
@@ -51,6 +53,7 @@ impl Default for Tuning {
             checkpoint_bytes: 64 << 20,
             checkpoint_ms: 300_000,
             retained_bytes: 128 << 20,
+            log_for_store: 2,
             cached_bytes: 1 << 20,
             max_cached_bytes: 256 << 20,
             lock_table: TableTuning::default(),

@@ -100,6 +100,11 @@ impl Greetings {
     }
 }
 
+/// Nodes with the same one are taken to share a machine.
+pub(super) fn host_of(map: &ClusterMap, node: NodeId) -> Option<&str> {
+    Some(map.node(node)?.address.rsplit_once(':')?.0)
+}
+
 impl Node {
     /// On the first reactor, for each message from a node of the map.
     pub(super) fn heard_from(&mut self, from: NodeId, epoch: u64) {
@@ -111,6 +116,12 @@ impl Node {
         }
     }
 
+    fn shards_led_on_machine(&self) -> usize {
+        let (map, own) = (&self.io.map, host_of(&self.io.map, self.io.id));
+        let leaders = (0..map.shards.len() as GroupId).filter_map(|shard| self.leader_of(shard));
+        leaders.filter(|&leader| host_of(map, leader) == own).count()
+    }
+
     /// Called every second. If this node leads the meta group, that plans moves by what the node has heard.
     pub(super) fn begin_greetings(&mut self) {
         let (now, own) = (self.io.now, self.io.id);
@@ -118,7 +129,8 @@ impl Node {
         self.io.send(own, Part::Leaders(self.led_here()));
         if self.replicas.values().any(|replica| replica.raft.is_leader()) {
             let crowded = self.io.map.is_crowded(own, |group| self.leader_of(group));
-            self.replicas.values_mut().for_each(|replica| replica.raft.set_crowded(crowded));
+            let shares_machine = self.shards_led_on_machine() > 1;
+            self.replicas.values_mut().for_each(|replica| replica.raft.set_crowded(crowded, shares_machine));
         }
         self.measure_usage();
         if !self.io.place.is_first() {

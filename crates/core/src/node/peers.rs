@@ -91,7 +91,7 @@ impl Node {
             }
             Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),
             Part::Usage(report) => self.greetings.usage.hear(self.io.now, from, *report),
-            Part::GiveWay { group } => self.wake(group).into_iter().for_each(|(it, _)| it.raft.set_crowded(true)),
+            Part::GiveWay { group } => self.wake(group).into_iter().for_each(|(it, _)| it.raft.set_crowded(true, true)),
             Part::Referral { group, referral } if from == self.io.id => self.hear_referral(group, *referral),
             Part::Witnessed(answer) => {
                 if let Some((replica, io)) = self.wake(answer.group) {

@@ -54,7 +54,7 @@ pub struct Args {
     #[arg(long, default_value_t = Tuning::default().snapshot_bytes_per_sec >> 20, value_name = "MIB")]
     #[arg(value_parser = flags::size(flags::MIB, 1..=1 << 20))]
     pub copy_rate_mib: u64,
-    /// How much log each replica writes between checkpoints. It keeps twice as much for peers that were away
+    /// How much log each replica writes between checkpoints. It keeps 2 to 64 times as much for peers that were away
     #[arg(long, default_value_t = Tuning::default().checkpoint_bytes >> 10, value_name = "KIB")]
     #[arg(value_parser = flags::size(flags::KIB, 1..=1 << 30))]
     pub checkpoint_kib: u64,

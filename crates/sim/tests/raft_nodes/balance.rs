@@ -123,3 +123,23 @@ fn a_new_node_gets_replicas_only_once_its_disk_has_room() {
     cluster.host(4).disk.medium().is_nearly_full = false;
     cluster.wait_for(15_000, |cluster| cluster.node(4).status().replicas.len() == 3);
 }
+
+#[test]
+fn a_group_does_not_go_back_while_its_other_follower_is_catching_up() {
+    let mut cluster = Cluster::with_shards(20, 3);
+    cluster.kill(1);
+    cluster.pass(1_000);
+    cluster.start(1);
+    cluster.wait_for(1_000, |cluster| cluster.replica(1, SHARD).is_some_and(|it| it.is_current));
+    // Node 3 answers heartbeats, but gets no entries.
+    for ms in 0..6_000 {
+        if ms < 1_000 {
+            let write = cluster.writing(&format!("row{ms}"));
+            cluster.send(2, SHARD, write);
+        }
+        cluster.step();
+        cluster.in_flight.retain(|it| it.to != 3 || !format!("{it:?}").contains("Append {"));
+    }
+    assert_eq!(cluster.leader(SHARD), Some(2));
+    cluster.wait_for(5_000, |cluster| cluster.leader(SHARD) == Some(1));
+}

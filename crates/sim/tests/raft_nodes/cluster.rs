@@ -73,6 +73,7 @@ impl Cluster {
         let mut tuning = Tuning {
             checkpoint_bytes: 4_000,
             retained_bytes: 4_000,
+            log_for_store: 0,
             cached_bytes: 1_000,
             snapshot_chunk_bytes: 300,
             dead_after_ms: 5_000,

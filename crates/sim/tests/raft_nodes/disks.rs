@@ -268,3 +268,23 @@ fn a_congested_node_that_is_handed_a_shard_is_replaced_on_time() {
     let gap = gap_of_a_handover_ms(true);
     assert!(gap <= 300, "a shard had a majority but no leader for {gap} ms");
 }
+
+/// It misses several times the least log that is kept, and the leader changes before it is back.
+#[test]
+fn a_replica_that_was_away_gets_the_log_unless_that_dwarfs_the_store_or_fills_the_disk() {
+    for (rows, free_bytes, snapshots) in [(100, u64::MAX, 0), (1, u64::MAX, 1), (100, 50_000, 1)] {
+        let mut cluster = tuned(1, |tuning| tuning.log_for_store = Tuning::default().log_for_store);
+        (1..=3).for_each(|id| cluster.host(id).disk.medium().free_bytes = free_bytes);
+        (0..rows).for_each(|row| assert!(cluster.put(1, &format!("{row:0500}"))));
+        cluster.pass(1_000);
+        cluster.kill(3);
+        cluster.pass(1_000);
+        (0..300).for_each(|row| assert!(cluster.put(1, &row.to_string())));
+        cluster.node(1).transfer_leaders();
+        cluster.wait_for(1_000, |cluster| cluster.leader(SHARD) == Some(2));
+        (1..=3).for_each(|id| cluster.host(id).disk.medium().free_bytes = u64::MAX);
+        cluster.start(3);
+        cluster.wait_for(10_000, |cluster| agree(cluster, &[2, 3]));
+        assert_eq!(cluster.said("shard 0: installed a snapshot"), snapshots, "{rows} rows, {free_bytes} free");
+    }
+}

@@ -43,6 +43,19 @@ const CATCH_UP_FACTOR: u64 = 32;
 /// A low disk keeps the log for absent peers while that is this fraction of what is free. A snapshot would take more room.
 const LOG_SHARE: u64 = 16;
 
+/// How much log any replica keeps for a peer that lacks it. A follower may be the leader by the time that one is back.
+fn log_for_absent(io: &Io, state: &State) -> u64 {
+    let least = io.tuning.retained_bytes;
+    match io.room {
+        Room::Ample => {
+            let worth = state.store.scrub().total_bytes.saturating_mul(io.tuning.log_for_store);
+            worth.min(2 * (io.disk.free_bytes() / LOG_SHARE)).clamp(least, least.saturating_mul(CATCH_UP_FACTOR))
+        }
+        Room::Low if least <= io.disk.free_bytes() / LOG_SHARE => least,
+        _ => 0,
+    }
+}
+
 pub(super) struct Executor {
     /// The machine and its rows, or why there are none, in words for the operator.
     state: Result<State, String>,
@@ -281,10 +294,10 @@ impl Executor {
         let live = live.filter(|follower| io.room == Room::Ample || self.disks.takes_entries(raft, follower));
         let needed = live.map(|follower| raft.matched(follower.id).max(base)).min().unwrap_or(u64::MAX);
         let retained = io.tuning.retained_bytes;
-        let has_room = io.room == Room::Ample || io.room == Room::Low && retained <= io.disk.free_bytes() / LOG_SHARE;
         // Only whole checkpoints, or every heartbeat would bring a write.
         let everyone = state.checkpoint_before(raft.everyone());
-        let wanted = state.behind_by(if has_room { retained } else { 0 }).min(needed).max(everyone).min(snapshots.from);
+        let kept = if everyone < state.checkpointed() { log_for_absent(io, state) } else { 0 };
+        let wanted = state.behind_by(kept).min(needed).max(everyone).min(snapshots.from);
         let most = retained.saturating_mul(CATCH_UP_FACTOR).saturating_add(snapshots.bytes);
         let index = wanted.max(state.behind_by(most)).min(state.checkpointed());
         if let Some(base) = raft.log().at(index).filter(|_| index > base) {

@@ -19,9 +19,9 @@ const TRANSFER_GAP: u64 = 100 * MS;
 const SHUFFLED: usize = 40;
 
 impl Consensus {
-    /// Whether its node or zone leads more than its share.
-    pub fn set_crowded(&mut self, crowded: bool) {
-        self.transfer.crowded = crowded;
+    /// Whether its node or zone leads more than its share, and whether its machine leads several shards.
+    pub fn set_crowded(&mut self, crowded: bool, shares_machine: bool) {
+        (self.transfer.crowded, self.transfer.shares_machine) = (crowded, shares_machine);
     }
 
     pub fn set_near_handoff(&mut self, is_near: bool) {
@@ -31,6 +31,7 @@ impl Consensus {
     pub(super) fn tick_succession(&mut self, io: &mut Io) {
         self.note_unfit_voters();
         self.transfer.watch_handoffs(io.now, self.leader_since);
+        self.transfer.watch_backlog(io.now, io.admission.delay());
         let choice = successor(&self.view(io), self.candidates(io));
         self.complain(io, choice.filter(|&(_, why)| why == Reason::Congested).map(|(to, _)| to));
         if self.transfer.tick(io.now, self.log_end().index, self.committed(), io.health.vitals.slack()) {
@@ -98,7 +99,8 @@ impl Consensus {
             is_stalled: self.is_stalled(io),
             is_congested: self.is_congested(io),
             is_moving: self.is_due_to_change(io),
-            is_crowded: self.transfer.should_even_load(io.now, self.leader_since, self.execution.coordinators),
+            is_crowded: self.transfer.should_even_load(io.now, self.leader_since, self.execution.coordinators)
+                && self.followers.iter().all(|it| !it.is_live(io.now) || self.is_close_behind(it.id)),
             is_refusing_work: io.admission.shed([]) > Shed::NONE,
             // A new leader would have to send a snapshot from its beginning.
             is_at_leisure: io.now >= io.next_transfer_at

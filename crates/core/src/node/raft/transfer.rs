@@ -33,6 +33,9 @@ const LONG_INTERVAL: u64 = 300_000 * MS;
 /// have left is still flushing what it replayed, and the next zone may be about to restart.
 const RESPITE: u64 = 20_000 * MS;
 
+/// Nor so soon after their calls have waited this long.
+const BACKLOG: u64 = 100 * MS;
+
 /// The warning that a transfer gives for each coordinator, which then makes two TLS handshakes with the transferee.
 const WARNING_EACH: u64 = 1_500;
 
@@ -106,6 +109,9 @@ pub(super) struct Transfer {
     warned_of: NodeId,
     /// Its node or zone leads more than its share.
     pub crowded: bool,
+    pub shares_machine: bool,
+    /// When it last had a backlog that would follow the group.
+    backlogged_at: u64,
     /// A lease may be about to end, or has just done so.
     pub is_near_handoff: bool,
     /// When a commit was last seen to be slow.
@@ -156,7 +162,15 @@ impl Transfer {
 
     pub fn should_even_load(&self, now: u64, took_office_at: u64, coordinators: usize) -> bool {
         let has_crowd = coordinators as u64 * WARNING_EACH >= *WARNING.start();
-        self.crowded && now >= self.wary_until && (!has_crowd || now >= took_office_at + RESPITE)
+        let has_rested = now >= took_office_at.max(self.backlogged_at) + RESPITE;
+        self.crowded && now >= self.wary_until && (!has_crowd || has_rested)
+    }
+
+    /// Calls now wait for `delay`. A leader that has its machine to itself would only pass that on, with a transfer's cost added.
+    pub fn watch_backlog(&mut self, now: u64, delay: u64) {
+        if delay > BACKLOG && !self.shares_machine {
+            self.backlogged_at = now;
+        }
     }
 
     /// Where commits take this long, the transferee's answers would come too late, and nobody would lead.
@@ -257,6 +271,17 @@ mod tests {
             waits.count() / 100
         };
         assert_eq!([40, 100].map(waited_secs), [0, 10]);
+    }
+
+    #[test]
+    fn a_crowd_with_a_backlog_moves_only_off_a_machine_that_leads_other_shards() {
+        let evens = |(second, shares_machine): (u64, _)| {
+            let mut transfer = Transfer { crowded: true, shares_machine, ..Transfer::default() };
+            transfer.watch_backlog(30_000 * MS, 200 * MS);
+            transfer.watch_backlog(second * 1_000 * MS, 20 * MS);
+            transfer.should_even_load(second * 1_000 * MS, 0, 400)
+        };
+        assert_eq!([(31, false), (31, true), (50, false)].map(evens), [false, true, true]);
     }
 
     #[test]

@@ -7,6 +7,7 @@
 //! them back slowly while none do. Followers hear the shares, so a new leader starts from its predecessor's.
 
 use super::PERIOD;
+use crate::node::greetings::host_of;
 use crate::timing::MS;
 use leasehold_proto::{ClusterMap, GroupId, LOTS, NodeId, Ways};
 
@@ -57,9 +58,8 @@ pub struct Spread {
 /// Whether the node's machine is meant to lead another shard. It then has a leader's packets already, however idle this
 /// node is, and relaying would only add to them.
 pub fn machine_leads_another(map: &ClusterMap, node: NodeId, shard: GroupId) -> bool {
-    let host = |node| map.node(node).and_then(|info| info.address.rsplit_once(':')).map(|(host, _)| host);
-    let own = host(node);
-    (0..).zip(&map.shards).any(|(other, replicas)| other != shard && host(replicas[0]) == own)
+    let own = host_of(map, node);
+    (0..).zip(&map.shards).any(|(other, replicas)| other != shard && host_of(map, replicas[0]) == own)
 }
 
 fn step(delay: u64) -> u8 {
