@@ -5,3 +5,6 @@ while shards split, nodes restart and a zone is lost for two minutes? One machin
 
 The scripts ran on one machine first. A rehearsal with four shards at the same load for each answers three smaller questions before the large run:
 does a leader leave a host that takes its processor, how many machines do the coordinators need, and does a returning zone catch up without refusals?
+
+That rehearsal failed, with leaders whose one thread was full. A second asks where that thread's time goes on such machines, and whether three shards on each machine share the work better.
+A busy single machine could not say: its 400 coordinators ran out of cores first.
