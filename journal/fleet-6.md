@@ -1,4 +1,4 @@
-# Twice the peak on Tollgate's fleet
+# Twice the peak on the full fleet
 
 **The question.** Do 183 storage machines of 4 cores hold 300,000 transactions a second for ten minutes, with TLS, a million detached holds and a consumer of the whole feed,
 while shards split, nodes restart and a zone is lost for two minutes? One machine carries a fifth of that rate, and its packets cost almost nothing, so it cannot answer.

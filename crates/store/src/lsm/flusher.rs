@@ -29,7 +29,7 @@ const PREFETCHED_VALUES: usize = 6;
 pub struct Sealed {
     pub writes: [Arc<Writes>; 3],
     pub bytes: usize,
-    /// A follower's keys would only push others out of the hash index.
+    /// Its store has been read lately, as a leader's is.
     pub is_read: bool,
     /// None of the writes is of a later entry.
     pub logged: Option<LogEnd>,
@@ -53,7 +53,7 @@ impl Flusher {
             })?;
         }
         let (version, index) = (tree.version(), &tree.site.caches.index);
-        let stamp = if sealed.is_read { index.new_stamp() } else { UNINDEXED };
+        let stamp = index.stamp_of_flush(sealed.is_read);
         let (mut gaps, mut runs, mut extents) = (version.gaps.clone(), Vec::new(), Vec::new());
         let mut has_new_slot = false;
         let is_large = sealed.bytes as u64 > tree.site.space.piece_bytes();

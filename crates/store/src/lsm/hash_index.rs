@@ -22,9 +22,14 @@ type Bucket = [AtomicU64; 8];
 /// Their buckets come from memory together.
 const NOTED_AT_ONCE: usize = 32;
 
+/// After so many flushes in a row of stores that are not read, the node is taken to lead no shard.
+const UNREAD_FLUSHES: u32 = 16;
+
 pub struct HashIndex {
     buckets: Box<[Bucket]>,
     last_stamp: AtomicU32,
+    /// How many more flushes of stores that are not read stay out of the index.
+    kept_for_readers: AtomicU32,
 }
 
 fn stamp_in(slot: u64) -> Stamp {
@@ -35,11 +40,22 @@ impl HashIndex {
     pub fn new(bytes: usize) -> HashIndex {
         // The system provides zeroed pages as they are first used.
         let buckets = bytemuck::zeroed_slice_box((bytes / size_of::<Bucket>()).max(1));
-        HashIndex { buckets, last_stamp: UNINDEXED.into() }
+        HashIndex { buckets, last_stamp: UNINDEXED.into(), kept_for_readers: 0.into() }
+    }
+
+    /// A follower's keys would push a leader's out, so they are noted only on a node that leads nothing. That node then takes
+    /// office with an index that is filled, and whose pages the system has already provided.
+    pub fn stamp_of_flush(&self, is_read: bool) -> Stamp {
+        if is_read {
+            self.kept_for_readers.store(UNREAD_FLUSHES, SeqCst);
+        } else if self.kept_for_readers.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok() {
+            return UNINDEXED;
+        }
+        self.new_stamp()
     }
 
     /// If they ever run out, later runs are [`UNINDEXED`].
-    pub fn new_stamp(&self) -> Stamp {
+    fn new_stamp(&self) -> Stamp {
         self.last_stamp.fetch_update(SeqCst, SeqCst, |last| last.checked_add(1)).map_or(UNINDEXED, |last| last + 1)
     }
 
@@ -104,6 +120,15 @@ mod tests {
         assert!((1..=1_000).all(|stamp| keys(stamp).all(|key| index.find(1, &key).bound() >= stamp)));
         assert!((995..=1_000).all(|stamp| keys(stamp).all(|key| index.find(1, &key).bound() == stamp)));
         assert!(keys(1_000).all(|key| index.find(2, &key).bound() < 990));
+    }
+
+    #[test]
+    fn a_followers_keys_are_noted_only_while_the_node_leads_nothing() {
+        let index = HashIndex::new(0);
+        let is_noted = |is_read| index.stamp_of_flush(is_read) != UNINDEXED;
+        assert!(is_noted(false));
+        assert!((0..100).all(|_| is_noted(true) && !is_noted(false) && !is_noted(false)));
+        assert_eq!((2..100).find(|_| is_noted(false)), Some(UNREAD_FLUSHES));
     }
 
     #[test]
