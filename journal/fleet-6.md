@@ -8,3 +8,5 @@ does a leader leave a host that takes its processor, how many machines do the co
 
 That rehearsal failed, with leaders whose one thread was full. A second asks where that thread's time goes on such machines, and whether three shards on each machine share the work better.
 A busy single machine could not say: its 400 coordinators ran out of cores first.
+
+A third, with two shards, asks why a planned transfer costs a second there, and whether the fix below cures it.
