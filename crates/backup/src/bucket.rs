@@ -4,6 +4,8 @@
 //!
 //! The command finds its settings and credentials as AWS's tools do. A node never looks at its own environment for them.
 
+use crate::blocking;
+use crate::draft::Draft;
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -18,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -147,18 +150,22 @@ impl Bucket {
         }
     }
 
-    /// Replaces an object that `check` accepts. S3 does that only if it has not changed since, which a shared folder cannot tell.
-    pub async fn swap(&self, name: &str, check: impl FnOnce(&[u8]) -> Result<()>, bytes: Bytes) -> Result<()> {
+    /// Replaces an object that `check` accepts, if it has not changed since. `object_store` cannot do that in a folder.
+    pub async fn swap(&self, name: &'static str, check: impl FnOnce(&[u8]) -> Result<()>, bytes: Bytes) -> Result<()> {
+        let (folder, contents) = (self.access.url.strip_prefix("file://").map(PathBuf::from), bytes.clone());
+        let draft = blocking(move || Ok(folder.map(|it| Draft::begin(&it, name, &contents)).transpose()?)).await?;
         let found = self.explained(self.objects.get_opts(&name.into(), GetOptions::new()).await).await?;
         let version = object_store::UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None };
         check(&self.explained(found.bytes().await).await?)?;
-        let mode = if self.credentials.is_some() { PutMode::Update(version) } else { PutMode::Overwrite };
-        match self.objects.put_opts(&name.into(), bytes.into(), mode.into()).await {
-            Err(object_store::Error::Precondition { .. } | object_store::Error::AlreadyExists { .. }) => {
-                Err(Unreachable(format!("{name} has just changed")).into())
-            }
-            put => self.explained(put).await.map(drop),
-        }
+        let is_swapped = match draft {
+            Some(draft) => blocking(move || Ok(draft.commit()?)).await?,
+            None => match self.objects.put_opts(&name.into(), bytes.into(), PutMode::Update(version).into()).await {
+                Err(object_store::Error::Precondition { .. } | object_store::Error::AlreadyExists { .. }) => false,
+                put => self.explained(put).await.map(|_| true)?,
+            },
+        };
+        ensure!(is_swapped, Unreachable(format!("{name} has just changed")));
+        Ok(())
     }
 
     /// The names and sizes under `folder` that come after `after`.

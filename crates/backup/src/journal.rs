@@ -26,6 +26,18 @@ const READS_AT_ONCE: usize = 128;
 /// next sync, and a node on the same disk would wait behind them.
 const PIECE_BYTES: usize = 1 << 20;
 
+/// Another writer has added the entry that was next in a bucket's journal.
+#[derive(Debug)]
+pub struct Rival;
+
+impl std::fmt::Display for Rival {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("another backup is writing to it")
+    }
+}
+
+impl std::error::Error for Rival {}
+
 /// The place after an entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Position {
@@ -234,7 +246,7 @@ impl Journal {
             Sink::File(tail) => tail,
             Sink::Bucket(bucket) => {
                 let is_ours = bucket.create(&entry_name(&self.name, end.offset + 1), entry.bytes).await?;
-                ensure!(is_ours, "another backup is writing to it");
+                ensure!(is_ours, Rival);
                 return Ok(Position { offset: end.offset + 1, last });
             }
         };

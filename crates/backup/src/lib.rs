@@ -17,6 +17,7 @@ mod bucket;
 mod changes;
 pub mod clock;
 mod contents;
+mod draft;
 mod frame;
 mod journal;
 mod manifest;
@@ -30,7 +31,7 @@ pub use bucket::Unreachable;
 pub use changes::{ChangePart, LANES, Segment, Synced, Write, writes};
 pub use contents::{Contents, Plan};
 pub use frame::{Frame, Seal, Secret};
-pub use journal::{Entries, Journal, Position};
+pub use journal::{Entries, Journal, Position, Rival};
 pub use manifest::{Followed, Generation, Kept, MANIFEST, Manifest};
 pub use store::{Location, Store, create_private};
 

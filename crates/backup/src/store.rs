@@ -131,6 +131,14 @@ impl Store {
         blocking(replace).await.context(name)
     }
 
+    /// Like [`Store::replace`], but says whether it was the first. A folder has only one writer.
+    pub async fn create(&self, name: &'static str, bytes: Bytes) -> Result<bool> {
+        match self {
+            Store::Bucket(bucket) => bucket.create(name, bytes).await.context(name),
+            _ => self.replace(name, bytes).await.map(|()| true),
+        }
+    }
+
     /// What it has at its top.
     pub async fn names(&self) -> Result<Vec<String>> {
         Ok(self.top().await?.into_iter().map(|(name, _)| name).collect())
@@ -181,7 +189,7 @@ pub fn create_private(path: &Path) -> io::Result<File> {
     File::options().write(true).create_new(true).mode(0o600).open(path)
 }
 
-fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     outcome.map(Some).or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) })
 }
 

@@ -199,6 +199,17 @@ async fn a_replaced_writer_cannot_put_its_manifest_back() {
     assert_eq!(Manifest::read(&archive).await.unwrap(), Some(new));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn nor_can_one_that_is_paused_between_its_check_and_its_write() {
+    let [_, (folder, Store::Bucket(bucket))] = stores() else { unreachable!() };
+    bucket.put(MANIFEST, vec!["first".into()]).await.unwrap();
+    let successor = bucket.swap(MANIFEST, |_| Ok(()), "successor's".into());
+    let pause = |_: &[u8]| tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(successor));
+    assert!(bucket.swap(MANIFEST, pause, "late".into()).await.unwrap_err().is::<Unreachable>());
+    assert_eq!(bucket.get(MANIFEST, None).await.unwrap().unwrap(), "successor's");
+    assert_eq!(files(folder.path()).len(), 1);
+}
+
 #[tokio::test]
 async fn a_segment_has_more_parts_the_larger_it_is_and_each_write_is_in_that_of_its_slot() {
     let archive = Archive::new(Store::file(tempfile::tempfile().unwrap()), None);

@@ -3,6 +3,8 @@
 //! Invariant: a generation is deleted only after a manifest without it is durable, and the next base is whole.
 //!
 //! Deleting also waits for one more entry in the journal. If that is stored, no other writer has taken over with the older manifest.
+//!
+//! Only that journal decides between two writers. If a base's did too, each could lose one race, and both would end.
 
 use super::super::base::Writer;
 use super::super::patience::Outage;
@@ -78,19 +80,25 @@ impl Keeper {
             self.begin_base();
         }
         let (mut batch, mut is_whole, mut has_said, mut has_dropped) = (Vec::new(), false, false, false);
-        let mut finished = None::<Kept>;
+        let (mut finished, mut has_rival) = (None::<Kept>, false);
         loop {
             tokio::select! {
                 count = cuts.recv_many(&mut batch, super::SEGMENTS_AT_ONCE / 2) => if count == 0 {
                     return Ok(());
                 },
-                Some(base) = self.base.join_next() => finished = Some(base??),
+                Some(base) = self.base.join_next() => match base? {
+                    Err(error) if error.is::<Rival>() => has_rival = true,
+                    base => finished = Some(base?),
+                },
                 Some(checked) = self.check.join_next() => is_whole = checked?.map(|()| true)?,
             }
             if batch.is_empty() {
                 continue;
             }
             self.list(std::mem::take(&mut batch)).await?;
+            if std::mem::take(&mut has_rival) {
+                self.begin_base();
+            }
             if std::mem::take(&mut has_dropped) {
                 let store = self.writer.archive.store.clone();
                 self.deleting = JoinSet::from_iter([delete_before(store, self.bases[0].generation)]);

@@ -125,16 +125,26 @@ impl Place {
             }
             None => xxh3_64(self.location.as_bytes()),
         };
-        let (identity, found) = (format!("-{identity:x}"), self.store.get(CONSUMER, None).await.context(CONSUMER)?);
-        let found = found.map(|text| String::from_utf8_lossy(&text).trim().to_owned());
-        if let Some(name) = found.filter(|name| name.ends_with(&identity)) {
+        let (identity, found) = (format!("-{identity:x}"), self.stored_consumer_name().await?);
+        if let Some(name) = found.clone().filter(|name| name.ends_with(&identity)) {
             return Ok(name);
         }
         let last = self.location.rsplit('/').next().unwrap_or_default();
         let plain: String =
             last.chars().filter(|it| it.is_ascii_alphanumeric() || "-_.".contains(*it)).take(64).collect();
         let name = format!("backup-{plain}-{:08x}{identity}", rand::random::<u32>());
-        self.store.replace(CONSUMER, format!("{name}\n").into()).await.map(|()| name)
+        let text = format!("{name}\n").into();
+        match found {
+            Some(_) => self.store.replace(CONSUMER, text).await?,
+            // Two that start together must agree, or the loser's consumer would keep history for nobody.
+            None => _ = self.store.create(CONSUMER, text).await?,
+        }
+        self.stored_consumer_name().await?.context(CONSUMER)
+    }
+
+    async fn stored_consumer_name(&self) -> Result<Option<String>> {
+        let found = self.store.get(CONSUMER, None).await.context(CONSUMER)?;
+        Ok(found.map(|text| String::from_utf8_lossy(&text).trim().to_owned()))
     }
 }
 
