@@ -111,6 +111,7 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     eventually(|| target.run(&["get", r"\x00leasehold/unfinished-restore"]).out, |it| it.contains(r#""stage":1"#));
     restore.process.kill();
     gates[1].ok(&["rollback"]);
+    eventually(|| target.run(&["status"]).out, |it| it.contains("is unfinished") && it.contains("needs attention"));
 
     source.ok(&["backup", "other"]);
     let other = source.folder.path().join("other");
@@ -122,6 +123,7 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     kept(&source, url, "later");
     target.ok(&["delete", "row/0"]);
     target.ok(&["restore", url]);
+    eventually(|| target.run(&["status"]).out, |it| it.contains("is healthy"));
     assert_eq!(target.run(&["get", "row/0"]).code, 3);
     import(&target, &lines("row/", 0..1, Some("base")));
     assert!(target.ok(&["scan", "--json"]) == expected);
@@ -230,4 +232,29 @@ fn delete_removes_a_prefix_and_no_neighbour() {
     assert_eq!(site.report(&["delete", "--prefix", "show/1/"]), json!({ "ok": true, "deleted": 9_000 }));
     assert_eq!(site.ok(&["scan"]), others);
     assert_eq!(site.ok(&["delete", "--prefix", "show/1/"]), "Deleted 0 rows.\n");
+}
+
+#[tokio::test]
+async fn a_continuous_backup_outlives_a_rival_that_gets_only_an_entry_of_the_base() {
+    use leasehold_backup::{Archive, BaseEntry, Entries, Journal, Position};
+    let site = Site::start(1, 1);
+    import(&site, &lines("row/", 0..20, Some(&"x".repeat(100_000))));
+    // The rival may come too late, and then tries another place.
+    for place in 0..20 {
+        let url = &shared(&site, &format!("place{place}"));
+        let mut backup = Talk::start(site.command(&["backup", "--follow", url, "--rate-mib", "1"]));
+        eventually(|| std::path::Path::new(&url["file://".len()..]).join("base/journal/0000000001").exists(), |it| *it);
+        let archive = Archive::find(leasehold_backup::Store::bucket(url).unwrap(), None).await.unwrap().unwrap();
+        let Entries::<BaseEntry> { read, end, .. } =
+            Entries::after(&archive, "base", Position::default()).await.unwrap();
+        let journal = Journal::open(&archive, "base", end).unwrap();
+        if read.len() == 1 && journal.append(end, journal.entry(end, &read[0].0).unwrap()).await.is_ok() {
+            assert!(backup.line().starts_with("Following"));
+            let target = Site::start(1, 1);
+            target.ok(&["restore", url]);
+            assert!(target.ok(&["scan", "--json"]) == site.ok(&["scan", "--json"]));
+            return;
+        }
+    }
+    panic!("the rival never got an entry");
 }

@@ -84,7 +84,7 @@ impl Sampler {
         });
         Ok(json!({
             "ok": true,
-            "health": Health::of(&survey),
+            "health": Health::of(&mut survey),
             "history": self.history,
             "hottest": hottest,
             "oldest": oldest,

@@ -169,7 +169,8 @@ impl Group {
 }
 
 impl Health {
-    pub fn of(survey: &Survey) -> Health {
+    pub fn of(survey: &mut Survey) -> Health {
+        let (restore, survey) = (super::restore::problem(survey), &*survey);
         let shards: Vec<Group> = survey.map.born().map(|shard| group(survey, shard)).collect();
         let meta = group(survey, META);
         let groups = || shards.iter().chain([&meta]);
@@ -194,7 +195,7 @@ impl Health {
         problems.extend(nodes.iter().filter_map(|node| node_problem(survey, node)));
         problems.extend(expiry_problems(survey, &nodes));
         let consumers = consumers::list(survey);
-        problems.extend(consumers.iter().filter_map(Consumer::problem));
+        problems.extend(consumers.iter().filter_map(Consumer::problem).chain(restore));
 
         let serving = groups().all(|group| group.leader.is_some());
         let cluster = format!("{:016x}", survey.map.cluster);

@@ -6,5 +6,6 @@ mod disks;
 pub mod formats;
 pub mod health;
 pub mod locks;
+mod restore;
 pub mod status;
 pub mod survey;

@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let health = Health::of(&Survey::take(&args.target.dialler()?)?);
+    let health = Health::of(&mut Survey::take(&args.target.dialler()?)?);
     if args.json {
         output::json(&health)?;
     } else {

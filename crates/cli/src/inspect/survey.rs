@@ -199,8 +199,8 @@ mod tests {
         let called_off = Move { group: leasehold_proto::META, from: 3, to: 3, epoch: 1 };
         map.moves = vec![Move { group: 0, from: 1, to: 4, epoch: 1 }, called_off];
         let nodes = (1..=4).map(|node| (node, Err(Absence::Down(String::new())))).collect();
-        let survey = Survey { splitting: map.planned(), map, nodes, credential: None, sessions: BTreeMap::new() };
-        let health = json!(Health::of(&survey));
+        let mut survey = Survey { splitting: map.planned(), map, nodes, credential: None, sessions: BTreeMap::new() };
+        let health = json!(Health::of(&mut survey));
         assert_eq!(health["moves"], json!([{ "shard": 0, "from": "n1:1", "to": "n4:1" }]));
         assert_eq!(health["split"], json!({ "shard": 1, "child": 2 }));
         assert_eq!(health["shards"].as_array().unwrap().len(), 2);

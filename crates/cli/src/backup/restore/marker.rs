@@ -48,7 +48,7 @@ impl Marker {
         Outage::Fail.repeat(read).await
     }
 
-    fn parse(row: &[u8]) -> Result<Marker> {
+    pub fn parse(row: &[u8]) -> Result<Marker> {
         serde_json::from_slice(row)
             .with_context(|| format!("the row {} is not a restore's", crate::spelling::spell(KEY)))
     }

@@ -10,7 +10,7 @@
 //!
 //! The oracle first skips past the backup's timestamp, which applications may have kept.
 
-mod marker;
+pub mod marker;
 mod merge;
 mod parallel;
 mod range;
