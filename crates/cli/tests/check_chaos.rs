@@ -49,8 +49,10 @@ fn the_promises_hold_under_faults() {
 #[test]
 fn the_promises_hold_while_files_are_damaged() {
     let dir = tempfile::tempdir().unwrap();
-    let report =
-        leasehold("chaos --secs 10 --seed 11 --tasks 3 --faults rot-two --spare-coordinators --json --dir", dir.path());
+    let args = "chaos --secs 10 --seed 11 --tasks 3 --faults rot-two --spare-coordinators --json --dir";
+    let (report, log) = leasehold_with_log(args, dir.path());
+    let (_, compared) = log.split_once("bases that match the commits before them: ").unwrap();
+    assert!(!compared.starts_with('0'), "{log}");
     assert_judged(&report, &["p1_durable_writes", "p3_rows", "fed", "restores"]);
     let faults = std::fs::read_to_string(dir.path().join("history/auditor.jsonl")).unwrap();
     assert!(faults.contains("flipped at"), "no file was damaged");

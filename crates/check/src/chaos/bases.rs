@@ -2,25 +2,36 @@
 //!
 //! A base is read from the shards' tables and the commits from the feed, so the two share no code.
 
-use anyhow::Result;
-use leasehold::Timestamp;
+use super::recorded::spell;
+use anyhow::{Result, bail};
 use leasehold_backup::{Archive, Contents, Plan, rows, writes};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
-/// The timestamp of each base that differs, and a key at which it does.
-pub async fn differences(contents: &Contents) -> Result<Vec<(Timestamp, Vec<u8>)>> {
-    let mut found = Vec::new();
-    for at in contents.plans(contents.through()).map(|plan| plan.base.summary.timestamp) {
-        let [.., replayed, read] = &Vec::from_iter(contents.plans(at))[..] else { continue };
-        let (replayed, read) = (all_rows(&contents.archive, replayed).await?, all_rows(&contents.archive, read).await?);
-        let key = replayed.keys().chain(read.keys()).find(|&key| replayed.get(key) != read.get(key));
-        found.extend(key.map(|key| (at, key.clone())));
-    }
-    Ok(found)
+/// Two ways to the rows of each base but the first: by replay, and from that base.
+pub fn pairs(contents: &Contents) -> Vec<[Plan<'_>; 2]> {
+    let pair = |base: Plan| {
+        let mut plans = Vec::from_iter(contents.plans(base.base.summary.timestamp));
+        let read = plans.pop()?;
+        Some([plans.pop()?, read])
+    };
+    contents.plans(contents.through()).filter_map(pair).collect()
 }
 
-async fn all_rows(archive: &Archive, plan: &Plan<'_>) -> Result<BTreeMap<Vec<u8>, (Vec<u8>, Option<NonZeroU32>)>> {
+/// Returns how many bases it has compared.
+pub async fn compare(contents: &Contents) -> Result<usize> {
+    let pairs = pairs(contents);
+    for [replayed, read] in &pairs {
+        let at = read.until;
+        let (replayed, read) = (all_rows(&contents.archive, replayed).await?, all_rows(&contents.archive, read).await?);
+        if let Some(key) = replayed.keys().chain(read.keys()).find(|&key| replayed.get(key) != read.get(key)) {
+            bail!("the backup's base at {at} differs from its commits, at the key {}", spell(key));
+        }
+    }
+    Ok(pairs.len())
+}
+
+pub async fn all_rows(archive: &Archive, plan: &Plan<'_>) -> Result<BTreeMap<Vec<u8>, (Vec<u8>, Option<NonZeroU32>)>> {
     let mut all = BTreeMap::new();
     for part in &plan.base.parts {
         for row in rows(&archive.read(&part.part).await?) {

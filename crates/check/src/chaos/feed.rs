@@ -3,18 +3,21 @@
 //! The consumer that has no name may be left further behind than the history window. It then starts anew, and is recorded
 //! as another. Any other `TooOld` is an incident.
 
+use std::collections::BTreeMap;
 use std::fs::File;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use leasehold::{Client, Cursor, Error, Range, Timestamp, WatchOptions};
+use anyhow::{Context, Result, ensure};
+use leasehold::{Client, Cursor, Error, Key, Range, Timestamp, Watch, WatchOptions};
 use leasehold_backup::{Contents, Store};
 use leasehold_local::{Cluster, Options, Process};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::Value;
+use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
 use super::operator::Operator;
@@ -130,13 +133,13 @@ impl Followers<'_> {
         Ok(seen)
     }
 
-    pub fn back_up(&self) -> Result<()> {
+    pub fn back_up(&self, runtime: &Runtime) -> Result<()> {
         let (mut rng, log) = (load::rng(self.seed, "backup"), self.dir.join("backup.log"));
-        let reached = || self.reached().unwrap_or(Timestamp(0));
+        let has_pair = || runtime.block_on(self.contents()).is_ok_and(|it| !bases::pairs(&it).is_empty());
+        let reached = || self.reached().ok().filter(|_| !self.takes_bases() || has_pair()).unwrap_or(Timestamp(0));
         loop {
             let mut command = self.operator.command(&["backup", "--follow", &self.folder()]);
-            // In the other seeds a restore replays the whole run.
-            if self.seed % 4 >= 2 {
+            if self.takes_bases() {
                 command.args(["--base-every", "2s"]);
             }
             let file = File::options().create(true).append(true).open(&log)?;
@@ -161,11 +164,10 @@ impl Followers<'_> {
     pub async fn restore(&self, mut commits: Vec<Timestamp>) -> Result<()> {
         let mut rng = load::rng(self.seed, "restore");
         let last = self.reached().context("the backup is not whole")?;
-        let store = if self.is_shared() { Store::bucket(&self.folder())? } else { Store::Folder(self.folder().into()) };
-        let contents = Contents::read(store, None).await?;
-        if let Some((at, key)) = bases::differences(&contents).await?.first() {
-            bail!("the backup's base at {at} differs from its commits, at the key {}", spell(key));
-        }
+        let contents = self.contents().await?;
+        let compared = bases::compare(&contents).await?;
+        ensure!(compared > 0 || !self.takes_bases(), "no base of the backup could be compared with its commits");
+        self.stage.say(&format!("bases that match the commits before them: {compared}"));
         let first = contents.first();
         commits.retain(|&at| first < at && at <= last);
         let at = commits.choose(&mut rng).map_or(last.0, |at| at.0 - rng.random_range(0..2));
@@ -173,10 +175,22 @@ impl Followers<'_> {
         let cluster =
             Cluster::start(Options { nodes: 1, replicas: 1, shards: 5, ..Options::new(self.dir.join("restored")) })?;
         let operator = Operator { binary: self.operator.binary.clone(), endpoints: cluster.endpoints() };
+        let (db, began) = (Client::connect(cluster.endpoints()).await?, Instant::now());
+        let watch = db.watch_with(.., WatchOptions::default().name("restore")).await?;
         let output = operator.command(&["restore", &self.folder(), "--until", &at.to_string()]).output()?;
         ensure!(output.status.success(), "the restore failed: {}", String::from_utf8_lossy(&output.stderr));
         let (from, to) = self.range();
-        let rows = Client::connect(cluster.endpoints()).await?.snapshot().await?.scan(.., usize::MAX).await?;
+        let mut rows = BTreeMap::from_iter(db.snapshot().await?.scan(.., usize::MAX).await?);
+        // A ttl starts anew there, so the scan may have come too late for a row that the restore did write.
+        let backed_up = bases::all_rows(&contents.archive, &contents.plan(Timestamp(at))?).await?;
+        let took = began.elapsed();
+        for (key, (value, ttl)) in last_puts(watch, db.timestamp().await?).await? {
+            if ttl.is_some_and(|ttl| took >= Duration::from_secs(ttl.get().into()))
+                && backed_up.get(&key[..]) == Some(&(value.to_vec(), ttl))
+            {
+                rows.entry(key).or_insert(value);
+            }
+        }
         let rows = rows.into_iter().map(|(key, value)| (spell(&key), spell(&value))).collect();
         self.recorder.record(&Event::Restored { t: now(), at, from, to, rows })
     }
@@ -186,6 +200,16 @@ impl Followers<'_> {
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         let report: Value = serde_json::from_slice(&output.stdout)?;
         Ok(serde_json::from_value(report["timestamp"].clone())?)
+    }
+
+    async fn contents(&self) -> Result<Contents> {
+        let store = if self.is_shared() { Store::bucket(&self.folder())? } else { Store::Folder(self.folder().into()) };
+        Contents::read(store, None).await
+    }
+
+    /// In the other seeds a restore replays the whole run.
+    fn takes_bases(&self) -> bool {
+        self.seed % 4 >= 2
     }
 
     /// Whether the nodes write the bases themselves.
@@ -201,4 +225,16 @@ impl Followers<'_> {
     fn range(&self) -> (String, String) {
         (prefix(self.seed), format!("{}~", prefix(self.seed)))
     }
+}
+
+/// What each row was last given, up to `end`.
+async fn last_puts(mut watch: Watch, end: Timestamp) -> Result<BTreeMap<Key, (leasehold::Value, Option<NonZeroU32>)>> {
+    let mut puts = BTreeMap::new();
+    while watch.cursor().complete_through() < end {
+        for committed in watch.next_batch().await? {
+            let put = |(key, value): &(Key, Option<_>)| Some((key.clone(), (value.clone()?, committed.ttl(key))));
+            puts.extend(committed.writes.iter().filter_map(put));
+        }
+    }
+    Ok(puts)
 }

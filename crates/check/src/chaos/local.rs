@@ -133,7 +133,7 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
     };
     let commits = std::thread::scope(|scope| {
         let consumer = scope.spawn(|| runtime.block_on(followers.consume()).inspect_err(|_| stage.abort()));
-        let backup = scope.spawn(|| followers.back_up().inspect_err(|_| stage.abort()));
+        let backup = scope.spawn(|| followers.back_up(&runtime).inspect_err(|_| stage.abort()));
         let disk = scope.spawn(|| record_disk_stalls(&stage, &data, nodes, &done));
         let rng = load::rng(seed, "nodes");
         let nemesis = Nemesis {
