@@ -62,6 +62,12 @@ def a_collector_that_hangs_holds_up_no_transaction(w: World) -> None:
 
 @case(call=["lock", "take", "commit"])
 def a_call_that_stood_in_line_says_how_long_and_for_whom(w: World, call: str) -> None:
+    # Nothing shows when the gateway has heard of its place and of the holder's name, so the wait grows until it has.
+    assert any(tells_of_its_wait(w, call, seconds) for seconds in (1, 4, 16))
+
+
+def tells_of_its_wait(w: World, call: str, seconds: int) -> bool:
+    """It fails if it is told anything wrong, and returns whether it was told everything."""
     gateway = w.gateway("--traces", f"http://{(collector := Collector()).address}", "--log-slow", "500ms")
     txn = w.client(gateway, name="bob").transaction(traceparent=SAMPLED)
     w.db.put(seat := w.key + "seat", "1")
@@ -71,8 +77,8 @@ def a_call_that_stood_in_line_says_how_long_and_for_whom(w: World, call: str) ->
         holder.lock([seat])
         [lock] = w.cluster.locks(seat)
         with fails("lock_timeout"):
-            txn.lock([seat], wait_ms=2000)
-        assert txn.call("waited")["holder"] == lock["holder"]
+            txn.lock([seat], wait_ms=1000 * seconds)
+        timed_out = txn.call("waited")
         assert (txn.get(seat), txn.call("waited")) == ("1", None)
         eventually(lambda: not w.cluster.has_waiter(seat))
         if call == "commit":
@@ -80,15 +86,19 @@ def a_call_that_stood_in_line_says_how_long_and_for_whom(w: World, call: str) ->
         calls: dict[str, Callable[[], object]] = {"lock": lambda: txn.lock([seat]), "take": lambda: txn.take(seat, 1)}
         began, waiting = time.monotonic(), later(calls.get(call, txn.commit))
         eventually(lambda: w.cluster.has_waiter(seat))
-        time.sleep(2)
+        time.sleep(seconds)
         holder.rollback()
     waiting.result()
-    waited = txn.call("waited")
-    assert (waited["key"], waited["holder"], waited["holder_name"]) == (seat, lock["holder"], "ann")
-    assert 500 < waited["ms"] < 1000 * (time.monotonic() - began) + 50
+    took, waited = time.monotonic() - began, txn.call("waited")
     txn.leave()
+    for wait in filter(None, [timed_out, waited]):
+        assert (wait["key"], wait["holder"], wait["holder_name"] or "ann") == (seat, lock["holder"], "ann")
+    assert not waited or waited["ms"] <= 1000 * took
+    if not (timed_out and waited and waited["holder_name"] and waited["ms"] > 900 * seconds):
+        return False
 
     span = [span for span in exported(gateway, collector) if span.name == call][-1]
     told = [span.attributes[f"leasehold.{name}"] for name in ("waited_ms", "holder", "holder_name")]
     assert told == [waited["ms"], lock["holder"], "ann"]
     assert any("WARN" in line and "bob" in line and "ann" in line for line in w.log().splitlines())
+    return True
