@@ -104,7 +104,8 @@ export class Connection {
     if (Lasting) return new Lasting(message);
     if (code === grpc.status.RESOURCE_EXHAUSTED) return new Overloaded(message, { transient: true });
     if (code !== grpc.status.UNIMPLEMENTED) return new Unavailable(message, { transient: true });
-    return new Unavailable(`gateway ${this.address}: that gRPC server is not a Leasehold gateway`);
+    const why = "that gRPC server is not a Leasehold gateway, or is too old: upgrade the gateways first";
+    return new Unavailable(`gateway ${this.address}: ${why}`);
   }
 
   /** Like `explain`, but finds out why the gateway has never been heard. Calls that fail together share that. */

@@ -171,7 +171,8 @@ class Channel:
             case grpc.StatusCode.FAILED_PRECONDITION:
                 return errors.Incompatible(f"{where}: {details}")
             case grpc.StatusCode.UNIMPLEMENTED:
-                return errors.Unavailable(f"{where}: that gRPC server is not a Leasehold gateway", transient=False)
+                why = "that gRPC server is not a Leasehold gateway, or is too old: upgrade the gateways first"
+                return errors.Unavailable(f"{where}: {why}", transient=False)
             case grpc.StatusCode.UNAVAILABLE if seconds > 0 and (cause := await self._diagnose(seconds)):
                 return errors.Unavailable(f"{where}: {cause}", transient=False)
         return errors.Unavailable(f"{where}: {details}")
