@@ -5,7 +5,7 @@
 //! | Step | From | Means |
 //! |---|---|---|
 //! | [`Step::Ask`], [`Step::Fit`] | This leader, and each of the parent's replicas | Nothing stands in the way, so the map lists the child. That is never undone. |
-//! | [`Step::Go`] | This leader | Every live node has that map. The parent [logs the split](crate::shard::table::lineage). |
+//! | [`Step::Go`] | This leader | Every live node has that map, and so has [every shard](cut_off_shard). The parent [logs the split](crate::shard::table::lineage). |
 //! | [`Step::Bear`] | The parent's leader | It has done so. A replica that its log no longer reaches bears the child without a store. |
 //! | [`Step::Born`] | Each of the child's replicas | Its store is durable. After the last of them the map's layout rises. |
 //!
@@ -86,6 +86,9 @@ impl Splits {
                         Response::Invalid("the map has just changed; try again".into())
                     }
                     (_, Some(why)) => Response::Invalid(format!("shard {shard} cannot split now: {why}")),
+                    _ if let Some(other) = cut_off_shard(map, |node| health.silent.contains(&node)) => {
+                        Response::Invalid(format!("shard {shard} cannot split now: shard {other} would not hear of it"))
+                    }
                     _ if !wish.awaited.is_empty() || !wish.is_led => return self.wish = Some(wish),
                     (Ok(Some((parent, slots))), None) => {
                         map.plan_split(parent, slots);
@@ -122,6 +125,13 @@ impl Splits {
             applied.planned().filter(|_| is_known).and_then(|child| Some((applied.parent(child)?, Step::Go { child })));
         go.or(self.wish.as_ref().map(|wish| (wish.parent, Step::Ask)))
     }
+}
+
+/// A shard with a majority that no map reaches. It may still serve through its clients, and would refuse all who know of a split.
+/// A node that is drained as well is gone.
+pub fn cut_off_shard(map: &ClusterMap, is_unreached: impl Fn(NodeId) -> bool) -> Option<GroupId> {
+    let is_cut_off = |id: &&NodeId| is_unreached(**id) && map.node(**id).is_some_and(|node| !node.draining);
+    map.born().find(|&shard| 2 * map.replicas(shard).iter().filter(is_cut_off).count() > map.replicas(shard).len())
 }
 
 type Plan = (GroupId, Vec<usize>);

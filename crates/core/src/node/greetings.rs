@@ -10,6 +10,7 @@
 use super::Node;
 use super::transport::message::{Leadership, Part};
 use crate::meta::Health;
+use crate::meta::split::cut_off_shard;
 use crate::meta::usage::Usage;
 use crate::timing::MS;
 use leasehold_proto::*;
@@ -49,6 +50,8 @@ struct Peer {
     /// The seconds since it was heard, counted in ticks, which stand still while this node does.
     silent_secs: u64,
     heard: bool,
+    /// Of the map that it had when it was last heard.
+    shown_epoch: u64,
     /// Of the map that it probably has.
     epoch: u64,
     /// When it was last sent a map, and which.
@@ -80,9 +83,11 @@ impl Greetings {
         self.contacts.insert(by, now);
     }
 
-    /// Whether each neighbour has that map, or has fallen silent.
-    pub fn all_have(&self, epoch: u64) -> bool {
-        self.peers.values().all(|peer| peer.epoch >= epoch || peer.has_fallen_silent())
+    /// Whether each neighbour has that map, or has fallen silent and can be done without.
+    pub fn all_have(&self, map: &ClusterMap) -> bool {
+        let lacks_it = |id| self.peers.get(&id).is_some_and(|peer| peer.shown_epoch < map.epoch);
+        self.peers.values().all(|peer| peer.epoch >= map.epoch || peer.has_fallen_silent())
+            && cut_off_shard(map, lacks_it).is_none()
     }
 
     /// Called every second.
@@ -109,7 +114,7 @@ impl Node {
     /// On the first reactor, for each message from a node of the map.
     pub(super) fn heard_from(&mut self, from: NodeId, epoch: u64) {
         let peer = self.greetings.peers.entry(from).or_default();
-        (peer.silent_secs, peer.heard, peer.epoch) = (0, true, epoch);
+        (peer.silent_secs, peer.heard, peer.epoch, peer.shown_epoch) = (0, true, epoch, epoch);
         // A new map is still on its way from the meta leader, and need not come from every other node too.
         if epoch < self.io.map.epoch && self.io.now >= self.maps.changed_at + MAP_INTERVAL {
             self.offer_map(from);

@@ -230,6 +230,10 @@ impl Node {
             self.io.map = map.into();
             self.share_out(Vec::new(), Vec::new());
             self.save();
+            // A split waits to see this epoch, which the next greeting would show only in a second.
+            if let Some(leader) = self.io.map.planned().and_then(|_| self.leader_of(META)) {
+                self.io.send(leader, super::transport::message::Part::Ping);
+            }
         }
     }
 

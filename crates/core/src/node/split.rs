@@ -67,7 +67,7 @@ impl Node {
             self.io.unrouted.push((child, META, Work::Split(Step::Born { child, node })));
         }
         let is_settled = self.io.map.planned().is_some() && now >= self.maps.changed_at + NOTICE;
-        let is_known = is_settled && self.greetings.all_have(self.io.map.epoch);
+        let is_known = is_settled && self.greetings.all_have(&self.io.map);
         let meta = self.wake(META).and_then(|(replica, _)| replica.exec.serving_meta());
         match meta.and_then(|meta| meta.next_step_of_split(is_known, now)) {
             Some((shard, Step::Ask)) => {
