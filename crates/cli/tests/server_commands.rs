@@ -96,6 +96,20 @@ fn a_rolling_restart_fails_no_transaction() {
 }
 
 #[test]
+fn the_time_of_the_last_purge_advances() {
+    let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
+    let node_args = Vec::from(["--metrics", &address, "--purge-within", "2s"].map(String::from));
+    let _cluster = Cluster::start(Options { node_args, shards: 1, ..options(dir.path(), 1) }).unwrap();
+    let purged_at = || {
+        let metrics = http_get(&address, "/metrics");
+        let value = metrics.lines().find_map(|line| line.strip_prefix("leasehold_purge_timestamp_seconds "));
+        value.unwrap().parse::<f64>().unwrap()
+    };
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    eventually("a purge has begun and ended", || purged_at() > now);
+}
+
+#[test]
 fn metrics_and_the_log_show_a_commit_and_an_expiry() {
     let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
     let node_args = vec!["--metrics".to_owned(), address.clone()];

@@ -5,8 +5,9 @@ use super::run::Run;
 use super::table::Caches;
 use super::{Schedulers, policy};
 use crate::Readings;
+use leasehold_proto::META;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 pub struct StoresMeter {
@@ -17,13 +18,18 @@ pub struct StoresMeter {
 impl StoresMeter {
     /// `purged_at` is the WAL's.
     pub fn read(&self, purged_at: SystemTime) -> Readings {
-        let stores = Vec::from_iter(self.schedulers.lock().unwrap().values().filter_map(Weak::upgrade));
+        let stores = Vec::from_iter(
+            self.schedulers.lock().unwrap().iter().filter_map(|(id, it)| Some((id.group, it.upgrade()?))),
+        );
         let cache_bytes = self.caches.blocks.size();
         let mut sum = Readings { runs: 0, backlog_bytes: 0, memtable_bytes: 0, cache_bytes, purged_at };
-        for store in stores.iter().filter(|store| store.tree.has_manifest()) {
+        for (group, store) in stores.iter().filter(|(_, store)| store.tree.has_manifest()) {
             let version = store.tree.version();
             sum.memtable_bytes += (store.fresh_bytes.load(SeqCst) + store.waiting_bytes.load(SeqCst)) as u64;
-            sum.purged_at = sum.purged_at.min(version.passes.purge.purged_at);
+            // The meta group has no rows, and so makes no pass.
+            if *group != META {
+                sum.purged_at = sum.purged_at.min(version.passes.purge.purged_at);
+            }
             for (part, runs) in Part::ALL.into_iter().zip(&version.runs) {
                 let sizes = Vec::from_iter(runs.iter().map(Run::bytes));
                 let due = policy::due(part, &sizes, store.tree.site.table_bytes, *policy::FLUSHED_WIDTHS.end());
