@@ -105,6 +105,8 @@ kept until another has taken its place. So it never freed anything. The simulate
 Deleting at once would leave the same trap after a crash between the record and the deletion, and for a damaged store on a full disk. So a follower with no store reports any files that it has kept, and they go at its
 leader's word, after the same scrub. On real disks of 300 MB with 1 or 8 MB free, the node had room 16 s after its restart.
 
+With a small `--memory-mib` it still stayed full. The replay had begun a flush, which waited for room, and the deletion waited for that flush. A store that is closed now stops waiting.
+
 ## Left
 
 - If open transactions or another program take half the reserve on most of a shard's disks, deletions are refused too. Only expiring history or an operator then makes room.

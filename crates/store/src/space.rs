@@ -208,13 +208,13 @@ impl DiskSpace {
         bytes as u64 + self.unflushed.load(Relaxed) + self.flushing.load(Relaxed) < self.room_to_grow()
     }
 
-    pub fn wait_to_flush(&self, bytes: u64) -> Result<Claim> {
-        self.wait_for(|| Claim::on(&self.flushing, bytes, |others| others + bytes < self.room_to_grow()))
+    pub fn wait_to_flush(&self, bytes: u64, store_closed: &AtomicBool) -> Result<Claim> {
+        self.wait_for(store_closed, || Claim::on(&self.flushing, bytes, |others| others + bytes < self.room_to_grow()))
     }
 
     /// Before each write of work that has begun. Another program may have taken its room.
-    pub fn wait_to_write(&self, bytes: u64) -> Result<()> {
-        self.wait_for(|| (self.figures().free > bytes + MARGIN_BYTES).then_some(()))
+    pub fn wait_to_write(&self, bytes: u64, store_closed: &AtomicBool) -> Result<()> {
+        self.wait_for(store_closed, || (self.figures().free > bytes + MARGIN_BYTES).then_some(()))
     }
 
     /// Whether, at the last look, compactions had to stop. Tables that have expired can still be dropped.
@@ -231,12 +231,15 @@ impl DiskSpace {
         self.is_closed.store(true, Relaxed);
     }
 
-    fn wait_for<T>(&self, room: impl Fn() -> Option<T>) -> Result<T> {
+    /// A store that has been closed stops waiting, since it may be its own deletion that makes the room.
+    fn wait_for<T>(&self, store_closed: &AtomicBool, room: impl Fn() -> Option<T>) -> Result<T> {
         loop {
             if let Some(room) = room() {
                 return Ok(room);
             } else if self.is_closed() {
                 return Err(StoreError::Fatal(format!("the disk of {} is full", self.folder.display())));
+            } else if store_closed.load(Relaxed) {
+                return Err(StoreError::Damaged("it has been closed".into()));
             }
             std::thread::sleep(RETRY);
         }
@@ -253,6 +256,13 @@ mod tests {
             |total: u64, stored: u64| Figures { total: total << 20, free: 0, stored: stored << 20 }.reserve() >> 20;
         assert_eq!([mib(200, 100), mib(2_000, 1_500), mib(500_000, 10)], [48, 100, 1_024]);
         assert_eq!([mib(500_000, 32_000), mib(500_000, 400_000)], [2_000, 5_120]);
+    }
+
+    #[test]
+    fn a_store_that_is_closed_stops_waiting_for_room_without_stopping_the_node() {
+        let (space, closed) = (DiskSpace::new(std::env::temp_dir()), AtomicBool::new(true));
+        assert!(matches!(space.wait_to_flush(1 << 62, &closed), Err(StoreError::Damaged(_))));
+        assert!(matches!(space.wait_to_write(1 << 62, &closed), Err(StoreError::Damaged(_))));
     }
 
     /// On a disk with a reserve of 100 MiB.

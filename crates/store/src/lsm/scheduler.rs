@@ -97,7 +97,7 @@ pub struct Scheduler {
     pub ingesting: AtomicUsize,
     /// How many are at [`Scheduler::holding_files`].
     holders: AtomicU64,
-    pub closed: AtomicBool,
+    pub closed: Arc<AtomicBool>,
     pub fault: OnceLock<StoreError>,
     /// The last that the node has given.
     pub logged: Mutex<Option<LogEnd>>,
@@ -111,6 +111,7 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new(tree: Tree, purges: Schedule, queues: Queues, reporter: Arc<Reporter>) -> Scheduler {
         Scheduler {
+            closed: tree.site.closed.clone(),
             tree,
             flusher: Mutex::default(),
             tasks: Mutex::default(),
@@ -131,7 +132,6 @@ impl Scheduler {
             waiting_bytes: AtomicUsize::new(0),
             ingesting: AtomicUsize::new(0),
             holders: AtomicU64::new(0),
-            closed: AtomicBool::new(false),
             fault: OnceLock::new(),
             logged: Mutex::default(),
             erased: AtomicU64::new(0),
@@ -236,7 +236,7 @@ impl Scheduler {
             Task::Create => self.tree.create()?,
             Task::Flush(sealed, checkpoint, pressures) => {
                 drop(pressures.until_begun);
-                let _claim = self.tree.site.space.wait_to_flush(sealed.bytes as u64)?;
+                let _claim = self.tree.site.space.wait_to_flush(sealed.bytes as u64, &self.closed)?;
                 self.waiting_bytes.fetch_sub(sealed.bytes, SeqCst);
                 let (index, contents) = checkpoint.unzip();
                 let contents = contents.map(Checkpoint::into_bytes);

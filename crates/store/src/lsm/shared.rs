@@ -45,6 +45,7 @@ impl Shared {
             table_bytes: self.space.piece_bytes().min(self.options.table_bytes as u64),
             pacer: Some(self.pacer.clone()),
             space: self.space.clone(),
+            closed: Arc::default(),
             last_number: Arc::default(),
             spares: Arc::default(),
         })

@@ -70,7 +70,7 @@ impl Tree {
     }
 
     pub fn create(&self) -> Result<()> {
-        self.site.space.wait_to_write(0)?;
+        self.site.wait_to_write(0)?;
         file::create_folder(&self.site.folder)?;
         self.commit(None, |version| version.passes = Passes::of_new_store())?;
         self.has_manifest.store(true, SeqCst);
@@ -79,7 +79,7 @@ impl Tree {
 
     /// Takes over a folder that has this version's files.
     pub fn create_from(&self, draft: &Path, version: Version) -> Result<()> {
-        self.site.space.wait_to_write(0)?;
+        self.site.wait_to_write(0)?;
         Manifest::new(self.site.last_number.load(SeqCst), None, &version).write(&self.site, draft)?;
         std::fs::rename(draft, &self.site.folder).writing(&self.site.folder)?;
         file::sync_parent(&self.site.folder)?;
@@ -116,7 +116,7 @@ impl Tree {
 
     /// Makes a change durable, and with it the checkpoint if there is one. Reads see it from then on.
     pub fn commit(&self, checkpoint: Option<Bytes>, change: impl FnOnce(&mut Version)) -> Result<()> {
-        self.site.space.wait_to_write(checkpoint.as_ref().map_or(0, |contents| contents.len() as u64))?;
+        self.site.wait_to_write(checkpoint.as_ref().map_or(0, |contents| contents.len() as u64))?;
         let number = checkpoint.as_ref().map(|contents| self.write_checkpoint(contents)).transpose()?;
         let mut files = self.files.lock().unwrap();
         files.fault.clone().map_or(Ok(()), Err)?;

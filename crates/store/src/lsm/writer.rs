@@ -12,7 +12,7 @@ use crate::space::DiskSpace;
 use leasehold_core::rows::{BLIND, EXPIRES, NEWEST, REPLACES, header};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 /// How many of the versions that overwrites replace are looked up one by one, and how many of those that deletions do.
 const SAMPLES: [u64; 2] = [8, 512];
@@ -30,6 +30,8 @@ pub struct Site {
     /// `None` for writes that are paced at their source, or that nothing is served beside.
     pub pacer: Option<Arc<Pacer>>,
     pub space: Arc<DiskSpace>,
+    /// Its store's.
+    pub closed: Arc<AtomicBool>,
     /// Of the last file begun.
     pub last_number: Arc<AtomicU64>,
     pub spares: Arc<Spares>,
@@ -44,7 +46,11 @@ impl Site {
     pub fn pace(&self, bytes: u64) -> Result<()> {
         let Some(pacer) = &self.pacer else { return Ok(()) };
         pacer.wait(bytes);
-        self.space.wait_to_write(bytes)
+        self.wait_to_write(bytes)
+    }
+
+    pub fn wait_to_write(&self, bytes: u64) -> Result<()> {
+        self.space.wait_to_write(bytes, &self.closed)
     }
 
     pub fn new_number(&self) -> u64 {
