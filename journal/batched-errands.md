@@ -54,3 +54,4 @@ In a trace, connecting to the two nodes also took 4 of the call's 10 s. `a_first
 Judging the value as of the request's arrival was not tried: the lease would begin half spent.
 
 **A limited client can slow a relay down.** As the courier it can keep each errand for just under 0.5 s. It can also send an envelope back with another node's card, so that the next one takes three trips.
+A node remembers the keys for each connection too, so that costs another client only its first envelope to each group.

@@ -121,7 +121,7 @@ impl Connection {
                     // It may be made up. The node asks the oracle instead.
                     call.issued = Default::default();
                 }
-                let refusal = match self.open_envelope(&call, now, intake, pairs) {
+                let refusal = match self.open_envelope(id, &call, now, intake, pairs) {
                     Some(Opened::Request(request, issued)) => {
                         (call.request, call.issued) = (*request, issued.max(call.issued));
                         None
@@ -142,10 +142,10 @@ impl Connection {
         Ok(true)
     }
 
-    fn open_envelope(&self, call: &Call, now: u64, intake: &Intake, pairs: &mut Pairs) -> Option<Opened> {
+    fn open_envelope(&self, caller: u64, call: &Call, now: u64, intake: &Intake, pairs: &mut Pairs) -> Option<Opened> {
         let Request::Sealed(bytes) = &call.request else { return None };
         let (tls, cluster) = (self.link.sealer()?, intake.node.map().map_or(0, |map| map.cluster));
-        Opener { tls, pairs, cluster, issued: self.issued, now }.open(call.group, bytes)
+        Opener { tls, pairs, caller, cluster, issued: self.issued, now }.open(call.group, bytes)
     }
 
     fn answer(&mut self, call: &Call, response: Response) {

@@ -58,6 +58,7 @@ pub enum Opened {
 pub struct Opener<'a> {
     pub tls: &'a Tls,
     pub pairs: &'a mut Pairs,
+    pub caller: u64,
     /// Other clusters may have the same authority, and even the same certificates.
     pub cluster: u64,
     /// The highest that the caller has been told.
@@ -66,13 +67,14 @@ pub struct Opener<'a> {
 }
 
 /// Seals the notice's errand, if it has one. `issued` is the highest that the caller has been told.
-pub fn seal(tls: &Tls, pairs: &mut Pairs, cluster: u64, issued: Issued, notice: &mut Notice) {
+pub fn seal(tls: &Tls, pairs: &mut Pairs, caller: u64, cluster: u64, issued: Issued, notice: &mut Notice) {
     let (Notice::Errand(errand) | Notice::Reply(Reply { response: Response::Errand(errand), .. })) = notice else {
         return;
     };
     let Errand { from, to, ref request } = *errand;
     let (address, letter) = (encode(&(cluster, to)), format::encode(&(from, request)));
-    let copy = pairs.recall(tls, to).map(|(key, card)| (encrypt_for_pair(&key, &address, issued, &letter), card));
+    let copy =
+        pairs.recall(tls, caller, to).map(|(key, card)| (encrypt_for_pair(&key, &address, issued, &letter), card));
     let copy = copy.as_ref().map(|(sealed, card)| ForPair { sealed, card });
     let sealed = encrypt(&tls.envelope_key(), &address, letter);
     *errand = Contents::First { from, sealed: &sealed, copy }.addressed(to).errand(from);
@@ -80,14 +82,14 @@ pub fn seal(tls: &Tls, pairs: &mut Pairs, cluster: u64, issued: Issued, notice: 
 
 impl Opener<'_> {
     pub fn open(self, group: GroupId, bytes: &[u8]) -> Option<Opened> {
-        let Opener { tls, pairs, cluster, issued, now } = self;
+        let Opener { tls, pairs, caller, cluster, issued, now } = self;
         let with_own_key = |to: GroupId, sealed| decrypt(&tls.envelope_key(), &encode(&(cluster, to)), sealed);
         let with_common_key = |pairs: &mut Pairs, ForPair { sealed, card }| {
             let key = pairs.key(tls, card, now)?;
             let plain = decrypt(&key, &encode(&(cluster, group)), sealed)?;
             let (issued, letter) = postcard::take_from_bytes(&plain).ok()?;
             let (from, request): Letter = format::decode(letter).ok()?;
-            pairs.remember(from, key);
+            pairs.remember(caller, from, key);
             Some(Opened::Request(request, issued))
         };
         Some(match postcard::from_bytes(bytes).ok()? {
@@ -102,7 +104,7 @@ impl Opener<'_> {
             },
             Contents::SentBack { to, sealed, card } => {
                 let (letter, key) = (with_own_key(to, sealed)?, pairs.key(tls, card, now)?);
-                pairs.remember(to, key);
+                pairs.remember(caller, to, key);
                 let sealed = encrypt_for_pair(&key, &encode(&(cluster, to)), issued, &letter);
                 Opened::Onward(Contents::Again(ForPair { sealed: &sealed, card: pairs.card(tls)? }).addressed(to))
             }
@@ -161,6 +163,7 @@ mod tests {
     struct Node {
         tls: Tls,
         pairs: Pairs,
+        caller: u64,
         cluster: u64,
         now: u64,
     }
@@ -185,7 +188,7 @@ mod tests {
     impl Node {
         fn new(dir: &Path, role: &str, name: &str) -> Node {
             run_certs(dir, &["--role", role, "--name", name]);
-            Node { tls: Tls::load(dir.join(name)).unwrap(), pairs: Pairs::default(), cluster: 1, now: 0 }
+            Node { tls: Tls::load(dir.join(name)).unwrap(), pairs: Pairs::default(), caller: 1, cluster: 1, now: 0 }
         }
 
         /// From shard 0 to shard 1.
@@ -197,15 +200,15 @@ mod tests {
             let response = Response::Errand(Errand::new(from, to, Request::Answer(answer())));
             let mut notice =
                 Notice::Reply(Reply { id: 1, group: from, term: 1, clock: 1, issued: ISSUED, ways: None, response });
-            seal(&self.tls, &mut self.pairs, self.cluster, ISSUED, &mut notice);
+            seal(&self.tls, &mut self.pairs, self.caller, self.cluster, ISSUED, &mut notice);
             let Some((to, Request::Sealed(bytes))) = notice.errand() else { panic!("{notice:?}") };
             Envelope { to, bytes: bytes.into() }
         }
 
         fn open(&mut self, Envelope { to, bytes }: &Envelope) -> Option<Opened> {
             assert!(!bytes.windows(SECRET.len()).any(|part| part == SECRET));
-            let Node { tls, pairs, cluster, now } = self;
-            Opener { tls, pairs, cluster: *cluster, issued: ISSUED, now: *now }.open(*to, bytes)
+            let Node { tls, pairs, caller, cluster, now } = self;
+            Opener { tls, pairs, caller: *caller, cluster: *cluster, issued: ISSUED, now: *now }.open(*to, bytes)
         }
 
         fn pass_on(&mut self, envelope: &Envelope) -> Option<Envelope> {
@@ -258,7 +261,7 @@ mod tests {
     fn another_cluster_with_the_same_certificate_neither_opens_an_envelope_nor_seals_it_again() {
         let dir = tempfile::tempdir().unwrap();
         let [mut ours, mut renewed] = ["node", "renewed"].map(|name| Node::new(dir.path(), "node", name));
-        let mut theirs = Node { tls: ours.tls.clone(), pairs: Pairs::default(), cluster: 2, now: 0 };
+        let mut theirs = Node { tls: ours.tls.clone(), pairs: Pairs::default(), caller: 1, cluster: 2, now: 0 };
         let envelope = ours.seal();
         assert!(ours.takes(&envelope) && !theirs.takes(&envelope));
         let back = renewed.pass_on(&envelope).unwrap();
@@ -339,6 +342,18 @@ mod tests {
         assert!(node.takes(&for_old), "the group may have moved to a node with the sender's certificate");
         let again = node.pass_on(&new.pass_on(&for_old).unwrap()).unwrap();
         assert!(new.takes(&again) && new.takes(&node.seal()));
+    }
+
+    #[test]
+    fn one_caller_cannot_make_a_node_forget_the_key_that_another_has_brought() {
+        let dir = tempfile::tempdir().unwrap();
+        let [mut node, mut peer, mut third] = ["node", "peer", "third"].map(|name| Node::new(dir.path(), "node", name));
+        node.seal_for(&mut peer).unwrap();
+        node.caller = 2;
+        assert!(peer.takes(&node.seal()), "a new caller begins with what the others have brought");
+        node.seal_for(&mut third).unwrap();
+        node.caller = 1;
+        assert!(peer.takes(&node.seal()), "it was sent back");
     }
 
     #[test]

@@ -216,7 +216,7 @@ impl Callers {
         }
         if let Some(tls) = connection.link.sealer() {
             let cluster = node.map().map_or(0, |map| map.cluster);
-            envelopes::seal(tls, &mut self.pairs, cluster, connection.issued, &mut notice);
+            envelopes::seal(tls, &mut self.pairs, id, cluster, connection.issued, &mut notice);
         }
         connection.link.push(&notice);
         connection.mark_dirty(id, &mut self.dirty);
@@ -413,6 +413,7 @@ impl Callers {
             limited!(warn, from = %connection.from, %error, "closed a connection");
         }
         if connection.kind == Kind::Client {
+            self.pairs.forget(id);
             self.tell_all(|| Letter::ClientClosed(id));
         } else if let (Kind::Peer(peer), Class::PeerPulse | Class::Liveness) = (connection.kind, connection.class) {
             let replaced = |other: &Connection| (other.kind, other.class) == (connection.kind, connection.class);

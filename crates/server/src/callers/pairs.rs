@@ -40,6 +40,8 @@ pub struct Pairs {
     shared: HashMap<Key, Key>,
     /// The one in common with the node that last spoke for each group.
     of_group: HashMap<GroupId, Key>,
+    /// The same, by what each connection has carried. A caller can mislead the node, but not about another's own.
+    of_caller: HashMap<u64, HashMap<GroupId, Key>>,
     next_check: u64,
     /// When those that were sent back will have had their time.
     sent_back_until: u64,
@@ -61,23 +63,29 @@ impl Pairs {
             let (chain, scheme, signature) = tls.sign(&[PURPOSE, &key].concat())?;
             let chain = chain.iter().map(|it| &**it).collect();
             let card = postcard::to_stdvec(&Card { key, chain, scheme: scheme.into(), signature: &signature }).ok()?;
-            (self.own, self.shared, self.of_group) =
-                (Some(Own { files, secret, card }), HashMap::new(), HashMap::new());
+            self.own = Some(Own { files, secret, card });
+            (self.shared, self.of_group, self.of_caller) = Default::default();
         }
         self.own.as_ref().map(|own| &own.card[..])
     }
 
     /// `key` is from [`Pairs::key`], and a node has named the group.
-    pub fn remember(&mut self, group: GroupId, key: Key) {
+    pub fn remember(&mut self, caller: u64, group: GroupId, key: Key) {
         self.of_group.insert(group, key);
+        self.of_caller.entry(caller).or_default().insert(group, key);
+    }
+
+    pub fn forget(&mut self, caller: u64) {
+        self.of_caller.remove(&caller);
     }
 
     /// The key that the group's leader probably has, and this node's card.
-    pub fn recall(&mut self, tls: &Tls, group: GroupId) -> Option<(Key, &[u8])> {
+    pub fn recall(&mut self, tls: &Tls, caller: u64, group: GroupId) -> Option<(Key, &[u8])> {
         self.of_group.get(&group)?;
         // That forgets it if the files have changed.
         self.card(tls)?;
-        Some((*self.of_group.get(&group)?, &self.own.as_ref()?.card))
+        let carried = self.of_caller.get(&caller).and_then(|keys| keys.get(&group));
+        Some((*carried.or(self.of_group.get(&group))?, &self.own.as_ref()?.card))
     }
 
     /// Counts one more envelope as sent back, unless there have been too many. A shard repeats what stays unanswered.
