@@ -1,6 +1,6 @@
 //! Tells the store's errors from the application's own, in whatever type the application has wrapped them.
 //!
-//! Invariant: an error is the store's only if one of the transaction's calls failed with it. No likeness of names counts.
+//! Invariant: an error is the store's only if one of the transaction's calls failed with it. No name or message counts.
 
 use crate::Error;
 use std::collections::VecDeque;
@@ -39,15 +39,10 @@ impl Failures {
             let are_causes = held.iter().all(|it| it.is_transient() && self.errors.contains(it));
             return held.into_iter().next().filter(|_| are_causes);
         }
-        // The type has dropped the value. What is left is its whole message, its `Debug` text in a string, or what `?` makes of it.
-        let (message, converted) = (latest.to_string(), E::from(latest.clone()));
-        let is_quoted = text.contains(&message) || text.contains(&message.escape_debug().to_string());
-        let strings = || text.lines().filter_map(|line| Some(line.split_once('"')?.1));
-        let printed = [format!("{latest:?}"), format!("{latest:#?}")].map(|it| format!("{it:?}"));
-        let is_printed = printed.iter().any(|it| strings().any(|string| string.contains(&it[1..it.len() - 1])));
+        // The type has dropped the value, so it must be just what `?` makes of that. It need not have `PartialEq`.
+        let converted = E::from(latest.clone());
         let is_converted = discriminant(error) == discriminant(&converted) && text == format!("{converted:#?}");
-        (self.is_unhandled && latest.is_transient() && (is_quoted || is_printed || is_converted))
-            .then(|| latest.clone())
+        (self.is_unhandled && latest.is_transient() && is_converted).then(|| latest.clone())
     }
 }
 
@@ -100,10 +95,10 @@ mod tests {
     }
 
     #[test]
-    fn a_string_with_the_debug_text_stands_for_it() {
+    fn a_string_is_the_applications_whatever_it_says() {
         for cause in [Error::Deadlock, Error::Conflict { keys: vec!["ann's seat".into()] }] {
-            for text in [format!("no seat: {cause:?}"), format!("{cause:#?}")] {
-                assert_eq!(after(std::slice::from_ref(&cause)).cause_of(&Checkout::Text(text)), Some(cause.clone()));
+            for text in [format!("the bank says: {cause:?}"), format!("{cause:#?}"), cause.to_string()] {
+                assert_eq!(after(std::slice::from_ref(&cause)).cause_of(&Checkout::Text(text)), None);
             }
         }
     }
@@ -128,7 +123,7 @@ mod tests {
         let cause = Error::Unavailable("certificate \"shop\" has expired".into());
         let errors = [Terse::Busy, Terse::Message(format!("no seat: {cause}")), Terse::CardDeclined];
         let mut failures = after(&[cause]);
-        assert_eq!(errors.each_ref().map(|error| failures.cause_of(error).is_some()), [true, true, false]);
+        assert_eq!(errors.each_ref().map(|error| failures.cause_of(error).is_some()), [true, false, false]);
         failures.carry_on();
         assert_eq!(errors.each_ref().map(|error| failures.cause_of(error).is_some()), [false; 3]);
     }
