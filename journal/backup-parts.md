@@ -24,6 +24,8 @@ A released folder is rewritten when it is next followed. Moving its files aside 
 - **A second writer to a bucket is stopped by the journal,** whose next object only one can create. That needs no lock with a timeout. I took it to be enough, and it was not, because deleting a journal removes that fence.
   Of 40 pairs of backups that began together, two said "Saved" and could not be restored, since one took the other's journal for damage and removed it. Now it is refused, and a base is read back before it counts.
   In 11 of 24 runs a paused writer woke after its successor had dropped its generation, and put back a manifest that named deleted bases. A manifest now replaces only an older one, by `If-Match`.
+  A shared folder has no such condition, and a paused writer would keep a file lock for ever. So each writer makes a draft, removes all other drafts, checks the manifest, and renames its own. A late one finds its draft gone.
+  Two that began together could also both exit, one losing an entry of the base and the other one of the commits. Only the commits' journal now decides, and its winner takes the base up again.
 - **The nodes use the command's credentials.** Their own would have to be installed on every machine, and would let any operator act under the machines' role. The command resolves them for each job, so a role's are renewed.
 - **Each frame has its own key,** derived from the key file, the backup's id and the frame's random id. So nodes need not agree on nonces, and a node learns only one backup's key.
 - **The snapshot is pinned under the backup's id,** and so outlasts a killed command by 11 minutes. A named consumer would last a day, but keeps every version where a pin keeps one.
