@@ -1,6 +1,6 @@
 # A split stopped another shard, which was cut off
 
-**Found by** an independent tester, on real processes, in four runs of four. A shard whose majority was cut off from the other nodes served through its clients, until any other shard was split.
+**Found by** an independent check, on real processes, in four runs of four. A shard whose majority was cut off from the other nodes served through its clients, until any other shard was split.
 It then refused every client that knew of the split, until the cut healed.
 
 **Cause.** A shard cannot judge a call that was planned under a layout which its map lacks. The meta group began a split once every node had the plan or was silent, and took silent for dead.
