@@ -48,8 +48,7 @@ A checkout has no further message, entry or allocation.
 In `sick` seed 2009257 a split's child bonded 0.64 s after its birth, since it had never heard the third. Its candidate then ignored the third's vote, and waited 0.4 s before it stood again.
 A candidate now asks the third again when its bond ends.
 
-`sick` seed 3000797 has the same symptom and another cause, which is open. The leader lost power, and its successor had a hole. The other follower needed a snapshot, but its old store might have filled that hole.
-It went on asking the dead node for the log in between, and got no snapshot in the 1.8 s until that answered. It has no test.
+`sick` seed 3000797 had the same symptom and [another cause](bugs/rebuilding-the-only-follower.md).
 
 ## What no design can serve
 

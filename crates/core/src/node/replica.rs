@@ -137,7 +137,7 @@ impl Replica {
         self.raft.persist(io);
         self.react(io);
         self.exec.apply(io, &mut self.raft);
-        if !self.mender.sets_store_aside(io, &self.raft, &mut self.exec, self.receiver.is_receiving())
+        if !self.mender.sets_store_aside(io, &self.raft, &mut self.exec, &self.receiver)
             && let Some(snapshot) = self.receiver.finish(io, &mut self.raft)
         {
             self.exec.install(io, &mut self.raft, snapshot);

@@ -399,6 +399,49 @@ fn a_lender_keeps_its_log_through_catching_up_and_a_restart_while_the_replaced_s
     assert_lent(&mut cluster);
 }
 
+fn pass_without(cluster: &mut Cluster, ms: u64, lost: &str) {
+    for _ in 0..ms {
+        cluster.in_flight.retain(|it| !format!("{it:?}").contains(lost));
+        cluster.step();
+    }
+}
+
+#[test]
+fn a_leader_rebuilds_its_only_follower_without_waiting_for_the_peer_that_it_was_fetching_from() {
+    let (mut cluster, _) = with_a_rebuilt_leader(13, 1);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+    command(&mut cluster, 1, Command::Scrub);
+    pass_without(&mut cluster, 100, "Mend(Piece");
+    cluster.kill(2);
+    cluster.start(3);
+    cluster.wait_for(500, |cluster| cluster.said("shard 0: installed a snapshot") == 2);
+    assert!(cluster.put(1, "seat"));
+    cluster.start(2);
+    cluster.wait_for(5_000, agree);
+    assert!(cluster.has(1, &key(10)));
+}
+
+#[test]
+fn an_old_store_is_set_aside_although_the_snapshot_overtakes_its_leaders_probe() {
+    let (mut cluster, _) = with_a_rebuilt_leader(13, 1);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+    scrub(&mut cluster, &[1, 2]);
+    cluster.start(3);
+    pass_without(&mut cluster, 200, "Mend(");
+    cluster.kill(2);
+    cluster.cuts = vec![(1, 3)];
+    cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).is_none());
+    cluster.step();
+    cluster.cuts.clear();
+    // Node 1 takes what the old store has before it leads, and the probes that it sends as the leader are late.
+    pass_without(&mut cluster, 1_000, "AskVote");
+    pass_without(&mut cluster, 1_000, "goal: Some");
+    cluster.wait_for(1_000, |cluster| cluster.said("shard 0: installed a snapshot") == 2);
+    cluster.start(2);
+    cluster.wait_for(5_000, agree);
+    assert!(cluster.has(1, &key(10)));
+}
+
 #[test]
 fn a_replaced_store_waits_for_a_lender_whose_log_has_yet_to_reach_the_snapshot() {
     let (mut cluster, _) = with_a_rebuilt_leader(13, 1);

@@ -124,6 +124,10 @@ impl Fetch {
         self.since.is_none()
     }
 
+    pub fn is_committing(&self) -> bool {
+        matches!(self.stage, Stage::Committing)
+    }
+
     /// For how long the peer has owed it a piece.
     pub fn silence(&self, now: u64) -> u64 {
         if matches!(self.stage, Stage::Waiting(_)) { now - self.progress_at } else { 0 }

@@ -26,6 +26,7 @@ use super::disk::StoreId;
 use super::exec::{Executor, State};
 use super::io::Io;
 use super::raft::Consensus;
+use super::snapshot::Receiver;
 use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part, StoreError};
 use fetch::{End, Fetch};
@@ -195,11 +196,18 @@ impl Mender {
     }
 
     /// Whether a snapshot must wait to be installed, while the store is set aside for a log that may come back.
-    pub fn sets_store_aside(&mut self, io: &mut Io, raft: &Consensus, exec: &mut Executor, is_receiving: bool) -> bool {
-        if !is_receiving {
+    pub fn sets_store_aside(
+        &mut self,
+        io: &mut Io,
+        raft: &Consensus,
+        exec: &mut Executor,
+        receiver: &Receiver,
+    ) -> bool {
+        if !receiver.is_receiving() {
             self.replaced.take_if(|it| it.origin == raft.store_id()).into_iter().for_each(|it| it.discard(io));
         } else if let (None, Some(old)) = (&self.replaced, exec.state())
-            && self.borrower.as_ref().is_some_and(|it| it.prospect(io, raft) != Prospect::Stranded)
+            // A new leader's snapshot can overtake its probe.
+            && self.borrower.as_ref().map_or(receiver.has_holes(), |it| it.prospect(io, raft) != Prospect::Stranded)
         {
             if !old.has_replayed() {
                 return true;
@@ -261,6 +269,8 @@ impl Mender {
             it.silence(io.now) >= QUIET
                 && !self.peers.is_worth_waiting_for(io.now, it.from, it.is_from_old_store(), &it.ranges)
         });
+        self.peers.note_awaited(io.now, raft);
+        self.fetch.take_if(|it| !it.is_committing() && self.peers.is_in_the_way(it.from, &self.holes));
         if has_erased {
             self.peers.keep_within(&self.holes.without(&std::mem::take(&mut self.erased)));
         }
@@ -379,7 +389,7 @@ impl Mender {
     /// For a leader: whether no snapshot may replace that follower's store yet. A shard with no majority does not wait for a
     /// log that is away, since it has taken all that the old store has. Of two old copies of a row it keeps only the newer.
     pub fn keeps_store_of(&self, io: &Io, raft: &Consensus, id: NodeId, state: &State) -> bool {
-        if raft.has_majority(|it| it.id != id && it.is_live(io.now) && !raft.needs_snapshot(it)) {
+        if peers::has_majority_without(io.now, raft, id) {
             return self.needs_store_of(id, state, &self.forgone) || self.may_fill_later(id);
         }
         let mut spare = self.peers.superseded(io.now, id);

@@ -38,6 +38,8 @@ pub struct Peer {
     heard_at: u64,
     /// The leader's log cannot bring it up to date.
     is_old: bool,
+    /// This replica leads, and has no majority until that store has given what it can, and been replaced.
+    is_awaited: bool,
     pub lacks: RangeSet,
     /// The part of that in which its old store has rows.
     pub unproven: RangeSet,
@@ -58,8 +60,8 @@ impl Peer {
     }
 
     /// The lower, the sooner it should give what it has.
-    fn standing(&self, now: u64) -> (bool, bool, u32) {
-        (self.is_old, now >= self.heard_at + QUIET, self.failures)
+    fn standing(&self, now: u64) -> (bool, bool, bool, u32) {
+        (!self.is_awaited, self.is_old, now >= self.heard_at + QUIET, self.failures)
     }
 
     /// `None` unless it has a store that its leader's log cannot bring up to date.
@@ -111,6 +113,11 @@ fn needs_snapshot(raft: &Consensus, id: NodeId) -> bool {
     raft.followers().iter().any(|it| it.id == id && raft.needs_snapshot(it))
 }
 
+/// For a leader.
+pub fn has_majority_without(now: u64, raft: &Consensus, id: NodeId) -> bool {
+    raft.has_majority(|it| it.id != id && it.is_live(now) && !raft.needs_snapshot(it))
+}
+
 impl Peers {
     /// Returns whether it was time.
     pub fn probe(
@@ -160,6 +167,20 @@ impl Peers {
         (peer.report, peer.heard_at, peer.is_old) = (Some(report), now, is_old);
     }
 
+    pub fn note_awaited(&mut self, now: u64, raft: &Consensus) {
+        for (&id, peer) in &mut self.peers {
+            peer.is_awaited = peer.is_old
+                && raft.voting_followers().any(|it| it.id == id && it.is_live(now))
+                && !has_majority_without(now, raft, id);
+        }
+    }
+
+    /// Whether a fetch from that peer keeps an awaited store from its turn.
+    pub fn is_in_the_way(&self, id: NodeId, holes: &RangeSet) -> bool {
+        self.peers.get(&id).is_some_and(|peer| !peer.is_awaited)
+            && self.peers.values().any(|peer| peer.is_awaited && !peer.may_cover(holes).is_empty())
+    }
+
     pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Peer> {
         self.peers.get_mut(&id)
     }
@@ -184,7 +205,7 @@ impl Peers {
         peer.is_old == was_old && !peer.is_away(now) && !self.peers.values().any(is_better)
     }
 
-    /// What to fetch next. The hole of `wanted` goes first, and an old store last.
+    /// What to fetch next. The hole of `wanted` goes first, and an old store last unless it is awaited.
     pub fn choose(&mut self, now: u64, holes: &RangeSet, wanted: Option<(Part, &[u8])>) -> Option<Choice> {
         self.best(now, holes, wanted).or_else(|| {
             self.peers.values_mut().filter(|peer| peer.has_gained).for_each(Peer::forget);
@@ -196,8 +217,8 @@ impl Peers {
         let ranked = self.peers.iter().filter(|(_, peer)| !peer.is_away(now)).filter_map(|(&from, peer)| {
             let (applied, useful) = (peer.report?.applied?, peer.may_cover(holes));
             let urgent = wanted.filter(|&(part, key)| useful.find(part, key).is_some());
-            let (is_old, is_quiet, failures) = peer.standing(now);
-            let rank = (is_old, is_quiet, urgent.is_none(), failures, u64::MAX - applied);
+            let (can_wait, is_old, is_quiet, failures) = peer.standing(now);
+            let rank = (can_wait, is_old, is_quiet, urgent.is_none(), failures, u64::MAX - applied);
             let next = urgent.map_or(&useful[..], |(part, key)| useful.after(part, key));
             let (first, mut bytes) = (next.first()?, 0);
             let fits = |range: &&Hole| {

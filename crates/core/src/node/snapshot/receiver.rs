@@ -59,6 +59,11 @@ impl Receiver {
         self.receiving.is_some()
     }
 
+    /// Whether all of a snapshot has arrived, and some rows cannot be read in it.
+    pub fn has_holes(&self) -> bool {
+        matches!(&self.receiving, Some(Receiving { stage: Stage::Syncing(state), .. }) if !state.store.holes().is_empty())
+    }
+
     pub fn receive(
         &mut self,
         io: &mut Io,
