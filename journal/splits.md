@@ -110,8 +110,9 @@ where they have none. Those are rebuilt, or the operator abandons the child too.
 
 **`--intact` waits for the birth.** A seed vouched for two disks, of which one had not yet replayed the split. The child counted one log, and began a full repair, which ended a consumer.
 The first fix ignored that word while a replica may be unborn. The child then went on asking for it, and four of 3,000 seeds never recovered, since their operator attends to the first node that asks. It now keeps the word, and waits.
-A later seed ended the split without the vouched node, which was being drained. The map gave it an empty replica, which did not count either. That now counts for the operator's word on its own node.
-Its peers still do not count it, since from afar it looks like the replica that the map makes on an old disk.
+A later seed ended the split without the vouched node, which was being drained. The map gave it an empty replica, which did not count either. At first only its own node counted it,
+since from afar it looks like the replica that the map makes on an old disk. But so does any log without proof, the operator vouches for all the disks that are left, and `status` promised a peer's operator that nothing would be lost.
+In `rebooting` seed 4100012 that operator ended every hold. Peers now count it too. A disk that is known to be empty or old still does not count.
 
 **A parent that is behind bears at its leader's word.** It used to bear only after its snapshot. An old store with the last copy of a lost row gets none until an operator acts, and beside one bad disk the child stood still for that long.
 

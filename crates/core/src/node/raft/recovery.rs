@@ -261,15 +261,16 @@ impl Recovery {
 
     /// Whether a majority of the voters have a log that an operator could vouch for.
     fn has_most_disks(&self, own: &Own) -> bool {
-        let has_log = |id: &&NodeId| match self.reports.get(id) {
-            Some(report) => report.disk != RecoveryState::Bad && report.log != LogEnd::default(),
-            None => **id == own.id && self.state != RecoveryState::Bad && own.log != LogEnd::default(),
+        let log_of = |id: &NodeId| {
+            let reported = self.reports.get(id).map(|report| (report.disk, report.log));
+            let (disk, log) = reported.or((*id == own.id).then_some((self.state, own.log)))?;
+            // Its split has ended without its node, so it has never had one. Only a repair leaves a replica in the same state.
+            let is_unborn = disk == RecoveryState::Unproven && self.risked == 0;
+            (disk != RecoveryState::Bad && (log != LogEnd::default() || is_unborn)).then_some(log)
         };
         let members = self.newest_members(own);
-        let logs = members.voters.iter().filter(has_log).count();
-        // Its split has ended without this node, so it has never had one. Only a repair leaves a replica in the same state.
-        let is_unborn = (self.state, self.risked, own.log) == (RecoveryState::Unproven, 0, LogEnd::default());
-        logs + usize::from(logs > 0 && is_unborn && members.voters.contains(&own.id)) >= members.majority()
+        let logs = Vec::from_iter(members.voters.iter().filter_map(log_of));
+        logs.len() >= members.majority() && logs.iter().any(|&log| log != LogEnd::default())
     }
 
     /// The replicas that may have yet to be born, if the disks that an operator has vouched for are too few without them.
