@@ -9,3 +9,5 @@
 **Test.** `test_it_works[fork_with_a_watch_and_an_error_kept]`.
 
 **Cost.** None.
+
+On busy cores that test still failed, in 65 runs of 600. The last call became garbage only after the one collection before the fork. Collection is now repeated while gRPC's threads run.

@@ -91,6 +91,8 @@ def _let_grpc_stop() -> None:
         deadline = time.monotonic() + _STOP_SECONDS
         while (running := _has_threads()) and time.monotonic() < deadline:
             time.sleep(0.005)
+            # Another thread may only now have let go of a call, which is in a cycle.
+            gc.collect()
         if not running and not _may_stop:
             _running_in = None
 
