@@ -144,3 +144,16 @@ def clients_spread_over_their_gateways(w: World) -> None:
     for _ in range(40):
         w.driver.connect([way.address for way in ways]).get(w.key)
     assert all(way.accepted for way in ways)
+
+
+@case()
+def it_dials_a_gateway_that_has_just_refused_it_when_the_other_does(w: World) -> None:
+    ways = [w.proxy(), w.proxy()]
+    app = w.client(*ways)
+    app.put(w.key, "ann")
+    for down, up in [ways, ways[::-1]] * 5:
+        down.refuses, up.refuses = True, False
+        down.reset()
+        # This one may have been sent before the client saw its connection break.
+        tries(lambda: app.get(w.key), "unavailable")
+        assert app.get(w.key) == "ann"

@@ -9,3 +9,6 @@
 **Test.** `test_it_moves_on_to_a_gateway_that_refused_it_long_ago`.
 
 **Cost.** None known.
+
+**A second cause** showed when each gateway was stopped as soon as the other was ready: up to 70 transactions failed in 50 s. gRPC was still waiting, for up to a second, before it dialled the one that had refused it.
+Such a connection is now made anew when its turn begins: `it_dials_a_gateway_that_has_just_refused_it_when_the_other_does`.

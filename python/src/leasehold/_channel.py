@@ -86,6 +86,11 @@ class Channel:
                 break
         return None
 
+    def end_backoff(self) -> None:
+        """After a failed dial, gRPC fails calls with that error until it dials again by itself."""
+        if self._channel and self._channel.get_state() is _State.TRANSIENT_FAILURE:
+            self._retire()
+
     def _retire(self) -> None:
         """The calls that are open go on, as they do at a gateway that is stopping."""
 

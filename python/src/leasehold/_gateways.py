@@ -100,8 +100,10 @@ class Gateways:
             self._set_up_wrongly.discard(channel.endpoint)
         if channel is self._channels[0]:
             self._channels.append(self._channels.pop(0))
-            # What it left unanswered in an earlier turn says nothing about it now.
+            # What it left unanswered in an earlier turn says nothing about it now, nor does a refusal.
             self._channels[0].asked_at = None
+            if len(self) > 1:
+                self._channels[0].end_backoff()
         if channel.silent and channel in self._channels and not self._closed:
             self._channels[self._channels.index(channel)] = Channel(channel.endpoint)
             closing = asyncio.create_task(channel.close_when_idle())
