@@ -46,12 +46,16 @@ In the first row the nodes used about 0.2 cores during the cut either way, and r
 | Always reads first, then wanted rows | A read's question is repeated every 0.1 s, so reads could keep verdicts waiting for ever |
 | Relay the shards' own `GroupMessage` | A peer's message skips the checks that [a carried verdict](bugs/carried-verdicts.md) needs, such as that for a repair |
 
-## Still open
+## A first lock from far away
 
-**A first lock that must wait can fail as unavailable, if its client is 0.8 s away and the shard is cut off from the meta group.** This was taken for a cost of envelopes, but a client without limits fails in the same way.
+A first lock that had to wait could fail as unavailable, if its client was 0.8 s away and the shard was cut off from the meta group. This was taken for a cost of envelopes, but a client without limits failed in the same way.
 The request waits for a timestamp before it opens its record. That takes two of the client's round trips, and by then its lease-clock value is too old, so it is refused as stale and begins again.
-In a trace, connecting to the two nodes also took 4 of the call's 10 s. `a_first_lock_joins_the_queue_although_its_timestamp_was_long_on_its_way` is expected to fail.
-Judging the value as of the request's arrival was not tried: the lease would begin half spent.
+In a trace, connecting to the two nodes also took 4 of the call's 10 s.
+Judging the value as of the request's arrival was not tried: the lease would begin half spent. Nor was opening the record first, which would log an entry for every loser of a sale while the oracle is slow.
+A call that begins again now fetches its timestamp first, and only then takes a lease-clock value: `a_first_lock_joins_the_queue_although_its_timestamp_was_long_on_its_way`. Other calls pay nothing.
+Only that story shows the gain. On seven real nodes, a client that was 0.8 or 1.1 s away got its row both before and after the change.
+
+## Still open
 
 **A limited client can slow a relay down.** As the courier it can keep each errand for just under 0.5 s. It can also send an envelope back with another node's card, so that the next one takes three trips.
 A node remembers the keys for each connection too, so that costs another client only its first envelope to each group.

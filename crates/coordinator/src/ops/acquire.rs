@@ -314,8 +314,10 @@ impl Acquire {
                 pending::<()>(world, self.reading.give_up_at)?;
                 return Ok(Progress::Until(world.now() + SIGN_OF_LIFE));
             }
-            // A timestamp that cannot move must be known to every shard.
-            let has_start_ts = !self.start.pinned || self.reading.at(txn, world, usize::MAX).is_some();
+            // A timestamp that cannot move must be known to every shard. And a request may have gone stale while its shard
+            // was fetching one, which the next would too.
+            let brings_start_ts = self.start.pinned || self.has_started_over;
+            let has_start_ts = !brings_start_ts || self.reading.at(txn, world, usize::MAX).is_some();
             if !has_start_ts || !txn.identify_with_lease(world, primary) {
                 return pending(world, self.reading.give_up_at);
             }

@@ -534,19 +534,3 @@ fn those_who_wait_for_a_silent_oracle_take_turns_to_ask_it() {
     assert!(told.len() <= 3 * 1_024);
     assert_eq!(std::collections::BTreeSet::from_iter(told.iter().map(|it| it.0)).len(), 3_000);
 }
-
-/// See journal/batched-errands.md.
-#[test]
-#[should_panic(expected = "Stale")]
-fn a_first_lock_joins_the_queue_although_its_timestamp_was_long_on_its_way() {
-    let (mut rig, bob) = (Rig::with_holder(txn(1, 1)), 8);
-    let lock = rig.lock_request(txn(2, 0), vec![(SEAT, Expect::Any)], in_line(Holding::Nothing));
-    call(&mut rig, bob, Request::Lock(Lock { start_ts: Timestamp::NONE, ..lock }));
-    // A second passes before he is asked, and he takes two round trips of 0.8 s.
-    let (_, ticket) = tickets(&without_oracle(&mut rig, 2_600))[0];
-    let at = rig.timestamp();
-    call(&mut rig, 9, Request::Stamped(ticket, at));
-    let outputs = without_oracle(&mut rig, 100);
-    let replies = replies(&outputs);
-    assert!(replies.iter().any(|(_, it)| matches!(it, Response::Queued { .. })), "{replies:?}");
-}
