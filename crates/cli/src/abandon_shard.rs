@@ -2,12 +2,12 @@
 //!
 //! Invariant: nothing is given up without `--yes`, or while a replica has a store or does not answer. The nodes check that too.
 
+use crate::damage::check_request;
 use crate::inspect::survey::Survey;
 use crate::output::{self, count};
 use crate::spelling::spell;
 use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
-use leasehold_net::Role;
 use leasehold_proto::limits::MAX_ITEMS;
 use leasehold_proto::{Command, GroupId, Key, LockInfo, Request, Response, Risk};
 use std::process::ExitCode;
@@ -56,8 +56,7 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
 }
 
 fn check(survey: &Survey, shard: GroupId) -> Result<()> {
-    let role = survey.credential.as_ref().map_or(Role::Operator, |own| own.access.role);
-    ensure!(role >= Role::Operator, "this needs an operator's certificate");
+    check_request(survey, None)?;
     ensure!(survey.map.born().contains(&shard), "--shard: the cluster's shards are 0 to {}", survey.map.layout - 1);
     let replicas =
         || survey.map.replicas(shard).iter().map(|&node| (survey.address(node), survey.replica(node, shard)));

@@ -1,12 +1,12 @@
 //! `leasehold split`. It asks for one split at a time, so it can be interrupted and run again.
 
 use crate::admin::{POLL, tell_meta};
+use crate::damage::check_request;
 use crate::inspect::survey::Survey;
 use crate::output::{self, count, size};
 use crate::spelling::{self, spell};
 use crate::target::Target;
 use anyhow::{Result, ensure};
-use leasehold_net::Role;
 use leasehold_proto::{ClusterMap, Command, Cut, GroupId, Key, MAX_SHARDS, slot};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -68,8 +68,7 @@ pub fn run(Args { to, tag, target }: Args) -> Result<ExitCode> {
     let (mut dialler, slot) = (target.dialler()?, tag.as_ref().map(|tag| slot(&[b"{", &tag[..], b"}"].concat())));
     let cut = slot.map_or(Cut::To(to.unwrap_or_default()), |slot| Cut::Slot(slot as u16));
     let survey = Survey::take(&dialler)?;
-    let role = survey.credential.as_ref().map_or(Role::Operator, |own| own.access.role);
-    ensure!(role >= Role::Operator, "this needs an operator's certificate");
+    check_request(&survey, None)?;
     check_disks(&survey, &halved(&survey.map, to.unwrap_or(0)))?;
     // The endpoints may restart meanwhile.
     dialler.endpoints.extend(survey.map.meta.iter().map(|&node| survey.address(node).to_owned()));

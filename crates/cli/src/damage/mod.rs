@@ -61,7 +61,7 @@ impl fmt::Display for Lost {
 }
 
 /// Before anything is sent, so that a refusal is not taken for a replica's answer.
-fn check_request(survey: &Survey, shard: Option<GroupId>) -> Result<()> {
+pub fn check_request(survey: &Survey, shard: Option<GroupId>) -> Result<()> {
     let role = survey.credential.as_ref().map_or(Role::Operator, |own| own.access.role);
     ensure!(role >= Role::Operator, "this needs an operator's certificate");
     let shards = survey.map.layout;
