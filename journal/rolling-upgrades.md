@@ -42,6 +42,9 @@ Reading the code as if the oldest format were 7 showed two faults that no test c
 And the two builds would have hashed different bytes for one map, so no delta would have applied. The hash now uses the tagged form, which depends on the value alone.
 A hello is written in its sender's newest format, and read in the newest that both know, so a new field at its end needs no reader of its own.
 
+A third program that knows only format 7 then rolled in and out under load. It showed one more fault: it stamped an empty folder with format 7, and the next build on that folder
+spread the format to the cluster. A folder that has been in no cluster now takes the oldest format of the build that opens it.
+
 ## How a node learns the format
 
 The map alone is not enough. A shard's leader can have the new map, and send a follower an entry of the new format, before the follower's map has changed. The old build would then
@@ -86,7 +89,9 @@ Of 400 `upgrading` seeds, 286 reached `finalize`, and one failed P4. Ten seconds
 [known cost of receipts](receipts-while-running.md#what-it-costs). The shape restarts nodes more often than the others do.
 
 Later a node was also made to go back between the command's checks and its entry. Of 1,500 such seeds 1,149 reached `finalize`, and 263 shut a node out.
-One failed P4 before any `finalize`, again with no majority in the meta group.
+One failed P4 before any `finalize`, again with no majority in the meta group. The fault model allows that wait, and the check now knows it. Then 2,000 seeds passed.
+
+Under callgrind, `shard_cost --rate 10000` takes 4,321 million instructions with all of this and 4,292 million without, or 0.7% more. Most of the difference is in functions that were inlined differently.
 
 The simulated disk refuses bytes of a later format than its folder's. That made the test of garbled messages fail: a follower stored any entry that a leader sent. It now refuses one of a later format.
 

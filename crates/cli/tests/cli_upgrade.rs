@@ -153,6 +153,19 @@ fn an_upgrade_waits_for_a_holder_that_was_paused_through_the_restarts() {
 }
 
 #[test]
+fn an_empty_folder_that_a_later_build_has_claimed_finalizes_no_upgrade() {
+    let mut site = old_site();
+    site.cluster.kill(0);
+    let folder = site.cluster.node(0).dir.clone();
+    std::fs::remove_dir_all(&folder).and_then(|()| std::fs::create_dir(&folder)).unwrap();
+    std::fs::write(folder.join(format!("leasehold-format-{NEWEST}")), "").unwrap();
+    site.cluster.set_binary(0, BINARY.as_ref()).unwrap();
+    site.cluster.restart(0).unwrap();
+    assert_eq!(eventually(|| site.report(&["status"]), |status| status["healthy"] == true)["format"], OLDEST);
+    change_build(&mut site, 0, old_binary());
+}
+
+#[test]
 fn the_promises_hold_through_an_upgrade_under_faults() {
     let mut chaos = Command::new(old_binary());
     chaos.args("chaos --secs 15 --seed 1 --nodes 3 --tasks 3 --think 30ms --json --upgrade-to".split(' ')).arg(BINARY);

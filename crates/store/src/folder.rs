@@ -105,10 +105,16 @@ impl FormatFile {
         self.wanted.fetch_max(format, SeqCst);
     }
 
+    /// For a folder that has been in no cluster. A later build may have claimed it, and a cluster would take that format from it.
+    pub fn reset(&self) -> Result<Format, StoreError> {
+        self.wanted.store(OLDEST, SeqCst);
+        self.settle()
+    }
+
     /// Returns the newest format that may be written, once builds that do not know it are sure to refuse the folder.
     pub fn settle(&self) -> Result<Format, StoreError> {
         let (mut named, wanted) = (self.named.lock().unwrap(), self.get());
-        if *named < wanted {
+        if *named != wanted {
             let path = format_path(&self.folder, wanted);
             fs::rename(format_path(&self.folder, *named), &path).writing(&path)?;
             file::sync_parent(&path)?;

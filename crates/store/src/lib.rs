@@ -120,6 +120,9 @@ impl DataFolder {
             reporter.clone(),
         )?;
         recovered.stores = stores.list()?;
+        if recovered.node.is_none() && recovered.stores.is_empty() {
+            folder.format.reset()?;
+        }
         Ok(DataFolder { wal, stores, markers, recovered, reporter, space, level: Default::default(), folder })
     }
 
