@@ -76,7 +76,8 @@ fn holds_and_a_consumer_outlive_an_upgrade_that_goes_back_once() {
     }
     assert!(matches!(ask(&site, 0, mark.clone()), Response::Invalid(why) if why.contains("leasehold finalize")));
     assert_eq!(manifest_formats(&site), [OLDEST; 3]);
-    assert!(site.ok(&["status"]).contains(&format!("Format {NEWEST} is known to 3 of 3 nodes")));
+    let status = eventually(|| site.run(&["status"]), |ran| ran.code == 0).out;
+    assert!(status.contains(&format!("Format {NEWEST} is known to 3 of 3 nodes")));
     let refusal = site.refused(&["finalize"]);
     assert!(refusal.lines().any(|line| line.starts_with("The client \"box-office\" on 127.0.0.1")), "{refusal}");
     eventually(|| site.refused(&["finalize", "--dry-run"]), |refusal| refusal.contains("The gateway"));

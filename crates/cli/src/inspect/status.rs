@@ -8,7 +8,10 @@ use crate::spelling::spell;
 use crate::target::Target;
 use anyhow::Result;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// A planned transfer leaves a group without a leader for less than this.
+const TRANSFER: Duration = Duration::from_millis(300);
 
 /// Show the cluster's health, leaders and load. Exits with 1 if a shard does not serve
 #[derive(clap::Args)]
@@ -21,13 +24,24 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let health = Health::of(&mut Survey::take(&args.target.dialler()?)?);
+    let dialler = args.target.dialler()?;
+    let health = past_transfers(|| Ok(Health::of(&mut Survey::take(&dialler)?)), |health| health.serving)?;
     if args.json {
         output::json(&health)?;
     } else {
         print(&health)?;
     }
     Ok(if health.serving { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Looks again at a cluster that seems not to serve, unless looking is slow.
+fn past_transfers<T>(mut look: impl FnMut() -> Result<T>, serves: impl Fn(&T) -> bool) -> Result<T> {
+    let (start, first) = (Instant::now(), look()?);
+    if serves(&first) || start.elapsed() >= super::survey::TIMEOUT {
+        return Ok(first);
+    }
+    std::thread::sleep(TRANSFER);
+    look()
 }
 
 fn seconds(ms: u64) -> String {
@@ -122,4 +136,12 @@ fn print(health: &Health) -> Result<()> {
         output::line(format!("- {}\n  {}", problem.what, problem.advice))?;
     }
     Ok(())
+}
+
+#[test]
+fn a_transfer_is_not_reported_as_an_outage_and_an_outage_is() {
+    for (looks, verdict) in [([true, false], true), ([false, true], true), ([false, false], false)] {
+        let mut looks = looks.into_iter();
+        assert_eq!(past_transfers(|| Ok(looks.next().unwrap()), |&serves| serves).unwrap(), verdict);
+    }
 }

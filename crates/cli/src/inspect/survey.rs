@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// A node that takes longer to answer counts as down.
-const TIMEOUT: Duration = Duration::from_secs(2);
+pub const TIMEOUT: Duration = Duration::from_secs(2);
 /// Or, where hundreds are asked at once, this long for each.
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 
