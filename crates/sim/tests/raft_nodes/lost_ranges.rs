@@ -99,6 +99,26 @@ fn a_range_that_no_replica_has_fails_by_name_quickly_and_alone() {
 }
 
 #[test]
+fn a_row_is_not_called_lost_once_a_peer_that_may_have_it_follows_again() {
+    for away_ms in (4_000..4_200).step_by(50) {
+        let mut cluster = selling(3, 10);
+        cluster.kill(3);
+        sell(&mut cluster, "seat");
+        cluster.cuts = vec![(1, 2), (2, 1)];
+        cluster.put(1, "only in its own log");
+        damage(&mut cluster, 1, 5..6, 0);
+        command(&mut cluster, 1, Command::Scrub);
+        cluster.pass(away_ms);
+        assert_eq!(integrity(&cluster, 1).lost_ranges, [rows(5..6)]);
+        cluster.cuts.clear();
+        cluster.wait_for(1_000, |cluster| cluster.leader(SHARD) == Some(1));
+        let call = cluster.send(1, SHARD, Request::Get(Get { at: Timestamp::NONE, keys: vec![key(5).into()] }));
+        cluster.wait_for(500, |cluster| cluster.replies.contains_key(&call));
+        assert!(matches!(cluster.replies[&call], Response::Values { .. }), "{:?}", cluster.replies[&call]);
+    }
+}
+
+#[test]
 fn a_row_that_reads_inside_one_replicas_hole_reaches_the_others() {
     let mut cluster = selling(4, 100);
     (1..=3).for_each(|id| damage(&mut cluster, id, 10..20, usize::from(id == 3)));

@@ -269,7 +269,7 @@ impl Mender {
             it.silence(io.now) >= QUIET
                 && !self.peers.is_worth_waiting_for(io.now, it.from, it.is_from_old_store(), &it.ranges)
         });
-        self.peers.note_awaited(io.now, raft);
+        self.peers.note_followers(io.now, raft);
         self.fetch.take_if(|it| !it.is_committing() && self.peers.is_in_the_way(it.from, &self.holes));
         if has_erased {
             self.peers.keep_within(&self.holes.without(&std::mem::take(&mut self.erased)));

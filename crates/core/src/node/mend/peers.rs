@@ -36,6 +36,8 @@ pub struct Peer {
     report: Option<Report>,
     /// Or when it was first probed.
     heard_at: u64,
+    /// It has just answered this replica as its leader, so it will answer the next probe too.
+    is_following: bool,
     /// The leader's log cannot bring it up to date.
     is_old: bool,
     /// This replica leads, and has no majority until that store has given what it can, and been replaced.
@@ -56,7 +58,7 @@ pub struct Peer {
 
 impl Peer {
     fn is_away(&self, now: u64) -> bool {
-        now >= self.heard_at + AWAY
+        now >= self.heard_at + AWAY && !self.is_following
     }
 
     /// The lower, the sooner it should give what it has.
@@ -167,8 +169,10 @@ impl Peers {
         (peer.report, peer.heard_at, peer.is_old) = (Some(report), now, is_old);
     }
 
-    pub fn note_awaited(&mut self, now: u64, raft: &Consensus) {
+    pub fn note_followers(&mut self, now: u64, raft: &Consensus) {
         for (&id, peer) in &mut self.peers {
+            peer.is_following =
+                raft.followers().iter().any(|it| it.id == id && it.is_live(now) && raft.matched(id) > 0);
             peer.is_awaited = peer.is_old
                 && raft.voting_followers().any(|it| it.id == id && it.is_live(now))
                 && !has_majority_without(now, raft, id);
