@@ -20,9 +20,7 @@ fn a_commit_through_a_follower_is_on_time_beside_a_congested_leader() {
     }
 }
 
-/// An open bug: journal/bugs/congested-in-turn.md.
 #[test]
-#[should_panic(expected = "the congested leader stays")]
 fn a_congested_leader_is_replaced_although_its_followers_were_congested_earlier() {
     let turn = "congest seat.leader to 16000 behind 300ms\nadvance 1s\nheal seat.leader\nadvance 1500ms\n";
     let changes = |turns| {
@@ -43,4 +41,17 @@ fn a_childs_congested_leader_is_replaced_on_time_although_a_follower_is_born_lat
     let told = leasehold_sim::story::tell(script, false).script;
     let replaced = told.find("then seat").expect("the leader stays");
     assert!(replaced < told.find("advance 500ms").unwrap(), "the election is late");
+}
+
+/// An open bug: journal/bugs/congested-rebuild.md.
+#[test]
+#[should_panic(expected = "the congested leader stays")]
+fn a_congested_leader_is_replaced_while_it_rebuilds_a_follower() {
+    let puts = String::from_iter((0..20).map(|row| format!("ann: put seat/{row} a page &\n")));
+    let script = format!(
+        "short logs\nslow link of seat1 &\n{puts}ann: commit\nwipe seat3\nrestart seat3\nadvance 2s\nleaders seat\n---\n"
+    );
+    let told = leasehold_sim::story::tell(&script, false).script;
+    assert!(told.contains("led by seat1"), "{told}");
+    assert!(told.contains("then seat2"), "the congested leader stays");
 }

@@ -107,9 +107,8 @@ fn a_leader_that_hears_only_the_answers_to_its_read_rounds_is_replaced() {
     });
 }
 
-/// An open bug: journal/one-owner-of-health.md. A lost large packet has jammed the connections that answer its heartbeats.
+/// A lost large packet has jammed the connections that answer its heartbeats.
 #[test]
-#[should_panic(expected = "it still leads")]
 fn a_leader_that_gets_only_small_entries_through_is_replaced() {
     let mut cluster = Cluster::new(0);
     cluster.pass(2_000);

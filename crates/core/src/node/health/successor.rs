@@ -19,6 +19,7 @@ pub enum Reason {
     OutOfRoom,
     Stalled,
     Congested,
+    Unanswered,
     Slow,
     Starved,
     Uneven,
@@ -33,6 +34,7 @@ impl Reason {
             Reason::OutOfRoom => "its disk is full",
             Reason::Stalled => "its disk has stalled",
             Reason::Congested => "its link is congested",
+            Reason::Unanswered => "its heartbeats go unanswered",
             Reason::Slow => "its node is slow",
             Reason::Starved => "its host takes much of its processor time",
             Reason::Uneven => "its node or zone leads more than its share",
@@ -77,6 +79,8 @@ pub struct View {
     pub is_out_of_room: bool,
     pub is_stalled: bool,
     pub is_congested: bool,
+    /// No majority answers its heartbeats. Small entries may still cross a link that loses large packets.
+    pub is_unanswered: bool,
     pub is_moving: bool,
     /// Its node or zone leads more than its share.
     pub is_crowded: bool,
@@ -118,6 +122,8 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
         (Reason::OutOfRoom, best.filter(|_| view.is_out_of_room)),
         (Reason::Stalled, best.filter(|it| view.is_stalled && it.readiness >= Readiness::Steady)),
         (Reason::Congested, challenger.filter(|_| view.is_congested)),
+        // Any link that is full may lose that many.
+        (Reason::Unanswered, best.filter(|it| view.is_unanswered && !it.penalty.is_in_doubt())),
         (Reason::Slow, fresh.filter(is_quicker).filter(is_timely)),
         (Reason::Starved, fresh.filter(relieves).filter(is_timely)),
         (Reason::Uneven, fit.filter(is_owed).find(is_timely).filter(|_| view.is_crowded && !view.waits_for_handoffs)),

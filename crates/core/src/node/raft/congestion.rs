@@ -18,6 +18,10 @@ use leasehold_proto::NodeId;
 /// A follower's link must be so many times as wide as the leader's load, and as quick as the leader's link.
 const MARGIN: u64 = 4;
 
+/// A follower that has often been congested itself must carry this much, and the leader's load be at most a sixteenth of it.
+/// That load is then not what fills the links, and no shaper's burst is so large.
+const WIDE_TRIAL: u32 = 4 << 20;
+
 /// The leader must have said so for this long. One stall, here or there, is no congestion.
 const LASTING: u64 = 2 * HEARTBEAT;
 
@@ -132,11 +136,13 @@ impl Consensus {
         let other = self.members().voters.iter().copied().find(|id| ![io.id, from].contains(id));
         let Some(other) = other.filter(|_| self.leader() == Some(from)) else { return };
         let (lasted, turn) = (self.complaints.note(io.now), if successor == io.id { 0 } else { SECOND_TURN });
-        let demand = Demand { bytes: load.saturating_mul(MARGIN as u32), round_trip: u64::from(lag) / MARGIN };
         let has_served = self.log_end().term == self.term();
-        if has_served && io.now < self.leader_since + io.health.penalty(io.now).reluctance() {
+        let is_reluctant = has_served && io.now < self.leader_since + io.health.penalty(io.now).reluctance();
+        if is_reluctant && load > WIDE_TRIAL / 16 {
             return;
         }
+        let bytes = if is_reluctant { WIDE_TRIAL } else { load.saturating_mul(MARGIN as u32) };
+        let demand = Demand { bytes, round_trip: u64::from(lag) / MARGIN };
         let is_able = self.is_fit(io) && !self.members.is_being_removed(io.id);
         let is_seen = io.transport.lag_of(io.now, from) >= LINK_TIMEOUT || !has_served;
         let lasting = if is_seen { LASTING_IF_SEEN } else { LASTING };

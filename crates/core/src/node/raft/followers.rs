@@ -21,6 +21,8 @@ const MAX_LAG: u64 = 256;
 pub struct Follower {
     pub id: NodeId,
     pub heard_at: u64,
+    /// When it last answered a heartbeat.
+    pub(super) acked_at: u64,
     pub(super) last_ack: HeartbeatAck,
     pub(super) probation: Probation,
     pub(super) catch_up: CatchUp,
@@ -60,7 +62,7 @@ impl Consensus {
         self.followers.retain(|follower| members.all().any(|id| id == follower.id));
         for id in members.all().filter(|&id| leads && id != io.id) {
             if self.followers.iter().all(|follower| follower.id != id) {
-                self.followers.push(Follower { id, heard_at: io.now, ..Follower::default() });
+                self.followers.push(Follower { id, heard_at: io.now, acked_at: io.now, ..Follower::default() });
             }
         }
     }
@@ -69,7 +71,7 @@ impl Consensus {
     pub(super) fn forget_follower(&mut self, id: NodeId) {
         let last = self.log_end().index;
         let Some(follower) = self.followers.iter_mut().find(|follower| follower.id == id) else { return };
-        *follower = Follower { id, heard_at: follower.heard_at, ..Follower::default() };
+        *follower = Follower { id, heard_at: follower.heard_at, acked_at: follower.acked_at, ..Follower::default() };
         self.read_index.forget(id);
         let progress = self.raft.mut_prs().get_mut(id).expect("it is a member");
         progress.become_probe();
@@ -157,7 +159,7 @@ impl Consensus {
             Body::ReadIndexAck { round } => self.read_index.confirm(from, round),
             Body::HeartbeatAck(ack) => {
                 self.read_index.confirm(from, ack.round);
-                follower.last_ack = ack;
+                (follower.last_ack, follower.acked_at) = (ack, io.now);
                 let prompt = !io.transport.delay_of(io.now, from).is_far_above(io.health.vitals.delay());
                 follower.probation.observe(io.now, ack, prompt, committed, self.transfer.usual_lag());
                 let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;

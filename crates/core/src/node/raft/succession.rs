@@ -79,7 +79,9 @@ impl Consensus {
             }
             // A host that enforces a quota takes nothing from a follower.
             Some((_, Reason::Starved)) => io.health.penalize(io.now, Failure::Slow),
-            Some((_, Reason::Slow | Reason::Stalled)) => io.health.penalize(io.now, Failure::Outage),
+            Some((_, Reason::Slow | Reason::Stalled | Reason::Unanswered)) => {
+                io.health.penalize(io.now, Failure::Outage)
+            }
             None if was_away => io.health.penalize(io.now, Failure::Outage),
             _ => {}
         }
@@ -98,6 +100,8 @@ impl Consensus {
             is_out_of_room: self.execution.is_out_of_room,
             is_stalled: self.is_stalled(io),
             is_congested: self.is_congested(io),
+            is_unanswered: !io.health.vitals.is_waking(io.now)
+                && !self.has_majority(|it| io.now < it.acked_at + ELECTION_TIMEOUT + io.health.vitals.slack()),
             is_moving: self.is_due_to_change(io),
             is_crowded: self.transfer.should_even_load(io.now, self.leader_since, self.execution.coordinators)
                 && self.followers.iter().all(|it| !it.is_live(io.now) || self.is_close_behind(it.id)),

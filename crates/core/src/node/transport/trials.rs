@@ -61,6 +61,7 @@ impl Trials {
 
     /// Returns the first step, if a trial is due.
     pub fn ask(&mut self, now: u64, reactor: u8, peer: NodeId, demand: Demand) -> Option<Part> {
+        let demand = Demand { bytes: demand.bytes.clamp(*BYTES.start(), *BYTES.end()), ..demand };
         let last = self.0.get_mut(&peer).and_then(|trial| {
             (now < std::mem::replace(&mut trial.asked_at, now) + VALID).then_some((
                 trial.state,
@@ -70,13 +71,13 @@ impl Trials {
         });
         let pause = match last {
             Some((State::Passed | State::Running { .. }, age, _)) if age < VALID => return None,
-            Some((State::Failed { .. }, age, pause)) if age < pause => return None,
+            // A failure says nothing of a much smaller demand.
+            Some((State::Failed { bytes }, age, pause)) if age < pause && demand.bytes > bytes / 4 => return None,
             Some((State::Failed { bytes: 1.. } | State::Running { bytes: 1.., .. }, _, pause)) => {
                 (2 * pause).min(*PAUSE.end())
             }
             _ => *PAUSE.start(),
         };
-        let demand = Demand { bytes: demand.bytes.clamp(*BYTES.start(), *BYTES.end()), ..demand };
         self.0.insert(
             peer,
             Trial { demand, state: State::Running { bytes: 0, round_trip: None }, since: now, pause, asked_at: now },

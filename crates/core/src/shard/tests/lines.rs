@@ -50,7 +50,6 @@ fn a_line_takes_everybody_if_it_has_no_pace_or_one_sale_may_end_it() {
 }
 
 #[test]
-#[should_panic(expected = "it has no pace")]
 fn a_line_that_barely_moves_refuses_newcomers() {
     let mut rig = line(Expect::Any, 0);
     for holder in 1..=8 {
@@ -58,6 +57,20 @@ fn a_line_that_barely_moves_refuses_newcomers() {
         rig.advance(400);
     }
     assert!(!joins(&mut rig, 2_001, 30_000), "it has no pace");
+}
+
+#[test]
+fn a_fast_line_refuses_newcomers_only_while_it_crawls() {
+    let mut rig = line(Expect::Any, 100);
+    let mut holders = 101..;
+    let joined = [(6, 500, 2_001), (20, 10, 2_002)].map(|(handoffs, ms, newcomer)| {
+        for holder in holders.by_ref().take(handoffs) {
+            rig.send(0, Request::Rollback { txn: txn(holder, 0).id, start_ts: Timestamp::NONE });
+            rig.advance(ms);
+        }
+        joins(&mut rig, newcomer, 30_000)
+    });
+    assert_eq!(joined, [false, true]);
 }
 
 /// The requests come in this order, 10 ms apart, to a new leader at which the row is free.

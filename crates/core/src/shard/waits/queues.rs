@@ -25,7 +25,7 @@ const WAITER_BYTES: usize = 4 << 10;
 const QUEUE_BYTES: usize = 1 << 10;
 
 /// Each line is looked at this often. Most waits that last are behind a payment, and a search is several messages.
-const REVIEW_MS: u64 = 500;
+pub(super) const REVIEW_MS: u64 = 500;
 /// A review repeats this many searches at most, and none that is younger than this.
 const REPEATS: usize = 256;
 const YOUNG_MS: u64 = 100;
