@@ -288,3 +288,41 @@ fn a_replica_that_was_away_gets_the_log_unless_that_dwarfs_the_store_or_fills_th
         assert_eq!(cluster.said("shard 0: installed a snapshot"), snapshots, "{rows} rows, {free_bytes} free");
     }
 }
+
+/// The leader is cut off just as its followers' syncs begin to take this long.
+fn elections_as_disks_slow_down(sync_ms: [u64; 2]) -> u64 {
+    let mut cluster = Cluster::new(1);
+    for row in 0..200 {
+        assert!(cluster.put(1, &row.to_string()));
+        cluster.pass(10);
+    }
+    let (term, mut syncing) = (cluster.replica(1, SHARD).unwrap().term, [None; 2]);
+    cluster.cuts = vec![(1, 2), (1, 3), (2, 1), (3, 1)];
+    cluster.wait_for(10_000, |cluster| {
+        for (id, (syncing, sync_ms)) in (2..).zip(syncing.iter_mut().zip(sync_ms)) {
+            let now = cluster.now_ms;
+            cluster.host(id).log_stalled = true;
+            if let Some((sequence, _)) = syncing.take_if(|&mut (_, began)| now >= began + sync_ms) {
+                cluster.host(id).disk.medium().sync(sequence);
+                cluster.node(id).synced(now * 1_000, sequence);
+            }
+            *syncing = syncing.or(cluster.host(id).disk.medium().unsynced().zip(Some(now)));
+        }
+        [2, 3].into_iter().any(|id| cluster.replica(id, SHARD).unwrap().leader == Some(id))
+    });
+    cluster.replica(2, SHARD).unwrap().term - term
+}
+
+#[test]
+fn one_election_is_enough_on_disks_that_have_just_become_slow() {
+    for sync_ms in [[100, 100], [100, 200], [200, 200]] {
+        assert_eq!(elections_as_disks_slow_down(sync_ms), 1, "at {sync_ms:?}");
+    }
+}
+
+/// An open bug: journal/handoffs-on-a-saturated-machine.md.
+#[test]
+#[should_panic(expected = "the election is repeated")]
+fn one_election_is_enough_on_disks_that_have_just_begun_to_stall() {
+    assert_eq!(elections_as_disks_slow_down([300, 300]), 1, "the election is repeated");
+}

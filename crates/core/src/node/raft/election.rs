@@ -6,7 +6,7 @@
 //! term. Whoever has just heard a leader ignores those, so a replica that is cut off deposes nobody.
 
 use crate::node::record::LogEnd;
-use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, STAGGER};
+use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, STAGGER, STALL};
 use leasehold_proto::NodeId;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -164,10 +164,11 @@ impl Election {
     }
 
     /// An election has not had its chance while this replica's vote is on its way to the disk, unless it is known to be lost.
-    /// If that takes as long as the node's `usual_sync`, so may a voter's, behind one that is under way.
+    /// A voter's may take as long, behind one that is under way. A stall says nothing of that, unless it is the `usual_sync`.
     pub fn await_vote(&mut self, now: u64, usual_sync: u64) {
         if !self.invited {
-            let sync = usual_sync.min(now - self.voted_at);
+            let taken = now - self.voted_at;
+            let sync = if taken <= STALL { taken } else { usual_sync.min(taken) };
             self.campaign_at = self.campaign_at.max(now + self.patience().max(RETRY + 2 * sync));
         }
     }
