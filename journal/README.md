@@ -56,6 +56,8 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [congested-links](congested-links.md): A follower replaces a congested leader after proving its own link.
 - [one-owner-of-health](one-owner-of-health.md): One module judges a node's health and picks a successor.
 - [steal-time](steal-time.md): A leader steps down if its host keeps taking its processor time.
+- [handoffs-on-a-saturated-machine](handoffs-on-a-saturated-machine.md): Slow transfers keep clear of handoffs, and a slow election is no outage.
+- [log-for-an-absent-zone](log-for-an-absent-zone.md): Replicas keep log for a peer while that is cheaper than a snapshot.
 - [catching-up](catching-up.md): A snapshot is scanned while writes go on, and sent in a window of chunks.
 
 ## Lost and damaged disks

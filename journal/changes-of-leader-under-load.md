@@ -53,3 +53,22 @@ On virtual machines a restarted zone took its shards back after 2.5 s, so each c
 
 Coordinators that go through a follower which dies find that out by themselves, in about 0.35 s. If it only becomes slow, the leader's word to leave it waits in the same queue. In the simulator a follower with a fifth to a third
 of its packets delayed some calls by 1.1 to 1.9 s, for 3 s. The leader could tell them directly.
+
+## All the scenes, three times
+
+`scripts/failover --tls`: one shard at 5,000 a second, with 400 coordinators and one core for each node, on tmpfs. It had priority on 14 cores of a machine whose load was 60 to 140. Nothing was refused, and no leader changed without a fault.
+
+| Scene | Worst checkout, ms | The median second's p99, ms |
+|---|---|---|
+| A sale opens | 30, 32, 30 | 12, 11, 12 |
+| No fault | 34, 38, 34 | 14, 13, 13 |
+| A zone is isolated for 15 s | 648, 682, 671 | 19, 14, 14 |
+| It loses power for 15 s | 609, 649, 669 | 29, 14, 15 |
+| Zones restart in turn | 112, 112, 99 | 15, 11, 18 |
+| Ten times the seat maps | 43, 54, 33 | 25, 27, 20 |
+
+After the loss of a zone the p99 was under twice that scene's median from the second second on. The shard carried all the seat maps, so none was shed, and the second run just misses the aim of twice the usual p99.
+
+An earlier run had all the scenes in a row, and its restarts took **318 ms**, where the aim is 250. Its zones took 847 and 528 ms. A checkout counts in the second in which it began, so a fault also shows in the 3 s before it.
+
+Five minutes of isolation ran without priority, while the machine's load rose to 500. It refused 255,332 transactions throughout, which says nothing of the catching up. The replica needed no snapshot, and the cluster was healthy 100 s after its return.

@@ -57,12 +57,13 @@ Of 10,000 `sick` seeds from 500000, seven failed, and of as many `stormy` ones, 
 | 8000285, and probably 508885 | A link lost all but the smallest packets, and answers to read rounds kept its leader in office | Those no longer count as hearing a follower |
 | 504868 | Two of three nodes were sick, and the answer to a resume took 3 s of a 2 s lease | None. P5 does not cover such a round trip, but the check excuses it only under noise |
 
-## Open: small entries keep a leader
+## Small entries kept a leader
 
 In `sick` seeds 601816 and 602790, a lost large packet jammed the connections that answer a leader's heartbeats. Its small entries still committed now and then, so it stayed, while inspections of its shard went unanswered for 0.3 s. I did not trace what those waited for.
 
-Counting only answers to heartbeats should depose such a leader. I did not make that change: on a full link that drops packets it might depose a sound one, and I had not measured that.
-`a_leader_that_gets_only_small_entries_through_is_replaced` is expected to fail.
+Counting only answers to heartbeats would depose such a leader, but on a full link that drops packets it might depose one sound leader after another. So after 0.3 s without them it transfers the group, and only to
+a follower that has had no outage for a minute. On links of 10 Mbit/s with a queue of 20 ms, `scripts/saturate` had no change of leader in six runs. With a queue of 200 ms it had 11 before and 10 after, in one run each.
+The same 1,500 `sick` seeds had 18,543 elections before and 18,386 after.
 
 ## Left as it is
 

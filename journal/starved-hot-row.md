@@ -109,6 +109,7 @@ At ordinary priority, with a load of 70 on 32 cores, it failed at 161. A control
 
 One collapse is real. In one of three such runs the client got a fifth of a core, which is too little for 10,000 payments a second. The row made five commits in 6 s, and 46,000 payments were open at once. The old build, beside it, stood still for 3 s.
 Afterwards the row kept the control's rate with 29,000 waiting, but many of those could only time out. I did not trace it. My guess is that the holder's grant and commit wait in the client behind the newcomers, and that
-the queue then makes too few handoffs to have a pace, and so takes everybody. `a_line_that_barely_moves_refuses_newcomers` shows that second half. A pace from fewer handoffs would also refuse people for a stall, so it is not in.
+the queue then makes too few handoffs to have a pace, and so takes everybody. `a_line_that_barely_moves_refuses_newcomers` shows that second half. A pace from fewer handoffs would also refuse people for a stall. So only half-seconds with a handoff count:
+after four of those, a queue that still lacks its 16 is taken to have made 16 in that time, whatever its earlier pace. That is never slower than the truth. The first half is open.
 
 With only the client at a lower priority, the old build's row fell below 10 commits a second in six bursts of six, and the new one's in two of six. In one of those two, 49,000 stayed in line. The old build kept at most 12,000.

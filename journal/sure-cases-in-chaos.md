@@ -21,7 +21,7 @@ The second split of a 15 s run came after 10 to 12 s. The fault now splits twice
 A port looks free until its node starts, and while that is down, so two processes could choose the same. A process now claims a
 block of 20 by binding its first port for UDP. Unlike a lock file, that needs no shared folder and leaves nothing behind.
 
-## Open: late handoffs during a drain on a saturated machine
+## Late handoffs during a drain on a saturated machine
 
 Seed 1 drains one node and then cuts off another. With 12 clusters on one disk and a load average of 130 on 32 cores, 3 of 6 runs
 handed a row on up to 2.1 s late. So did one run of the test beside other suites, by 2.3 s. None of 8 did on a tmpfs, and none of 3
@@ -31,4 +31,4 @@ In the one run whose logs were read, nodes were held up for 0.15 to 0.25 s at a 
 as a stall. Three of the drained node's leader transfers timed out, and each shard then had no leader for 0.6 to 0.9 s. Another late run
 had no failed transfer, so that is not the whole cause.
 
-CI runs Rust's tests before its other checks start. That takes load away from them, and mends nothing.
+CI runs Rust's tests before its other checks start. That takes load away from them, and mends nothing. [The causes](handoffs-on-a-saturated-machine.md) were found later.

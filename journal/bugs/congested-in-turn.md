@@ -1,11 +1,12 @@
 # Open: two late replacements of a congested leader
 
-Each was seen once in 10,000 `sick` seeds. Neither gave a wrong answer. Both have an expected-to-fail test in `crates/sim/tests/congestion.rs`.
+Each was seen once in 10,000 `sick` seeds. Neither gave a wrong answer. The first is fixed. Both have a test in `crates/sim/tests/congestion.rs`.
 
 **Both followers were congested earlier.** The leader complained for 1.5 s, until its fault ended, and neither follower tried
 its link. Each had lost office twice for congestion in the 15 s before. `Penalty::reluctance` keeps such a node from standing,
 since a load that fills any link would otherwise pass the group round for ever. It does not tell that from links that fail in
-turn. A trial that passes with a wider margin could overrule it. That needs measuring on full links first.
+turn. A trial of 4 MiB now overrules it, if the leader's load is at most a sixteenth of that. So it still holds on links under 0.7 Gbit/s,
+and for a leader that sends over 5 MB or 3,500 messages a second.
 
 **A child's follower is born late.** The link filled 3 ms after a split, so one follower was born 0.3 s late. A leader names no
 successor until both followers have said that they would vote (`could_win`), and its complaint then crosses the same link. The
@@ -13,3 +14,6 @@ election ended 0.75 s after the fault, where 0.7 s is promised. The child could 
 
 **The queue fills at a stroke, drains and fills again.** One of 5,000 later `sick` seeds showed this third kind, which has no test. No complaint arrived from the first
 burst, probably since the leader took it for a cut. It was replaced 0.8 s after that burst began.
+
+**Complaints come late or with a gap.** Four of about 14,000 further seeds missed the 0.7 s by up to 0.18 s. In two, no complaint arrived for 80 and 150 ms just as the follower's trial passed.
+In the others, the first arrived only at the deadline or after it. These are [the third kind](../congested-links.md#failovers-that-missed-07-s) of late failover, and nothing was changed.
