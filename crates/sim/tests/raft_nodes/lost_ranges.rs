@@ -119,6 +119,18 @@ fn a_row_is_not_called_lost_once_a_peer_that_may_have_it_follows_again() {
 }
 
 #[test]
+fn a_row_is_not_called_lost_once_a_store_that_no_log_reaches_answers_heartbeats() {
+    let mut cluster = selling(3, 10);
+    cluster.kill(3);
+    (10..400).for_each(|row| sell(&mut cluster, &key(row)));
+    (1..=2).for_each(|id| damage(&mut cluster, id, 5..6, 0));
+    assert_eq!(scrub(&mut cluster, &[1, 2]), [rows(5..6)]);
+    cluster.start(3);
+    pass_without(&mut cluster, 120, "Mend(Probe");
+    assert_eq!(integrity(&cluster, 1).lost_ranges, []);
+}
+
+#[test]
 fn a_row_that_reads_inside_one_replicas_hole_reaches_the_others() {
     let mut cluster = selling(4, 100);
     (1..=3).for_each(|id| damage(&mut cluster, id, 10..20, usize::from(id == 3)));

@@ -116,6 +116,12 @@ impl Consensus {
         self.raft.prs().get(id).map_or(0, |progress| progress.matched)
     }
 
+    /// A new leader takes every member for live, but this one has really answered.
+    pub fn is_followed_by(&self, now: u64, id: NodeId) -> bool {
+        let follower = self.followers.iter().find(|it| it.id == id && it.is_live(now));
+        follower.is_some_and(|it| self.matched(id) > 0 || it.last_ack != HeartbeatAck::default())
+    }
+
     pub(super) fn is_close_behind(&self, id: NodeId) -> bool {
         self.matched(id) > 0 && self.matched(id) + MAX_LAG >= self.log_end().index
     }
