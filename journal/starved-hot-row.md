@@ -113,3 +113,6 @@ the queue then makes too few handoffs to have a pace, and so takes everybody. `a
 after four of those, a queue that still lacks its 16 is taken to have made 16 in that time, whatever its earlier pace. That is never slower than the truth. The first half is open.
 
 With only the client at a lower priority, the old build's row fell below 10 commits a second in six bursts of six, and the new one's in two of six. In one of those two, 49,000 stayed in line. The old build kept at most 12,000.
+
+The simulator shows a like collapse in `a_hot_row_goes_on_through_a_burst_that_saturates_its_client`, which is expected to fail. A client that can handle 4,000 packets a second is given 4,000 payments a second.
+In the burst's first three seconds the row made 21, 1 and 0 commits, against 300 a second with no limit. That client has one queue for all its messages, and the real one lets heartbeats pass, so the causes may differ.

@@ -256,3 +256,21 @@ fn a_sign_of_life_after_a_silence_adds_nothing_to_the_heartbeats_before_it() {
         assert!(end_after_standstill(is_alive, SECOND * 65 / 10, wakes_at) <= last_sign + 5 * SECOND + 50_000);
     }
 }
+
+/// An open bug: journal/bugs/shut-out-commit.md.
+#[test]
+#[should_panic(expected = "the cause is hidden")]
+fn a_commit_says_why_its_client_is_shut_out() {
+    let Rig { mut coordinator, handle, now, .. } = Rig::holding(Options::default());
+    let cause = Error::Incompatible("it needs format 7".into());
+    coordinator.write(handle, "seat".into(), Some("ann".into())).unwrap();
+    coordinator.set_shut_out(now, Some(cause.clone()));
+    let other = coordinator.begin(Options::default()).unwrap();
+    let [of_read, of_commit] = [(other, Op::StartTs), (handle, Op::Commit { wait: 0 })].map(|(handle, op)| {
+        coordinator.submit(now, handle, op);
+        let failure = |output| if let Output::Done { result, .. } = output { result.err() } else { None };
+        std::iter::from_fn(|| coordinator.poll()).find_map(failure).unwrap()
+    });
+    assert_eq!(of_read, cause);
+    assert!(of_commit.to_string().contains("format 7"), "the cause is hidden: {of_commit}");
+}

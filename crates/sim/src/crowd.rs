@@ -69,7 +69,11 @@ impl Crowd {
 
     /// For each of the shard's machines.
     pub fn limit(&mut self, capacity: Capacity) {
-        self.world.map.clone().replicas(0).iter().for_each(|&node| self.world.limit(node, capacity));
+        self.world.map.clone().replicas(0).iter().for_each(|&node| self.world.limit(Host::Node(node), capacity));
+    }
+
+    pub fn limit_coordinators(&mut self, capacity: Capacity) {
+        self.world.apps().for_each(|app| self.world.limit(Host::App(app), capacity));
     }
 
     /// Transactions arrive at this rate for so long. Each locks a new row, and writes so many bytes to it.
@@ -118,7 +122,7 @@ impl Crowd {
     }
 
     pub fn limit_follower(&mut self, capacity: Capacity) {
-        self.world.limit(self.follower(), capacity);
+        self.world.limit(Host::Node(self.follower()), capacity);
     }
 
     /// Their hosts take so many percent of the shard's machines, the first leader's first.

@@ -135,3 +135,33 @@ fn a_full_wait_queue_refuses_a_payment_with_one_message_and_no_log_entry() {
     assert!(crowd.is_idle());
     assert_eq!(crowd.violations(), []);
 }
+
+/// An open bug: journal/starved-hot-row.md. A limit on its packets stands for the client's processor time.
+#[test]
+#[should_panic(expected = "the row has collapsed")]
+fn a_hot_row_goes_on_through_a_burst_that_saturates_its_client() {
+    let [well, saturated] = [AMPLE.packets, 4_000].map(|packets| {
+        let mut crowd = Crowd::new(1, 1, AMPLE);
+        (crowd.shares_a_row, crowd.has_accounts) = (true, true);
+        crowd.limit_coordinators(Capacity { packets, ..AMPLE });
+        let [usual, _, burst] = [200, 4_000, 4_000].map(|per_sec| crowd.run(1_000, per_sec, 1));
+        assert!(usual.committed > 150, "{usual:?}");
+        burst
+    });
+    assert!(well.committed > 150, "{well:?}");
+    assert!(saturated.committed > 50, "the row has collapsed: {saturated:?}");
+}
+
+/// An open bug: journal/steal-time.md. What is left of the follower cannot carry the log, and three machines stand idle.
+#[test]
+#[should_panic(expected = "the shard refuses")]
+fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
+    let mut crowd = Crowd::new(1, 20, Capacity { bytes: 20_000_000, ..AMPLE });
+    crowd.power_off_follower();
+    let usual = crowd.run(2_000, 1_000, 5_000);
+    assert!(usual.committed > 1_500 && usual.refused == 0, "{usual:?}");
+    crowd.steal([0, 80, 0]);
+    let starved = crowd.run(6_000, 1_000, 5_000);
+    assert_eq!(crowd.violations(), []);
+    assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
+}

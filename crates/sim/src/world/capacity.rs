@@ -1,4 +1,4 @@
-//! A limit on the packets and bytes that a node's machine sends and receives.
+//! A limit on the packets and bytes that a machine sends and receives.
 //!
 //! Both directions and all connections share one queue, so a heartbeat waits behind all that came before it. Nothing is
 //! dropped, since TCP would send it again. Messages that a connection carries at one instant share a packet.
@@ -29,7 +29,7 @@ pub(super) struct Interface {
 }
 
 impl World {
-    pub fn limit(&mut self, node: NodeId, capacity: Capacity) {
+    pub fn limit(&mut self, host: Host, capacity: Capacity) {
         let new = || Interface {
             capacity,
             busy_until: 0,
@@ -37,7 +37,7 @@ impl World {
             padded_at: FxHashMap::default(),
             packets: 0,
         };
-        self.links.interfaces.entry(Host::Node(node)).or_insert_with(new).capacity = capacity;
+        self.links.interfaces.entry(host).or_insert_with(new).capacity = capacity;
     }
 
     pub fn dials(&self) -> usize {
