@@ -16,6 +16,10 @@ One leader then stepped down to even the load, a second after its snapshot was i
 
 The factor of two is a guess. A snapshot costs the leader's thread work for each row, and log is only read and sent. Replay was already paced by `--copy-rate-mib`.
 
+A review found two gaps in those bounds, by arithmetic. They held for each replica, so a node with 16 shards could keep 64 GiB, or two thirds of its free space, and read it all at a restart while its shards had no majority.
+And the WAL's index takes about 80 bytes of memory for each write of each shard. At the peak 4 GiB is about 300,000 entries, but over hours of light load it is ten million.
+A node's shards now share the bounds, and keep a million entries at most. A node with one busy shard keeps what it did.
+
 A group also stays where it is while a follower catches up, and for 20 s after a crowd's backlog, unless its machine leads another shard.
 
 **Cost.** Nothing while all replicas keep up. A node that restarts while a peer is away reads the longer log first, which I did not time.

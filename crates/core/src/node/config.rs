@@ -25,6 +25,8 @@ pub struct Tuning {
     pub retained_bytes: u64,
     /// With room, it keeps up to this many times its store's size. Log costs its sender far less than a snapshot does.
     pub log_for_store: u64,
+    /// A node's shards then keep no more than about this many entries in all.
+    pub retained_entries: u64,
     /// How much applied log a replica keeps in memory.
     pub cached_bytes: usize,
     /// A follower whose disk or store has stopped takes no more entries than this into memory.
@@ -54,6 +56,7 @@ impl Default for Tuning {
             checkpoint_ms: 300_000,
             retained_bytes: 128 << 20,
             log_for_store: 2,
+            retained_entries: 1 << 20,
             cached_bytes: 1 << 20,
             max_cached_bytes: 256 << 20,
             lock_table: TableTuning::default(),

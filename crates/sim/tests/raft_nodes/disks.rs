@@ -326,3 +326,20 @@ fn one_election_is_enough_on_disks_that_have_just_become_slow() {
 fn one_election_is_enough_on_disks_that_have_just_begun_to_stall() {
     assert_eq!(elections_as_disks_slow_down([300, 300]), 1, "the election is repeated");
 }
+
+/// A restart reads all of that log, and each entry takes memory.
+#[test]
+fn a_nodes_shards_share_the_bytes_and_the_entries_that_it_keeps_for_an_absent_peer() {
+    for (shards, entries, is_kept) in [(1, 600, true), (1, 150, false), (8, u64::MAX, false)] {
+        let mut cluster = Cluster::with_shards(1, shards);
+        (cluster.tuning.log_for_store, cluster.tuning.retained_entries) = (1_000, entries);
+        (1..=3).for_each(|id| cluster.kill(id));
+        (1..=2).for_each(|id| cluster.start(id));
+        cluster.wait_for(2_000, |cluster| cluster.leader(SHARD) == Some(1));
+        let (map, left_at) = (cluster.node(1).map().unwrap().clone(), cluster.replica(1, SHARD).unwrap().last_index);
+        let keys = (0..).map(|row| row.to_string()).filter(|key| map.shard_of(key.as_bytes()) == SHARD);
+        keys.take(300).for_each(|key| assert!(cluster.put(1, &key)));
+        let has_all = [1, 2].map(|id| cluster.replica(id, SHARD).unwrap().first_index <= left_at + 1);
+        assert_eq!(has_all, [is_kept; 2], "{shards} shards, {entries} entries");
+    }
+}

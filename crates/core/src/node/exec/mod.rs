@@ -43,16 +43,21 @@ const CATCH_UP_FACTOR: u64 = 32;
 /// A low disk keeps the log for absent peers while that is this fraction of what is free. A snapshot would take more room.
 const LOG_SHARE: u64 = 16;
 
-/// How much log any replica keeps for a peer that lacks it. A follower may be the leader by the time that one is back.
-fn log_for_absent(io: &Io, state: &State) -> u64 {
+/// The checkpoint from which any replica keeps log for a peer that lacks it. A follower may be the leader by the time that one is back.
+///
+/// A node's shards share the bounds, since a restart reads all of its log, and each entry takes memory in the WAL's index.
+fn kept_for_absent(io: &Io, state: &State) -> u64 {
     let least = io.tuning.retained_bytes;
     match io.room {
         Room::Ample => {
+            let shards = io.stored.lock().unwrap().iter().filter(|&&group| group != META).count().max(1) as u64;
             let worth = state.store.scrub().total_bytes.saturating_mul(io.tuning.log_for_store);
-            worth.min(2 * (io.disk.free_bytes() / LOG_SHARE)).clamp(least, least.saturating_mul(CATCH_UP_FACTOR))
+            let room = least.saturating_mul(CATCH_UP_FACTOR).min(2 * (io.disk.free_bytes() / LOG_SHARE)) / shards;
+            let indexed = state.checkpoint_before(state.applied().saturating_sub(io.tuning.retained_entries / shards));
+            state.behind_by(worth.min(room)).max(indexed).min(state.behind_by(least))
         }
-        Room::Low if least <= io.disk.free_bytes() / LOG_SHARE => least,
-        _ => 0,
+        Room::Low if least <= io.disk.free_bytes() / LOG_SHARE => state.behind_by(least),
+        _ => state.checkpointed(),
     }
 }
 
@@ -296,8 +301,8 @@ impl Executor {
         let retained = io.tuning.retained_bytes;
         // Only whole checkpoints, or every heartbeat would bring a write.
         let everyone = state.checkpoint_before(raft.everyone());
-        let kept = if everyone < state.checkpointed() { log_for_absent(io, state) } else { 0 };
-        let wanted = state.behind_by(kept).min(needed).max(everyone).min(snapshots.from);
+        let kept = if everyone < state.checkpointed() { kept_for_absent(io, state) } else { everyone };
+        let wanted = kept.min(needed).max(everyone).min(snapshots.from);
         let most = retained.saturating_mul(CATCH_UP_FACTOR).saturating_add(snapshots.bytes);
         let index = wanted.max(state.behind_by(most)).min(state.checkpointed());
         if let Some(base) = raft.log().at(index).filter(|_| index > base) {
