@@ -182,8 +182,8 @@ impl Followers<'_> {
         let (from, to) = self.range();
         let mut rows = BTreeMap::from_iter(db.snapshot().await?.scan(.., usize::MAX).await?);
         // A ttl starts anew there, so the scan may have come too late for a row that the restore did write.
-        let backed_up = bases::all_rows(&contents.archive, &contents.plan(Timestamp(at))?).await?;
         let took = began.elapsed();
+        let backed_up = bases::all_rows(&contents.archive, &contents.plan(Timestamp(at))?).await?;
         for (key, (value, ttl)) in last_puts(watch, db.timestamp().await?).await? {
             if ttl.is_some_and(|ttl| took >= Duration::from_secs(ttl.get().into()))
                 && backed_up.get(&key[..]) == Some(&(value.to_vec(), ttl))
