@@ -58,8 +58,23 @@ It spells, writes and merges in turn, so overlapping those is the next thing to 
 
 ## Beside the checkout
 
-Not settled. At 10,000 transactions a second, with nodes, driver and consumer on 14 cores, one run each had a p99 of 23 ms alone, 53 beside a current consumer, and **129** beside one that caught up at full speed.
-In a second run consumers came and went, and each second's p99 was 42–100 ms before the first and 44–105 afterwards. Nothing paces a consumer but its threads' lower priority.
+At 10,000 transactions a second on 14 busy cores, the p99 was 23 ms alone, and **129** beside a consumer that caught up at full speed. So while a reactor serves commits, the feed's threads now get a quarter of a core for it.
+
+I timed that on an idle 32-core machine, at 30,000 a second on two million accounts. After 12 s of a night, two continuous backups caught up, one after the other, into memory. Later one did onto the nodes' disk.
+The builds took turns. Each cell is the checkout's p50 / p99 in ms, over 4 to 11 s.
+
+| | Before | Into memory | Onto the nodes' disk | Seconds to catch up | Seconds lost to the host |
+|---|---|---|---|---|---|
+| Not paced | 9.9 / 23 | 15 / 39 | 28 / 63 | 3.9, 3.8, 5.4 | 120 |
+| | 15 / 28 | 24 / 52 | 34 / 81 | 2.6, 2.6, 3.6 | 179 |
+| **Paced** | 8.1 / 15 | 12 / 23 | 17 / 30 | 3.7, 4.2, 5.5 | 85 |
+| | 7.4 / 14 | 9.0 / 17 | 10 / 60 | 3.4, 3.9, 5.1 | 5 |
+
+So the p99 grows 1.55 and 1.2 times, where it grew 1.7 and 1.9 times. The aim was 1.5. Two pairs on an uneven host are thin evidence.
+
+My first measurement said that pacing was useless. With `scripts/beside plain,catch-up`, the p99 was 575, 297 and 388 ms without it, and 391, 362 and 494 with it. The median grew 30, 2.5 and 3.0 times without,
+and 1.1, 1.4 and 4.4 times with, where the largest of each came in a run that lost minutes to the host. Unless `TO` says otherwise, that script copies and deletes a backup of a gigabyte on the nodes' disk before each catching up.
+That is the likely cause of those tails, since they went when the copying did.
 
 ## A report of commits out of order
 

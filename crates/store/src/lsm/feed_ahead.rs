@@ -6,6 +6,7 @@
 //! rows, and looking them up a second time would cost the reactor as much as the transactions did.
 
 use super::Schedulers;
+use super::feed_share::FeedShare;
 use super::lookups;
 use super::part::Part;
 use super::read_ahead::Held;
@@ -17,11 +18,12 @@ use super::workers::{Priority, Workers};
 use crate::error::Result;
 use bytes::Bytes;
 use leasehold_core::machine::Caller;
-use leasehold_core::rows::{NEWEST, Rows, Space};
+use leasehold_core::rows::{Rows, Space};
 use leasehold_core::shard::{Tables, feed_start, prefetch_feed};
 use leasehold_proto::{GroupId, Order, Request, Timestamp};
 use std::cmp::Reverse;
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 const THREADS: usize = 8;
 
@@ -41,6 +43,7 @@ pub(super) struct FeedAhead {
     held: usize,
     /// To which the shards now cut their pages.
     pub page_bytes: usize,
+    pub share: FeedShare,
 }
 
 impl FeedAhead {
@@ -59,6 +62,7 @@ impl FeedAhead {
             lines: Reorder::default(),
             held: 0,
             page_bytes: usize::MAX,
+            share: FeedShare::new(Instant::now()),
         }
     }
 
@@ -73,10 +77,17 @@ impl FeedAhead {
         self.held += 1;
         let (ticket, mut held, page_bytes) = (self.lines.join(caller), Some(held), self.page_bytes);
         let (schedulers, finished, wake) = (self.schedulers.clone(), self.finished.clone(), self.wake.clone());
+        let mut bill = self.share.bill(Instant::now());
         self.workers.queue.push(Box::new(move || {
             let mut held = held.take().expect("the task runs once");
-            if let Some(tables) = tables_of(&schedulers, held.request().0) {
-                prefetch_feed(&tables, held.request_mut(), page_bytes);
+            let mut read = || {
+                if let Some(tables) = tables_of(&schedulers, held.request().0) {
+                    prefetch_feed(&tables, held.request_mut(), page_bytes);
+                }
+            };
+            match bill.take() {
+                Some(bill) => bill.pay_for(read),
+                None => read(),
             }
             let _ = finished.send((ticket, held));
             wake();
@@ -106,7 +117,7 @@ fn tables_of(schedulers: &Schedulers, group: GroupId) -> Option<Flushed> {
     if let [only] = &open[..] { Some(Flushed(only.tree.version())) } else { None }
 }
 
-struct Flushed(Arc<Version>);
+pub(super) struct Flushed(pub Arc<Version>);
 
 impl Rows for Flushed {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
@@ -122,7 +133,7 @@ impl Rows for Flushed {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
         let stretch = self.0.stretch(space, start, end, Order::Ascending);
-        let (mut rows, mut values) = (self.0.scan(&stretch, NEWEST)?, ValueReader::new(self.0.values.clone()));
+        let (mut rows, mut values) = (self.0.scan(&stretch, Timestamp::NONE)?, ValueReader::new(self.0.values.clone()));
         while let Some(row) = rows.advance()?.filter(|row| stretch.end.is_none_or(|end| row.key() < end))
             && visit(row.key(), values.value(&row)?)
         {}
