@@ -13,6 +13,9 @@ use leasehold_proto::tolerance::Tolerance;
 const PRESSED: u64 = 2 * MS;
 /// From this delay on, new work waits behind all other.
 const BEHIND: u64 = 40 * MS;
+/// A reactor is saturated once its delay has stayed above this, for this long.
+const SATURATED: u64 = 10 * MS;
+const SATURATED_FOR: u64 = 1_000 * MS;
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -21,6 +24,7 @@ pub(super) struct Admission {
     /// The longest waits in the leaders' lines of those two, in this round.
     in_line: (u64, u64),
     shed: Shed,
+    queued_since: Option<u64>,
 }
 
 /// The share to refuse for a backlog: none up to its limit, and all at twice that.
@@ -42,6 +46,11 @@ impl Admission {
         self.delay() > BEHIND
     }
 
+    /// It may still refuse nothing: a backlog can stay in clients' sockets, until they refuse work themselves.
+    pub fn is_saturated(&self, now: u64) -> bool {
+        self.queued_since.is_some_and(|since| now >= since + SATURATED_FOR)
+    }
+
     pub fn lines_waited(&mut self, transactions: u64, reads: u64) {
         self.in_line = (self.in_line.0.max(transactions), self.in_line.1.max(reads));
     }
@@ -51,6 +60,7 @@ impl Admission {
         let (transactions, reads) = std::mem::take(&mut self.in_line);
         self.transactions.observe(now, wait + transactions);
         self.reads.observe(now, wait + reads);
+        self.queued_since = (self.delay() > SATURATED).then(|| self.queued_since.unwrap_or(now));
         self.shed = Shed::of(self.transactions.share()).max(Shed::of_reads(self.reads.share()));
     }
 

@@ -58,8 +58,7 @@ fn a_node_gives_its_groups_back_one_at_a_time() {
     cluster.wait_for(1_000, |cluster| led(cluster) == 10);
 }
 
-#[test]
-fn a_replica_that_loses_the_lead_twice_rests() {
+fn with_lead_lost_twice() -> Cluster {
     let mut cluster = returned(Cluster::with_shards(22, 3));
     for _ in 0..2 {
         cluster.wait_for(6_000, |cluster| cluster.leader(SHARD) == Some(1));
@@ -68,6 +67,12 @@ fn a_replica_that_loses_the_lead_twice_rests() {
         cluster.host(1).node = paused;
         cluster.wait_for(100, |cluster| cluster.leader(SHARD) == Some(2));
     }
+    cluster
+}
+
+#[test]
+fn a_replica_that_loses_the_lead_twice_rests() {
+    let mut cluster = with_lead_lost_twice();
     cluster.pass(20_000);
     assert_eq!(cluster.leader(SHARD), Some(2));
 
@@ -75,6 +80,21 @@ fn a_replica_that_loses_the_lead_twice_rests() {
     cluster.add_node();
     assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
     cluster.wait_for(10_000, |cluster| !cluster.node(3).map().unwrap().replicas(SHARD).contains(&2));
+}
+
+#[test]
+fn its_rest_ends_once_the_leader_has_a_standing_queue_even_if_that_refuses_nobody() {
+    let mut cluster = with_lead_lost_twice();
+    let mut leader_after = |wait_ms: fn(u64) -> u64| {
+        for ms in 0..10_000 {
+            cluster.step();
+            let micros = cluster.now_ms * 1_000;
+            cluster.node(2).waited(micros, wait_ms(ms) * 1_000);
+        }
+        cluster.leader(SHARD)
+    };
+    assert_eq!(leader_after(|ms| if ms % 1_000 < 500 { 80 } else { 5 }), Some(2), "the queue drains");
+    assert_eq!(leader_after(|_| 20), Some(1));
 }
 
 /// Or it would run on unchecked, and bring its drift into the group if a replica ever came back.

@@ -84,7 +84,8 @@ pub struct View {
     pub is_moving: bool,
     /// Its node or zone leads more than its share.
     pub is_crowded: bool,
-    pub is_refusing_work: bool,
+    /// It refuses work, or has a standing queue that leading fewer shards would end.
+    pub is_overloaded: bool,
     /// This is a good moment for a transfer that can wait.
     pub is_at_leisure: bool,
     /// A transfer now could make one late.
@@ -111,9 +112,9 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
     // Not if it has failed too, or machines that are all slow under this load would pass it round for ever.
     let fresh = best.filter(|it| view.in_office >= SETTLING && !it.penalty.is_in_doubt());
     let is_quicker = |it: &Candidate| view.sickness.is_far_above(it.delay);
-    // A suspect machine is better than refusing work.
+    // A suspect machine is better than an overloaded one.
     let is_owed = |it: &Candidate| {
-        it.is_preferred && !is_slow(it) && !it.is_starved && (!it.penalty.is_suspect() || view.is_refusing_work)
+        it.is_preferred && !is_slow(it) && !it.is_starved && (!it.penalty.is_suspect() || view.is_overloaded)
     };
     let is_timely = |it: &Candidate| view.is_at_leisure && it.readiness == Readiness::Proven;
     let choices = [

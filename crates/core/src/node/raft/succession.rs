@@ -105,7 +105,8 @@ impl Consensus {
             is_moving: self.is_due_to_change(io),
             is_crowded: self.transfer.should_even_load(io.now, self.leader_since, self.execution.coordinators)
                 && self.followers.iter().all(|it| !it.is_live(io.now) || self.is_close_behind(it.id)),
-            is_refusing_work: io.admission.shed([]) > Shed::NONE,
+            is_overloaded: io.admission.shed([]) > Shed::NONE
+                || self.transfer.shares_machine && io.admission.is_saturated(io.now),
             // A new leader would have to send a snapshot from its beginning.
             is_at_leisure: io.now >= io.next_transfer_at
                 && self.transfer.is_settled(io.now)
