@@ -6,7 +6,7 @@
 In the other the resumer had slept until its verdict was collected. A webhook that hears `too_old` neither refunds nor repeats.
 
 **Fix.** A resumer that hears `TooOld` before it has sent its commit request asks its primary. A verdict is reported as it is. A record that is gone was rolled back, so the call fails as `unavailable`, and the next
-`resume` tells what is known of the hold. Only if the record is still open does `too_old` stand.
+`resume` tells what is known of the hold. If the record was still open `too_old` stood, which was [a second bug](resumer-loses-its-snapshot.md).
 
 **Test.** The stories `a_resumer_hears_that_a_repair_has_ended_its_hold` and `a_resumer_whose_verdict_has_gone_is_not_told_too_old`.
 

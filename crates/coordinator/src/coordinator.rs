@@ -486,9 +486,10 @@ impl Coordinator {
                     (entry.running, result) = (None, Some(Ok(answer)));
                 }
                 Some(Err(error)) => {
-                    let error = txn.of_guard(error);
+                    let running = entry.running.take().expect("it has just run");
+                    let error = running.of_resumer(txn, txn.of_guard(error));
                     txn.unknown |= matches!(txn.commit_error(), Some(Error::Unknown { .. }));
-                    entry.running.take().expect("it has just run").give_up(txn, world);
+                    running.give_up(txn, world);
                     result = Some(Err(error));
                 }
             }

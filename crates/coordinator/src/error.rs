@@ -197,6 +197,13 @@ impl Error {
         )
     }
 
+    /// What a resumer is told in place of [`Error::TooOld`], which would say that its hold ended long ago.
+    pub fn resumer_too_old() -> Error {
+        Error::Unavailable(
+            "a shard has dropped this resume's snapshot, but the hold may still be there: resume it again".into(),
+        )
+    }
+
     /// Who was in the way of a lock, if that is known.
     pub fn holder(&self) -> Option<&Holder> {
         match self {

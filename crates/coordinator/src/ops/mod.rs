@@ -351,6 +351,12 @@ impl Running {
         }
         txn.shrink_if_ended(world);
     }
+
+    /// Only a resume, a rollback or a question can find a hold's verdict too old. Otherwise it is the resumer's snapshot.
+    pub fn of_resumer(&self, txn: &Transaction, error: Error) -> Error {
+        let is_of_verdict = matches!(self, Running::Resume(_) | Running::Ask(_) | Running::Extend(_));
+        if error == Error::TooOld && txn.turn().is_some() && !is_of_verdict { Error::resumer_too_old() } else { error }
+    }
 }
 
 impl From<Response> for Error {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `add spare`, `drain NODE`, `accept risk at NODE [intact]` | The first spare is `spare1`, node 13 |
 //! | `abandon SHARD` | As `abandon-shard` does, once no replica waits for `accept risk` |
+//! | `abandon row KEY` | As `scrub` and then `abandon-range` do |
 //! | `split box`, `plan box` | Gives that tag a shard of its own. Time passes until the first replica is born, or the map has the plan |
 //! | `skip 48h` | Sets the oracle forward to there, as a restore does |
 //! | `fill NODE` | Its disk is nearly full |
@@ -21,6 +22,7 @@ use super::words::{self, Words};
 use crate::time::{MS, Micros, NEVER, SECOND};
 use crate::world::{Fault, Upgrade, address};
 use leasehold_core::node::Event;
+use leasehold_core::rows::{Hole, Space};
 use leasehold_proto::format::NEWEST;
 use leasehold_proto::{Command, Cut, GroupId, META, NodeId, Request, Timestamp, slot};
 
@@ -40,6 +42,7 @@ impl Story {
                 self.world.accept_risk(node, None, word == ["intact"]);
             }
             ["abandon", name] => self.world.abandon_shard(self.group(name).expect("a shard")),
+            ["abandon", "row", key] => self.abandon_row(&words::key(key)),
             [verb @ ("split" | "plan"), tag] => self.split(tag, verb == "split"),
             ["skip", time] => {
                 let (leader, past) = (self.world.leader(META).expect("a meta leader"), words::duration(time));
@@ -117,6 +120,15 @@ impl Story {
         self.world.inflict(&crash);
         self.world.relieve(&crash);
         self.advance(300 * MS);
+    }
+
+    fn abandon_row(&mut self, key: &[u8]) {
+        let shard = self.world.map.shard_of(key);
+        for command in [Command::Scrub, Command::GiveUp((&Hole::of_key(Space::Rows, key)).into())] {
+            let leader = self.world.leader(shard).expect("a leader");
+            self.world.ask(leader, 0, shard, Request::Command(command.into()));
+            self.advance(2 * SECOND);
+        }
     }
 
     fn command(&mut self, command: Command) {

@@ -350,7 +350,9 @@ impl World {
 }
 
 fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Result<Answer, Error>) {
-    txn.errors.extend(result.as_ref().err().map(|error| (error.clone(), now)));
+    // A lost snapshot has fewer excuses than other failures of its kind.
+    let cause = |error: &Error| if *error == Error::resumer_too_old() { Error::TooOld } else { error.clone() };
+    txn.errors.extend(result.as_ref().err().map(|error| (cause(error), now)));
     let changed: Vec<_> = txn.writes.keys().chain(txn.deltas.keys()).cloned().collect();
     let mut seen = Vec::new();
     let mut take = |key: Key, value: &Option<Value>| {
