@@ -131,6 +131,21 @@ fn a_row_is_not_called_lost_once_a_store_that_no_log_reaches_answers_heartbeats(
 }
 
 #[test]
+fn a_row_is_not_called_lost_once_a_peer_answers_that_a_bond_still_ignores() {
+    let mut cluster = selling(3, 10);
+    cluster.kill(3);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 5..6, 0));
+    assert_eq!(scrub(&mut cluster, &[1, 2]), [rows(5..6)]);
+    cluster.start(3);
+    cluster.kill(2);
+    for _ in 0..120 {
+        cluster.in_flight.retain(|it| it.from != 3 || !format!("{it:?}").contains("Appended"));
+        pass_without(&mut cluster, 1, "Mend(Probe");
+    }
+    assert_eq!((cluster.said("shard 0: the receipts are cancelled"), integrity(&cluster, 1).lost), (0, 0));
+}
+
+#[test]
 fn a_row_that_reads_inside_one_replicas_hole_reaches_the_others() {
     let mut cluster = selling(4, 100);
     (1..=3).for_each(|id| damage(&mut cluster, id, 10..20, usize::from(id == 3)));

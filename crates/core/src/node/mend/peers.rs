@@ -171,7 +171,7 @@ impl Peers {
 
     pub fn note_followers(&mut self, now: u64, raft: &Consensus) {
         for (&id, peer) in &mut self.peers {
-            peer.is_following = raft.is_followed_by(now, id);
+            peer.is_following = raft.followers().iter().any(|it| it.id == id && it.is_answering(now));
             peer.is_awaited = peer.is_old
                 && raft.voting_followers().any(|it| it.id == id && it.is_live(now))
                 && !has_majority_without(now, raft, id);

@@ -102,8 +102,11 @@ impl Consensus {
     }
 
     /// A follower that a [bond](super::bond) makes it ignore can still elect the other. The bond ends only across the congested link.
-    pub(super) fn note_voter(&mut self, id: NodeId, ack: HeartbeatAck) {
-        self.followers.iter_mut().filter(|it| it.id == id).for_each(|it| it.last_ack.votes = ack.votes);
+    pub(super) fn note_voter(&mut self, now: u64, id: NodeId, ack: HeartbeatAck) {
+        for it in self.followers.iter_mut().filter(|it| it.id == id) {
+            it.last_ack.votes = ack.votes;
+            it.answered_at = Some(now);
+        }
     }
 
     /// Whether the others would elect it. One that cannot win would only depose the leader, again and again.

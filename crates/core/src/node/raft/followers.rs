@@ -21,6 +21,7 @@ const MAX_LAG: u64 = 256;
 pub struct Follower {
     pub id: NodeId,
     pub heard_at: u64,
+    pub(super) answered_at: Option<u64>,
     /// When it last answered a heartbeat.
     pub(super) acked_at: u64,
     pub(super) last_ack: HeartbeatAck,
@@ -48,6 +49,11 @@ impl Follower {
 
     pub(in crate::node) fn has_starved_leader(&self, io: &Io) -> bool {
         self.last_ack.steal.zip(io.health.steal.usual()).is_some_and(|(its, own)| own.is_worse_than(its))
+    }
+
+    /// Not so for a silent one that a new leader takes for live. Also so for one that a bond makes it ignore.
+    pub fn is_answering(&self, now: u64) -> bool {
+        self.answered_at.is_some_and(|at| now < at + ELECTION_TIMEOUT)
     }
 
     pub fn is_live(&self, now: u64) -> bool {
@@ -116,12 +122,6 @@ impl Consensus {
         self.raft.prs().get(id).map_or(0, |progress| progress.matched)
     }
 
-    /// A new leader takes every member for live, but this one has really answered.
-    pub fn is_followed_by(&self, now: u64, id: NodeId) -> bool {
-        let follower = self.followers.iter().find(|it| it.id == id && it.is_live(now));
-        follower.is_some_and(|it| self.matched(id) > 0 || it.last_ack != HeartbeatAck::default())
-    }
-
     pub(super) fn is_close_behind(&self, id: NodeId) -> bool {
         self.matched(id) > 0 && self.matched(id) + MAX_LAG >= self.log_end().index
     }
@@ -151,7 +151,7 @@ impl Consensus {
         }
         // That is so small that it crosses a link which loses entries and padded heartbeats.
         if !matches!(body, Body::ReadIndexAck { .. }) {
-            follower.heard_at = io.now;
+            (follower.heard_at, follower.answered_at) = (io.now, Some(io.now));
         }
         let message = Message { from, term, ..Default::default() };
         match body {

@@ -19,7 +19,7 @@ impl Consensus {
         match body {
             Body::AskReport { nonce } => self.report(io, from, nonce),
             Body::CancelBond(bond) => self.hear_cancel_bond(io, from, bond),
-            Body::HeartbeatAck(ack) if is_ignored && term == self.term() => self.note_voter(from, ack),
+            Body::HeartbeatAck(ack) if is_ignored && term == self.term() => self.note_voter(io.now, from, ack),
             _ if is_ignored => {}
             Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
             Body::Receipt(receipt) => self.hear_receipt(io, from, *receipt),
