@@ -71,4 +71,12 @@ After the loss of a zone the p99 was under twice that scene's median from the se
 
 An earlier run had all the scenes in a row, and its restarts took **318 ms**, where the aim is 250. Its zones took 847 and 528 ms. A checkout counts in the second in which it began, so a fault also shows in the 3 s before it.
 
-Five minutes of isolation ran without priority, while the machine's load rose to 500. It refused 255,332 transactions throughout, which says nothing of the catching up. The replica needed no snapshot, and the cluster was healthy 100 s after its return.
+Five minutes of isolation ran three times, without priority. The returning replica never needed a snapshot.
+
+| A second | The machine's load | Transactions refused | Worst checkout, ms | 100 s after the return |
+|---|---|---|---|---|
+| 5,000 | Up to 500 | **255,332** | 6,448 | Healthy |
+| 5,000 | Up to 400 | **220,033** | 8,675 | Still catching up |
+| 1,500 | About 160 | 0 | 867 | Healthy |
+
+The first two were short of processor time, and refused long before the zone returned. So five minutes at the full rate are not shown.

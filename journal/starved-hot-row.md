@@ -116,3 +116,5 @@ With only the client at a lower priority, the old build's row fell below 10 comm
 
 The simulator shows a like collapse in `a_hot_row_goes_on_through_a_burst_that_saturates_its_client`, which is expected to fail. A client that can handle 4,000 packets a second is given 4,000 payments a second.
 In the burst's first three seconds the row made 21, 1 and 0 commits, against 300 a second with no limit. That client has one queue for all its messages, and the real one lets heartbeats pass, so the causes may differ.
+
+The same burst, once each on later builds: at ordinary priority and a load near 400 the row fell to 120 commits a second, and 7,300 still waited at the end. At high priority, with the rule for a crawling queue, it kept 781 and worked its queue off.

@@ -9,7 +9,7 @@ Links are tested only when work is lost, and a map is not work. Seed 2009825 was
 | Option | Verdict |
 |---|---|
 | Transfer the group to a follower with a newer map | A transferee must answer heartbeats, and those answers are behind the lost maps |
-| Count only answers to heartbeats | [Not measured](../one-owner-of-health.md#small-entries-kept-a-leader) on full links |
+| Count only answers to heartbeats | Not measured on full links then. It is [built since](../one-owner-of-health.md#small-entries-kept-a-leader) |
 | Test the links whenever a peer shows a newer epoch | That happens at each change of the map, and narrow links would pay for it |
 | Test them when a call names a split that the map lacks | Chosen. A stalled mend does the same |
 
