@@ -10,3 +10,4 @@ That rehearsal failed, with leaders whose one thread was full. A second asks whe
 A busy single machine could not say: its 400 coordinators ran out of cores first.
 
 A third, with two shards, asks why a planned transfer costs a second there, and whether the fix below cures it.
+A fourth asks at which rate the whole scene passes, with those fixes.
