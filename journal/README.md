@@ -180,6 +180,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [handoff-measurements](handoff-measurements.md): Handoffs and heartbeats.
 - [night-tail](night-tail.md): What sets the sale night's p99 on one machine.
 - [store-costs](store-costs.md): What the store costs a sale night.
+- [followers-hash-index](followers-hash-index.md): A node that only follows fills its hash index.
 - [checkout-cost](checkout-cost.md): What the fixes for 0.3.0 cost a checkout.
 - [earlier-figures](earlier-figures.md): The figures of early builds.
 - [release-figures](release-figures.md): The figures of 0.3.0 on one machine.

@@ -20,7 +20,7 @@ Steal was 0.9% on the median storage machine, 4.7% at the ninth decile and 27% a
 
 ### Faults at the peak
 
-155 s at 150,000 a second, with a coordinator cut every 10 s as well. [The plot](../docs/faults.svg) is drawn from the report's `series`.
+155 s at 150,000 a second, with a coordinator cut every 10 s as well.
 
 | At | Fault | Refused | Worst second's p99, by a checkout's beginning |
 |---|---|---|---|
