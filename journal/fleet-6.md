@@ -68,7 +68,7 @@ Its audit passed too. The consumer was under 2 s behind, and up to 14 s with the
 Two had 40-53% steal. Another had 3%, and needed 1.3 cores where others needed 0.8, so I take its processor to be slower. A checkout touches three shards, so one full shard is in one checkout of 20.
 
 Leaders left a starved host 55 times. Nothing moves one that is merely on a slower processor. With a zone away there is no choice left, and each shard has one follower to carry its packets instead of two.
-The parents of two of the splits were also among the nodes that refused most.
+Two nodes of the first shard that split were also among those that refused most.
 
 In the second night the nodes counted only 17,000 of the refusals with the zone away, so the coordinators made the rest. The meta group's only follower had 85% steal then, and its leader sent a third of its usual packets.
 I infer that timestamps were late for everybody, but I have no trace of it.

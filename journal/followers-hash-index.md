@@ -16,7 +16,7 @@ A node with one replica therefore took office with every run unindexed, and each
 | The worst second's p50 after each restart, ms | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
 | Before | 142, 104 | **26,206 refused**, 241 | 88, **8,394 refused** |
-| After | 159, 61 | 99, 70 | **17,684 refused**, 167 |
+| After | 159, 61 | 99, 60 | **17,684 refused**, 167 |
 
 The hosts' noise is larger than that difference. The profiles are clearer: in a new leader's first 3 s, probing tables fell from 7-8% of its thread to about 1%, and the flush thread from over half a core to its usual bursts.
 The restart that still refused went to a machine with 37% steal.
