@@ -17,3 +17,6 @@ burst, probably since the leader took it for a cut. It was replaced 0.8 s after 
 
 **Complaints come late or with a gap.** Four of about 14,000 further seeds missed the 0.7 s by up to 0.18 s. In two, no complaint arrived for 80 and 150 ms just as the follower's trial passed.
 In the others, the first arrived only at the deadline or after it. These are [the third kind](../congested-links.md#failovers-that-missed-07-s) of late failover, and nothing was changed.
+
+**A transfer on a link that loses large packets.** In one later `sick` seed a slow leader's link began to lose them. The leader stepped down 0.6 s later, as its transferee had not taken over, and the next served after 0.85 s in all.
+I did not trace it further, and it has no test.
