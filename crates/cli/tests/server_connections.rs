@@ -226,7 +226,7 @@ fn status_tells_a_node_that_refuses_from_one_that_is_down() {
     let _open: Vec<_> = (0..200).map_while(|_| greet(&places[1], &hello).ok()).collect();
 
     let report = String::from_utf8(run(&["status", "--endpoints", &places[0]]).stdout).unwrap();
-    assert!(report.contains("no free connection") && report.contains("knows only formats up to 3"), "{report}");
+    assert!(report.contains("no free connection") && report.contains("runs a build of format 3,"), "{report}");
     assert!(!report.contains("down") && !report.contains("drain"), "{report}");
     assert!(refusal(&["get", "seat", "--endpoints", &places[2]]).contains("incompatible"));
     let version = String::from_utf8(run(&["--version"]).stdout).unwrap();
