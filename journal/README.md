@@ -51,6 +51,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [leaders-decide](leaders-decide.md): The log holds effects, not commands.
 - [killed-node](killed-node.md): A dedicated connection tells peers at once that a process has died.
 - [changes-of-leader-under-load](changes-of-leader-under-load.md): A leader names its successor early, so that clients can connect first.
+- [piled-leaders](piled-leaders.md): A saturated leader hands groups back even to a suspect node.
 - [handing-back](handing-back.md): A returning replica leads again only once it applies commits promptly.
 - [sick-nodes](sick-nodes.md): A node counts as slow by measures that load does not change.
 - [congested-links](congested-links.md): A follower replaces a congested leader after proving its own link.

@@ -62,3 +62,53 @@ The new build is the worse in every pair. Its two bad runs waited longest for th
 
 Three more pairs, with dfbe019: a p99 of 19.6, 23.6 and 15.3 ms against 12.8, 21.6 and 14.5. They waited 5, 57 and 23 s for the host, against 4, 10 and 16, and used the same processor time.
 So the new build has been the worse in all six, by 6% to 9% in half of them.
+
+## Was that real?
+
+The newer build had always run second. In three more pairs it ran first, and had a p99 of 14.9, 12.3 and 15.7 ms against 12.3, 13.0 and 12.2. They lost 11, 9 and 26 s to the host, against 12, 14 and 9.
+
+I had suspected periodic work, such as expiry or purges. Each second's p99 shows no period, and calm seconds have 10-12 ms in both builds. The slow spans followed stolen time, except in the machine's first night.
+So the large gaps were not the build's. One of a millisecond or two is not ruled out, and I found no cause for it.
+
+## The last builds
+
+| Rate | Build | p50 / p99 | Payment's p99 | Seat map's | Host, s | Nodes' CPU, µs | Clients' | |
+|---|---|---|---|---|---|---|---|---|
+| 30,000 | 4bb7b0a | 9.5 / 24 | 25 | 6 | 24 | 434 | 214 | These six in turn |
+| | 2cb246a | 13 / 32 | 34 | 8 | 35 | 351 | 172 | 15 cores idle, where 11 is usual |
+| | 4bb7b0a | 37 / 176 | 187 | 72 | 479 | 294 | 199 | |
+| | 2cb246a | 18 / 62 | 51 | 11 | 179 | 360 | 179 | 14 idle |
+| | 4bb7b0a | 8.7 / 28 | 27 | 6 | 21 | 431 | 215 | |
+| | 2cb246a | 9.3 / 26 | 27 | 6 | 32 | 421 | 208 | |
+| 50,000 | 4bb7b0a, with the feed paced | 35 / 111 | 115 | 41 | 342 | 225 | 139 | |
+| 60,000 | 4bb7b0a | 13 / 21 | 22 | 8 | 12 | 241 | 127 | |
+| | 99aaa9d | 14 / 71 | 73 | 16 | 18 | | 119 | A slow disk for the first 15 s, and then 23-34 |
+| | | 13 / 51 | 55 | 8 | 11 | | 120 | For the first 20 s, and then 19-34 |
+| | | 12 / 19 | 19 | 7 | 3 | | 133 | |
+| 75,000 | 7965b82, with the early write in turns | p50 700 | | | 57 | 200 | 129 | [1,591,156 refused](piled-leaders.md) |
+| | 7965b82 | p50 481 | | | 2 | 166 | 108 | 1,131,805 refused |
+| | 7000d73, with the feed paced | 36 / 139 | 149 | 47 | 132 | | 107 | No leader changed |
+
+No other run refused anything. 2cb246a was timed just before its last rebase. **The aims of 12 ms at 30,000 and a capacity of 75,000 are both missed.**
+
+- **The early write** of [rounds-and-wake-ups.md](rounds-and-wake-ups.md#the-order-of-a-round), in turns of 4 s within one night at 30,000: 7.8 / 14.6 with it, and 7.8 / 13.9 without. Not kept.
+- **The scheduler.** Coordinators together wait a core's worth of time for a processor, so I suspected that they queue behind reactors. A trace says no: every kind of thread waits 34-52 µs at the median and 0.25-0.5 ms at p99.
+  The front reactors run 97% of the time already at 30,000, so a second front is what I would try next.
+- **Rolling upgrades** cost the shards nothing: `shard_cost` takes 0.6% fewer instructions than on 4bb7b0a, with the same allocations and bytes of log. That leaves out Raft and the sockets. A whole node crashed under callgrind on both builds, and I did not find out why.
+- **Fifteen minutes** near capacity need more than the 77 GB of disk that I had. At 1,500 a second, with `--memory-mib 128` on four crowded cores, d012b07 passed its audit and lost no lease.
+  It refused 7 attempts of the hot sale, at 54 / 366. The bench reported 804 MiB for the three nodes.
+
+### Growing
+
+From 12 shards on three nodes to 24 on six, at 30,000 a second. Nothing was refused, but **the p99 far more than doubled**.
+
+| | Usual p99 | While growing | Splits took | Moves |
+|---|---|---|---|---|
+| `scripts/grow`, 60 s | 48 | 197 | 14 s | Not done at the end |
+| The same steps in a night of 120 s | 24 | 882 | 19 s | 14 of 36 after 90 s. The count stood at 7 for over a minute, for a reason that I did not find |
+
+In the second the one disk took up to 720 MB/s of writes and 560 of reads. Its writes then slowed from 0.2 ms to 2-5 for 15 s, and leaders gave way 58 times for a stalled disk. Six nodes need more than one disk to show what growing costs.
+
+### Beside backups
+
+`scripts/beside`, with backups of 1.3 GB written one after another to a file on the nodes' disk: a p99 of 130 and 123 ms, against 14 and 16. Beside a continuous backup: 13, and 60 in a run that lost 245 s to the host.

@@ -136,7 +136,7 @@ So the splits are cheap, and the moves are not. The first guess was the scrubs t
 Early deletions free little, since the other half still links the files.
 
 A store is now deleted a mebibyte at a time. In two more runs of 42 s on that disk, the p99 went from 18 to 30 ms, and from 24 to 94. Their worst seconds were 42 and 133 ms, so the spikes have gone.
-The second rose steadily as the replicas spread, beside a whole test suite, and its cause is not known. The goal of at most twice the usual has yet to be shown on an idle machine.
+The second rose steadily as the replicas spread, beside a whole test suite, and its cause is not known. The goal of at most twice the usual was [missed on an idle machine](nights-of-0.4.md#growing) too.
 The stores took 5.0 GB after one night, and 6.8 after the second with its new rows. The runs were too short to show them shrink.
 
 ## A shard of 10 GB
