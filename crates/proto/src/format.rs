@@ -17,10 +17,10 @@ pub type Format = u8;
 /// Earlier releases had separate numbers for the wire, the folder and the log.
 pub const FIRST: Format = 6;
 /// This build writes none before this, so it can join only a cluster that has reached it.
-pub const OLDEST: Format = 6;
+pub const OLDEST: Format = NEWEST - 1;
 pub const NEWEST: Format = if cfg!(feature = "next-format") { NEXT } else { NEXT - 1 };
 /// The format after this release's. The feature `next-format` makes one up, for the tests of upgrades.
-pub const NEXT: Format = 7;
+pub const NEXT: Format = 8;
 
 thread_local!(static CURRENT: Cell<Format> = const { Cell::new(FIRST) });
 

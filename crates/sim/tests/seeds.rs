@@ -154,9 +154,8 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// CI runs it unoptimised, so these are few.
+/// CI also runs it unoptimised, so these are few.
 #[test]
-#[cfg(feature = "next-format")]
 fn the_promises_hold_through_an_upgrade() {
     assert!(run_all(Shape::Upgrading, 0..4).get("upgrades finalized") > 0);
 }

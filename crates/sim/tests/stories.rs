@@ -100,7 +100,6 @@ fn splits() {
 }
 
 #[test]
-#[cfg(feature = "next-format")]
 fn upgrades() {
     tell_all("upgrades");
 }

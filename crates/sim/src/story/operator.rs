@@ -10,7 +10,7 @@
 //! | `fill NODE` | Its disk is nearly full |
 //! | `stop NODE` | It transfers its groups, as at SIGTERM |
 //! | `shut down NODE` | It also gives receipts, as at SIGUSR1 |
-//! | `old builds`, `upgrade WHO..`, `downgrade WHO..` | The first sets the cluster up. The others restart nodes in turn. All need the feature `next-format` |
+//! | `old builds`, `upgrade WHO..`, `downgrade WHO..` | The first sets the cluster up. The others restart nodes in turn |
 //! | `finalize`, `formats GROUP` | The first makes none of the command's checks. The second tells of each node's build and folder |
 //! | `await NODE WORDS..`, `await end of split` | Lets time pass until the node logs these words, or no split is planned |
 //! | `leaders GROUP` | Who has led it, in order |

@@ -42,7 +42,6 @@ pub enum Shape {
     /// A small or stormy run whose nodes spare messages as hundreds would.
     Sparing,
     /// Nodes change between two builds during a small, stormy, echoing or splitting run, and then the cluster is finalized.
-    /// While this build has one format, that takes the feature `next-format`.
     Upgrading,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
