@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from harness.remote import ABSENT, ANY, declined, fails, tries
 from harness.servers import eventually
-from harness.world import LONG_MS, World, case
+from harness.world import LONG_MS, World, case, later
 
 
 @case()
@@ -112,6 +112,68 @@ def bad_arguments_are_named_and_leave_the_transaction_as_it_was(w: World) -> Non
     assert w.db.get(w.key) == "ann"
     with fails("invalid", saying="has ended"):
         txn.put(w.key, "late")
+
+
+@case()
+def answers_are_in_the_order_asked(w: World) -> None:
+    w.use_own_cluster("--shards", "4")
+    # Some languages' maps put keys like these in an order of their own.
+    keys = ["seat", "1002", "__proto__", "1001", "7"]
+    w.db.run(lambda txn: txn.put_all([(key, key) for key in keys]))
+    assert w.db.run(lambda txn: txn.batch_get([*keys, "1002"])) == [*keys, "1002"]
+    assert w.db.run(lambda txn: txn.lock([*keys, "1002"])) == [*keys, "1002"]
+    assert w.db.run(lambda txn: txn.lock_if({key: key for key in keys})) == keys
+    eventually(lambda: w.cluster.locks("") == [])
+    assert list(w.db.run(lambda txn: txn.skip_locked({key: key for key in keys}, 2))) == keys[:2]
+
+
+@case(call=["put", "delete", "add"])
+def a_write_that_is_repeated_sends_what_it_was_given(w: World, call: str) -> None:
+    w.needs("reuse")
+    w.db.put(w.key, "1")
+    app = w.client(way := w.proxy(), timeout_ms=LONG_MS)
+    way.cut()
+    arguments, outcome = {"put": ({"value": "2"}, "2"), "delete": ({}, None), "add": ({"amount": "2"}, "3")}[call]
+    writing = later(lambda: app.call(call, key=w.key, **arguments))
+    eventually(lambda: way.bytes_read["requests"])
+    w.driver.call(None, "reuse")
+    way.reset()
+    writing.result()
+    assert w.db.get(w.key) == outcome
+
+
+@case(resumed=[False, True])
+def a_block_that_ends_during_a_call_commits_nothing_and_keeps_nothing(w: World, resumed: bool) -> None:
+    mine, taken, app = w.key + "mine", w.key + "taken", w.client(lease_ms=LONG_MS, lock_wait_ms=LONG_MS)
+    w.db.hold(taken)
+    handle = app.hold(w.key + "basket")
+    txn = app.resume(handle) if resumed else app.transaction()
+    txn.lock([mine])
+    txn.put(mine, "bob")
+    waiting = later(txn.lock, [taken])
+    eventually(lambda: w.cluster.has_waiter(taken))
+    with fails("invalid", saying="one call at a time"):
+        txn.leave()
+    eventually(lambda: w.cluster.locks(mine) == [])
+    with fails("invalid", "rolled_back", "unavailable"):
+        waiting.result()
+    eventually(lambda: tries(lambda: w.db.resume(handle).commit(), "already_resumed"))
+    assert w.db.get(mine) is None
+
+
+@case()
+def a_block_that_ends_during_its_commit_waits_for_it(w: World) -> None:
+    txn = w.client(way := w.proxy(), timeout_ms=LONG_MS).transaction()
+    txn.put(w.key, "paid")
+    way.cut()
+    commit = later(txn.commit)
+    eventually(lambda: way.bytes_read["requests"])
+    leaving = later(txn.leave)
+    w.wait(0.5)
+    assert not leaving.done()
+    way.heal()
+    leaving.result()
+    assert w.db.get(w.key) == "paid" and commit.result()
 
 
 @case()

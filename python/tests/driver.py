@@ -30,6 +30,7 @@ loop, names, writing = asyncio.new_event_loop(), map(str, itertools.count()), th
 objects: dict[str | None, Any] = {None: leasehold.aio if IS_ASYNC else leasehold}
 endings: dict[str, concurrent.futures.Future[None]] = {}
 errors: dict[object, BaseException] = {}
+buffers: list[bytearray] = []
 
 
 def say(**message: object) -> None:
@@ -55,7 +56,10 @@ def to_json(value: Any) -> object:
 
 def from_json(name: str, value: Any) -> Any:
     match name:
-        case "key" | "value" | "start" | "end" | "prefix":
+        case "key" | "value":
+            buffers.append(buffer := bytearray(value, "latin-1"))
+            return buffer
+        case "start" | "end" | "prefix":
             return value.encode("latin-1")
         case "keys":
             return [key.encode("latin-1") for key in value]
@@ -123,6 +127,10 @@ def perform(number: int, on: Any, call: str, options: dict[str, Any]) -> Any:
             # This keeps the GIL, so it stops the client's own thread too.
             ctypes.PyDLL(None).usleep(int(options["for"] * 1e6))
             return target.lease_lost
+        case "reuse":
+            while buffers:
+                buffers.pop()[:] = b"reused"
+            return None
         case "sleep":
             return (asyncio.sleep if IS_ASYNC else time.sleep)(options["for"])
         case "put_all":
@@ -154,6 +162,6 @@ def answer(request: dict[str, Any]) -> None:
 
 
 threading.Thread(target=loop.run_forever, daemon=True).start()
-say(features=["stall", "cancel"] if IS_ASYNC else ["stall"])
+say(features=["stall", "reuse", "cancel"] if IS_ASYNC else ["stall", "reuse"])
 for line in sys.stdin:
     threading.Thread(target=answer, args=[json.loads(line)], daemon=True).start()

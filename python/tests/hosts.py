@@ -2,6 +2,7 @@
 
 import asyncio
 import atexit
+import ctypes
 import itertools
 import os
 import random
@@ -16,6 +17,9 @@ if name == "green_threads":
     from gevent import monkey
 
     monkey.patch_all()
+if name.endswith(" from C"):
+    # Such a fork runs no hooks. A real one could also leave the child waiting for the GIL.
+    name, os.register_at_fork = name.removesuffix(" from C"), lambda **_: None
 
 import leasehold  # noqa: E402
 
@@ -46,6 +50,26 @@ def own_client() -> None:
 def fork_before_the_first_call() -> None:
     with leasehold.Client(gateway) as db:
         in_children(lambda: db.get(key), own_client)
+
+
+def workers_forked_from_c() -> None:
+    """As under uWSGI, no fork hook runs. The key is a handle, which both resume."""
+    db, (has_resumed, announce), (may_commit, allow) = leasehold.Client(gateway), os.pipe(), os.pipe()
+    if (first := ctypes.PyDLL(None).fork()) == 0:
+        with db.resume(key):
+            os.write(announce, b".")
+            os.read(may_commit, 1)
+        return print("committed")
+    os.read(has_resumed, 1)
+    if (second := ctypes.PyDLL(None).fork()) == 0:
+        try:
+            db.resume(key)
+        except leasehold.AlreadyResumed:
+            print("refused")
+        return
+    os.waitpid(second, 0)
+    os.write(allow, b".")
+    os.waitpid(first, 0)
 
 
 def fork_after_closing() -> None:

@@ -30,6 +30,7 @@ def host(name: str, cluster: Cluster, key: str) -> list[str]:
         "fork_before_the_first_call",
         "fork_after_closing",
         "fork_under_asyncio",
+        "fork_under_asyncio from C",
         "fork_with_a_watch_and_an_error_kept",
         "signal_handlers",
         "signal_in_the_first_call",
@@ -40,11 +41,20 @@ def test_it_works(cluster: Cluster, key: str, name: str) -> None:
     assert set(host(name, cluster, key)) == {"works"}
 
 
-def test_a_forked_child_is_told_and_costs_its_parent_nothing(cluster: Cluster, db: leasehold.Client, key: str) -> None:
-    said = host("fork_in_a_transaction", cluster, key)
+@pytest.mark.parametrize("name", ["fork_in_a_transaction", "fork_in_a_transaction from C"])
+def test_a_forked_child_is_told_and_costs_its_parent_nothing(
+    cluster: Cluster, db: leasehold.Client, key: str, name: str
+) -> None:
+    said = host(name, cluster, key)
     assert ["forkserver" in line for line in said[:3]] == [True] * 3
     assert said[3:] == ["works"] * 3
     assert db.get(key) == b"parent"
+
+
+def test_workers_that_were_forked_from_c_do_not_share_a_hold(cluster: Cluster, db: leasehold.Client, key: str) -> None:
+    txn = db.transaction(lease=600)
+    txn.put(key, "ann")
+    assert host("workers_forked_from_c", cluster, txn.detach(600)) == ["refused", "committed"]
 
 
 @pytest.mark.parametrize(("name", "cure"), [("green_threads", "gthread"), ("finalizer_at_exit", "atexit")])
@@ -137,6 +147,7 @@ def test_a_generator_of_keys_may_call_the_client(db: leasehold.Client, key: str)
     db.put(key, key + "target")
     with db.transaction() as txn:
         assert txn.lock(db.get(one) or b"" for one in [key]) == [None]
+        assert txn.lock_first([(db.get(one) or one for one in [key + "absent"])]) == 0
 
 
 def test_an_asyncio_client_serves_one_loop_at_a_time(cluster: Cluster, key: str) -> None:

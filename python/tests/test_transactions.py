@@ -5,6 +5,8 @@ import contextlib
 import gc
 import math
 import tracemalloc
+from collections.abc import Iterator
+from typing import Any
 
 import pytest
 from harness.proxy import Proxy
@@ -49,6 +51,43 @@ def test_misuse_is_named(db: leasehold.Client, key: str) -> None:
     assert db.get(key) == b"ann"
     with pytest.raises(leasehold.Invalid, match="has ended"):
         txn.put(key, "late")
+
+
+def test_lock_does_not_drop_expectations(db: leasehold.Client, key: str) -> None:
+    db.put(key, "ann")
+    with db.transaction() as txn, pytest.raises(leasehold.Invalid, match="lock_if"):
+        txn.lock({key: leasehold.ABSENT})
+
+
+@pytest.mark.parametrize("style", ["threads", "asyncio"])
+def test_a_generator_may_reuse_what_it_yields(cluster: Cluster, db: leasehold.Client, key: str, style: str) -> None:
+    def reusing(*texts: str) -> Iterator[Any]:
+        buffer = bytearray()
+        for text in texts:
+            buffer[:] = text.encode()
+            yield buffer
+
+    def windows() -> Iterator[list[str]]:
+        window = [key + "c"]
+        for seat in "def":
+            window[:] = window[-1], key + seat
+            yield window
+
+    async def call(txn: Any, name: str, argument: object) -> Any:
+        result = getattr(txn, name)(argument)
+        return await result if style == "asyncio" else result
+
+    async def main() -> None:
+        async with leasehold.aio.Client(cluster.gateway) as app:
+            txn = app.transaction(lease=600) if style == "asyncio" else db.transaction(lease=600)
+            assert await call(txn, "lock_first", windows()) == 0
+            assert db.held(prefix=key) == [f"{key}c".encode(), f"{key}d".encode()]
+            assert await call(txn, "batch_get", reusing(key + "a", key + "b")) == [b"ann", None]
+            assert await call(txn, "lock_first", ({key + "a": owner} for owner in reusing("bob", "ann"))) == 1
+
+    db.put(key + "a", "ann")
+    eventually(lambda: cluster.locks(key) == [])
+    asyncio.run(main())
 
 
 def test_a_client_without_a_time_limit_gets_outcomes(cluster: Cluster) -> None:

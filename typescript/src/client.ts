@@ -8,7 +8,18 @@ import { randomId } from "./random.js";
 import { type NamedSnapshot, Snapshot, snapshotOf } from "./snapshot.js";
 import { sleep } from "./time.js";
 import { Transaction } from "./transaction.js";
-import { checkOptions, count, flag, milliseconds, RANGE_OPTIONS, rangeOf, refuse, text } from "./values.js";
+import {
+  checkOptions,
+  count,
+  flag,
+  keyOf,
+  milliseconds,
+  RANGE_OPTIONS,
+  rangeOf,
+  refuse,
+  text,
+  valueOf,
+} from "./values.js";
 import type { Data, PutOptions, ScanOptions } from "./values.js";
 import { Watch, type WatchOptions } from "./watch.js";
 
@@ -96,6 +107,7 @@ export class Client {
   /** Runs `work` and commits, again after transient errors, but never if it has committed or may have. */
   async run<T>(work: Work<T>, options: RunOptions = {}): Promise<T> {
     checkWork(work, options, RUN_OPTIONS);
+    const { signal } = options;
     const [attempts, shared] = [count("attempts", options.attempts ?? 10, 1), this.#optionsOf(options)];
     const rerun: pb.Rerun = { token: "", state: Buffer.alloc(0) };
     for (let failures = 1; ; failures++) {
@@ -106,7 +118,7 @@ export class Client {
           if (rerun.token || rerun.state.length > 0) await txn.call({ rerun });
           rerun.token = "";
           return work(txn);
-        }, options.signal);
+        }, signal);
       } catch (error) {
         if (!(error instanceof LeaseholdError)) throw error;
         error.transient &&= txn.mayRunAgain;
@@ -114,7 +126,7 @@ export class Client {
         const retry = advice.get(error);
         rerun.token ||= link.token;
         rerun.state = retry?.state ?? rerun.state;
-        await sleep(retry?.afterMs ?? Math.random() * 2 ** Math.min(failures + 1, 10), options.signal);
+        await sleep(retry?.afterMs ?? Math.random() * 2 ** Math.min(failures + 1, 10), signal);
       }
     }
   }
@@ -155,15 +167,18 @@ export class Client {
   async put(key: Data, value: Data, options: PutOptions & CallOptions = {}): Promise<void> {
     checkOptions(options, ["ttlMs", "signal"]);
     const { ttlMs, signal } = options;
-    return this.run((txn) => txn.put(key, value, { ttlMs }), { signal });
+    const [ownKey, ownValue] = [keyOf(key), valueOf(value)];
+    return this.run((txn) => txn.put(ownKey, ownValue, { ttlMs }), { signal });
   }
 
-  delete(key: Data, options?: CallOptions): Promise<void> {
-    return this.run((txn) => txn.delete(key), options);
+  async delete(key: Data, options?: CallOptions): Promise<void> {
+    const ownKey = keyOf(key);
+    return this.run((txn) => txn.delete(ownKey), options);
   }
 
-  add(key: Data, amount: number | bigint, options?: CallOptions): Promise<void> {
-    return this.run((txn) => txn.add(key, amount), options);
+  async add(key: Data, amount: number | bigint, options?: CallOptions): Promise<void> {
+    const ownKey = keyOf(key);
+    return this.run((txn) => txn.add(ownKey, amount), options);
   }
 
   /** The keys of a range that are locked. For a seat map, ask this first and scan afterwards. */

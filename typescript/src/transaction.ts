@@ -92,11 +92,13 @@ export class Transaction {
 
   /** Like `lock`, but fails with `Unexpected` as soon as a row is not as expected. */
   async lockIf(expected: Expectations, options: WaitOptions = {}): Promise<(Buffer | null)[]> {
+    values.checkOrdered(expected);
     return valuesOf(await this.#lock({ keys: values.expectationsOf(expected), waitMs: this.#waitMs(options) }));
   }
 
   /** Locks the first `limit` keys that nobody holds and that are as expected, without waiting. */
   async skipLocked(keys: Keys | Expectations, limit: number): Promise<Row[]> {
+    values.checkOrdered(keys);
     return rowsOf(await this.#lock({ keys: values.lockKeysOf(keys), skipLocked: values.count("limit", limit) }));
   }
 

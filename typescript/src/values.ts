@@ -138,7 +138,7 @@ export function expectationsOf(given: unknown): pb.LockKey[] {
   const pairs: Iterable<[unknown, unknown]> =
     given instanceof Map
       ? given
-      : isPlainObject(given)
+      : isPlainObject(given) && !(Symbol.iterator in given)
         ? Object.entries(given)
         : refuse("the expectations", "an object or a Map from keys to values", given);
   return Array.from(pairs, ([name, expected]) => {
@@ -147,6 +147,15 @@ export function expectationsOf(given: unknown): pb.LockKey[] {
     if (expected === ABSENT) return { key, absent: {} };
     return { key, equals: bytes("an expectation other than ABSENT or ANY", expected, MAX_VALUE_BYTES) };
   });
+}
+
+/** @internal An object lists its array indices first, and ascending, in whatever order they were written. */
+export function checkOrdered(given: unknown): void {
+  const names = isPlainObject(given) ? Object.keys(given) : [];
+  const [first = ""] = names;
+  if (names.length > 1 && /^(0|[1-9]\d*)$/.test(first) && Number(first) < MAX_UINT32) {
+    throw new Invalid(`an object does not keep a key like "${first}" in its place, so give the expectations as a Map`);
+  }
 }
 
 /** @internal */

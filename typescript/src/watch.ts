@@ -96,7 +96,7 @@ export class Watch implements AsyncIterableIterator<Commit> {
       await watch.#feed.read(); // The first message has a cursor and no commit.
     } catch (error) {
       await watch.close();
-      options.signal?.throwIfAborted();
+      watch.#signal?.throwIfAborted();
       gateways.checkOpen();
       throw error;
     }

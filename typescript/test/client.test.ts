@@ -72,6 +72,33 @@ describe("the client", { concurrency: true }, () => {
     await assert.rejects(db.resume("nonsense"), lh.Invalid);
   });
 
+  test("an object is refused where it has lost an order that counts, or hides its keys", async () => {
+    const numbered = { 1002: lh.ANY, 1001: lh.ANY } as const;
+    const hidden = { [Symbol.iterator]: () => new Map([["1001", "ann"]]).entries() };
+    await db.put("01", "ann");
+    await db.transaction(async (txn) => {
+      for (const given of [numbered, { seat: lh.ANY, 0: lh.ANY }, { seat: lh.ANY, 4294967294: lh.ANY }, hidden]) {
+        await assert.rejects(txn.lockIf(given as never), { name: "Invalid", message: /a Map/ });
+        await assert.rejects(txn.skipLocked(given as never, 1), { name: "Invalid", message: /a Map/ });
+      }
+      assert.equal(await txn.lockFirst([numbered]), 0);
+      assert.deepEqual(await txn.lockIf({ 1003: lh.ABSENT }), [null]);
+      const kept = await txn.lockIf({ "01": lh.ANY, 4294967295: lh.ANY, "-1": lh.ANY });
+      assert.deepEqual(texts(kept), ["ann", null, null]);
+    });
+  });
+
+  test("a later attempt has the signal that the call was given", async () => {
+    const options: lh.RunOptions = {};
+    let attempts = 0;
+    const running = db.run(() => {
+      if (++attempts === 1) throw new lh.Unavailable("from the payment", { transient: true });
+    }, options);
+    options.signal = AbortSignal.abort();
+    await running;
+    assert.equal(attempts, 2);
+  });
+
   test("nothing commits behind a call that was not awaited", async () => {
     const k = fresh();
     const forgetful = db.transaction((txn) => {

@@ -23,13 +23,19 @@ const KINDS: Partial<Record<string, string>> = {
 };
 
 const objects = new Map<string, unknown>();
+const buffers: Buffer[] = [];
 const errors = new Map<unknown, unknown>();
 const blocks = new Map<unknown, { stop: AbortController; resolve: () => void; reject: (error: unknown) => void }>();
 
 const camel = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
 const snake = (name: string) => name.replace(/(?<=.)[A-Z]/g, "_$&").toLowerCase();
-const bytes = (text: unknown) => Buffer.from(text as string, "latin1");
 const say = (message: Options) => console.log(JSON.stringify(toJson(message)));
+
+function bytes(text: unknown): Buffer {
+  const buffer = Buffer.from(text as string, "latin1");
+  buffers.push(buffer);
+  return buffer;
+}
 
 function toJson(value: unknown): unknown {
   if (typeof value === "bigint") return String(value);
@@ -100,6 +106,8 @@ function perform(id: number, target: unknown, call: string, { cancelAfterMs, ...
     case "stall":
       Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, options.forMs as number);
       return (target as lh.Transaction).leaseLost;
+    case "reuse": // `answer` does that after every call.
+      return;
     case "sleep":
       return new Promise((resolve) => setTimeout(resolve, options.forMs as number));
     case "putAll":
@@ -125,7 +133,9 @@ async function answer(request: { id: number; on: string; call: string; with: Opt
   const { id } = request;
   try {
     const options = Object.entries(request.with).map(([name, value]) => [camel(name), fromJson(name, value)] as const);
-    say({ id, ok: await perform(id, objects.get(request.on), camel(request.call), Object.fromEntries(options)) });
+    const result = perform(id, objects.get(request.on), camel(request.call), Object.fromEntries(options));
+    for (const buffer of buffers.splice(0)) buffer.fill("reused");
+    say({ id, ok: await result });
   } catch (error) {
     errors.set(id, error);
     const { name, message, transient, keys, holder, holderName, token } = error as lh.CommitUnknown;
@@ -133,6 +143,6 @@ async function answer(request: { id: number; on: string; call: string; with: Opt
   }
 }
 
-say({ features: ["stall", "cancel"] });
+say({ features: ["stall", "reuse", "cancel"] });
 for await (const line of createInterface(process.stdin)) void answer(JSON.parse(line) as never);
 process.exit();

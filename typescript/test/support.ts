@@ -56,11 +56,11 @@ export function open(t: TestContext, gateways: string | string[], options?: Clie
   return db;
 }
 
-export async function startCluster(): Promise<{ db: Client; gateway: string }> {
+export async function startCluster(): Promise<{ db: Client; gateway: string; endpoints: string }> {
   const up = spawn(BINARY, ["up", "--dir", join(folder, "up"), "--shards", "4", "--port", "0"], { stdio: "ignore" });
   const ended = once(up, "exit");
   children.push(up);
-  let manifest: { gateway?: { address: string } } = {};
+  let manifest: { gateway?: { address: string }; nodes?: { address: string }[] } = {};
   await eventually(() => {
     assert.equal(up.exitCode, null);
     try {
@@ -79,7 +79,7 @@ export async function startCluster(): Promise<{ db: Client; gateway: string }> {
     rmSync(folder, { recursive: true });
   });
   await db.put("ready", "");
-  return { db, gateway };
+  return { db, gateway, endpoints: (manifest.nodes ?? []).map((node) => node.address).join() };
 }
 
 /** A TCP proxy whose connections can be cut without being closed. */

@@ -11,7 +11,7 @@ import functools
 import os
 import queue
 import sys
-from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -19,7 +19,7 @@ from leasehold import _process, aio, errors
 from leasehold._retry import Retries
 from leasehold._scan import PagedScan
 from leasehold._transaction import Transaction as _Inner
-from leasehold._values import Data, Waited, scan_of
+from leasehold._values import Data, Waited, evaluated, scan_of
 from leasehold._watch import Committed
 
 T = TypeVar("T")
@@ -148,21 +148,14 @@ def _clean_up(coroutine: Coroutine[Any, Any, None], of: _Inner | None = None) ->
         _finish(coroutine, of)
 
 
-def _evaluated(argument: Any) -> Any:
-    """A generator or a query runs on the application's thread, where it may block or call the client."""
-    if isinstance(argument, Mapping):
-        return dict(argument)
-    lazy = isinstance(argument, Iterable) and not isinstance(argument, str | bytes | bytearray | memoryview)
-    return list(argument) if lazy else argument
-
-
 def _blocking(
     method: Callable[Concatenate[_Inner, P], Coroutine[Any, Any, T]],
 ) -> Callable[Concatenate["Transaction", P], T]:
     @functools.wraps(method)
     def call(self: "Transaction", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        named = {name: _evaluated(value) for name, value in kwargs.items()}
-        return _finish(method(self._inner, *map(_evaluated, args), **named), self._inner)
+        # A generator or a query runs on the application's thread, where it may block or call the client.
+        named = {name: evaluated(value) for name, value in kwargs.items()}
+        return _finish(method(self._inner, *map(evaluated, args), **named), self._inner)
 
     return call
 

@@ -6,8 +6,6 @@ Invariant: every stream that it opens has a higher `attempt`, so the store ends 
 import asyncio
 import contextlib
 import math
-import os
-import random
 
 from leasehold import errors
 from leasehold._channel import Channel
@@ -23,16 +21,10 @@ _FIRST_BYTES = 1 << 12
 _MAY_BE_THE_GATEWAYS = {"unavailable", "incompatible", "forbidden"}
 """It may be cut off, or refused by the nodes."""
 
-# Not the module's generator, which applications seed alike. Nor the system's, which costs a turn at the GIL.
-_run_ids = random.Random()
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_run_ids.seed)
-
 
 class Link:
     def __init__(self, gateways: Gateways, options: pb.Options) -> None:
         self.gateways, self.options = gateways, options
-        options.run_id = _run_ids.getrandbits(64)
         options.ping_ms = milliseconds(gateways.timeout / 4)
         # It sends nothing ahead of an answer.
         options.commit_despite_errors = True
@@ -120,6 +112,7 @@ class Link:
                 to_accept -= await self._check_channel(channel, to_accept)
             self._check_not_closed_meanwhile()
             self._stream = channel.session.open(self.options.lease_ms)
+            self.options.run_id = self.options.run_id or channel.session.draw_run_id()
             member, first = self.options.member, requests[0]
             member.group, member.number = channel.session.group, self._stream.member
             if first.ByteSize() > _FIRST_BYTES and not (first.HasField("options") or first.resume):

@@ -8,8 +8,10 @@ connection. Green threads would stand still for good while gRPC's own waits for 
 """
 
 import _thread
+import atexit
 import contextlib
 import ctypes
+import functools
 import gc
 import inspect
 import os
@@ -42,7 +44,8 @@ def check() -> None:
     if is_forked():
         raise errors.Invalid(
             "this process was forked while its parent had a Leasehold client in use, and gRPC does not survive a fork."
-            " Fork before the first call or after closing every client, or start workers with 'spawn' or 'forkserver'"
+            " Fork before the first call, or with os.fork after closing every client, or start workers with 'spawn',"
+            " 'forkserver' or uWSGI's --lazy-apps"
         )
     if not inspect.isbuiltin(_thread.get_ident):
         raise errors.Invalid(
@@ -67,7 +70,14 @@ def open_channel(
 
 def track(call: _Call) -> _Call:
     _calls.add(call)
+    call.cancel = functools.partial(_cancel, weakref.ref(call))  # type: ignore[method-assign]
     return call
+
+
+def _cancel(of: weakref.ref[grpc.aio.Call]) -> bool:
+    """`asyncio.run` ends by cancelling every task, also in a child, and gRPC's own tasks then cancel their calls."""
+    _disown()
+    return not is_forked() and (call := of()) is not None and type(call).cancel(call)
 
 
 async def close_channel(channel: grpc.aio.Channel) -> None:
@@ -98,15 +108,13 @@ def _let_grpc_stop() -> None:
 
 
 def _disown() -> None:
-    """A child that collected or cancelled what it has inherited would do so on the parent's connection.
-
-    `asyncio.run` ends by cancelling every task, and gRPC's own tasks then cancel their calls.
-    """
-    # Python's exit would collect whatever a variable holds.
-    ctypes.pythonapi.Py_IncRef(ctypes.py_object([*_channels, *_calls]))
-    for call in _calls:
-        call.cancel = lambda: False  # type: ignore[method-assign]
+    """A child that collected what it has inherited would cancel that on the parent's connection."""
+    if is_forked():
+        # Python's exit would collect whatever a variable holds.
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object([*_channels, *_calls]))
 
 
+# A fork from C, such as uWSGI's, runs no hooks.
+atexit.register(_disown)
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_let_grpc_stop, after_in_child=_disown)

@@ -10,6 +10,7 @@ application has given up. It does not count as word from their own connection, w
 import asyncio
 import contextlib
 import itertools
+import random
 import secrets
 from typing import TYPE_CHECKING, Any
 
@@ -34,6 +35,7 @@ class Session:
         self.tasks: set[asyncio.Task[Any]] = set()
         """They end soon after the last member."""
         self._numbers = itertools.count()
+        self._run_ids = random.Random()
         self._multiplex: Multiplex | None = None
         self.watching: asyncio.Task[None] | None = None
 
@@ -45,6 +47,10 @@ class Session:
             self.watching = self._keep(asyncio.create_task(self._watch()))
         self._own.asked_at = self._own.asked_at or now()
         return self._multiplex.open(next(self._numbers), lease_ms)
+
+    def draw_run_id(self) -> int:
+        """No two processes use one session, even after a fork. The system's generator costs a turn at the GIL."""
+        return self._run_ids.getrandbits(64)
 
     def seal(self) -> None:
         """Later transactions get a new gRPC stream, so that a gateway that is stopping can turn them away."""

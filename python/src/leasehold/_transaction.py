@@ -3,6 +3,7 @@
 Invariant: from when a commit is sent until its outcome is known, every error is `CommitUnknown`.
 
 Invariant: a block ends well only if the transaction has committed or detached, or the application has given it up.
+However it ends, the transaction is no longer open.
 
 No commit or detach that changes anything is sent without a token, with which any gateway can `Finish` it.
 """
@@ -27,16 +28,16 @@ from leasehold._values import (
     Key,
     Row,
     Waited,
+    add_of,
+    delete_of,
     encode,
     encode_keys,
     int64,
     lock_groups,
     lock_keys,
     milliseconds,
+    put_of,
     scan_of,
-    ttl_ms,
-    written_key,
-    written_value,
 )
 from leasehold.v1 import gateway_pb2 as pb
 
@@ -88,6 +89,7 @@ class Transaction:
         self._scans: list[weakref.ref[PagedScan]] = []
         self._state = _State.OPEN
         self._busy = False
+        self._committing = asyncio.Lock()
         self._doomed = False
         """Another thread has given a call up, and the loop may not have heard yet."""
         self._given_up = False
@@ -152,7 +154,9 @@ class Transaction:
 
     async def lock(self, keys: Iterable[Data], *, wait: float | None = None) -> list[bytes | None]:
         """Locks all the keys or none, and gives their values. `wait` is in seconds, and zero does not wait."""
-        return await self._lock(lock_keys(encode_keys(keys)), wait)
+        if isinstance(keys, Mapping):
+            raise errors.Invalid("lock takes a list of keys, not a mapping. Give expectations to lock_if")
+        return await self._lock(lock_keys(keys), wait)
 
     async def lock_if(self, expected: Mapping[Key, Data | Expect], *, wait: float | None = None) -> list[bytes | None]:
         """Like `lock`, but raises `Unexpected` as soon as a row is not as expected."""
@@ -174,14 +178,14 @@ class Transaction:
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
         """Buffers a write. The row is deleted `ttl` seconds after the commit, unless it is written again."""
-        self._write(pb.Write(key=written_key(key), value=written_value(value), ttl_ms=ttl_ms(ttl)))
+        self._write(put_of(key, value, ttl))
 
     def delete(self, key: Data) -> None:
-        self._write(pb.Write(key=written_key(key)))
+        self._write(delete_of(key))
 
     def add(self, key: Data, amount: int) -> None:
         """Adds to the row's decimal 64-bit integer at the commit, without reading it. An absent row is zero."""
-        self._write(pb.Write(key=written_key(key), add=int64(amount)))
+        self._write(add_of(key, amount))
 
     async def take(self, key: Data, amount: int, *, wait: float | None = None) -> None:
         """Reserves `amount` of a counter under the lease, or raises `Insufficient` if it could fall below zero.
@@ -249,11 +253,12 @@ class Transaction:
 
         A second call gives the first one's result, and settles that if it was interrupted or raised `CommitUnknown`.
         """
-        if self._state is _State.OPEN and not self._busy:
-            await self._send_commit()
-        if self._state is _State.IN_DOUBT and not self._busy:
-            with contextlib.suppress(errors.Error):
-                self._conclude(await self._link.finish("commit"))
+        async with self._committing:
+            if self._state is _State.OPEN:
+                await self._send_commit()
+            if self._state is _State.IN_DOUBT:
+                with contextlib.suppress(errors.Error):
+                    self._conclude(await self._link.finish("commit"))
         if self._state is _State.ROLLED_BACK and self._failure is not None:
             raise copy.copy(self._failure)
         if self._state is not _State.COMMITTED:
@@ -310,6 +315,7 @@ class Transaction:
             self._link.gateways.check_open()
             self._scans.clear()
             await self.token()
+            self._check_open()
         except BaseException as error:
             try:
                 if isinstance(error, errors.Error):
@@ -435,6 +441,7 @@ class Transaction:
         self._link.gateways.enter()
         if self._scans:
             await self._read_before_writing(*([request.take.key] if request.HasField("take") else request.unlock.keys))
+            self._check_open()
         answers = await self._exchange(request)
         if answers[-1].HasField("ended"):
             self._fail(errors._from_message(answers[-1].ended))

@@ -5,7 +5,7 @@ import enum
 import math
 import operator
 from collections.abc import Iterable, Mapping
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from leasehold.errors import Invalid
 from leasehold.v1 import gateway_pb2 as pb
@@ -15,6 +15,9 @@ Data = bytes | str
 
 Key = TypeVar("Key", bound=Data)
 Row = tuple[bytes, bytes | None]
+
+_BUFFERS = (bytearray, memoryview)
+"""These pass for bytes, but the application can change them."""
 
 
 class Expect(enum.Enum):
@@ -60,17 +63,36 @@ def encode(data: Data) -> bytes:
     raise TypeError(f"a key or value must be bytes or str, not {type(data).__name__}")
 
 
-def written_key(key: Data) -> bytes:
+def evaluated(argument: Any) -> Any:
+    """A copy that has no generator and no buffer in it. Each item is copied before the next is asked for."""
+    if isinstance(argument, (str, bytes)) or not isinstance(argument, Iterable):
+        return argument
+    if isinstance(argument, _BUFFERS):
+        return bytes(argument)
+    if isinstance(argument, Mapping):
+        return {key: evaluated(value) for key, value in argument.items()}
+    return [evaluated(item) for item in argument]
+
+
+def _written_key(key: Data) -> bytes:
     if not (encoded := encode(key)):
         raise Invalid("a key cannot be empty")
     return _at_most(4 << 10, "key", encoded)
 
 
-def written_value(value: Data) -> bytes:
-    return _at_most(1 << 20, "value", encode(value))
+def put_of(key: Data, value: Data, ttl: float | None) -> pb.Write:
+    return pb.Write(key=_written_key(key), value=_at_most(1 << 20, "value", encode(value)), ttl_ms=_ttl_ms(ttl))
 
 
-def ttl_ms(seconds: float | None) -> int | None:
+def delete_of(key: Data) -> pb.Write:
+    return pb.Write(key=_written_key(key))
+
+
+def add_of(key: Data, amount: int) -> pb.Write:
+    return pb.Write(key=_written_key(key), add=int64(amount))
+
+
+def _ttl_ms(seconds: float | None) -> int | None:
     if seconds is not None and not 0 < seconds <= 3650 * 86_400:
         raise Invalid(f"a row's ttl must be a number of seconds above zero and at most 3,650 days, not {seconds}")
     return None if seconds is None else math.ceil(1000 * seconds)
@@ -105,7 +127,7 @@ def lock_groups(groups: Iterable[Mapping[Key, Data | Expect] | Iterable[Data]]) 
         expected = group.items() if isinstance(group, Mapping) else [(key, ANY) for key in encode_keys(group)]
         for key, expect in expected:
             last = encoded.get(key)
-            if last is None or last[0] is not expect:
+            if last is None or last[0] is not expect or isinstance(expect, _BUFFERS):
                 scratch.Clear()
                 _fill(scratch, key, expect)
                 last = encoded[key] = expect, alone.SerializeToString()

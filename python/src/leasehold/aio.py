@@ -12,7 +12,7 @@ from leasehold._gateways import Gateways
 from leasehold._retry import Retries
 from leasehold._snapshot import At, NamedSnapshot, Snapshot, snapshot_of
 from leasehold._transaction import Transaction
-from leasehold._values import Data, Outcome, milliseconds, scan_of
+from leasehold._values import Data, Outcome, add_of, delete_of, milliseconds, put_of, scan_of
 from leasehold._watch import Watch, request_of
 from leasehold.v1 import gateway_pb2 as pb
 
@@ -160,15 +160,15 @@ class Client:
 
     async def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
         """Writes one row in a transaction of its own."""
-        await self._write(lambda txn: txn.put(key, value, ttl=ttl))
+        await self._write(put_of(key, value, ttl))
 
     async def delete(self, key: Data) -> None:
         """Deletes one row in a transaction of its own."""
-        await self._write(lambda txn: txn.delete(key))
+        await self._write(delete_of(key))
 
     async def add(self, key: Data, amount: int) -> None:
         """Adds to one counter in a transaction of its own."""
-        await self._write(lambda txn: txn.add(key, amount))
+        await self._write(add_of(key, amount))
 
     async def outcome(self, token: str) -> Outcome:
         """What became of a transaction, whichever client ran it."""
@@ -182,8 +182,8 @@ class Client:
         """Open transactions are rolled back."""
         await self._gateways.close()
 
-    async def _write(self, write: Callable[[Transaction], None]) -> None:
+    async def _write(self, write: pb.Write) -> None:
         async def work(txn: Transaction) -> None:
-            write(txn)
+            txn._write(write)
 
         await self.run(work)

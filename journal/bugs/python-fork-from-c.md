@@ -1,0 +1,17 @@
+# Two pre-forked Python workers both had one hold
+
+**Found by** an independent tester, a model, under uWSGI. A webhook that reached two workers ran in both, and the first one's commit failed.
+
+**Cause.** Run ids came from a generator that was seeded at import, and again in Python's fork hook. A fork from C runs no hooks, so every worker drew the same ids, and the store took a rival's `resume` for a repeat.
+
+**Fix.** The generator belongs to a connection, which no two processes use. A transaction draws its id when it first opens a stream, so one that was created before a fork is safe too.
+
+Running the other fork tests with libc's `fork` showed a second bug. The hook was also what [kept a child from cancelling its parent's calls](python-fork-under-asyncio.md), so a child that left `asyncio.run` rolled back the parent's transactions. Each cancellation now checks the process id.
+
+A fork from C after every client is closed is still refused, with the cure: only a hook before the fork can wait for gRPC's threads to end.
+
+**Why the tests missed it.** They all forked with `os.fork`.
+
+**Tests.** `test_workers_that_were_forked_from_c_do_not_share_a_hold` and `test_it_works[fork_under_asyncio from C]`.
+
+**Cost.** One seeding for each connection.
