@@ -20,7 +20,8 @@ pub struct Part {
     pub name: String,
     pub offset: u64,
     pub length: u64,
-    id: u128,
+    /// Drawn at random.
+    pub id: u128,
 }
 
 impl Part {

@@ -97,6 +97,7 @@ impl Begun {
 #[derive(Clone, Debug)]
 pub struct Base {
     pub summary: Summary,
+    pub skipped: Vec<Skipped>,
     pub parts: Vec<RowPart>,
     /// The slots that the keys from each [`RowPart::source`] can have.
     pub slots: BTreeMap<(GroupId, Layout), Slots>,
@@ -107,7 +108,9 @@ impl Base {
         let begun = Begun::replay(read.into_iter().map(|(entry, _)| entry));
         match (begun.map(|begun| (begun.summary(), begun)), rest) {
             (_, Some(damage)) => Err(damage),
-            (Some((summary, Begun { parts, slots: Some(slots), .. })), None) => Ok(Base { summary, parts, slots }),
+            (Some((summary, Begun { skipped, parts, slots: Some(slots), .. })), None) => {
+                Ok(Base { summary, skipped, parts, slots })
+            }
             _ => Err(anyhow!("{name}: {ENDS_EARLY}")),
         }
     }

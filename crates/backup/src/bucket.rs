@@ -66,10 +66,13 @@ impl Bucket {
         })
     }
 
-    /// The last one is kept, and with it its connections.
+    /// The last one in S3 is kept, and with it its connections. A folder's path may lead elsewhere each time.
     pub fn granted(access: Access) -> Result<Arc<Bucket>> {
         static LAST: Mutex<Option<Arc<Bucket>>> = Mutex::new(None);
-        ensure!(access.credential.is_some() || access.url.starts_with("file://"), "no credentials were sent");
+        if access.url.starts_with("file://") {
+            return Bucket::open(access).map(Arc::new);
+        }
+        ensure!(access.credential.is_some(), "no credentials were sent");
         let mut last = LAST.lock().expect("nothing panics under this lock");
         match &*last {
             Some(bucket) if bucket.access == access => Ok(bucket.clone()),

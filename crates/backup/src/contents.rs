@@ -2,6 +2,9 @@
 //!
 //! Invariant: a plan lists a whole base and every commit from there to its moment, and nothing that is known to be damaged.
 //!
+//! A base joins its generation's commits if they begin at or before its timestamp, and one generation's commits join the next's if
+//! they end where those begin. Files that were copied at different times and then followed may do neither.
+//!
 //! Damage to the commits costs only the moments from there to the next base, and damage to the manifest none.
 
 use crate::archive::MISSING;
@@ -12,6 +15,9 @@ use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use leasehold_proto::Timestamp;
 use std::ops::RangeInclusive;
+
+/// 0.4.0 did not store where a generation's commits begin, but ended their first entry within a second of its base's timestamp.
+const FIRST_ENTRY_MICROS: u64 = 2_000_000;
 
 /// The journals of a backup. Its parts are not read until [`Contents::check`].
 pub struct Contents {
@@ -30,9 +36,18 @@ struct Listed {
     generation: Generation,
     base: Option<Base>,
     changes: Vec<ChangePart>,
+    start: Option<Start>,
     through: Timestamp,
     /// The next generation's commits follow without a gap.
     goes_on: bool,
+}
+
+/// The timestamp after which a generation's commits begin.
+#[derive(Clone, Copy)]
+enum Start {
+    At(Timestamp),
+    /// Its first entry ends here, and has no commit.
+    NoLaterThan(Timestamp),
 }
 
 impl Listed {
@@ -51,6 +66,8 @@ pub struct Plan<'a> {
     /// In order. Only their writes above the base's timestamp, and up to `until`, count.
     pub changes: Vec<&'a ChangePart>,
     pub until: Timestamp,
+    /// Nothing shows that it has the commits from the base up to this timestamp, and it is unlikely to.
+    pub in_doubt_until: Option<Timestamp>,
 }
 
 impl Contents {
@@ -76,9 +93,11 @@ impl Contents {
         let (followed, mut readings) = (manifest.as_ref().and_then(|it| it.followed), Vec::new());
         loop {
             let base = contents.read_base(generation, manifest.as_ref()).await?;
-            let mut listed = Listed { generation, base, changes: Vec::new(), through: Timestamp::NONE, goes_on: false };
+            let mut listed =
+                Listed { generation, base, changes: Vec::new(), start: None, through: Timestamp::NONE, goes_on: false };
             if contents.is_continuous {
                 contents.read_changes(&mut listed, followed, &mut readings).await?;
+                contents.join(&mut listed).await?;
             }
             let has_next = listed.goes_on || followed.is_some_and(|it| generation < it.generation);
             contents.generations.push(listed);
@@ -121,7 +140,11 @@ impl Contents {
             return Ok(None);
         }
         let name = generation.base();
-        let entries = Entries::after(&self.archive, &name, Position::default()).await?;
+        let mut entries = Entries::after(&self.archive, &name, Position::default()).await?;
+        // A run that lost the race for a bucket's manifest may have begun anew behind it.
+        if let Some(kept) = kept.flatten().filter(|_| self.archive.store.is_shared()) {
+            entries.stop_at(kept.end);
+        }
         let is_described = kept.flatten().is_none_or(|kept| kept.end == entries.end);
         let damage = match Base::of(&name, entries) {
             Ok(base) if is_described => return Ok(Some(base)),
@@ -146,12 +169,40 @@ impl Contents {
             is_whole |=
                 is_promised(end) || synced.is_last && followed.is_some_and(|it| it.generation > listed.generation);
             (listed.through, listed.goes_on) = (synced.cursor.complete_through(), synced.is_last);
+            let start = synced.parts.first().map_or(Start::NoLaterThan(listed.through), |it| Start::At(it.after));
+            listed.start.get_or_insert(start);
             listed.changes.extend(synced.parts);
             readings.extend(synced.readings);
         }
         if !is_whole {
             listed.goes_on = false;
             self.note(listed.generation, rest.unwrap_or_else(|| anyhow!("{name}: {ENDS_EARLY}"))).await?;
+        }
+        Ok(())
+    }
+
+    /// Parts a generation's commits from the earlier ones and from its base, unless they join.
+    async fn join(&mut self, listed: &mut Listed) -> Result<()> {
+        const CAUSE: &str = "as in a copy that was made while a new base was begun, and then followed";
+        let (generation, name) = (listed.generation, listed.generation.changes());
+        if let Some(before) = self.generations.last_mut().filter(|it| it.goes_on) {
+            before.goes_on = listed.start.is_none_or(|start| match start {
+                Start::At(start) => start == before.through,
+                Start::NoLaterThan(latest) => latest >= before.through,
+            });
+            if before.goes_on {
+                listed.start = Some(Start::At(before.through));
+            } else {
+                let gap = anyhow!("{name}: it does not begin where {} ends, {CAUSE}", before.generation.changes());
+                self.note(generation, gap).await?;
+            }
+        }
+        if let Some(Start::At(start)) = listed.start
+            && let Some(base) = listed.base.take_if(|base| base.summary.timestamp < start)
+        {
+            let (base, at) = (generation.base(), base.summary.timestamp);
+            let gap = anyhow!("{base}: the commits from its timestamp {at} to {start} are not in {name}, {CAUSE}");
+            self.note(generation, gap).await?;
         }
         Ok(())
     }
@@ -215,8 +266,14 @@ impl Contents {
     pub fn plans(&self, until: Timestamp) -> impl Iterator<Item = Plan<'_>> {
         self.spans().filter(move |(.., span)| span.contains(&until)).map(move |(index, base, span)| {
             let is_needed = |it: &&ChangePart| it.last > *span.start() && it.after.max(*span.start()) < until;
+            let is_late = |at: Timestamp| at.tick() > span.start().tick() + FIRST_ENTRY_MICROS;
+            let in_doubt_until = match self.generations[index].start {
+                Some(Start::NoLaterThan(latest)) if is_late(latest) && until > *span.start() => Some(latest.min(until)),
+                _ => None,
+            };
             Plan {
                 base,
+                in_doubt_until,
                 changes: self.chain(index).iter().flat_map(|it| &it.changes).filter(is_needed).collect(),
                 until,
             }

@@ -9,12 +9,13 @@ use crate::archive::MISSING;
 use crate::bucket::Bucket;
 use crate::frame::{ENDS_EARLY, Frame, HEADER_BYTES, Header, Kind, Seal};
 use crate::store::read_range;
-use crate::{Archive, Part, Store, blocking, create_private};
+use crate::{Archive, Generation, Part, Store, blocking, create_private};
 use anyhow::{Context, Error, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use leasehold_proto::format::{self, FormatError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::MetadataExt;
@@ -83,6 +84,14 @@ impl<T: DeserializeOwned + Send + 'static> Entries<T> {
         let mut entries = Entries::readable(archive, journal, end).await?;
         let later = entries.rest.take_if(|rest| matches!(rest.downcast_ref(), Some(FormatError::Unknown(_))));
         later.map_or(Ok(entries), Err)
+    }
+
+    /// Drops all that follows `end`, if it has an entry that ends there.
+    pub fn stop_at(&mut self, end: Position) {
+        if let Some(last) = self.read.iter().position(|(_, it)| *it == end) {
+            self.read.truncate(last + 1);
+            (self.end, self.rest) = (end, None);
+        }
     }
 
     async fn readable(archive: &Archive, journal: &str, end: Position) -> Result<Entries<T>> {
@@ -273,6 +282,19 @@ impl Journal {
 }
 
 impl Archive {
+    /// The later generations that have an entry. Parts alone say nothing, since they are stored ahead of time.
+    pub async fn generations_after(&self, last: Generation) -> Result<BTreeSet<Generation>> {
+        let mut begun = BTreeSet::new();
+        for name in self.store.names().await? {
+            if let Some(generation) = Generation::of(&name).filter(|it| *it > last)
+                && !Entries::<()>::after(self, &name, Position::default()).await?.read.is_empty()
+            {
+                begun.insert(generation);
+            }
+        }
+        Ok(begun)
+    }
+
     /// Fails unless a bucket lists all these parts of a journal. Returns the objects that hold none of them.
     pub async fn take_stock(&self, journal: &str, parts: Vec<&Part>) -> Result<Vec<String>> {
         let Store::Bucket(bucket) = &self.store else { return Ok(Vec::new()) };

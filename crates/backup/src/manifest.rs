@@ -91,8 +91,10 @@ impl Manifest {
     pub async fn create(&self, archive: &Archive) -> Result<()> {
         let Store::Bucket(bucket) = &archive.store else { return self.publish(archive).await };
         if !bucket.create(MANIFEST, self.frame(archive)?).await? {
-            // One with this backup's id is from an attempt whose answer was lost.
-            Manifest::read(archive).await.context("another backup is writing to it")?.context(MANIFEST)?;
+            // Two runs of one backup share its id, so only one that says the same is as good as this one.
+            let found = Manifest::read(archive).await.context("another backup is writing to it")?.context(MANIFEST)?;
+            let ends = |it: &Manifest| (Vec::from_iter(it.bases.iter().map(|base| base.end)), it.followed);
+            anyhow::ensure!(ends(&found) == ends(self), "another run has finished it first, with its own snapshot");
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use leasehold_coordinator::Cursor;
 use leasehold_proto::{Key, Timestamp, slot};
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use tempfile::{TempDir, tempdir};
 
@@ -46,8 +47,14 @@ async fn write_base(archive: &Archive, generation: Generation, at: u64) -> Resul
 
 /// Bases at 10 and 13, and a commit at each of 11 to 14. The second generation begins after 12.
 async fn follow(archive: &Archive) -> Result<()> {
+    follow_with(archive, &[(1, 10, 11..=12), (2, 13, 13..=14)]).await
+}
+
+/// Each generation has a number, a base and commits. The one that reaches 12 ends there.
+async fn follow_with(archive: &Archive, generations: &[(u32, u64, RangeInclusive<u64>)]) -> Result<()> {
     let mut manifest = Manifest::default();
-    for (generation, base, commits) in [(Generation(1), 10, 11..=12), (Generation(2), 13, 13..=14)] {
+    for (generation, base, commits) in generations.iter().cloned() {
+        let generation = Generation(generation);
         manifest.bases.push(write_base(archive, generation, base).await?);
         let mut end = Position::default();
         let journal = Journal::open(archive, &generation.changes(), end)?;
@@ -145,6 +152,69 @@ async fn a_missing_damaged_or_foreign_file_is_named_and_costs_only_the_moments_t
             fs::write(path, whole).unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn a_base_and_commits_that_do_not_join_are_named_and_offer_no_moment_across_the_gap() {
+    let early_base = "base.2: the commits from its timestamp 11 to 12 are not in changes.2";
+    let apart = "changes.2: it does not begin where changes ends";
+    for (generations, named, left) in [
+        (&[(1, 10, 11..=12), (2, 11, 13..=14)][..], early_base, &[10, 11, 12, 13, 14][..]),
+        (&[(2, 11, 13..=14)], early_base, &[]),
+        (&[(1, 10, 11..=12), (2, 15, 14..=15)], apart, &[10, 11, 12, 15]),
+        (&[(1, 10, 11..=12), (2, 11, 11..=11)], apart, &[10, 11, 12]),
+    ] {
+        for (_folder, store) in stores() {
+            follow_with(&Archive::new(store.clone(), None), generations).await.unwrap();
+            let refusal = refusal(&store, None).await;
+            assert!(refusal.contains(named), "{refusal}");
+            let offered =
+                if let Ok(contents) = checked(&store, None).await { moments(&contents).await } else { vec![] };
+            assert_eq!(offered, left);
+        }
+    }
+}
+
+#[tokio::test]
+async fn commits_whose_start_is_not_stored_are_in_doubt_if_their_first_entry_is_long_after_the_base() {
+    for (millis, is_in_doubt) in [(900, false), (1_400, false), (5_000, true)] {
+        let [(_folder, store), _] = stores();
+        let (archive, generation, start) = (Archive::new(store.clone(), None), Generation(2), Position::default());
+        let [base, first] = [1_000, millis].map(|millis| Timestamp::from_tick(millis * 1_000));
+        let bases = vec![write_base(&archive, generation, base.0).await.unwrap()];
+        let (journal, cursor) = (Journal::open(&archive, "changes.2", start).unwrap(), Cursor::after(1, first));
+        let quiet = journal.entry(start, &Synced { parts: vec![], readings: vec![], cursor, is_last: false });
+        let end = journal.append(start, quiet.unwrap()).await.unwrap();
+        Manifest { bases, followed: Some(Followed { generation, end, cursor }) }.publish(&archive).await.unwrap();
+        let contents = checked(&store, None).await.unwrap();
+        let doubts = [base, contents.through()].map(|until| contents.plan(until).unwrap().in_doubt_until);
+        assert_eq!(doubts, [None, is_in_doubt.then_some(first)]);
+    }
+}
+
+#[tokio::test]
+async fn a_generation_is_begun_by_its_first_entry_and_not_by_a_part() {
+    for (_folder, store) in stores() {
+        let (archive, mut rows) = (Archive::new(store, None), Rows::default());
+        follow(&archive).await.unwrap();
+        let next = Journal::open(&archive, "changes.3", Position::default()).unwrap();
+        next.put(vec![rows.seal(archive.seal).await.unwrap()]).await.unwrap();
+        assert_eq!(archive.generations_after(Generation::FIRST).await.unwrap(), [Generation(2)].into());
+    }
+}
+
+#[tokio::test]
+async fn of_two_runs_in_one_journal_the_one_with_the_manifest_counts_and_the_other_fails() {
+    let [_, (_folder, store)] = stores();
+    let archive = Archive::new(store.clone(), None);
+    let first = write_base(&archive, Generation::FIRST, 10).await.unwrap();
+    let (journal, slots) = (Journal::open(&archive, "base", first.end).unwrap(), Some(BTreeMap::new()));
+    let anew = Begun { cluster: 1, at: Timestamp(14), skipped: vec![], parts: vec![], unread: vec![], slots };
+    let end = journal.append(first.end, journal.entry(first.end, &BaseEntry::Begin(anew)).unwrap()).await.unwrap();
+    for (base, wins) in [(first, true), (Kept { end, ..first }, false), (Kept { micros: 7, ..first }, true)] {
+        assert_eq!(Manifest { bases: vec![base], followed: None }.create(&archive).await.is_ok(), wins);
+    }
+    assert_eq!(moments(&checked(&store, None).await.unwrap()).await, [10]);
 }
 
 #[tokio::test]

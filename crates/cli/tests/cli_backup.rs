@@ -96,7 +96,7 @@ fn the_keys_to_skip_may_begin_with_a_dash() {
     let site = Site::start(1, 1);
     assert_eq!(site.script("put --a 1\nput -b 2\nput c 3\n").code, 0);
     site.ok(&["backup", "--skip", "0", "--a", "-b", "rest"]);
-    assert_eq!(site.report(&["restore", "rest", "--check"])["rows"], 1);
+    assert_eq!(site.report(&["restore", "rest", "--check", "--incomplete"])["rows"], 1);
 }
 
 /// 192 rows of this size, which take some seconds at the lowest rate.

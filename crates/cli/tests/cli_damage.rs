@@ -214,7 +214,7 @@ fn the_last_disk_rebuilds_the_others_although_it_is_damaged() {
         "z",
     ]);
     let new = Site::start(1, 2);
-    new.ok(&["restore", site.folder.path().join("rest").to_str().unwrap()]);
+    new.ok(&["restore", site.folder.path().join("rest").to_str().unwrap(), "--incomplete"]);
     assert!(new.ok(&["scan"]) == listing((0..ROWS).filter(|&row| row != LARGE)));
 }
 
@@ -234,7 +234,7 @@ fn a_backup_skips_rows_only_on_the_shard_that_is_named() {
     }
     site.ok(&["backup", "rest", "--skip", &shard.to_string(), "a", "z"]);
     let new = Site::start(1, 2);
-    new.ok(&["restore", site.folder.path().join("rest").to_str().unwrap()]);
+    new.ok(&["restore", site.folder.path().join("rest").to_str().unwrap(), "--incomplete"]);
     let others = locks.iter().filter(|lock| lock["shard"] != *shard);
     let others = String::from_iter(others.map(|lock| format!("{}\tpaid\n", lock["key"].as_str().unwrap())));
     assert!(!others.is_empty());

@@ -1,9 +1,11 @@
 //! Loading in bulk: the client's loader, `restore`, `import` and `delete --prefix`.
 
+mod backup_support;
 mod cli_support;
 mod client_support;
 
-use cli_support::{Site, Talk, eventually, run, timestamp};
+use backup_support::{follow, hold, import, kept, lines, shared};
+use cli_support::{Site, Talk, eventually, run};
 use client_support::Store;
 use leasehold::{Client, Key, Value};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -55,35 +57,6 @@ async fn a_loader_leaves_each_keys_last_write_whatever_their_order() {
     assert!(rows(&store.db).await == expected);
 }
 
-/// Lines for `import`. Without a value they delete.
-fn lines(prefix: &str, rows: Range<u32>, value: Option<&str>) -> String {
-    let value = |row| value.map(|value| format!("{value} {row:200}"));
-    rows.map(|row| format!("{}\n", json!({ "key": format!("{prefix}{row}"), "value": value(row) }))).collect()
-}
-
-fn import(site: &Site, lines: &str) {
-    let ran = run(site.command(&["import", "--overwrite", "--rate-mib", "999"]), lines.as_bytes());
-    assert_eq!(ran.code, 0, "{ran:?}");
-}
-
-/// A folder that the nodes read and write themselves, as they would a bucket.
-fn shared(site: &Site, name: &str) -> String {
-    format!("file://{}", site.folder.path().join(name).display())
-}
-
-fn follow(site: &Site, url: &str) -> Talk {
-    let mut follower = Talk::start(site.command(&["backup", "--follow", url]));
-    assert!(follower.line().starts_with("Following"));
-    follower
-}
-
-/// Gives the write's timestamp, once the backup has it.
-fn kept(site: &Site, url: &str, key: &str) -> String {
-    let at = timestamp(&site.report(&["put", key, "kept"])["commit_ts"]);
-    eventually(|| site.report(&["restore", url, "--check"]), |report| timestamp(&report["timestamp"]) >= at);
-    at.to_string()
-}
-
 #[test]
 fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_source() {
     let (source, mut target) = (Site::start(1, 3), Site::start(3, 2));
@@ -96,11 +69,7 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     let expected = source.ok(&["scan", "--json"]);
 
     // A lock holds the restore up in the base, and another in the commits.
-    let mut gates = ["gate/0", "gate/1"].map(|gate| {
-        let mut holder = target.shell(&["--lease", "5m"]);
-        holder.ok(&["begin", &format!("lock {gate}")]);
-        holder
-    });
+    let mut gates = ["gate/0", "gate/1"].map(|gate| hold(&target, gate));
     let mut restore = Talk::start(target.command(&["restore", url]));
     eventually(|| target.ok(&["scan", "--prefix", "row/", "--limit", "1"]), |rows| !rows.is_empty());
     target.ok(&["split", "--to", "3"]);

@@ -83,6 +83,12 @@ impl Loader {
         self
     }
 
+    /// What so many rows with so many bytes count as under [`Loader::rate_limit`].
+    #[doc(hidden)]
+    pub fn paced_bytes(rows: usize, bytes: usize) -> usize {
+        bytes.max(rows * ROW_BYTES)
+    }
+
     /// Replaces no write that is committed after this, and fails with [`Error::TooOld`] once it has passed.
     #[doc(hidden)]
     pub fn deadline(self, at: Timestamp) -> Loader {
@@ -172,7 +178,7 @@ impl Loader {
         lane.writing.push(rows.clone());
         (lane.weight, self.writing_bytes) = (0, self.writing_bytes + room);
         let turn = self.limit.as_mut().map(|(bytes, next)| {
-            let cost = room.max(rows.iter().count() * ROW_BYTES);
+            let cost = Loader::paced_bytes(rows.iter().count(), room);
             *next = now.max(*next) + Duration::from_secs_f64(cost as f64 / *bytes as f64);
             *next
         });

@@ -29,14 +29,35 @@ pub struct Writer {
     pub db: Client,
     pub archive: Archive,
     pub generation: Generation,
+    /// Where the generation's commits begin. An older snapshot would leave a gap.
+    pub not_before: Timestamp,
+    /// Tells its pins from those of a copy of the backup, which has the same id.
+    pub place: u64,
     pub skipped: Vec<Skipped>,
     pub bytes_per_sec: Option<u64>,
     pub outage: Outage,
 }
 
+/// A whole base.
+pub struct Written {
+    pub kept: Kept,
+    /// Objects that it does not need.
+    unused: Vec<String>,
+}
+
+impl Written {
+    /// Only once no other run's base can become the backup's, since they may be that one's parts.
+    pub async fn sweep(self, archive: &Archive) -> Kept {
+        if let Err(error) = archive.sweep(self.unused).await {
+            output::note(format_args!("Some unused parts are left behind: {}", output::message(&error)));
+        }
+        self.kept
+    }
+}
+
 impl Writer {
     /// Goes on where the journal ends, if the cluster still has that snapshot.
-    pub async fn write(self) -> Result<Kept> {
+    pub async fn write(&self) -> Result<Written> {
         let (this, name) = (Arc::new(self.clone()), self.generation.base());
         let found = self.outage.repeat(|| Entries::after(&self.archive, &name, Position::default())).await?;
         let (mut end, begun) = (found.end, Begun::replay(found.read.into_iter().map(|(entry, _)| entry)));
@@ -44,7 +65,8 @@ impl Writer {
         if let Some(why) = found.rest.filter(|_| self.archive.store.is_shared()) {
             return Err(why.context(format!("unless another backup is writing to it, delete its unfinished {name}")));
         }
-        if let Some(begun) = begun.filter(|it| it.cluster == self.db.map().cluster && it.skipped == self.skipped) {
+        let is_alike = |it: &Begun| it.cluster == self.db.map().cluster && it.skipped == self.skipped;
+        if let Some(begun) = begun.filter(|it| is_alike(it) && it.at >= self.not_before) {
             let Summary { timestamp, rows, .. } = begun.summary();
             output::note(format_args!("Going on with the snapshot at timestamp {timestamp}, after {rows} rows."));
             match this.finish(&Journal::open(&self.archive, &name, end)?, &mut end, begun).await {
@@ -62,7 +84,7 @@ impl Writer {
     }
 
     /// Takes a new snapshot, and reads nothing of the store, which may be a pipe.
-    pub async fn write_after(&self, mut end: Position) -> Result<Kept> {
+    pub async fn write_after(&self, mut end: Position) -> Result<Written> {
         let journal = Journal::open(&self.archive, &self.generation.base(), end)?;
         let whole = |Portion { shard, layout }| Unread { shard, layout, origin: shard, start: Key::new() };
         let begun = Begun {
@@ -77,7 +99,7 @@ impl Writer {
         Arc::new(self.clone()).finish(&journal, &mut end, begun).await
     }
 
-    async fn finish(self: &Arc<Self>, journal: &Journal, end: &mut Position, mut begun: Begun) -> Result<Kept> {
+    async fn finish(self: &Arc<Self>, journal: &Journal, end: &mut Position, mut begun: Begun) -> Result<Written> {
         // With nothing left to read, yesterday's snapshot would pass for today's backup.
         if begun.unread.is_empty() && self.outage == Outage::Fail {
             let nothing =
@@ -88,19 +110,19 @@ impl Writer {
         let (at, mut pinning, this) = (begun.at, JoinSet::new(), self.clone());
         pinning.spawn(async move {
             loop {
-                this.pin(vec![at]).await;
+                this.pin(at, vec![at]).await;
                 sleep(BETWEEN_PINS).await;
             }
         });
         let read = self.read_all(journal, end, &mut begun).await;
         pinning.shutdown().await;
         if !read.as_ref().is_err_and(may_pass) {
-            _ = timeout(BETWEEN_PINS, self.pin(Vec::new())).await;
+            _ = timeout(BETWEEN_PINS, self.pin(at, Vec::new())).await;
         }
         read?;
 
         let take_stock = || self.archive.take_stock(&journal.name, begun.parts.iter().map(|it| &it.part).collect());
-        let unlisted = self.outage.repeat(take_stock).await.context("a part that was stored is not there")?;
+        let unused = self.outage.repeat(take_stock).await.context("a part that was stored is not there")?;
         if begun.slots.is_none() {
             let map = self.map_with(begun.parts.iter().map(|it| it.source.1).max().unwrap_or(0)).await?;
             let sources = BTreeSet::from_iter(begun.parts.iter().map(|it| it.source));
@@ -108,14 +130,13 @@ impl Writer {
             self.append(journal, end, BaseEntry::End { slots }).await?;
         }
         if self.archive.store.is_shared() {
-            let read_back = || Entries::after(&self.archive, &journal.name, Position::default());
-            Base::of(&journal.name, self.outage.repeat(read_back).await?).context("another program has changed it")?;
-        }
-        if let Err(error) = self.archive.sweep(unlisted).await {
-            output::note(format_args!("Some unused parts are left behind: {}", output::message(&error)));
+            let read_back = || Entries::<BaseEntry>::after(&self.archive, &journal.name, Position::default());
+            let mut entries = self.outage.repeat(read_back).await?;
+            entries.stop_at(*end);
+            anyhow::ensure!(entries.end == *end, "another program has changed it");
         }
         let micros = jiff::Timestamp::now().as_microsecond();
-        Ok(Kept { generation: self.generation, summary: begun.summary(), end: *end, micros })
+        Ok(Written { kept: Kept { generation: self.generation, summary: begun.summary(), end: *end, micros }, unused })
     }
 
     /// A node may have heard of a split before this client has.
@@ -131,8 +152,9 @@ impl Writer {
         self.outage.repeat(ask).await
     }
 
-    async fn pin(&self, snapshots: Vec<Timestamp>) {
-        let (sequence, coordinator) = (jiff::Timestamp::now().as_microsecond() as u64, self.archive.id() as u64);
+    async fn pin(&self, base: Timestamp, snapshots: Vec<Timestamp>) {
+        let sequence = jiff::Timestamp::now().as_microsecond() as u64;
+        let coordinator = self.archive.id() as u64 ^ self.place ^ base.0;
         let pins = Pins { sequence, snapshots, coordinator, name: "leasehold backup".into(), ..Pins::default() };
         // A snapshot that has been lost shows when it is read.
         _ = self.db.call_leader(META, Request::Pin(pins)).await;

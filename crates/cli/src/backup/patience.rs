@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// How long a step may fail before a backup gives up, or a continuous one says that it waits.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// What to do about an outage that lasts.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,6 +1,8 @@
 //! `leasehold backup`.
 //!
 //! Invariant: a file has its name, and a bucket its manifest, only once the backup is whole and durable.
+//!
+//! Of two runs in one bucket, the one that creates the manifest wins. Neither deletes anything before that.
 
 use super::base::Writer;
 use super::patience::{Outage, may_pass};
@@ -10,7 +12,7 @@ use crate::output;
 use crate::spelling::{self, spell};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use leasehold::{Client, Key};
+use leasehold::{Client, Key, Timestamp};
 use leasehold_backup::*;
 use leasehold_flags as flags;
 use leasehold_local::Interrupts;
@@ -40,8 +42,8 @@ pub struct Args {
     #[command(flatten)]
     schedule: follow::Schedule,
     /// Leave out one shard's rows from FIRST to LAST, such as damaged ones that no replica can read. May be repeated
-    #[arg(long, num_args = 3, value_names = ["SHARD", "FIRST", "LAST"], value_parser = spelling::parse, conflicts_with = "follow")]
-    #[arg(allow_hyphen_values = true)]
+    #[arg(long, num_args = 3, value_names = ["SHARD", "FIRST", "LAST"], value_parser = spelling::parse)]
+    #[arg(allow_hyphen_values = true, conflicts_with_all = ["follow", "keep", "retain", "base_every"])]
     skip: Vec<Key>,
     #[command(flatten)]
     common: Common,
@@ -75,6 +77,8 @@ pub fn run(Args { location, key_file, rate_mib, follow, schedule, skip, common }
             db,
             archive,
             generation: Generation::FIRST,
+            not_before: Timestamp::NONE,
+            place: 0,
             skipped,
             bytes_per_sec,
             outage: Outage::Fail,
@@ -86,7 +90,8 @@ pub fn run(Args { location, key_file, rate_mib, follow, schedule, skip, common }
                 Location::Url(url) => output::line(saved(to_bucket(url, secret, writer).await?))?,
                 Location::Standard => {
                     let pipe = Store::file(stdout().as_fd().try_clone_to_owned()?.into());
-                    output::note(saved(writer(Archive::new(pipe, secret)).write_after(Position::default()).await?))
+                    let written = writer(Archive::new(pipe, secret)).write_after(Position::default()).await?;
+                    output::note(saved(written.kept))
                 }
             }
             anyhow::Ok(ExitCode::SUCCESS)
@@ -119,7 +124,7 @@ async fn to_file(path: &Path, secret: Option<&Secret>, writer: impl FnOnce(Archi
     if written.as_ref().is_err_and(|error| !may_pass(error)) {
         _ = fs::remove_file(&partial);
     }
-    let base = written?;
+    let base = written?.kept;
     TempPath::try_from_path(&partial)?.persist_noclobber(path)?;
     File::open(partial.parent().expect("it is absolute"))?.sync_all()?;
     Ok(base)
@@ -131,6 +136,8 @@ async fn open_partial(path: &Path, secret: Option<&Secret>) -> Result<Archive> {
     ensure!(is_private, "it is not a file that only its owner can read: delete it to begin anew");
     let file = File::options().read(true).write(true).create_new(found.is_none()).mode(0o600).open(path)?;
     file.try_lock().context("another backup is writing to it")?;
+    let is_still_there = path.metadata().ok().map(|named| named.ino()) == Some(file.metadata()?.ino());
+    ensure!(is_still_there, "another backup has just finished with it");
     let store = Store::file(file);
     let begun = Archive::find(store.clone(), secret).await.context("delete it to begin anew")?;
     Ok(begun.unwrap_or_else(|| Archive::new(store, secret)))
@@ -146,7 +153,8 @@ async fn to_bucket(url: &str, secret: Option<&Secret>, writer: impl FnOnce(Archi
     let begun = Archive::find(store.clone(), secret).await.context("it has an unfinished backup")?;
     ensure!(begun.is_some() || names.is_empty(), "it holds \"base\", but no backup: give a path of its own");
     let archive = begun.unwrap_or_else(|| Archive::new(store, secret));
-    let base = writer(archive.clone()).write().await?;
-    let manifest = Manifest { bases: vec![base], followed: None };
-    Outage::Fail.repeat(|| manifest.create(&archive)).await.map(|()| base)
+    let written = writer(archive.clone()).write().await?;
+    let manifest = Manifest { bases: vec![written.kept], followed: None };
+    Outage::Fail.repeat(|| manifest.create(&archive)).await?;
+    Ok(written.sweep(&archive).await)
 }

@@ -15,7 +15,11 @@ const LIVE_BYTES_PER_SEC_AND_NODE: u64 = 4 << 20;
 const PAGE_ROWS: usize = 4_000;
 
 pub async fn is_empty(db: &Client) -> Result<bool> {
-    Outage::Fail.repeat(|| async { Ok(db.snapshot().await?.scan(.., 1).await?.is_empty()) }).await
+    Ok(!has_more_rows_than(db, 0).await?)
+}
+
+pub async fn has_more_rows_than(db: &Client, count: usize) -> Result<bool> {
+    Outage::Fail.repeat(|| async { Ok(db.snapshot().await?.scan(.., count + 1).await?.len() > count) }).await
 }
 
 /// In bytes a second. A cluster that has rows may have users, whose latency comes first.

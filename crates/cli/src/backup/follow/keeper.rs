@@ -54,11 +54,21 @@ impl Keeper {
         db: &Client,
         Opened { archive, journal, bases, followed, check }: Opened,
         consumer: Consumer,
+        place: u64,
         &Settings { bytes_per_sec, schedule, .. }: &Settings,
         rolls: UnboundedSender<Journal>,
     ) -> Keeper {
         let (db, generation, (base, deleting)) = (db.clone(), followed.generation, Default::default());
-        let writer = Writer { db, archive, generation, skipped: Vec::new(), bytes_per_sec, outage: Outage::Wait };
+        let writer = Writer {
+            db,
+            archive,
+            generation,
+            not_before: Timestamp::NONE,
+            place,
+            skipped: Vec::new(),
+            bytes_per_sec,
+            outage: Outage::Wait,
+        };
         Keeper {
             writer,
             journal,
@@ -136,7 +146,8 @@ impl Keeper {
 
     fn begin_base(&mut self) {
         let writer @ Writer { generation, .. } = Writer { generation: self.followed.generation, ..self.writer.clone() };
-        self.base.spawn(async move { writer.write().await.context(generation.base()) });
+        self.base
+            .spawn(async move { Ok(writer.write().await.context(generation.base())?.sweep(&writer.archive).await) });
     }
 
     async fn list(&mut self, mut cuts: Vec<Cut>) -> Result<()> {
@@ -147,15 +158,25 @@ impl Keeper {
                 readings.append(&mut cut.readings);
             }
             let Cut { cursor, next, .. } = cuts.last_mut().expect("none is empty");
-            let (end, cursor) = (self.followed.end, *cursor);
-            let entry = self.journal.entry(end, &Synced { parts, readings, cursor, is_last: next.is_some() })?;
-            self.followed.end = Outage::Wait.repeat(|| self.journal.append(end, entry.clone())).await?;
-            self.followed.cursor = cursor;
+            let (start, cursor) = (self.followed.cursor, *cursor);
+            // It shows where the commits begin, also once the generation before has been deleted.
+            if self.followed.end == Position::default() {
+                self.append(Synced { parts: Vec::new(), readings: Vec::new(), cursor: start, is_last: false }).await?;
+            }
+            self.append(Synced { parts, readings, cursor, is_last: next.is_some() }).await?;
             if let Some(next) = next.take() {
                 (self.journal, self.followed) = (next, self.followed.next());
+                self.writer.not_before = cursor.complete_through();
                 self.begin_base();
             }
         }
+        Ok(())
+    }
+
+    async fn append(&mut self, synced: Synced) -> Result<()> {
+        let (end, entry) = (self.followed.end, self.journal.entry(self.followed.end, &synced)?);
+        self.followed.end = Outage::Wait.repeat(|| self.journal.append(end, entry.clone())).await?;
+        self.followed.cursor = synced.cursor;
         Ok(())
     }
 }

@@ -30,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 const BETWEEN_SYNCS: Duration = Duration::from_millis(400);
 /// Each is four requests, and one more for every restore.
@@ -109,14 +110,15 @@ async fn follow(
     json: bool,
     stop: &tokio::sync::watch::Sender<()>,
 ) -> Result<()> {
-    let options = WatchOptions::default().name(place.consumer_name().await?);
+    let name = place.consumer_name().await?;
+    let (place, options) = (xxh3_64(name.as_bytes()), WatchOptions::default().name(name));
     let options = settings.schedule.keep.into_iter().fold(options, WatchOptions::keep);
     let options = options.since(opened.followed.cursor).manual_ack();
     let watch = patiently(async || db.watch_with(.., options.clone()).await).await?;
 
     let ((cuts, to_list), (rolls, next_journals)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let cutter = Cutter::new(opened.journal.clone(), opened.followed.cursor, cuts);
-    let keeper = Keeper::new(db, opened, watch.consumer(), settings, rolls);
+    let keeper = Keeper::new(db, opened, watch.consumer(), place, settings, rolls);
     tokio::try_join!(cutter.run(db, watch, next_journals, stop.subscribe()), keeper.run(to_list, json)).map(drop)
 }
 

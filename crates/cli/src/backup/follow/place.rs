@@ -82,10 +82,19 @@ impl Place {
             checked??;
             check.spawn(async { Ok(()) });
         }
+        // Listed first, since a writer that still runs begins a generation only after it has ended the one before.
+        let begun = archive.generations_after(followed.generation).await?;
         let followed = match catch_up(&archive, followed).await {
             Err(error) if bases.is_empty() && !error.is::<Unreachable>() => return self.begin(db).await,
             caught_up => caught_up?,
         };
+        let strays = Vec::from_iter(begun.range(followed.generation.next()..).flat_map(|it| [it.base(), it.changes()]));
+        ensure!(
+            strays.is_empty(),
+            "{} ends before the next base begins, as in a copy that was made meanwhile: copy it again, or move away {}",
+            followed.generation.changes(),
+            strays.join(", ")
+        );
         let journal = Journal::open(&archive, &followed.generation.changes(), followed.end)?;
         // A writer that still runs may have dropped some meanwhile.
         let bases = Manifest::read(&archive).await?.context(BROKEN)?.bases;

@@ -12,11 +12,14 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 pub const KEY: &[u8] = b"\x00leasehold/unfinished-restore";
-/// What that row becomes if a backup has it.
-pub const SOURCES_KEY: &[u8] = b"\x00leasehold/unfinished-source";
+/// What 0.4.0 made of that row when it restored a backup that had it.
+const SOURCES_KEY: &[u8] = b"\x00leasehold/unfinished-source";
+/// A backup that has either lacks rows.
+pub const KEYS: [&[u8]; 2] = [KEY, SOURCES_KEY];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Marker {
+    /// Its [identity].
     pub backup: u128,
     pub base: Timestamp,
     pub until: Timestamp,
@@ -34,7 +37,12 @@ impl Marker {
         let (base, until, (owner, deadline, stage, done)) =
             (plan.base.summary.timestamp, plan.until, Default::default());
         let base_lanes = db.map().shards.len().max(2 * db.map().nodes.len());
-        Marker { backup: archive.id(), base, until, owner, deadline, base_lanes, stage, done }
+        Marker { backup: identity(archive, plan), base, until, owner, deadline, base_lanes, stage, done }
+    }
+
+    pub fn is_of(&self, archive: &Archive, plan: &Plan) -> bool {
+        // 0.4.0 noted only the id.
+        self.base == plan.base.summary.timestamp && [identity(archive, plan), archive.id()].contains(&self.backup)
     }
 
     pub async fn read(db: &Client) -> Result<Option<Marker>> {
@@ -92,18 +100,14 @@ impl Marker {
     }
 }
 
-/// After a restore.
-pub async fn expect_whole_source(db: &Client) -> Result<()> {
-    ensure!(
-        Outage::Fail.repeat(|| async { Ok(db.snapshot().await?.get(SOURCES_KEY).await?) }).await?.is_none(),
-        "the backup is loaded, but lacks rows: its own cluster was still being restored at that moment. The row {} says so",
-        crate::spelling::spell(SOURCES_KEY)
-    );
-    Ok(())
+/// The marker counts parts, and a copy of a backup that was followed by itself has the same id with other parts.
+fn identity(archive: &Archive, Plan { base, changes, .. }: &Plan) -> u128 {
+    let parts = base.parts.iter().map(|it| &it.part).chain(changes.iter().map(|it| &it.part));
+    parts.fold(archive.id(), |identity, part| identity ^ part.id)
 }
 
 /// A repeat waits for the row's lock, and so for this one's outcome.
-async fn commit(txn: leasehold::Transaction) -> Result<()> {
+pub async fn commit(txn: leasehold::Transaction) -> Result<()> {
     match txn.commit().await {
         Err(Error::Unknown { .. }) => Err(Error::Unavailable("a commit got no answer".into()).into()),
         committed => Ok(committed.map(drop)?),

@@ -1,23 +1,27 @@
 //! `leasehold restore`.
 //!
-//! Invariant: nothing is written until every byte that it needs has been checked.
+//! Invariant: nothing is written until the source has been [vetted](vet). A dry run has only a [`ReadOnly`] cluster, and a
+//! check has none.
 //!
 //! | Into | How | When it is repeated |
 //! |---|---|---|
 //! | An empty cluster | [In parallel](parallel): the base, and then every commit | It goes on from its [marker] |
-//! | A cluster with rows, or one shard | It [adds](merge) the moment's rows, and writes no other key | It writes them again |
+//! | A cluster with rows, or one shard | It [adds](merge) the moment's rows, and writes no other key | It writes them again, or for a shard those that are still [missing] |
 //! | A range | It writes [what differs](range) | It writes what still differs |
 //!
 //! The oracle first skips past the backup's timestamp, which applications may have kept.
 
 pub mod marker;
 mod merge;
+mod missing;
 mod parallel;
 mod range;
+mod read_only;
 mod source;
 mod stages;
 pub mod task;
 pub mod until;
+mod vet;
 mod wanted;
 
 use super::patience::Outage;
@@ -33,14 +37,17 @@ use leasehold_flags as flags;
 use leasehold_local::Interrupts;
 use leasehold_proto::{GroupId, META, Request, Response, Timestamp};
 use marker::Marker;
+use read_only::ReadOnly;
 use serde_json::json;
 use source::Source;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use until::Until;
+use vet::Needed;
 use wanted::Wanted;
 
 const THREADS: usize = 8;
+const HAS_ROWS: &str = "the cluster has rows already: restore into a new one, or give --prefix or --overwrite";
 
 /// Load a backup into an empty cluster of any shard count, or bring back one range of keys
 #[derive(clap::Args)]
@@ -70,8 +77,11 @@ pub struct Args {
     #[arg(long, value_parser = spelling::parse, conflicts_with_all = ["overwrite", "shard"])]
     prefix: Option<Key>,
     /// With --prefix: list the keys that would change, and write nothing
-    #[arg(long, requires = "prefix")]
+    #[arg(long, requires = "prefix", conflicts_with_all = ["overwrite", "shard", "check", "incomplete"])]
     dry_run: bool,
+    /// Take a backup that is known to lack rows, such as one made with --skip
+    #[arg(long, conflicts_with = "prefix")]
+    incomplete: bool,
     /// How fast rows are written, in MiB a second [default: no limit into an empty cluster, otherwise 4 for each node]
     #[arg(long, value_name = "MIB", value_parser = flags::size(flags::MIB, 1..=1 << 20))]
     rate_mib: Option<u64>,
@@ -84,83 +94,140 @@ fn before(text: &str) -> Result<Until> {
     Ok(Until::Timestamp(Timestamp(at.0.saturating_sub(1))))
 }
 
+/// What the flags ask for.
+enum Mode<'a> {
+    Check,
+    DryRun(&'a Key),
+    Write(Scope<'a>),
+}
+
+#[derive(Clone, Copy)]
+enum Scope<'a> {
+    Cluster,
+    Shard(GroupId),
+    Prefix(&'a Key),
+}
+
+/// The cluster, as a restore finds it.
+enum Target {
+    Empty,
+    Unfinished(Marker),
+    /// It may have rows, and applications.
+    Serving,
+}
+
+impl Target {
+    /// Which one is unfinished.
+    fn restore(&self) -> Option<(u128, Timestamp)> {
+        if let Target::Unfinished(marker) = self { Some((marker.backup, marker.until)) } else { None }
+    }
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
-    ensure!(args.prefix.as_ref().is_none_or(|it| !it.is_empty()), "--prefix cannot be empty");
+    let mode = args.mode()?;
     let (secret, runtime) = (args.key_file.as_deref().map(Secret::read).transpose()?, crate::target::runtime(THREADS)?);
     let open = Source::open(&args.location, secret.as_ref(), args.until.or(args.before));
     let mut source = runtime.block_on(open).with_context(|| args.refused())?;
-    let changed = if args.check {
-        runtime.block_on(source.check_all()).with_context(|| args.refused()).map(|()| None)?
-    } else {
-        let builder = Client::builder().name("leasehold restore");
-        args.common.target.with_threads(THREADS, builder, async |db| args.restore(db, &mut source).await)?
+    let (target, builder) = (&args.common.target, Client::builder().name("leasehold restore"));
+    let changed = match mode {
+        Mode::Check => runtime.block_on(args.vet(&mut source, Needed::Everything)).map(|()| None),
+        Mode::DryRun(prefix) => target
+            .with_threads(THREADS, builder, async |db| args.dry_run(ReadOnly::new(db), &mut source, prefix).await)
+            .map(Some),
+        Mode::Write(scope) => {
+            target.with_threads(THREADS, builder, async |db| args.restore(db, &mut source, scope).await)
+        }
     };
-    args.tell(&source, changed).map(|()| ExitCode::SUCCESS)
+    args.tell(&source, changed?).map(|()| ExitCode::SUCCESS)
 }
 
 impl Args {
+    fn mode(&self) -> Result<Mode<'_>> {
+        ensure!(self.prefix.as_ref().is_none_or(|it| !it.is_empty()), "--prefix cannot be empty");
+        Ok(match (self.check, self.dry_run, self.shard, &self.prefix) {
+            (true, false, None, None) => Mode::Check,
+            (false, true, None, Some(prefix)) => Mode::DryRun(prefix),
+            (false, false, None, None) => Mode::Write(Scope::Cluster),
+            (false, false, Some(shard), None) => Mode::Write(Scope::Shard(shard)),
+            (false, false, None, Some(prefix)) => Mode::Write(Scope::Prefix(prefix)),
+            _ => bail!("give only one of --check, --shard and --prefix, and --dry-run only with --prefix"),
+        })
+    }
+
     fn refused(&self) -> String {
         format!("{} is refused, and nothing was written", self.location)
     }
 
-    async fn restore(&self, db: &Client, source: &mut Source) -> Result<Option<range::Changed>> {
-        let is_whole = self.shard.is_none() && self.prefix.is_none();
-        let unfinished = Marker::read(db).await?;
-        if let Some(marker) = &unfinished {
-            ensure!(is_whole, "{marker}. Finish that first");
+    async fn vet(&self, source: &mut Source, needed: Needed<'_>) -> Result<()> {
+        vet::source(source, needed, self.incomplete).await.with_context(|| self.refused())
+    }
+
+    async fn dry_run(&self, cluster: ReadOnly<'_>, source: &mut Source, prefix: &Key) -> Result<range::Changed> {
+        self.find_target(cluster, Scope::Prefix(prefix)).await?;
+        self.vet(source, Needed::Moment(cluster, Some(prefix))).await?;
+        range::list(cluster, source, prefix, cluster.rate(self.rate_mib), self.common.json).await
+    }
+
+    /// Fails unless the cluster can take this restore.
+    async fn find_target(&self, cluster: ReadOnly<'_>, scope: Scope<'_>) -> Result<Target> {
+        Ok(match (cluster.marker().await?, scope) {
+            (Some(marker), Scope::Cluster) => Target::Unfinished(marker),
+            (Some(marker), _) => bail!("{marker}. Finish that first"),
+            (None, Scope::Cluster) if cluster.is_empty().await? => Target::Empty,
+            (None, Scope::Cluster) if !self.overwrite => bail!(HAS_ROWS),
+            (None, _) => Target::Serving,
+        })
+    }
+
+    async fn restore(&self, db: &Client, source: &mut Source, scope: Scope<'_>) -> Result<Option<range::Changed>> {
+        let (cluster, shards) = (ReadOnly::new(db), db.map().layout);
+        if let Scope::Shard(shard) = scope {
+            ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
+        }
+        let before = self.find_target(cluster, scope).await?;
+        if let Target::Unfinished(marker) = &before {
             source.go_on_with(marker).with_context(|| format!("{marker}. Finish that, or use a new cluster"))?;
         }
-        let is_empty = is_whole && (unfinished.is_some() || crate::bulk::is_empty(db).await?);
-        ensure!(
-            is_empty || !is_whole || self.overwrite,
-            "the cluster has rows already: restore into a new one, or give --prefix or --overwrite"
-        );
-        let shards = db.map().layout;
-        ensure!(self.shard.is_none_or(|it| it < shards), "--shard: the cluster's shards are 0 to {}", shards - 1);
-        if unfinished.is_none() {
-            source.check_needed(db, self.prefix.as_ref()).await.with_context(|| self.refused())?;
+        let wanted = Wanted::find(db, self.shard, self.overwrite).await?;
+        self.vet(source, Needed::Moment(cluster, self.prefix.as_ref())).await?;
+        if source.open_end().is_some() && self.overwrite && matches!(before, Target::Serving) {
+            merge::expect_no_leftovers(db, source, &wanted).await?;
         }
-        if !self.dry_run {
-            let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to())).await;
-            skip.context("cannot move the cluster's timestamps past the backup's")?;
-        }
+        // That may have taken hours.
+        let target = self.find_target(cluster, scope).await?;
+        ensure!(target.restore() == before.restore(), "another restore into this cluster has begun or ended meanwhile");
+        let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to())).await;
+        skip.context("cannot move the cluster's timestamps past the backup's")?;
 
-        let (source, rate) = (&*source, crate::bulk::rate(db, self.rate_mib, is_empty));
-        let is_marked = is_empty && source.plan().is_some();
+        let (source, is_empty) = (&*source, !matches!(target, Target::Serving));
+        let (rate, is_marked) = (crate::bulk::rate(db, self.rate_mib, is_empty), is_empty && source.plan().is_some());
         let (mut interrupts, again) = (Interrupts::catch()?, self.again(is_marked, source.open_end()));
-        if source.open_end().is_some() && !self.dry_run {
+        if source.open_end().is_some() {
             output::note(format_args!("If this restore is interrupted, {again}"));
         }
         let load = async {
-            match (&self.prefix, source.plan()) {
-                (Some(prefix), _) => {
-                    let listing = if self.common.json { range::Action::ListAsJson } else { range::Action::List };
-                    let action = if self.dry_run { listing } else { range::Action::Write };
-                    return range::restore(db, source, prefix, action, rate).await.map(Some);
+            match (scope, target, source.plan()) {
+                (Scope::Prefix(prefix), ..) => return range::restore(db, source, prefix, rate).await.map(Some),
+                (Scope::Shard(_), ..) if !self.overwrite => missing::restore(db, source, &wanted, rate).await?,
+                (_, Target::Unfinished(marker), Some((archive, plan))) => {
+                    parallel::restore(db, archive, &plan, Some(marker), rate).await?
                 }
-                (None, Some((archive, plan))) if is_marked || is_whole && source.deletes() == 0 => {
-                    let marker = is_marked.then(|| unfinished.unwrap_or_else(|| Marker::new(db, archive, &plan)));
-                    parallel::restore(db, archive, &plan, marker, rate).await?
+                (_, Target::Empty, Some((archive, plan))) => {
+                    parallel::restore(db, archive, &plan, Some(Marker::new(db, archive, &plan)), rate).await?
                 }
-                (None, _) => {
-                    merge::restore(db, source, &Wanted::find(db, self.shard, self.overwrite).await?, rate).await?
+                // With commits to replay, applications would see the versions that those replace.
+                (Scope::Cluster, _, Some((archive, plan))) if plan.changes.is_empty() => {
+                    parallel::restore(db, archive, &plan, None, rate).await?
                 }
+                _ => merge::restore(db, source, &wanted, rate).await?,
             }
             Ok(None)
         };
-        if source.open_end().is_some() && is_whole && !is_empty {
-            merge::expect_no_leftovers(db, source).await?;
-        }
         let loaded = tokio::select! {
             loaded = load => loaded,
             _ = interrupts.next() => Err(anyhow!("interrupted")),
         };
-        let changed = loaded
-            .map_err(|error| if self.dry_run { error } else { crate::bulk::incomplete(error, "restore", &again) })?;
-        if is_empty {
-            marker::expect_whole_source(db).await?;
-        }
-        Ok(changed)
+        loaded.map_err(|error| crate::bulk::incomplete(error, "restore", &again))
     }
 
     /// How to finish a restore that has stopped. With `--shard`, `--overwrite` would replace rows that are newer than the backup.
@@ -175,7 +242,8 @@ impl Args {
         let (until, time, json) = (source.until, source.time(), self.common.json);
         let about = time.as_ref().map(|time| format!(", about {time}")).unwrap_or_default();
         let restored = self.shard.map_or("Restored".into(), |it| format!("Restored shard {it}, from a backup of"));
-        let base = report(if self.check { "The backup is whole:" } else { &restored }, source.summary(), json);
+        let checked = if self.incomplete { "The backup is undamaged:" } else { "The backup is whole:" };
+        let base = report(if self.check { checked } else { &restored }, source.summary(), json);
         match changed.zip(self.prefix.as_ref()) {
             // Its lines are for `import`.
             Some(_) if json && self.dry_run => {}

@@ -63,6 +63,11 @@ pub async fn restore(
         }
         None => Marker::new(db, archive, plan),
     };
+    // Before the first task. Until the marker was there, nothing kept another restore out.
+    if is_marked && marker.deadline == Timestamp::NONE && crate::bulk::has_more_rows_than(db, 1).await? {
+        marker.remove(db).await?;
+        bail!(Error::Invalid(super::HAS_ROWS.into()));
+    }
     let (stages, first, deadline) = (stages::of(plan, marker.base_lanes), marker.stage, marker.deadline);
     let bytes = |steps: &[Step]| steps.iter().map(|step| step.share).sum::<u64>();
     let total = |count| stages.iter().take(count).flat_map(|it| &it.lanes).map(|it| bytes(&it.steps)).sum::<u64>();
@@ -131,7 +136,8 @@ impl Restore<'_> {
         let bytes_per_sec = self.rate.map(|_| turn.bytes_per_sec().max(1));
         let most = bytes_per_sec.unwrap_or(u64::MAX).min(if is_shared { NODE_TASK_BYTES } else { OWN_TASK_BYTES });
         let steps = first_within(steps, most, |step| step.bytes);
-        let bytes = steps.iter().map(|step| step.share).sum::<u64>();
+        let steps = first_within(steps, bytes_per_sec.unwrap_or(u64::MAX), Step::paced_bytes);
+        let bytes = steps.iter().map(Step::paced_bytes).sum::<u64>();
         let paced = bytes_per_sec.map_or(0.0, |rate| bytes as f64 / rate as f64);
         let grant = if is_shared { Some(self.archive.grant().await?) } else { None };
         let deadline = self.deadline_in(time.get() + Duration::from_secs_f64(2.0 * paced)).await?;

@@ -5,9 +5,9 @@
 //! So applications never see the base's older values, and the feed shows only the repair. The moment's rows are gathered in
 //! memory, as many as fit, and compared with a snapshot of the same keys.
 
+use super::read_only::ReadOnly;
 use super::source::Source;
 use crate::backup::Progress;
-use crate::bulk::Scanner;
 use crate::output;
 use crate::spelling::spell;
 use anyhow::Result;
@@ -30,30 +30,47 @@ pub struct Changed {
     pub same: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Action {
-    Write,
-    List,
-    ListAsJson,
+pub async fn restore(db: &Client, source: &Source, prefix: &Key, rate: Option<u64>) -> Result<Changed> {
+    let mut loader = db.loader().rate_limit(rate);
+    let write = async |row: PackedRow<'_>| Ok(loader.write(row).await?);
+    let changed = compare(ReadOnly::new(db), source, prefix, rate, write).await?;
+    loader.flush().await?;
+    Ok(changed)
 }
 
-pub async fn restore(db: &Client, source: &Source, prefix: &Key, action: Action, rate: Option<u64>) -> Result<Changed> {
-    let mut loader = db.loader().rate_limit(rate);
+/// Prints what [`restore`] would write.
+pub async fn list(
+    cluster: ReadOnly<'_>,
+    source: &Source,
+    prefix: &Key,
+    rate: Option<u64>,
+    json: bool,
+) -> Result<Changed> {
+    let print = async |row: PackedRow<'_>| {
+        if !json {
+            let verb = if row.value.is_some() { "put" } else { "delete" };
+            return Ok(output::line(format!("{verb}\t{}", spell(row.key)))?);
+        }
+        let mut line = json!({ "key": spell(row.key), "value": row.value.map(spell) });
+        row.ttl.into_iter().for_each(|ttl| line["ttl"] = json!(ttl));
+        Ok(output::json(&line)?)
+    };
+    compare(cluster, source, prefix, rate, print).await
+}
+
+/// Hands each row that differs to `differs`, as the backup has it.
+async fn compare(
+    cluster: ReadOnly<'_>,
+    source: &Source,
+    prefix: &Key,
+    rate: Option<u64>,
+    mut differs: impl AsyncFnMut(PackedRow<'_>) -> Result<()>,
+) -> Result<Changed> {
     let (mut rest, mut changed, mut progress) = (Some(prefix.clone()), Changed::default(), Progress::start());
     let mut change = async |row: PackedRow<'_>, changed: &mut Changed| {
-        let (count, verb) =
-            if row.value.is_some() { (&mut changed.written, "put") } else { (&mut changed.deleted, "delete") };
+        let count = if row.value.is_some() { &mut changed.written } else { &mut changed.deleted };
         *count += 1;
-        match action {
-            Action::Write => loader.write(row).await?,
-            Action::ListAsJson => {
-                let mut line = json!({ "key": spell(row.key), "value": row.value.map(spell) });
-                row.ttl.into_iter().for_each(|ttl| line["ttl"] = json!(ttl));
-                output::json(&line)?
-            }
-            Action::List => output::line(format!("{verb}\t{}", spell(row.key)))?,
-        }
-        anyhow::Ok(())
+        differs(row).await
     };
     while let Some(start) = rest {
         let window = RefCell::new(Window::new(Range { start: start.clone(), end: prefix_end(prefix) }, MEMORY_BYTES));
@@ -67,7 +84,7 @@ pub async fn restore(db: &Client, source: &Source, prefix: &Key, action: Action,
         let Window { range, rows, .. } = window.into_inner();
         rest = range.end.clone().filter(|end| end.starts_with(prefix));
         let wanted = rows.iter().map(|(key, (value, ttl))| PackedRow { key, value: Some(value), ttl: *ttl });
-        let (mut wanted, mut scanner) = (wanted.peekable(), Scanner::new(db, range, rate));
+        let (mut wanted, mut scanner) = (wanted.peekable(), cluster.scan(range, rate));
         while let Some(page) = scanner.next().await? {
             for (key, value) in &page {
                 while let Some(missing) = wanted.next_if(|row| *row.key < **key) {
@@ -87,7 +104,6 @@ pub async fn restore(db: &Client, source: &Source, prefix: &Key, action: Action,
             change(missing, &mut changed).await?;
         }
     }
-    loader.flush().await?;
     Ok(changed)
 }
 

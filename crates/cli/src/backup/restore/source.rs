@@ -1,7 +1,7 @@
 //! A backup of any release, and the moment of it that is to be restored.
 
 use super::marker::Marker;
-use super::parallel;
+use super::read_only::ReadOnly;
 use super::task::{Chunk, Form};
 use super::until::Until;
 use crate::backup::folder::Record;
@@ -9,10 +9,10 @@ use crate::backup::patience::Outage;
 use crate::backup::{Progress, contents, format::Reader};
 use crate::file::FileArg;
 use crate::output;
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::{self, LocalBoxStream};
-use leasehold::{Client, Key};
+use leasehold::Key;
 use leasehold_backup::clock::Readings;
 use leasehold_backup::{Archive, Contents, Location, Part, Plan, Secret, Store, Summary};
 use leasehold_proto::{PackedRow, Timestamp, has_tag, prefix_end, slot};
@@ -26,6 +26,8 @@ pub struct Source {
     kept: Kept,
     asked: Option<Until>,
     pub until: Timestamp,
+    /// Of the base that an unfinished restore began with. Any other takes the newest.
+    base: Option<Timestamp>,
 }
 
 enum Kept {
@@ -52,7 +54,7 @@ impl Source {
             Store::Folder(path) if is_released => Kept::ReleasedFolder(contents::Contents::read(path, checked())?),
             _ => Kept::Parts(Contents::read(store, secret).await?),
         };
-        let mut source = Source { kept, asked, until: Timestamp::NONE };
+        let mut source = Source { kept, asked, until: Timestamp::NONE, base: None };
         ensure!(
             source.asked.is_none() || source.is_continuous(),
             "--until and --before need the folder of `backup --follow`, and it is none"
@@ -84,15 +86,13 @@ impl Source {
         Ok(())
     }
 
-    /// Takes the moment of a restore that was interrupted, unless that was of something else.
+    /// Takes the moment and the base of a restore that was interrupted, unless that was of something else.
     pub fn go_on_with(&mut self, marker: &Marker) -> Result<()> {
-        ensure!(self.plan().is_some_and(|(archive, _)| archive.id() == marker.backup), "this is another backup");
+        const OTHER: &str = "this is another backup, or no longer has the parts that it began with";
+        let Kept::Parts(contents) = &self.kept else { bail!(OTHER) };
+        ensure!(contents.plans(marker.until).any(|plan| marker.is_of(&contents.archive, &plan)), OTHER);
         ensure!(self.asked.is_none() || self.until == marker.until, "this one is up to timestamp {}", self.until);
-        if self.is_continuous() {
-            self.asked = Some(Until::Timestamp(marker.until));
-            self.choose()?;
-        }
-        ensure!(self.summary().timestamp == marker.base, "the backup has replaced the base that it began with");
+        (self.asked, self.until, self.base) = (Some(Until::Timestamp(marker.until)), marker.until, Some(marker.base));
         Ok(())
     }
 
@@ -104,15 +104,16 @@ impl Source {
     }
 
     /// Reads the parts that the moment takes. If a base is damaged, an older one may serve.
-    pub async fn check_needed(&mut self, db: &Client, prefix: Option<&Key>) -> Result<()> {
+    pub async fn check_needed(&mut self, cluster: ReadOnly<'_>, prefix: Option<&Key>) -> Result<()> {
         let prefix = prefix.cloned().unwrap_or_default();
         loop {
             let parts = self.parts(&prefix, &prefix);
             let Kept::Parts(contents) = &mut self.kept else { return Ok(()) };
             let parts = Vec::from_iter(parts.into_iter().map(|(part, _)| part));
-            let Some((part, damage)) = parallel::check(db, &contents.archive, &parts, checked()).await? else {
+            let Some((part, damage)) = cluster.check(&contents.archive, &parts, checked()).await? else {
                 return Ok(());
             };
+            ensure!(self.base.is_none(), damage);
             contents.give_up(&part, Error::msg(damage)).await?;
             self.choose()?;
         }
@@ -121,7 +122,8 @@ impl Source {
     /// `None` for a released form.
     pub fn plan(&self) -> Option<(&Archive, Plan<'_>)> {
         let Kept::Parts(contents) = &self.kept else { return None };
-        Some((&contents.archive, contents.plan(self.until).expect("the moment was chosen from its own")))
+        let plans = contents.plans(self.until).filter(|it| self.base.is_none_or(|at| at == it.base.summary.timestamp));
+        Some((&contents.archive, plans.last().expect("the moment was chosen from its own")))
     }
 
     /// Those that can have a key under `prefix`, from `start` on. The base's come by their first keys.
@@ -161,7 +163,7 @@ impl Source {
             let rows = reader.next_rows()?;
             left = left.wrapping_sub(rows.as_ref().map_or(0, Vec::len) as u64);
             ensure!(rows.is_some() || left == 0, "the file changed while it was being read");
-            Ok(rows.map(|rows| rows.into_iter().map(|(key, value)| PackedRow::new(key, Some(value))).collect()))
+            Ok(rows.map(|rows| Chunk::packed(rows.into_iter().map(|(key, it)| PackedRow::new(key, Some(it))), true)))
         };
         Ok(between_others(std::iter::from_fn(move || next().transpose())).chain(self.read_changes()?).boxed_local())
     }
@@ -170,16 +172,26 @@ impl Source {
         self.read(&Key::new(), &Key::new(), |_| false)
     }
 
+    /// Like [`Source::read_all`], but it may leave out any other keys.
+    pub fn read_keys(&self, keys: &[&[u8]]) -> Result<LocalBoxStream<'_, Result<Chunk>>> {
+        let Some((_, Plan { base, changes, .. })) = self.plan() else { return self.read_all() };
+        let rows = base.parts.iter().filter(|it| keys.iter().any(|key| it.keys.start() <= key && it.keys.end() >= key));
+        let changes = changes.iter().filter(|it| keys.iter().any(|key| it.slots.contains(&slot(key))));
+        let parts = rows.map(|it| (it.part.clone(), true)).chain(changes.map(|it| (it.part.clone(), false)));
+        Ok(self.read_parts(Vec::from_iter(parts).into_iter()))
+    }
+
     pub fn read_changes(&self) -> Result<LocalBoxStream<'_, Result<Chunk>>> {
         let Kept::ReleasedFolder(contents) = &self.kept else {
             let parts = self.plan().into_iter().flat_map(|(_, plan)| plan.changes);
             return Ok(self.read_parts(parts.map(|it| (it.part.clone(), false))));
         };
         let pack = |records: Vec<Record>| {
-            Chunk::from_iter(records.iter().filter_map(|record| match record {
+            let writes = records.iter().filter_map(|record| match record {
                 Record::Write(key, value) => Some(PackedRow::new(key, value.as_deref())),
                 _ => None,
-            }))
+            });
+            Chunk::packed(writes, false)
         };
         Ok(between_others(contents.changes(self.until)?.map(move |records| records.map(pack))))
     }
@@ -192,7 +204,7 @@ impl Source {
             let (archive, form) = (archive.clone(), if is_base { Form::Rows } else { writes });
             // A task of its own goes on while the reader waits for the cluster, so its request does not time out.
             let read = tokio::spawn(async move { Outage::Fail.repeat(|| archive.read(&part)).await });
-            async move { Ok(Chunk { form, body: read.await?? }) }
+            async move { Ok(Chunk::of_part(form, read.await??)) }
         };
         stream::iter(parts).map(read).buffered(READ_AHEAD).boxed_local()
     }

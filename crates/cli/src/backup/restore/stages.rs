@@ -3,6 +3,7 @@
 //! Invariant: within a stage, all of a key's writes are in one lane, in order. The same plan is always divided in the same way.
 
 use super::task::Form;
+use leasehold::Loader;
 use leasehold_backup::{ChangePart, LANES, Part, Plan, RowPart};
 use leasehold_proto::{SLOTS, slot};
 use std::ops::Range;
@@ -25,8 +26,17 @@ pub struct Step<'a> {
     /// Once it is read, and about how much of that is the lane's.
     pub bytes: u64,
     pub share: u64,
+    /// In that share.
+    pub rows: u64,
     /// One that its rows are likely to have.
     pub slot: usize,
+}
+
+impl Step<'_> {
+    /// What its share counts as under a rate. The loader reckons by batch, and so may come to twice as much.
+    pub fn paced_bytes(&self) -> u64 {
+        Loader::paced_bytes(self.rows as usize, self.share as usize) as u64
+    }
 }
 
 pub fn of<'a>(plan: &Plan<'a>, base_lanes: usize) -> Vec<Stage<'a>> {
@@ -44,6 +54,7 @@ fn base(parts: &[RowPart], lanes: usize) -> Vec<Lane<'_>> {
             part: &it.part,
             bytes: it.bytes,
             share: it.bytes,
+            rows: it.rows,
             slot: slot(it.keys.start()),
         });
         divided.push(Lane { slots: 0..SLOTS, steps: steps.collect() });
@@ -63,13 +74,13 @@ fn changes<'a>(parts: &[&'a ChangePart]) -> impl Iterator<Item = Vec<Lane<'a>>> 
         if stages.last().is_none_or(|lanes| lanes.len() != count) {
             stages.push((0..count).map(|at| Lane { slots: at * width..(at + 1) * width, steps: Vec::new() }).collect());
         }
-        for &ChangePart { ref part, ref slots, bytes, .. } in parts {
+        for &ChangePart { ref part, ref slots, bytes, writes, .. } in parts {
             let lanes = &mut stages.last_mut().expect("it has one")[slots.start / width..slots.end.div_ceil(width)];
-            let share = bytes / lanes.len() as u64;
+            let [share, rows] = [bytes, writes].map(|all| all / lanes.len() as u64);
             for Lane { slots, steps } in lanes {
                 // Neighbouring slots are of different shards, so the lanes go round the nodes.
                 let slot = slots.start + (slots.start / width + steps.len()) % width;
-                steps.push(Step { part, bytes, share, slot });
+                steps.push(Step { part, bytes, share, rows, slot });
             }
         }
     }

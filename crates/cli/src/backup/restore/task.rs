@@ -33,12 +33,27 @@ impl Form {
 pub struct Chunk {
     pub form: Form,
     pub body: Bytes,
+    pub is_base: bool,
 }
 
 impl Chunk {
-    /// A key's writes are in the order of their commits.
+    pub fn of_part(form: Form, body: Bytes) -> Chunk {
+        Chunk { form, body, is_base: matches!(form, Form::Rows) }
+    }
+
+    pub fn packed<'a>(rows: impl Iterator<Item = PackedRow<'a>>, is_base: bool) -> Chunk {
+        Chunk { form: Form::Packed, body: PackedRows::from_iter(rows).0, is_base }
+    }
+
+    /// Those that are restored. A key's writes are in the order of their commits.
     pub fn rows(&self) -> Result<Vec<PackedRow<'_>>> {
-        let mut rows: Vec<_> = match self.form {
+        let mut rows = self.rows_and_markers()?;
+        rows.retain(|row| !marker::KEYS.contains(&row.key));
+        Ok(rows)
+    }
+
+    pub fn rows_and_markers(&self) -> Result<Vec<PackedRow<'_>>> {
+        Ok(match self.form {
             Form::Rows => leasehold_backup::rows(&self.body)
                 .map(|row| row.map(|(key, value, ttl)| PackedRow { key, value: Some(value), ttl }))
                 .collect::<Result<_>>()?,
@@ -47,15 +62,7 @@ impl Chunk {
                 .map(|write| write.map(|(_, key, value, ttl)| PackedRow { key, value, ttl }))
                 .collect::<Result<_>>()?,
             Form::Packed => PackedRow::all_in(&self.body).collect(),
-        };
-        rows.iter_mut().filter(|row| row.key == marker::KEY).for_each(|row| row.key = marker::SOURCES_KEY);
-        Ok(rows)
-    }
-}
-
-impl<'a> FromIterator<PackedRow<'a>> for Chunk {
-    fn from_iter<I: IntoIterator<Item = PackedRow<'a>>>(rows: I) -> Chunk {
-        Chunk { form: Form::Packed, body: PackedRows::from_iter(rows).0 }
+        })
     }
 }
 
@@ -73,7 +80,7 @@ impl Task {
     /// Past its deadline it fails with [`leasehold::Error::TooOld`].
     pub async fn run(self, db: &Client, archive: &Archive) -> Result<()> {
         let Task { form, parts, slots, deadline, bytes_per_sec } = self;
-        let read = |part: Part| async move { anyhow::Ok(Chunk { form, body: archive.read(&part).await? }) };
+        let read = |part: Part| async move { anyhow::Ok(Chunk::of_part(form, archive.read(&part).await?)) };
         let chunks: Vec<_> = stream::iter(parts).map(read).buffered(READ_AT_ONCE).try_collect().await?;
         let mut rows = Vec::new();
         for chunk in &chunks {

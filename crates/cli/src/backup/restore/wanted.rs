@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub struct Wanted {
     map: ClusterMap,
     shard: Option<GroupId>,
-    /// The hashes of the keys that it has already. Those rows are newer than the backup's.
+    /// The hashes of the keys that it had at the start. None is written, even if an application deletes it meanwhile.
     kept: HashSet<u128>,
 }
 
