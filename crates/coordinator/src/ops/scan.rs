@@ -11,6 +11,7 @@ use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::MAX_KEY_BYTES;
 use leasehold_proto::*;
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -111,16 +112,20 @@ impl Merge {
         self.full
     }
 
-    /// Adds its result to the read set. A scan that stopped early has seen nothing past its last row.
+    /// Adds its result to the read set, in ascending order. A scan that stopped early has seen nothing past its last row.
     pub fn remember(&self, txn: &mut Transaction, world: &mut World, rows: &[(Key, Value)]) {
         let past_last = rows.last().filter(|_| self.full).map(|(last, _)| self.order.edge_after(last));
         let committed = |(key, seen): &(Key, Value)| {
             Some((key.clone(), self.under_deltas.get(key).map_or(Some(seen), Option::as_ref)?.clone()))
         };
-        let without_deltas = (!self.under_deltas.is_empty()).then(|| Vec::from_iter(rows.iter().filter_map(committed)));
+        let rows: Cow<[_]> = match self.order {
+            Order::Ascending if self.under_deltas.is_empty() => rows.into(),
+            Order::Ascending => rows.iter().filter_map(committed).collect(),
+            Order::Descending => rows.iter().rev().filter_map(committed).collect(),
+        };
         if !self.cursors.is_empty() {
             let (start, end) = self.order.passed((self.start.clone(), self.end.clone()), past_last);
-            txn.remember_range(world, start, end, without_deltas.as_deref().unwrap_or(rows));
+            txn.remember_range(world, start, end, &rows);
         }
     }
 

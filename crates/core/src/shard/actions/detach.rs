@@ -201,11 +201,10 @@ pub fn follow_turn(s: &Snapshot, txn: Txn, Turn { hold, number, floor }: Turn, f
     } else if number <= s.state.holds.turn(hold) {
         return Err(Response::LockLost.into());
     }
-    if let Some(earlier) = s.state.holds.resumer_of(hold) {
-        if s.state.heir_of(earlier).is_some() {
-            fx.in_the_way.push(earlier);
-            return Err(Until::Verdict(earlier).into());
-        }
+    if let Some(earlier) = detaching_resumer(s, hold) {
+        fx.in_the_way.push(earlier);
+        return Err(Until::Verdict(earlier).into());
+    } else if let Some(earlier) = s.state.holds.resumer_of(hold) {
         resolve::resolve(s, earlier, Verdict::RolledBack { reason: AbortReason::Requested, floor }, &[], fx);
         fx.read_at = floor;
     }
@@ -214,6 +213,11 @@ pub fn follow_turn(s: &Snapshot, txn: Txn, Turn { hold, number, floor }: Turn, f
     }
     fx.change(txn.id, Change::Resumes { hold, turn: number, nonce: None });
     Err(Outcome::Again)
+}
+
+/// The hold's resumer, if that has prepared to detach. Only its verdict tells which keys the hold has.
+pub fn detaching_resumer(s: &Snapshot, hold: TxnId) -> Option<TxnId> {
+    s.state.holds.resumer_of(hold).filter(|&resumer| s.state.heir_of(resumer).is_some())
 }
 
 /// Whether the transaction's hold has reserved this much memory for it.

@@ -15,6 +15,7 @@
 //! out only under the read ceiling. The coordinator starts at the lowest answer, which all the shards have covered.
 
 use super::counter::{self, Claim};
+use super::detach::detaching_resumer;
 use super::verdict::{self, TxnStatus};
 use super::{Act, Effects, Given, NO_MEMORY, OVERLOADED, Outcome, Snapshot, holder, invalid, read, validate, vote};
 use crate::shard::mvcc::versions::Row;
@@ -308,11 +309,14 @@ fn check_expectations(s: &Snapshot, call: &Call, lock: &Lock, held: &[Option<Hel
 }
 
 /// Before these holders cost a request its keys. Another shard's transaction may have ended, and been acknowledged, unheard.
-/// Its primary is asked as for a read at a new timestamp, but only for a moment, since the call is not to wait.
+/// So may a detach that takes keys from a hold. The primary is asked as for a read at a new timestamp, but only for a moment,
+/// since the call is not to wait.
 pub(super) fn await_word_of(s: &Snapshot, call: &Call, holders: impl Iterator<Item = TxnId>) -> Act<()> {
+    let holders = holders.flat_map(|txn| [txn].into_iter().chain(detaching_resumer(s, txn)));
     let holders = holders.filter_map(|txn| s.state.table.get(txn)).filter(|holder| holder.awaits_verdict());
     let unsure = holders.filter(|holder| call.fresh.is_none_or(|fresh| holder.commits_above < fresh));
     let mut holders = Vec::from_iter(unsure.map(|holder| holder.txn));
+    holders.sort_unstable_by_key(|txn| txn.id);
     holders.dedup();
     let is_done = holders.is_empty() || s.cx.micros >= call.patient_until();
     if is_done { Ok(()) } else { Err(Until::WordOf(holders).into()) }

@@ -6,6 +6,7 @@
 //! the leader clears a step's worth of it in each entry. Meanwhile only the intents of a commit still hold their
 //! rows. Whoever needs one of those waits for it, so nobody sees that the commit is applied in parts.
 
+use super::detach::detaching_resumer;
 use super::verdict::is_stand_in;
 use super::{Act, Effects, Snapshot, validate, vote};
 use crate::shard::Result;
@@ -57,7 +58,8 @@ fn is_doubtful(s: &Snapshot, txn: TxnId, verdict: Verdict) -> bool {
     let may_be_lost = s.state.repairs.fences.contains_key(&holder.txn.primary)
         && matches!(verdict, Verdict::Committed(at) if s.state.repairs.outdate(at));
     // A limited certificate may speak for its hold, but not for a resumer that has none of its limits.
-    let ends_stranger = s.state.holds.decided_with(txn, verdict).is_some_and(|kin| !txn.speaks_for(kin));
+    let ended_with = s.state.holds.decided_with(txn, verdict).or_else(|| detaching_resumer(s, txn));
+    let ends_stranger = ended_with.is_some_and(|kin| !txn.speaks_for(kin));
     may_be_lost || ends_stranger
 }
 
@@ -81,6 +83,14 @@ pub fn resolve<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a [Mut
     let holder = table.get(txn);
     if holder.is_some_and(|holder| !holder.awaits_verdict()) {
         return;
+    }
+    // A later resumer has committed, so this one has ended. If it detached, its keys were held by this commit, and their next
+    // holders must see that. A stand-in verdict leaves the hold all the keys that it can have had.
+    if let Verdict::Committed(floor) = verdict
+        && let Some(unheard) = detaching_resumer(s, txn)
+    {
+        let stand_in = Verdict::RolledBack { reason: AbortReason::NeverOpened, floor };
+        fx.change(unheard, finish(s, table.get(unheard), stand_in, false, Values::default()));
     }
     let writes = holder.map(|holder| vote::voted(holder, verdict, carried)).unwrap_or_default();
     // The vote and the verdict are durable, so a reader need not wait for this entry.

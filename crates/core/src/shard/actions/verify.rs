@@ -69,7 +69,8 @@ fn check(
         table.holders(in_doubt, bounds(start, resume.as_deref().or(end))).collect()
     };
     let counters = || s.state.counters.range(bounds(start, resume.as_deref().or(end)));
-    if let Some((key, _)) = counters().find(|(_, counter)| counter.newest().version > verify.start_ts) {
+    // The transaction's own prewritten delta keeps later commits from being folded.
+    if let Some((key, _)) = counters().find(|(_, counter)| counter.last_commit() > verify.start_ts) {
         return conflict(key);
     }
     let is_other = |txn: &TxnId| Some(*txn) != verify.txn;

@@ -142,6 +142,11 @@ impl Counter {
         self.folded
     }
 
+    /// The latest commit that has changed it, which need not have its version yet.
+    pub fn last_commit(&self) -> Timestamp {
+        self.unfolded.get_max().map_or(self.folded.version, |&((at, _), _)| at)
+    }
+
     pub fn unfolded(&self) -> usize {
         self.unfolded.len()
     }
