@@ -47,15 +47,21 @@ impl Claim {
 
 fn claims(request: &Request) -> impl Iterator<Item = (&Key, Claim)> {
     let (keys, writes) = validate::rows_of(request);
-    let reservations = keys.iter().filter_map(|(key, expect)| Some((key, Claim::of(expect)?)));
-    reservations.chain(writes.iter().filter_map(|write| Some((&write.key, Claim::Add(write.delta?)))))
+    reservations(keys).chain(writes.iter().filter_map(|write| Some((&write.key, Claim::Add(write.delta?)))))
+}
+
+fn reservations(keys: &[(Key, Expect)]) -> impl Iterator<Item = (&Key, Claim)> {
+    keys.iter().filter_map(|(key, expect)| Some((key, Claim::of(expect)?)))
+}
+
+/// The transaction's share, and that of the hold which it resumes. Each is empty if there is none.
+fn shares_with_hold(s: &Snapshot, counter: &Counter, txn: TxnId) -> [Share; 2] {
+    [Some(txn), s.state.holds.hold_of(txn)].map(|txn| txn.and_then(|it| counter.share(it)).copied().unwrap_or_default())
 }
 
 /// How much more the counter would need to have. An add that only goes below zero needs nothing.
 fn shortfall(s: &Snapshot, claim: Claim, counter: &Counter, txn: TxnId) -> i128 {
-    let share = |txn: Option<TxnId>| txn.and_then(|txn| counter.share(txn)).copied().unwrap_or_default();
-    let holds = &s.state.holds;
-    let (own, kept) = (share(Some(txn)), share(holds.hold_of(txn)));
+    let (holds, [own, kept]) = (&s.state.holds, shares_with_hold(s, counter, txn));
     let (covered, reserved) = (own.debit().max(kept.debit()), i128::from(own.reserved) + i128::from(kept.reserved));
     let debit = match claim {
         Claim::Reserve(amount) => amount,
@@ -64,7 +70,10 @@ fn shortfall(s: &Snapshot, claim: Claim, counter: &Counter, txn: TxnId) -> i128 
     };
     let shortfall = debit - covered - counter.available();
     // What both a hold and its resumer have reserved is subtracted once at most.
-    let twice = |&txn: &TxnId| share(Some(txn)).debit().min(share(holds.hold_of(txn)).debit());
+    let twice = |&txn: &TxnId| {
+        let [own, kept] = shares_with_hold(s, counter, txn);
+        own.debit().min(kept.debit())
+    };
     match shortfall {
         ..=0 => shortfall,
         _ if holds.resumers().len() < counter.shares().len() => shortfall - holds.resumers().map(twice).sum::<i128>(),
@@ -146,25 +155,37 @@ pub fn keep<'a>(s: &Snapshot, txn: TxnId, deltas: &[Delta<'a>], fx: &mut Effects
     }
 }
 
-/// Holds a request back if it would be refused for want of credits, or because of reservations, whose commits may have been
-/// acknowledged already. It waits for them as a read at a new timestamp would.
+/// Holds a request back if it would be refused only for want of verdicts, whose commits may have been acknowledged already.
+/// It waits for them as a read at a new timestamp would.
 pub fn await_credits(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
-    let wanting = claims(&call.request).filter_map(|(key, claim)| {
-        let counter = s.state.counters.get(key)?;
-        let (shortfall, is_add) = (shortfall(s, claim, counter, txn), matches!(claim, Claim::Add(_)));
-        (shortfall > 0 && (is_add || shortfall <= counter.credits())).then_some((counter, is_add))
-    });
-    let at = call.fresh.unwrap_or(Share::HIGHEST_FLOOR);
-    let creditors = wanting.flat_map(|(counter, is_add)| {
-        let matters = move |share: &Share| share.credit() > 0 || is_add && share.reserved > 0;
-        counter.in_doubt(at).filter(move |&other| counter.share(other).is_some_and(matters))
-    });
-    let writers: Vec<_> = creditors.filter_map(|txn| Some(s.state.table.get(txn)?.txn)).collect();
+    let writers = creditors(s, claims(&call.request), txn, call.fresh.unwrap_or(Share::HIGHEST_FLOOR));
     match call.fresh {
         _ if writers.is_empty() => Ok(()),
         Some(at) => Err(Until::Resolved { at, writers }.into()),
         None => Err(Until::Timestamp.into()),
     }
+}
+
+/// Whether [`await_credits`] would hold back a request that has stood in line. Those ahead of it have taken more since.
+pub fn awaits_credits(s: &Snapshot, lock: &Lock) -> bool {
+    !creditors(s, reservations(&lock.keys), lock.txn.id, Share::HIGHEST_FLOOR).is_empty()
+}
+
+/// Those who may have committed by `at`, and so have made room for a claim that is short.
+fn creditors<'k>(s: &Snapshot, claims: impl Iterator<Item = (&'k Key, Claim)>, txn: TxnId, at: Timestamp) -> Vec<Txn> {
+    let mut creditors = Vec::new();
+    for (counter, claim) in claims.filter_map(|(key, claim)| Some((s.state.counters.get(key)?, claim))) {
+        // A resumer's commit ends its hold's share too, which may keep more than it subtracts.
+        let shares = |other| shares_with_hold(s, counter, other);
+        let gain = |[own, kept]: [Share; 2]| own.credit() + (kept.debit() - own.debit()).max(0);
+        let (shortfall, is_add) = (shortfall(s, claim, counter, txn), matches!(claim, Claim::Add(_)));
+        if shortfall > 0 && (is_add || shortfall <= counter.in_doubt(at).map(shares).map(gain).sum()) {
+            let matters = |shares: [Share; 2]| gain(shares) > 0 || is_add && shares.iter().any(|it| it.reserved > 0);
+            let others = counter.in_doubt(at).filter(|&other| matters(shares(other)));
+            creditors.extend(others.filter_map(|other| Some(s.state.table.get(other)?.txn)));
+        }
+    }
+    creditors
 }
 
 /// Holds a request back for a moment if it would be refused because of reservations whose primaries do not answer. Its own

@@ -125,12 +125,15 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
     })
 }
 
-/// For a request that has just left its lines, with nobody in its way.
+/// For a request that has just left its lines, with nobody in its way. After a wait it is served afresh.
 pub fn hand_over<'a>(s: &Snapshot, waiter: &'a Waiter, fx: &mut Effects<'a>) -> Act {
     let lock = &waiter.request;
     let ask = Ask { lock, holder: s.state.table.get(lock.txn.id), start_ts: lock.start_ts };
     // The safe point may have passed it while it stood in line.
     check_age(s, ask)?;
+    if counter::awaits_credits(s, lock) {
+        return Err(Until::Timestamp.into());
+    }
     let taking = take_all(s, ask, lock.keys.iter().map(|(key, _)| s.state.table.find(key)), fx)?;
     let (granted, _) = grant(s, ask, None, taking, Some(waiter.since), fx);
     super::attempts::name(s, lock.txn.id, lock.terms, fx);

@@ -432,7 +432,12 @@ impl Leader {
             let (Some(waiter), mut effects) = (&self.queues.leave(txn), Effects::default()) else { continue };
             let (Ok(outcome) | Err(outcome)) = lock::hand_over(&self.snapshot(cx), waiter, &mut effects);
             self.apply_unless_failed(cx, &outcome, &mut effects, waiter.reply);
-            self.answer(cx, waiter.reply, outcome, 0)?;
+            if let Outcome::Wait(until) = outcome {
+                let request = Request::Lock(waiter.request.clone());
+                self.wait(cx, &mut Call::new(waiter.reply, request, self.state.lineage.layout, cx.micros), until);
+            } else {
+                self.answer(cx, waiter.reply, outcome, 0)?;
+            }
         }
         Ok(())
     }

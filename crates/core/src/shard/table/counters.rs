@@ -151,10 +151,6 @@ impl Counter {
         self.unfolded.len()
     }
 
-    pub fn credits(&self) -> i128 {
-        self.credits
-    }
-
     pub fn reserved(&self) -> i128 {
         self.reserved
     }
