@@ -1,7 +1,7 @@
 //! The commands that change a cluster's nodes and consumers. Each is harmless when repeated.
 
 use crate::inspect::formats::describe;
-use crate::inspect::health::needs_consent;
+use crate::inspect::health::{names, needs_consent};
 use crate::inspect::survey::{Survey, node_status};
 use crate::output::{self, count};
 use crate::spelling::spell;
@@ -13,6 +13,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(10);
+const STANDSTILL: Duration = Duration::from_secs(30);
 const STARTING: Duration = Duration::from_secs(2);
 pub const POLL: Duration = Duration::from_millis(250);
 
@@ -125,17 +126,34 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
     if no_wait {
         return Ok(format!("Draining {address}: see `leasehold status`."));
     }
-    let mut shown = None;
+    let (mut shown, mut moved_at) = (None, Instant::now());
     loop {
-        let map = Survey::take(dialler)?.map;
-        match map.groups().filter(|&group| map.replicas(group).contains(&node)).count() {
-            0 => return Ok(format!("{address} has no replicas left. Run `leasehold remove-node {address}`.")),
-            left if shown.replace(left) != Some(left) => {
-                output::note(format_args!("{} left on {address}", count(left, "replica")))
-            }
-            _ => std::thread::sleep(POLL),
+        let survey = Survey::take(dialler)?;
+        let left = Vec::from_iter(survey.map.groups().filter(|&group| survey.map.replicas(group).contains(&node)));
+        if left.is_empty() {
+            return Ok(format!("{address} has no replicas left. Run `leasehold remove-node {address}`."));
         }
+        if shown.replace(left.len()) != Some(left.len()) {
+            output::note(format_args!("{} left on {address}", count(left.len(), "replica")));
+            moved_at = Instant::now();
+        } else if is_copying(&survey) {
+            moved_at = Instant::now();
+        }
+        ensure!(
+            moved_at.elapsed() < STANDSTILL,
+            "no replica has moved for {} s. {}: still on {address}. The drain goes on by itself once it can: \
+             see `leasehold status`",
+            STANDSTILL.as_secs(),
+            names(left.into_iter().map(|group| (group != META).then_some(group)).collect()),
+        );
+        std::thread::sleep(POLL);
     }
+}
+
+/// Any copy counts, since a node's replicas may wait behind it.
+fn is_copying(survey: &Survey) -> bool {
+    let mut replicas = survey.nodes.values().flatten().flat_map(|node| &node.replicas);
+    replicas.any(|replica| replica.leader.is_some() && !replica.is_current && survey.leader(replica.group).is_some())
 }
 
 fn remove(dialler: &Dialler, address: &str) -> Result<String> {

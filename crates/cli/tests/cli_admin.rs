@@ -57,6 +57,28 @@ fn a_removed_node_that_still_runs_leads_to_the_present_map() {
 }
 
 #[test]
+fn a_drain_that_stands_still_ends_its_command_and_goes_on_later() {
+    let mut site = Site::start(5, 5);
+    let (status, addresses) = (site.report(&["status"]), site.cluster.endpoints());
+    let homes = |group: &serde_json::Value| -> Vec<usize> {
+        let place = |replica: &serde_json::Value| addresses.iter().position(|it| replica["address"] == *it).unwrap();
+        group["replicas"].as_array().unwrap().iter().map(place).collect()
+    };
+    // A shard loses its majority, and the meta group keeps its own.
+    let meta = homes(&status["meta"]);
+    let mut shards = status["shards"].as_array().unwrap().iter().map(homes);
+    let mut shard = shards.find(|nodes| nodes.iter().any(|node| !meta.contains(node))).unwrap();
+    shard.sort_by_key(|node| meta.contains(node));
+    shard[..2].iter().for_each(|&node| site.cluster.pause(node));
+
+    let drained = &addresses[shard[2]];
+    let refusal = site.refused(&["drain-node", drained]);
+    assert!(refusal.contains("no replica has moved") && refusal.contains("Shard"), "{refusal}");
+    shard[..2].iter().for_each(|&node| site.cluster.resume(node));
+    eventually(|| site.run(&["remove-node", drained]), |ran| ran.code == 0);
+}
+
+#[test]
 fn adding_a_drained_node_calls_the_drain_off() {
     let site = Site::start(4, 2);
     let drained = site.cluster.endpoints().remove(0);

@@ -2,7 +2,9 @@
 
 mod cli_support;
 
-use cli_support::{Site, Talk, eventually};
+use cli_support::{BINARY, Site, Talk, eventually};
+use leasehold_local::{Cluster, Flow, Options};
+use leasehold_net::Session;
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 
@@ -95,4 +97,30 @@ fn the_page_finds_the_oldest_holds_behind_any_number_of_others() {
         shell
     });
     eventually(oldest, |names| names == &["ann", "bob", "cy"]);
+}
+
+#[test]
+fn status_ends_and_says_what_it_could_not_read_while_a_shard_is_cut_off_from_the_oracle() {
+    let folder = tempfile::tempdir().unwrap();
+    let options = Options {
+        binary: Some(BINARY.into()),
+        nodes: 5,
+        shards: 5,
+        proxied: true,
+        ..Options::new(folder.path().join("cluster"))
+    };
+    let site = Site { cluster: Cluster::start(options).unwrap(), folder };
+    let addresses = site.cluster.endpoints();
+    let map = Session::open(&addresses[0], None, std::time::Duration::from_secs(30)).unwrap().map().unwrap().unwrap();
+    let mut side = map.replicas(map.shard_of(b"\0leasehold/unfinished-restore")).to_vec();
+    side.sort_by_key(|node| map.meta.contains(node));
+    assert!(!map.meta.contains(&side[0]), "each side must have one of the two majorities");
+    let is_apart = |at: usize| side[..2].iter().any(|&node| map.node(node).unwrap().address == addresses[at]);
+    for (from, to) in (0..25).map(|pair| (pair / 5, pair % 5)).filter(|&(from, to)| is_apart(from) != is_apart(to)) {
+        site.cluster.cut(from, to, Flow::Drop);
+    }
+
+    let status = || Talk::start(site.command(&["status", "--json"])).answer();
+    let status = eventually(status, |status| status["problems"].to_string().contains("did not answer a read"));
+    assert_eq!(status["healthy"], false);
 }

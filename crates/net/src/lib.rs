@@ -7,6 +7,7 @@ mod credential;
 mod provider;
 mod routes;
 mod session;
+mod timed_socket;
 mod tls;
 
 pub use access::{Access, Role};

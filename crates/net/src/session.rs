@@ -1,5 +1,6 @@
 //! A blocking connection to one node, one call at a time, for tools that create and watch clusters.
 
+use crate::timed_socket::TimedSocket;
 use crate::{Credential, Tls, explain, withdrawn};
 use leasehold_proto::wire::{self, Hello, Lane, Purpose};
 use leasehold_proto::{
@@ -14,9 +15,21 @@ use std::time::{Duration, Instant};
 /// So many nodes at a time are asked, again and again, whether they serve.
 const POLLED_AT_ONCE: usize = 32;
 
-trait Stream: Read + Write + Send {}
+trait Stream: Read + Write + Send {
+    fn socket(&mut self) -> &mut TimedSocket;
+}
 
-impl<T: Read + Write + Send> Stream for T {}
+impl Stream for TimedSocket {
+    fn socket(&mut self) -> &mut TimedSocket {
+        self
+    }
+}
+
+impl Stream for rustls::StreamOwned<rustls::ClientConnection, TimedSocket> {
+    fn socket(&mut self) -> &mut TimedSocket {
+        &mut self.sock
+    }
+}
 
 pub struct Session {
     stream: Box<dyn Stream>,
@@ -29,8 +42,8 @@ pub struct Session {
 }
 
 impl Session {
-    /// Connects and exchanges hellos, with whichever of the name's addresses answers first. Connecting, and each read
-    /// and write, may take `timeout`. Looking the name up takes as long as the resolver allows.
+    /// Connects and exchanges hellos, with whichever of the name's addresses answers first. Connecting, greeting and
+    /// each call may take `timeout`. Looking the name up takes as long as the resolver allows.
     pub fn open(address: &str, tls: Option<&Tls>, timeout: Duration) -> io::Result<Session> {
         Session::open_any(address.to_socket_addrs()?, tls, timeout)
     }
@@ -60,14 +73,11 @@ impl Session {
     fn open_at(target: SocketAddr, tls: Option<&Tls>, timeout: Duration) -> io::Result<Session> {
         let stream = TcpStream::connect_timeout(&target, timeout)?;
         stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(timeout))?;
-        stream.set_write_timeout(Some(timeout))?;
+        let stream = TimedSocket::new(stream, timeout);
         let Some(tls) = tls else { return Session::greet(Box::new(stream), None) };
         let connection = rustls::ClientConnection::new(tls.client_config(), Tls::server_name());
         let mut stream = rustls::StreamOwned::new(connection.map_err(io::Error::other)?, stream);
-        stream
-            .flush()
-            .map_err(|error| if error.kind() == ErrorKind::WouldBlock { ErrorKind::TimedOut.into() } else { error })?;
+        stream.flush()?;
         let credential = tls.credential(&stream.conn).ok_or_else(withdrawn)?;
         Session::greet(Box::new(stream), Some(credential))
     }
@@ -89,6 +99,7 @@ impl Session {
 
     /// Gives the call its number.
     pub fn exchange(&mut self, call: Call) -> io::Result<Response> {
+        self.stream.socket().restart();
         self.last_id += 1;
         let mut frame = Vec::new();
         wire::encode(&Call { id: self.last_id, ..call }, &mut frame);
@@ -141,7 +152,6 @@ impl Session {
             match self.stream.read(&mut chunk) {
                 Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the node closed the connection")),
                 Ok(count) => self.received.extend_from_slice(&chunk[..count]),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(ErrorKind::TimedOut.into()),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
             }
@@ -217,5 +227,24 @@ mod tests {
         wire::encode(&Hello::new(0, None, Lane::Work), &mut hello);
         socket.write_all(&hello).unwrap();
         opening.join().unwrap().unwrap();
+    }
+
+    #[test]
+    fn a_call_times_out_although_the_node_keeps_sending_other_notices() {
+        let node = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = node.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            let (mut socket, mut notice) = (node.accept().unwrap().0, Vec::new());
+            socket.write_all(&Hello::new(0, None, Lane::Work).frame()).unwrap();
+            wire::encode(&Notice::Committed, &mut notice);
+            // Then it hangs up, which is another error.
+            for _ in 0..3_000 {
+                socket.write_all(&notice)?;
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            io::Result::Ok(())
+        });
+        let mut session = Session::open(&address, None, Duration::from_secs(2)).unwrap();
+        assert_eq!(session.call(META, Request::Timestamp).unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }

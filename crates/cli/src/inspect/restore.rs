@@ -3,16 +3,22 @@
 use super::health::Problem;
 use super::survey::Survey;
 use crate::backup::restore::marker::{KEY, Marker};
+use crate::spelling::spell;
 use leasehold_proto::{Get, META, Request, Response, Timestamp};
 
-/// `None` also if the marker's shard does not answer, or this certificate may not read it.
+/// `None` also if a missing leader, which is a problem of its own, hides the marker, or this certificate may not read it.
 pub fn problem(survey: &mut Survey) -> Option<Problem> {
     // The read would wait for its timestamp.
     survey.leader(META)?;
     let (shard, get) = (survey.map.shard_of(KEY), Get { at: Timestamp::NONE, keys: vec![KEY.into()] });
-    let Response::Values { mut values, .. } = survey.ask_leaders([(shard, Request::Get(get))]).remove(&shard)? else {
-        return None;
+    let leader = survey.leader(shard)?.0;
+    let Some(answer) = survey.ask_leaders([(shard, Request::Get(get))]).remove(&shard) else {
+        return Some(Problem {
+            what: format!("Shard {shard} did not answer a read, so it is not known whether a restore is unfinished."),
+            advice: format!("Check that {} reaches the meta group's leader.", spell(survey.address(leader))),
+        });
     };
+    let Response::Values { mut values, .. } = answer else { return None };
     let Marker { until, .. } = Marker::parse(&values.pop()??).ok()?;
     Some(Problem {
         what: format!("A restore up to timestamp {until} is unfinished, so rows are missing or old."),
