@@ -152,10 +152,13 @@ fn a_node_that_hears_its_leaders_but_cannot_answer_them_is_not_ready() {
     assert!(run(&["init", "--nodes", &places.join(","), "--shards", "3"]).status.success());
     assert!(writes(&places[1]));
 
+    // It will be behind on every shard, and unable to catch up.
+    drop(first);
+    (0..20).for_each(|key| assert!(run(&["put", &key.to_string(), "ann", "--endpoints", &places[1]]).status.success()));
+
     // The other two keep the connections that they have.
     let nowhere = TcpListener::bind("127.0.0.1:0").unwrap();
     names.iter().for_each(|name| *name.target.lock().unwrap() = nowhere.local_addr().unwrap().to_string());
-    drop(first);
     let _first = start();
     let says = |words| TcpStream::connect(&metrics).is_ok() && http_get(&metrics, "/ready").contains(words);
     eventually("it says why not", || says("cannot connect to its leader"));

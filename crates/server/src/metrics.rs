@@ -248,11 +248,14 @@ fn not_ready(status: &NodeStatus, reached: &[NodeId]) -> Option<String> {
     }
     status.replicas.iter().find_map(|replica| {
         let why = match (&replica.waiting, replica.leader) {
+            // No other wait can end before this one.
+            (_, Some(leader)) if leader != status.node && !reached.contains(&leader) => {
+                "this node cannot connect to its leader"
+            }
             (Some(why), _) => why,
             (None, None) => "it has no leader",
             (None, Some(_)) if !replica.is_current => "it is catching up with its leader",
-            (None, Some(leader)) if leader == status.node || reached.contains(&leader) => return None,
-            (None, Some(_)) => "this node cannot connect to its leader",
+            (None, Some(_)) => return None,
         };
         Some(format!("group {}: {why}", label(replica)))
     })
