@@ -179,6 +179,78 @@ def after_a_conflict_the_contested_row_is_locked_before_the_work_runs(w: World) 
     assert (held[1:], w.db.get(w.key)) == ([[w.key]] * 2, "11")
 
 
+def lose(w: World, txn: Transaction, key: str) -> None:
+    """Has the commit conflict on a row that is then absent."""
+    w.db.put(key, "sold")
+    txn.get(key)
+    w.db.delete(key)
+    txn.put(key, "lost")
+
+
+@case(call=["skip_locked", "lock_first"], conflicts=[1, 2])
+def a_contested_row_is_free_to_the_next_attempt(w: World, call: str, conflicts: int) -> None:
+    def work(txn: Transaction) -> None:
+        attempts.append(txn)
+        if len(attempts) == 1:
+            lose(w, txn, w.key)
+        elif len(attempts) == conflicts:
+            txn.lock([w.key])
+            txn.unlock([w.key])
+            lose(w, txn, w.key)
+        elif call == "skip_locked":
+            assert txn.skip_locked([w.key], 1) == {w.key: None}
+        else:
+            assert txn.lock_first([[w.key]]) == 0
+
+    attempts = list[object]()
+    w.db.run(work)
+    assert len(attempts) == conflicts + 1
+
+
+@case()
+def a_hold_has_only_the_rows_that_its_own_attempt_chose(w: World) -> None:
+    def work(txn: Transaction) -> None:
+        attempts.append(txn)
+        if len(attempts) == 1:
+            lose(w, txn, w.key + "A")
+        else:
+            txn.lock([w.key + "B"])
+            txn.detach()
+
+    attempts = list[object]()
+    w.db.run(work)
+    assert w.db.held(w.key) == [w.key + "B"]
+
+
+@case()
+def a_serializable_buyer_does_not_wait_for_a_basket_after_a_conflict_on_the_counter(w: World) -> None:
+    def work(txn: Transaction) -> None:
+        attempts.append(txn.get(w.key))
+        txn.take(w.key, 1)
+        if len(attempts) == 1:
+            w.db.add(w.key, -1)
+
+    attempts = list[object]()
+    w.db.put(w.key, "10")
+    with w.db.transaction(lease_ms=LONG_MS) as basket:
+        basket.take(w.key, 2)
+        later(w.client(lock_wait_ms=600_000).run, work, serializable=True).result(30)
+    assert (attempts, w.db.get(w.key)) == (["10", "9"], "6")
+
+
+@case()
+def run_does_not_lock_the_row_of_another_transactions_conflict(w: World) -> None:
+    def work(txn: Transaction) -> None:
+        held.append(w.db.held(w.key))
+        if len(held) == 1:
+            with w.db.transaction() as inner:
+                lose(w, inner, w.key)
+
+    held = list[object]()
+    w.db.run(work)
+    assert held == [[], []]
+
+
 @case()
 def run_retries_conflicts_until_every_increment_counts(w: World) -> None:
     def increment(txn: Transaction) -> int:

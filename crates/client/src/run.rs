@@ -40,7 +40,7 @@ impl Drop for Attempt {
 impl Client {
     /// Runs `work` in a transaction and commits it, trying up to ten times after transient errors.
     ///
-    /// After a conflict the next attempt locks the contested keys first. Each attempt repeats the
+    /// After a conflict the next attempt first waits in line for the contested rows. Each attempt repeats the
     /// closure's side effects. An unknown commit is returned, never repeated. A transaction that the closure
     /// has detached is left as it is.
     ///
@@ -116,14 +116,16 @@ impl Client {
 }
 
 impl Transaction {
-    /// As its first call: makes sure that the work may run again, and locks what was contested.
+    /// As its first call: makes sure that the work may run again, and prelocks what was contested. Gives its token, if
+    /// it has one by then.
     #[doc(hidden)]
-    pub async fn follow(&mut self, retry: &Retry, last: Option<Token>) -> Result<(), Error> {
+    pub async fn follow(&mut self, retry: &Retry, last: Option<Token>) -> Result<Option<Token>, Error> {
+        let mut token = None;
         for op in retry.opening(last, micros(self.lock_wait)) {
-            let result = self.session.run(op).await;
-            Retry::judge(self.session.client.name_holder(result).await)?;
+            Retry::judge(self.session.run(op).await)?;
+            token = self.session.status().and_then(|status| status.token);
         }
-        Ok(())
+        Ok(token)
     }
 }
 

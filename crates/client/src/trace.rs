@@ -100,7 +100,7 @@ impl Trace {
             Op::StartTs | Op::StartAt(_) => "start_ts",
             Op::Get(_) => "get",
             Op::Scan { .. } | Op::Page { .. } => "scan",
-            Op::Lock { .. } => "lock",
+            Op::Lock { .. } | Op::Prelock { .. } => "lock",
             Op::SkipLocked { .. } => "skip_locked",
             Op::LockFirst(_) => "lock_first",
             Op::Unlock(_) => "unlock",

@@ -127,6 +127,8 @@ pub enum Op {
     Page { start: Key, end: Option<Key>, limit: usize, order: Order },
     /// All the keys or none: [`Answer::Values`]. A `wait` of zero never queues.
     Lock { keys: Vec<(Key, Expect)>, wait: Micros },
+    /// Locks these keys unseen, before any other operation but [`Op::Settle`]: [`Answer::Done`]. See [`crate::Retry`].
+    Prelock { keys: Vec<Key>, strength: Strength, wait: Micros },
     /// The first `limit` keys that are free and as expected: [`Answer::Taken`].
     SkipLocked { keys: Vec<(Key, Expect)>, limit: usize },
     /// All the keys of the first group whose keys are all free and as expected: [`Answer::Group`].
@@ -159,6 +161,15 @@ pub enum Op {
     /// Any request, to the group's leader: [`Answer::Reply`]. `layout` is the one under which the caller chose the group.
     /// After [`Response::Moved`] the coordinator's map has the layout which that names.
     Raw { group: GroupId, layout: Layout, request: Request },
+}
+
+/// Whom an [`Op::Prelock`] keeps from its rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strength {
+    /// Only those who wait to lock or write them. It is released before the transaction waits for anything else.
+    Weak,
+    /// Everybody, as any lock does.
+    Firm,
 }
 
 #[derive(Clone, Debug, PartialEq)]

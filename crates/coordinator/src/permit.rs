@@ -18,7 +18,7 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
             permissions.write(keys.iter().map(|(key, _)| key))
         }
         Op::LockFirst(offers) => permissions.write(offers.keys()),
-        Op::Unlock(keys) => permissions.write(keys),
+        Op::Unlock(keys) | Op::Prelock { keys, strength: _, wait: _ } => permissions.write(keys),
         Op::Take { key, amount: _, wait: _ } => permissions.write([key]),
         Op::Resume(handle) | Op::Extend { handle, ttl: _ } => permissions.act(handle.txn, []),
         Op::Token | Op::Detach { ttl: _, secret: _, wait: _ } => permissions.write([]),

@@ -8,11 +8,14 @@
 //! 1. [`Retry::after`] says whether to go on, and how long to pause.
 //! 2. The next attempt begins with the operations of [`Retry::opening`], and passes each result to [`Retry::judge`].
 //! 3. If one fails, that is this attempt's failure, and the token to settle is still the earlier one. Otherwise the work runs.
+//!
+//! On a hot row every attempt would conflict. So the opening *prelocks* the keys that conflicts have named: it waits in line for
+//! them, and the work sees nothing of that. The work may want other rows this time, so a prelock is [weak](Strength::Weak) at
+//! first, and one that is refused fails nothing. It is firm once the work has lost the same row twice.
 
-use crate::{Answer, Error, MS, Micros, Op, Outcome, Token};
-use leasehold_proto::{Expect, Key};
+use crate::{Answer, Error, MS, Micros, Op, Outcome, Strength, Token};
+use leasehold_proto::Key;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The longest pause doubles with each failure, from this.
@@ -50,8 +53,8 @@ impl RetryBudget {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Retry {
     failures: u32,
-    /// Locked first, so that the next attempt waits in line and does not conflict again.
-    contested: BTreeSet<Key>,
+    /// In order. A key that several conflicts have named is here twice.
+    contested: Vec<Key>,
 }
 
 impl Retry {
@@ -63,7 +66,20 @@ impl Retry {
     }
 
     pub fn contested(&self) -> impl Iterator<Item = &Key> {
-        self.contested.iter()
+        self.prelocks().map(|(key, _)| key)
+    }
+
+    fn prelocks(&self) -> impl Iterator<Item = (&Key, Strength)> {
+        let strength = |conflicts| if conflicts > 1 { Strength::Firm } else { Strength::Weak };
+        self.contested.chunk_by(Key::eq).map(move |same| (&same[0], strength(same.len())))
+    }
+
+    /// Returns whether the next attempt will prelock more, or more firmly.
+    fn contest(&mut self, keys: &[Key]) -> bool {
+        let mut all = [&self.contested, keys].concat();
+        all.sort();
+        let all = Vec::from_iter(all.chunk_by(Key::eq).flat_map(|same| same.iter().take(2).cloned()));
+        std::mem::replace(&mut self.contested, all).len() < self.contested.len()
     }
 
     /// Notes an attempt's failure. Gives the pause before the next, or `None` if there must be none.
@@ -72,10 +88,7 @@ impl Retry {
         self.failures = self.failures.saturating_add(1);
         match error {
             _ if !error.is_transient() => None,
-            Error::Conflict { keys } if !keys.is_empty() => {
-                self.contested.extend(keys.iter().cloned());
-                Some(0)
-            }
+            Error::Conflict { keys } if self.contest(keys) => Some(0),
             _ => Some(random % longest),
         }
     }
@@ -83,8 +96,11 @@ impl Retry {
     /// `last` is the latest token that an attempt has had. That one can have failed for another reason before it heard of an
     /// abort, or of the end of its `max_hold`. And while it is open, it could be aborted beside the next.
     pub fn opening(&self, last: Option<Token>, wait: Micros) -> impl Iterator<Item = Op> + use<> {
-        let keys = Vec::from_iter(self.contested.iter().map(|key| (key.clone(), Expect::Any)));
-        last.map(Op::Settle).into_iter().chain((!keys.is_empty()).then_some(Op::Lock { keys, wait }))
+        let prelock = |strength| {
+            let keys = Vec::from_iter(self.prelocks().filter(|it| it.1 == strength).map(|(key, _)| key.clone()));
+            (!keys.is_empty()).then_some(Op::Prelock { keys, strength, wait })
+        };
+        [last.map(Op::Settle), prelock(Strength::Firm), prelock(Strength::Weak)].into_iter().flatten()
     }
 
     pub fn judge(result: Result<Answer, Error>) -> Result<(), Error> {
@@ -96,28 +112,37 @@ impl Retry {
             Ok(Answer::Outcome(Outcome::Undecided)) | Err(Error::Unknown { .. }) => {
                 Err(Error::Unavailable("the last attempt's primary has not said how it ended".into()))
             }
+            // Only a prelock is refused like this. The work will be too, if it still wants the row.
+            Err(Error::Locked { .. } | Error::LockTimeout { .. } | Error::Unexpected { .. } | Error::Deadlock) => {
+                Ok(())
+            }
+            Err(Error::Damaged { .. } | Error::DiskFull { .. }) => Ok(()),
             other => other.map(drop),
         }
     }
 
     /// For an application to bring to another gateway.
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self, run: Option<u64>) -> Vec<u8> {
         let mut bytes = 0;
         let fits = |key: &&Key| {
             bytes += key.len() + 2;
             bytes <= ENCODED_KEY_BYTES
         };
         let contested = self.contested.iter().take_while(fits).cloned().collect();
-        leasehold_proto::format::encode(&Retry { contested, ..*self })
+        leasehold_proto::format::encode(&(Retry { contested, ..*self }, run))
     }
 
-    /// No bytes stand for a run that has learnt nothing.
-    pub fn decode(bytes: &[u8]) -> Result<Retry, Error> {
+    /// No bytes stand for a run that has learnt nothing. So does another run's state, which comes with the error of a
+    /// transaction that the work has opened. 0.4.0's gateways name no run, and ignore the name.
+    pub fn decode(bytes: &[u8], run: Option<u64>) -> Result<Retry, Error> {
         if bytes.is_empty() {
             return Ok(Retry::default());
         }
         let retry = (bytes.len() <= 2 * ENCODED_KEY_BYTES).then(|| leasehold_proto::format::decode(bytes).ok());
-        retry.flatten().ok_or_else(|| Error::Invalid("that is not the state of an error's retry".into()))
+        let retry = retry.flatten().filter(|retry: &Retry| retry.contested.is_sorted());
+        let retry = retry.ok_or_else(|| Error::Invalid("that is not the state of an error's retry".into()))?;
+        let is_foreign = leasehold_proto::format::decode(bytes).is_ok_and(|(_, of): (Retry, Option<u64>)| of != run);
+        Ok(if is_foreign { Retry::default() } else { retry })
     }
 }
 
@@ -135,6 +160,18 @@ mod tests {
         (0..100).for_each(|_| _ = retry.after(&Error::Overloaded, 0));
         assert_eq!(longest(&retry), Some(1_023 * MS));
         assert_eq!(retry.after(&Error::RolledBack(AbortReason::Aborted), 0), None);
+    }
+
+    #[test]
+    fn a_prelock_is_weak_after_one_conflict_and_firm_after_two_and_a_third_brings_a_pause() {
+        let mut retry = Retry::default();
+        let mut lose = |keys: &[&'static str]| {
+            let pause = retry.after(&Error::Conflict { keys: keys.iter().map(|&key| key.into()).collect() }, 1);
+            (pause, Vec::from_iter(retry.prelocks().map(|(_, strength)| strength)))
+        };
+        assert_eq!(lose(&["seat"]), (Some(0), vec![Strength::Weak]));
+        assert_eq!(lose(&["order", "seat"]), (Some(0), vec![Strength::Weak, Strength::Firm]));
+        assert_eq!(lose(&["seat"]), (Some(1), vec![Strength::Weak, Strength::Firm]));
     }
 
     #[test]
@@ -162,10 +199,12 @@ mod tests {
     fn a_state_travels_with_as_many_keys_as_fit() {
         let mut retry = Retry::default();
         retry.after(&Error::Conflict { keys: vec!["seat".into()] }, 0);
-        assert_eq!(Retry::decode(&retry.encode()), Ok(retry.clone()));
+        assert_eq!(Retry::decode(&retry.encode(Some(7)), Some(7)), Ok(retry.clone()));
+        assert_eq!(Retry::decode(&retry.encode(Some(7)), Some(8)), Ok(Retry::default()));
+        assert_eq!(Retry::decode(&leasehold_proto::format::encode(&retry), Some(8)), Ok(retry.clone()));
         retry.after(&Error::Conflict { keys: (0..100_000).map(|n| format!("ticket/{n}").into()).collect() }, 0);
-        let travelled = Retry::decode(&retry.encode()).unwrap();
+        let travelled = Retry::decode(&retry.encode(None), None).unwrap();
         assert!((10_000..100_000).contains(&travelled.contested.len()) && travelled.failures == 2);
-        assert!(matches!(Retry::decode(b"\x01\x05"), Err(Error::Invalid(_))));
+        assert!(matches!(Retry::decode(b"\x01\x05", None), Err(Error::Invalid(_))));
     }
 }

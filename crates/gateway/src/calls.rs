@@ -70,23 +70,28 @@ pub async fn execute(
 }
 
 /// `retry` becomes what the earlier attempts have learnt.
-pub async fn rerun(txn: &mut Transaction, call: api::Rerun, retry: &mut Retry, kept: &mut Kept) -> Result<Response> {
-    *retry = Retry::decode(&call.state)?;
+pub async fn rerun(
+    txn: &mut Transaction,
+    call: api::Rerun,
+    run: Option<u64>,
+    retry: &mut Retry,
+    kept: &mut Kept,
+) -> Result<Response> {
+    *retry = Retry::decode(&call.state, run)?;
     let last = (!call.token.is_empty()).then(|| call.token.parse()).transpose()?;
     let keys = Vec::from_iter(retry.contested().map(|key| api::LockKey { key: key.clone(), expect: None }));
     kept.begin_lock(&keys)?;
-    txn.follow(retry, last).await?;
+    let token = txn.follow(retry, last).await?.map_or(String::new(), |token| token.to_string());
     kept.end_lock(retry.contested());
-    let waited = waited(txn);
-    let token = if keys.is_empty() { String::new() } else { txn.token().await?.to_string() };
-    Ok(Response { token, waited, ..Kind::Done(Empty {}).into() })
+    Ok(Response { token, waited: waited(txn), ..Kind::Done(Empty {}).into() })
 }
 
 /// With the advice for the next attempt, if there may be one.
-pub fn advised(db: &Client, error: Error, retry: &Retry) -> api::Error {
+pub fn advised(db: &Client, error: Error, run: Option<u64>, retry: &Retry) -> api::Error {
     let mut next = retry.clone();
     let pause = db.pause_after(&error, &mut next);
-    let retry = pause.map(|micros| api::Retry { after_ms: micros.div_ceil(1_000) as u32, state: next.encode().into() });
+    let retry =
+        pause.map(|micros| api::Retry { after_ms: micros.div_ceil(1_000) as u32, state: next.encode(run).into() });
     api::Error { retry, ..error.into() }
 }
 

@@ -159,7 +159,9 @@ async fn run(
             Err(error) => return ended(error.into()),
         };
         let answer = |result: leasehold::Result<Response>| {
-            result.unwrap_or_else(|error| Kind::Error(metrics.failure(calls::advised(db, error, &retry))).into())
+            result.unwrap_or_else(|error| {
+                Kind::Error(metrics.failure(calls::advised(db, error, asked.run_id, &retry))).into()
+            })
         };
         let started = Instant::now();
         match call {
@@ -176,9 +178,9 @@ async fn run(
                 return end.map_or_else(gone, |error| ended(error.into()));
             }
             Call::Rerun(call) if is_first => {
-                let sent = match link.during(calls::rerun(&mut txn, call, &mut retry, &mut kept)).await {
+                let sent = match link.during(calls::rerun(&mut txn, call, asked.run_id, &mut retry, &mut kept)).await {
                     Ok(Ok(done)) => link.send(done).await,
-                    Ok(Err(error)) => return ended(calls::advised(db, error, &retry)),
+                    Ok(Err(error)) => return ended(calls::advised(db, error, asked.run_id, &retry)),
                     Err(why) => Err(why),
                 };
                 if let Err(why) = sent {

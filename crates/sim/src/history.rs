@@ -2,7 +2,7 @@
 
 use crate::inherited::Inherited;
 use crate::time::{MS, Micros, NEVER};
-use leasehold_coordinator::{Committed, Error, HoldHandle};
+use leasehold_coordinator::{Committed, Error, HoldHandle, Strength};
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
@@ -119,6 +119,7 @@ pub struct TxnRecord {
     pub unlocked: Vec<Unlocked>,
     /// The keys that it was not given, and has not asked for again.
     pub asked: Vec<Asked>,
+    pub prelocks: Vec<Prelock>,
     pub refusals: Vec<Refusal>,
     pub errors: Vec<(Error, Micros)>,
     /// When each call began and ended, if it had no lock to wait for.
@@ -165,6 +166,21 @@ pub struct Asked {
     pub began: Micros,
     /// When the call ended without it, or `NEVER` while that runs.
     pub given_up: Micros,
+}
+
+/// A key that an attempt has tried to lock before its work began.
+#[derive(Clone, Debug)]
+pub struct Prelock {
+    pub key: Key,
+    pub strength: Strength,
+    pub asked: Micros,
+    pub granted: Option<Micros>,
+    /// It was granted, and the work has made no call since that could have released it.
+    pub is_intact: bool,
+    /// When the work first asked for the key itself, or to commit or detach.
+    pub wanted: Micros,
+    /// When a call that would have taken any free key passed over it, while it was intact.
+    pub passed_over: Option<Micros>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -395,6 +411,10 @@ impl TxnRecord {
     pub fn first_grant(&self) -> Option<Micros> {
         let held = self.locks.iter().chain(&self.reservations).map(|&(_, when)| when);
         held.chain(self.unlocked.iter().map(|it| it.since)).min()
+    }
+
+    pub fn first_firm_prelock(&self) -> Option<Micros> {
+        self.prelocks.iter().filter(|it| it.strength == Strength::Firm).find_map(|it| it.granted)
     }
 
     /// Whether its lease rests on this owner alone, for as long as that is silent from this moment on.

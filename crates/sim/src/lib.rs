@@ -12,6 +12,7 @@ mod inherited;
 mod net;
 #[cfg(test)]
 mod own_deltas;
+mod prelocks;
 pub mod story;
 pub mod swarm;
 pub mod tally;

@@ -23,6 +23,7 @@ use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
+use std::collections::BTreeSet;
 
 /// Where one call leaves the start timestamp.
 #[derive(Clone, Copy)]
@@ -36,13 +37,22 @@ pub(super) struct StartTs {
     /// For the same: every granted row is known not to change up to this. `None` for any other.
     covered: Option<Timestamp>,
     pub pinned: bool,
+    /// The call takes prelocks.
+    prelock: Option<Strength>,
 }
 
 impl StartTs {
     fn of(txn: &Transaction, pinned: bool) -> StartTs {
         let opened = txn.identity.as_ref().is_some_and(|identity| identity.opened);
         let covered = (txn.start_ts == Timestamp::NONE).then_some(Timestamp(u64::MAX));
-        StartTs { raised: txn.start_ts, confirmed: opened.then_some(txn.start_ts), fresh: None, covered, pinned }
+        StartTs {
+            raised: txn.start_ts,
+            confirmed: opened.then_some(txn.start_ts),
+            fresh: None,
+            covered,
+            pinned,
+            prelock: None,
+        }
     }
 
     fn granted(&mut self, granted: &Granted, from_primary: bool) {
@@ -140,6 +150,24 @@ impl Acquire {
         let pinned = cannot_move(txn, &wanted);
         let plan = InOrder::new(world, wanted, wait, txn.holds_any());
         Ok(Acquire::new(txn, world, Plan::InOrder(plan), pinned))
+    }
+
+    pub fn prelock(
+        txn: &mut Transaction,
+        world: &World,
+        keys: Vec<Key>,
+        strength: Strength,
+        wait: Micros,
+    ) -> Result<Acquire, Error> {
+        keys.iter().try_for_each(check_key)?;
+        txn.lacks_snapshot |= txn.start_ts == Timestamp::NONE;
+        // A snapshot that has been chosen would conflict anyway. And the work is not to lose a part of its `max_hold`.
+        let is_useful = txn.lacks_snapshot && (strength == Strength::Firm || txn.options.max_hold_ms.is_none());
+        let keys = BTreeSet::from_iter(keys.into_iter().filter(|_| is_useful));
+        txn.prelocks.asked.extend(keys.iter().cloned());
+        let plan = InOrder::new(world, keys.into_iter().map(|key| (key, Expect::Any)).collect(), wait, txn.holds_any());
+        let start = StartTs { prelock: Some(strength), ..StartTs::of(txn, false) };
+        Ok(Acquire { start, wants_values: false, ..Acquire::new(txn, world, Plan::InOrder(plan), false) })
     }
 
     /// Reserves what taking `amount` needs.
@@ -321,7 +349,7 @@ impl Acquire {
             if !has_start_ts || !txn.identify_with_lease(world, primary) {
                 return pending(world, self.reading.give_up_at);
             }
-            self.start = StartTs::of(txn, self.start.pinned);
+            self.start = StartTs { prelock: self.start.prelock, ..StartTs::of(txn, self.start.pinned) };
         }
         if let Stage::Taking = self.stage {
             let give_up_at = self.reading.give_up_at;
@@ -446,6 +474,10 @@ impl Acquire {
     fn hand_over(&self, txn: &mut Transaction, world: &World, fetched: Vec<Option<Value>>) {
         let mut fetched = fetched.into_iter();
         for (key, found) in self.granted() {
+            if let Some(strength) = self.start.prelock {
+                txn.prelocks.insert(key.clone(), strength);
+                continue;
+            }
             let value = match found {
                 Found::Absent => None,
                 Found::Value(value) => Some(value.clone()),

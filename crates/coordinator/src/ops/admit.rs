@@ -60,6 +60,7 @@ fn shards_to_enter(op: &Op, txn: &Transaction, World { router, .. }: &World) -> 
             router.map.shard_of_range(start, end.as_deref()).map_or_else(|| router.map.born().collect(), |it| vec![it])
         }
         Op::Lock { keys, .. } => keys.iter().map(|(key, _)| at(key)).collect(),
+        Op::Prelock { keys, .. } => keys.iter().map(at).collect(),
         Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).collect(),
         Op::LockFirst(offers) => offers.group(0).map(|(key, _)| at(key)).collect(),
         Op::Take { key, .. } => vec![at(key)],

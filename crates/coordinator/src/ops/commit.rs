@@ -98,6 +98,11 @@ impl Committing {
         };
         if !txn.start_ending() && txn.phase != Phase::CommittedEmpty {
             commit.reading.failure = Some(Error::RolledBack(AbortReason::Requested));
+        } else {
+            // Those of rows that it has read stay until the check.
+            txn.release_prelocks(world, |txn, key| {
+                txn.delta(key).is_some() || !(txn.writes.contains_key(key) || txn.options.serializable)
+            });
         }
         commit
     }
@@ -331,7 +336,8 @@ impl Committing {
                     if let Some(progress) = self.verify(txn, world)? {
                         return Ok(Some(progress));
                     }
-                    if self.commit_or_stop(txn, world) {
+                    txn.release_prelocks(world, |txn, key| !txn.writes.contains_key(key));
+                    if !txn.is_releasing(primary) && self.commit_or_stop(txn, world) {
                         return Ok(FROZEN);
                     }
                 }

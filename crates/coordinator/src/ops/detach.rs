@@ -45,7 +45,13 @@ pub(crate) struct Detaching {
 }
 
 impl Detaching {
-    pub fn new(txn: &mut Transaction, world: &World, ttl: Micros, secret: u128, wait: Micros) -> Result<Self, Error> {
+    pub fn new(
+        txn: &mut Transaction,
+        world: &mut World,
+        ttl: Micros,
+        secret: u128,
+        wait: Micros,
+    ) -> Result<Self, Error> {
         let ttl_ms = ttl_ms(ttl)?;
         if txn.options.serializable {
             return Err(Error::Invalid(
@@ -60,6 +66,7 @@ impl Detaching {
         let keys: Vec<Key> = unlocked.chain(unreserved).cloned().collect();
         let once_locked = txn.saved_bytes() + keys.iter().map(|key| key.len() + SAVED_LOCK_BYTES).sum::<usize>();
         within("a detached transaction", once_locked, MAX_DETACHED_BYTES)?;
+        txn.release_prelocks(world, |txn, key| !txn.writes.contains_key(key));
         let stage = Stage::Locking(Acquire::for_commit(txn, world, keys, wait, txn.pinned).into());
         let (saved, must_prepare_again) = (Bytes::new(), false);
         Ok(Detaching { ttl_ms, secret, stage, must_prepare_again, saved, failure: None, give_up_at: Micros::MAX })

@@ -9,6 +9,9 @@
 //! keys that do not fit in one request are taken in key order. While the call waits it sends nothing,
 //! unless it expects values on higher shards: no line would tell it that those have changed, so it listens there.
 //!
+//! A transaction with weak prelocks stands in no line, so those close no cycle. If it meets anybody, it releases them and
+//! starts the call again.
+//!
 //! A first call that is likely to be refused by a full wait queue asks only its primary at first. So a refusal costs one
 //! message and no log entry, and does not hold up the queue's own commits.
 
@@ -303,6 +306,11 @@ impl InOrder {
         start: &StartTs,
         give_up_at: Micros,
     ) -> Advance<()> {
+        if !txn.prelocks.weak.is_empty() && self.parts.iter().any(Part::is_blocked) {
+            self.undo(txn, world);
+            self.reset();
+            txn.release_prelocks(world, |txn, key| txn.prelocks.weak.contains(key));
+        }
         let now = world.now();
         let prefix = self.parts.iter().take_while(|part| part.is_complete()).count();
         if prefix == self.parts.len() {
@@ -399,8 +407,8 @@ impl InOrder {
         let identity = txn.identity();
         // Until the record is durable only the primary may queue.
         let turn = if identity.opened { index == self.prefix } else { part.shard == identity.txn.primary };
-        let may_wait =
-            turn && self.wait_until.is_some() && (part.is_in_line() || !self.parts.iter().any(Part::is_in_line));
+        let can_wait = self.wait_until.is_some() && txn.prelocks.weak.is_empty();
+        let may_wait = turn && can_wait && (part.is_in_line() || !self.parts.iter().any(Part::is_in_line));
         let left = self.wait_until.filter(|_| may_wait).map(|end| end.saturating_sub(world.now()));
         let at_once = if self.wait_until.is_none() && self.last_try.is_none() { Wait::Never } else { Wait::No };
         let wait = left.map_or(at_once, |left| self.in_line(index, left, earlier_seq));

@@ -123,6 +123,7 @@ pub(crate) enum Running {
     Lock(Acquire, Vec<Key>),
     Skip(Acquire),
     First(Acquire),
+    Prelock(Acquire),
     Unlock(Box<Unlocking>),
     Take(Acquire, Key, i64),
     Token(Acquire),
@@ -153,7 +154,7 @@ impl Running {
 
     fn start_now(op: Op, txn: &mut Transaction, world: &mut World) -> Result<Running, Error> {
         match op {
-            Op::Token => txn.has_only_a_token |= txn.start_ts == Timestamp::NONE,
+            Op::Token | Op::Prelock { .. } => txn.has_only_a_token |= txn.start_ts == Timestamp::NONE,
             Op::Commit { .. } => {}
             _ => txn.has_only_a_token = false,
         }
@@ -169,11 +170,15 @@ impl Running {
                 let asked = keys.iter().map(|(key, _)| key.clone()).collect();
                 Running::Lock(Acquire::lock(txn, world, keys, wait)?, asked)
             }
+            Op::Prelock { keys, strength, wait } => {
+                Running::Prelock(Acquire::prelock(txn, world, keys, strength, wait)?)
+            }
             Op::SkipLocked { keys, limit } => Running::Skip(Acquire::skip(txn, world, keys, limit)?),
             Op::LockFirst(offers) => Running::First(Acquire::first(txn, world, *offers)?),
             Op::Unlock(keys) => Running::Unlock(Unlocking::new(txn, world, keys)?.into()),
             Op::Take { key, amount, wait } => {
                 let amount = amount.try_into().map_err(|_| Error::Invalid(counter::overflow(&key)))?;
+                txn.release_prelocks(world, |txn, prelocked| *prelocked == key && !txn.writes.contains_key(&key));
                 Running::Take(Acquire::reserve(txn, world, &key, amount, wait)?, key, amount)
             }
             Op::Token => Running::Token(Acquire::open(txn, world)),
@@ -235,7 +240,7 @@ impl Running {
             Running::Scan(merge) => merge.reply(txn, world, reply),
             Running::Lock(..) | Running::Skip(_) | Running::First(_) | Running::Take(..) | Running::Token(_) => {}
             Running::Unlock(unlock) => unlock.reply(txn, world, reply),
-            Running::Extend(_) => {}
+            Running::Extend(_) | Running::Prelock(_) => {}
             Running::Commit(commit) => commit.reply(txn, world, reply),
             Running::Detach(detach) => detach.reply(world, reply.response),
             Running::Resume(resume) => resume.reply(txn, world, reply),
@@ -261,7 +266,7 @@ impl Running {
             // A commit does so at its next step. The rest are about a record, which never moves.
             Running::Commit(_) | Running::Resume(_) | Running::Stamp(_) | Running::Extend(_) | Running::Locate(_) => {}
             Running::Ask(_) | Running::Lock(..) | Running::Skip(_) | Running::First(_) => {}
-            Running::Take(..) | Running::Token(_) => {}
+            Running::Prelock(_) | Running::Take(..) | Running::Token(_) => {}
         }
     }
 
@@ -272,6 +277,7 @@ impl Running {
             | Running::Skip(acquire)
             | Running::First(acquire)
             | Running::Take(acquire, ..)
+            | Running::Prelock(acquire)
             | Running::Token(acquire) => Some(acquire),
             Running::Commit(commit) => commit.locking(),
             Running::Detach(detach) => detach.locking(),
@@ -302,6 +308,7 @@ impl Running {
                 let values = || acquire.granted().map(|(key, _)| value(txn, key)).collect();
                 Answer::Group(acquire.group().map(|index| (index, values())))
             }),
+            Running::Prelock(acquire) => acquire.advance(txn, world)?.map(|()| Answer::Done),
             Running::Unlock(unlock) => unlock.advance(txn, world)?.map(|()| Answer::Done),
             Running::Take(acquire, key, amount) => match acquire.advance(txn, world)? {
                 Progress::Done(()) => txn.take(key.clone(), *amount).map(|()| Progress::Done(Answer::Done))?,
@@ -341,6 +348,7 @@ impl Running {
             | Running::Skip(acquire)
             | Running::First(acquire)
             | Running::Take(acquire, ..)
+            | Running::Prelock(acquire)
             | Running::Token(acquire) => acquire.undo(txn, world),
             Running::Commit(_) => txn.abort(world),
             Running::Detach(detach) => detach.undo(txn, world),

@@ -65,7 +65,7 @@ impl Verifying {
         self.parts.iter().any(|part| part.asking.is_some_and(|(asked, _)| asked == call))
     }
 
-    /// Gives a refusal back. A conflict names its key only if the next attempt may lock that first.
+    /// Gives a refusal back. A conflict names its key only if the next attempt is to prelock that.
     pub fn reply(&mut self, txn: &Transaction, world: &World, reply: Reply) -> Result<Option<Reply>, Error> {
         let part = self.parts.iter_mut().find(|part| part.shard == reply.group);
         let Some(((_, asked), part)) = part.and_then(|part| Some((part.asking.take()?, part))) else { return Ok(None) };
@@ -80,7 +80,10 @@ impl Verifying {
                 part.ranges.front_mut().into_iter().for_each(|(start, _)| start.clone_from(&resume));
             }
             Response::Conflict { key } => {
-                return Err(Error::Conflict { keys: Vec::from_iter(txn.identity.is_some().then_some(key)) });
+                // A key that is named twice is prelocked firmly, and the work has only read this one.
+                let is_named =
+                    txn.identity.is_some() && txn.delta(&key).is_none() && !txn.prelocks.asked.contains(&key);
+                return Err(Error::Conflict { keys: Vec::from_iter(is_named.then_some(key)) });
             }
             Response::Blocked { holder, .. } => {
                 let waited = world.now() - *self.blocked_since.get_or_insert(world.now());

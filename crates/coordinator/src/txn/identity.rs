@@ -304,13 +304,15 @@ impl Transaction {
         }
     }
 
-    /// Gives back keys that were asked for, and any place in line. It goes on after the operation ends.
+    /// Gives back keys that were asked for, and any place in line, but no firm prelock. It goes on after the operation ends.
     pub fn release(&mut self, world: &mut World, shard: GroupId, asked: &[(Key, Expect)]) {
         let owner = Owner::Txn(self.handle);
         self.identity().seq += 1;
         for asked in chunk::all(asked) {
             let of_kind = |shares| asked.iter().filter(move |(_, expect)| expect.share().is_some() == shares);
-            let keys = of_kind(false).map(|(key, _)| key.clone()).collect();
+            let rows = of_kind(false).map(|(key, _)| key);
+            let keys = Vec::from_iter(rows.filter(|&key| !self.prelocks.firm.contains(key)).cloned());
+            keys.iter().for_each(|key| self.prelocks.remove(key));
             let shares = of_kind(true).map(|(key, _)| (key.clone(), self.reserved(key))).collect();
             let identity = self.identity();
             let release = Release { txn: identity.txn, seq: identity.seq, keys, shares, unlock: None };

@@ -4,6 +4,7 @@ mod counters;
 mod footprint;
 mod identity;
 mod packed;
+mod prelocks;
 mod read_set;
 mod replan;
 mod saved;
@@ -21,6 +22,7 @@ use identity::Identity;
 pub(crate) use identity::hold_until;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
+use prelocks::Prelocks;
 use read_set::ReadSet;
 pub(crate) use replan::Closed;
 use rustc_hash::FxHashMap;
@@ -53,7 +55,7 @@ pub(crate) struct Transaction {
     pub pinned: bool,
     /// It has a start timestamp only because its token needs one, so nothing has been read at that.
     pub has_only_a_token: bool,
-    /// It is a resumer whose start timestamp is good for a commit, but may be from before the resume.
+    /// Its start timestamp is good for a commit, but may be from before its resume, or from before its work began.
     pub lacks_snapshot: bool,
     pub reads: ReadSet,
     pub footprint: Footprint,
@@ -68,6 +70,7 @@ pub(crate) struct Transaction {
     pub has_bare_locks: bool,
     /// The size of those values, and of those that a running lock call has got.
     pub locked_bytes: usize,
+    pub prelocks: Prelocks,
     pub writes: BTreeMap<Key, Option<Value>>,
     /// In place of those, and just before its commit.
     pub packed: Option<Box<PackedRows>>,
@@ -119,6 +122,7 @@ impl Transaction {
             held: FxHashMap::default(),
             has_bare_locks: false,
             locked_bytes: 0,
+            prelocks: Prelocks::default(),
             writes: BTreeMap::new(),
             packed: None,
             deadline: None,
@@ -218,6 +222,7 @@ impl Transaction {
     }
 
     pub fn hold(&mut self, key: Key, value: Option<Value>) {
+        self.prelocks.remove(&key);
         let written = self.writes.contains_key(&key);
         let counter = self.delta(&key).map(|_| key.clone());
         if self.held.insert(key, value).is_none() && written {

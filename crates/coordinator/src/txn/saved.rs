@@ -77,6 +77,7 @@ impl Transaction {
             unknown: _,
             calls: _,
             unheard: _,
+            prelocks: _,
             pinned: _,
             has_only_a_token: _,
             has_bare_locks: _,

@@ -1,13 +1,21 @@
-//! An attempt is never refused because of an earlier one of its run, and ends no other transaction.
+//! An attempt is never refused because of an earlier one of its run, and ends no other transaction. Its prelocks hide no free key
+//! from its work.
 
 use super::{Findings, Promise, name};
-use crate::history::{History, TxnRecord};
-use crate::time::At;
+use crate::history::{History, Prelock, TxnRecord};
+use crate::time::{At, Micros};
 use leasehold_coordinator::Error;
 use leasehold_proto::TxnId;
 
 fn is_later(one: &TxnRecord, other: &TxnRecord) -> bool {
     one.attempt.zip(other.attempt).is_some_and(|(one, other)| one.random == other.random && one.attempt > other.attempt)
+}
+
+/// Whether another transaction has wanted the key since it was prelocked.
+fn may_have_yielded(history: &History, txn: &TxnRecord, Prelock { key, asked, .. }: &Prelock, until: Micros) -> bool {
+    let others = history.asked.iter().filter(|((id, _), _)| txn.identities.iter().all(|own| own.0 != *id));
+    others.filter_map(|(_, rows)| rows.get(key)).flatten().any(|at| (*asked..=until).contains(at))
+        || history.txns.iter().any(|other| other.began < until && other.added_to.contains(key))
 }
 
 pub fn check(history: &History, findings: &mut Findings) {
@@ -23,6 +31,14 @@ pub fn check(history: &History, findings: &mut Findings) {
                 let evidence = format!("{} was told at {} of its own earlier attempt: {error}", name(txn), At(*when));
                 findings.broken(Promise::Service, evidence);
             }
+        }
+    }
+    for (txn, prelock) in history.txns.iter().flat_map(|txn| txn.prelocks.iter().map(move |it| (txn, it))) {
+        findings.tally.count("judged: prelocks");
+        let key = &prelock.key;
+        if let Some(when) = prelock.passed_over.filter(|&when| !may_have_yielded(history, txn, prelock, when)) {
+            let evidence = format!("{} passed over {key:?} at {}, which it had only prelocked", name(txn), At(when));
+            findings.broken(Promise::Service, evidence);
         }
     }
     for &(app, id, when) in &history.superseded {

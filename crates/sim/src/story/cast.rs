@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `begin [pinned] [serializable] [lease:2s] [hold:9s] [attempt:1] [run:8] [as of bob]` | Drops the last transaction, and begins another. Attempts are of one run unless they name another |
 //! | `lock KEY[=VALUE\|=free].. [wait:3s]` | Waits a minute unless told otherwise |
+//! | `prelock KEY..`, `insist on KEY..` | Take weak prelocks, or firm ones, as a later attempt does |
 //! | `take N of KEY..` | Skips locked rows |
 //! | `first of KEY.. or KEY..`, `unlock KEY..` | The first locks the first free group |
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
@@ -25,7 +26,9 @@ use super::Story;
 use super::words::{self, Words, key, plain};
 use crate::time::{MS, SECOND};
 use crate::world::{Habits, TxnIndex, World};
-use leasehold_coordinator::{Answer, Committed, Error, FEED_PAUSE, HoldHandle, Op, Options, Outcome, Step, Token};
+use leasehold_coordinator::{
+    Answer, Committed, Error, FEED_PAUSE, HoldHandle, Op, Options, Outcome, Step, Strength, Token,
+};
 use leasehold_proto::{
     AbortReason, Expect, Key, META, Nonce, Order, Past, Request, Response, SnapshotCall, Timestamp, TxnId, Value,
     Verdict,
@@ -84,6 +87,10 @@ impl Story {
         let op = match words.plain[..] {
             ["begin", ..] => return,
             ["lock", ref keys @ ..] => Op::Lock { keys: keys.iter().map(expectation).collect(), wait },
+            ["prelock", ref keys @ ..] | ["insist", "on", ref keys @ ..] => {
+                let strength = if words.plain[0] == "prelock" { Strength::Weak } else { Strength::Firm };
+                Op::Prelock { keys: keys.iter().map(|word| key(word)).collect(), strength, wait }
+            }
             ["take", limit, "of", ref keys @ ..] => {
                 Op::SkipLocked { keys: keys.iter().map(expectation).collect(), limit: limit.parse().expect("a number") }
             }
@@ -263,6 +270,8 @@ impl Story {
                 format!("holds group {index}: {}", words::rows(rows))
             }
             (_, Ok(Answer::Group(None))) => "finds no group free".into(),
+            (Op::Prelock { .. }, Ok(_)) => "prelocked".into(),
+            (Op::Prelock { .. }, Err(Error::Unexpected { key })) => format!("may not prelock {}", plain(&key)),
             (Op::Unlock(_), Ok(_)) => "unlocked".into(),
             (_, Ok(Answer::Taken(rows))) => format!("holds {}", words::rows(rows.iter().map(|(k, v)| (k, v.as_ref())))),
             (Op::Get(keys), Ok(Answer::Values(values))) => {

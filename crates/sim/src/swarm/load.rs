@@ -111,7 +111,7 @@ impl Run {
                 }
                 Some(Action::Lose) => {
                     self.world.abandon(txn);
-                    self.workers[index].repeated.iter_mut().for_each(|it| it.lose(&mut self.world.rng));
+                    self.workers[index].repeated.iter_mut().for_each(|it| it.lose(&mut self.world.rng, &self.mix.keys));
                     break;
                 }
                 None => break,
@@ -205,6 +205,9 @@ impl Run {
             (_, Ok(Answer::Token(token)) | Err(Error::Unknown { token })) => self.gossip.tokens.push(token),
             (Op::Detach { ttl, .. }, Ok(Answer::Detached(handle))) => {
                 self.gossip.handles.push(handle);
+                if !self.world.history.txns[txn].prelocks.is_empty() {
+                    self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect);
+                }
                 self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect);
             }
             (Op::Extend { ttl, .. }, Ok(_)) => self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect),

@@ -3,7 +3,8 @@
 use super::plan::Action;
 use crate::time::{Micros, SECOND};
 use leasehold_coordinator::{Answer, Error, Op, Options, Retry, Token};
-use leasehold_proto::Nonce;
+use leasehold_proto::{Key, Nonce};
+use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
 use std::collections::VecDeque;
 
@@ -23,11 +24,8 @@ pub(super) struct Repeated {
 
 impl Repeated {
     pub fn draw(rng: &mut SmallRng, options: &Options, steps: &VecDeque<Action>) -> Option<Repeated> {
-        let is_of_a_hold = |step: &Action| {
-            let (Action::Run(op) | Action::Impatiently(op, _)) = step else { return false };
-            matches!(op, Op::Resume(_) | Op::Detach { .. })
-        };
-        (!steps.iter().any(is_of_a_hold) && rng.random_ratio(1, 4)).then(|| {
+        let resumes = matches!(steps.front(), Some(Action::Run(Op::Resume(_)) | Action::Impatiently(Op::Resume(_), _)));
+        (!resumes && rng.random_ratio(1, 4)).then(|| {
             let (options, steps, retry) = (options.clone(), steps.clone(), Retry::default());
             Repeated { id: rng.random(), options, steps, retry, last: None, opening: 0, pause: None }
         })
@@ -36,7 +34,7 @@ impl Repeated {
     /// Some are lost in the middle of the work, with all that they hold.
     pub fn attempt(&mut self, rng: &mut SmallRng) -> (Options, VecDeque<Action>) {
         let mut steps = self.steps.clone();
-        let ends = |step: &Action| matches!(step, Action::Run(op) | Action::Impatiently(op, _) if matches!(op, Op::Commit { .. } | Op::Rollback));
+        let ends = |step: &Action| matches!(step, Action::Run(op) | Action::Impatiently(op, _) if matches!(op, Op::Commit { .. } | Op::Rollback | Op::Detach { .. }));
         if self.retry.failures() + 1 < ATTEMPTS && rng.random_ratio(1, 3) {
             steps.truncate(rng.random_range(0..=steps.iter().position(ends).unwrap_or(steps.len())));
             steps.push_back(Action::Lose);
@@ -61,9 +59,15 @@ impl Repeated {
         true
     }
 
-    /// Its gateway has died, in half of all cases with the token.
-    pub fn lose(&mut self, rng: &mut SmallRng) {
-        self.pause = self.retry.after(&Error::Unavailable(String::new()), rng.random());
+    /// Its gateway has died, in half of all cases with the token. Or it has gone another way than the next will, and has
+    /// lost some of these `keys` there.
+    pub fn lose(&mut self, rng: &mut SmallRng, keys: &[Key]) {
+        // A snapshot of the past has no conflicts.
+        let is_snapshot = self.steps.iter().any(|step| matches!(step, Action::Run(Op::StartAt(_))));
+        let count = if is_snapshot { 0 } else { rng.random_range(0..3) };
+        let keys = keys.choose_multiple(rng, count).cloned().collect();
+        let error = if count == 0 { Error::Unavailable(String::new()) } else { Error::Conflict { keys } };
+        self.pause = self.retry.after(&error, rng.random());
         self.last.take_if(|_| rng.random());
     }
 

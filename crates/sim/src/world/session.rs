@@ -126,7 +126,12 @@ impl World {
             self.history.txns[txn].ended.get_or_insert(self.now);
         }
         self.stops_waiting(txn);
-        if let Op::Lock { wait: 1.., .. } | Op::Take { wait: 1.., .. } | Op::Commit { wait: 1.. } = op {
+        self.history.txns[txn].begin_beside_prelocks(&op, self.now);
+        if let Op::Lock { wait: 1.., .. }
+        | Op::Prelock { wait: 1.., .. }
+        | Op::Take { wait: 1.., .. }
+        | Op::Commit { wait: 1.. } = op
+        {
             self.sessions[txn].wait = Some(self.history.waits.len());
             self.history.waits.push(LockWait { txn, identity: None, from: self.now, until: self.now });
         }
@@ -152,6 +157,7 @@ impl World {
         };
         record.asked.retain(|asked| !keys.contains(&asked.key));
         keys.retain(|key| record.locks.iter().chain(&record.reservations).all(|(held, _)| held != key));
+        keys.retain(|key| record.prelocks.iter().all(|it| it.key != key || it.granted.is_none()));
         let (Some(identity), true) = (identity, self.sessions[txn].running.is_some()) else { return };
         let asked = |key| Asked { key, identity: identity.id, began: self.now, given_up: NEVER };
         record.asked.extend(keys.into_iter().map(asked));
@@ -186,7 +192,10 @@ impl World {
     pub fn cancel(&mut self, txn: TxnIndex) {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} cancels"));
-        (self.sessions[txn].running, self.sessions[txn].cancels_at_answer) = (None, false);
+        self.sessions[txn].cancels_at_answer = false;
+        if let Some((op, _)) = self.sessions[txn].running.take() {
+            self.history.txns[txn].end_beside_prelocks(&op, None, self.now);
+        }
         self.gives_up(txn);
         self.stops_waiting(txn);
         self.coordinate(app, |coordinator, now| coordinator.cancel(now, handle));
@@ -264,7 +273,7 @@ impl World {
         self.findings.tally.count(result.as_ref().map_or_else(Error::kind, |_| "ok"));
         let TxnRecord { writes, deltas, locks, prompt_calls, .. } = &mut self.history.txns[txn];
         let may_wait = match op {
-            Op::Lock { wait, .. } | Op::Take { wait, .. } => wait > 0,
+            Op::Lock { wait, .. } | Op::Prelock { wait, .. } | Op::Take { wait, .. } => wait > 0,
             Op::Commit { wait } | Op::Detach { wait, .. } => {
                 wait > 0 && writes.keys().chain(deltas.keys()).any(|key| locks.iter().all(|(held, _)| held != key))
             }
@@ -274,6 +283,7 @@ impl World {
         if let (Op::Resume(_), Err(error)) = (&op, &result) {
             self.history.txns[txn].refused_resume = Some((error.clone(), self.now));
         }
+        self.history.txns[txn].end_beside_prelocks(&op, Some(&result), self.now);
         let ends_hold = matches!((&op, &result), (Op::Rollback, Ok(_)) | (_, Err(Error::RolledBack(_))));
         match (op, &result) {
             (Op::Outcome(token) | Op::Settle(token), Ok(Answer::Outcome(outcome))) => {
