@@ -168,7 +168,9 @@ impl Version {
         let has_gaps = stretch.parts != [Part::Verdicts] && stretch.holes.is_empty() && !self.gaps.is_empty();
         let gaps = has_gaps.then_some(&*self.gaps);
         let mut scan = Scan { version: self, stretch, at, gaps, merge: Merge::default() };
-        scan.seek(gaps.map_or(stretch.start, |gaps| gaps.skip(stretch.start, at)), stretch.end)?;
+        // Only the bound that it begins at may move. The other merely chooses tables, and cursors run past it.
+        let first_gaps = gaps.filter(|_| stretch.order == Order::Ascending);
+        scan.seek(first_gaps.map_or(stretch.start, |gaps| gaps.skip(stretch.start, at)), stretch.end)?;
         Ok(scan)
     }
 

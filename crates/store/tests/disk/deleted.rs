@@ -6,6 +6,7 @@ use leasehold_core::node::holes::Batch;
 use leasehold_core::retention::Retention;
 use leasehold_core::rows::{NEWEST, Put, Rows, Space, expired};
 use leasehold_proto::{Order, Timestamp};
+use leasehold_store::Options;
 use rand::prelude::*;
 use std::collections::BTreeMap;
 
@@ -25,8 +26,10 @@ fn live(store: &dyn Store, from: u64, at: u64, limit: usize) -> (Vec<String>, us
 
 fn live_in(order: Order, store: &dyn Store, from: u64, at: u64, limit: usize) -> (Vec<String>, usize) {
     let (mut keys, mut shown) = (Vec::new(), 0);
-    let mut visit = |key: &[u8], _: &[u8]| {
+    let mut visit = |key: &[u8], value: &[u8]| {
         shown += 1;
+        let newest = store.get(Space::Rows, key, NEWEST).unwrap();
+        assert_eq!(newest.as_deref(), Some(value), "{order:?} at {}", key.escape_ascii());
         if store.get(Space::Rows, key, Timestamp(at)).unwrap().is_some_and(|value| !expired(&value, NEWEST)) {
             keys.push(String::from_utf8(key.into()).unwrap());
         }
@@ -58,6 +61,25 @@ fn a_scan_jumps_over_a_burst_of_deletions_also_after_a_restart() {
         });
         assert_eq!(live(&*store, 0, 1, usize::MAX).0.len(), 6_001, "an older snapshot has them all");
     }
+}
+
+#[test]
+fn a_reverse_scan_that_ends_among_deleted_rows_shows_none_of_their_old_values() {
+    let root = tempfile::tempdir().unwrap();
+    let one_table = Options { memtable_bytes: 8 << 20, table_bytes: 8 << 20, ..options(root.path()) };
+    let mut node = Node::try_open_with(root.path(), "data", one_table).unwrap();
+    let (mut store, _) = node.open_store().unwrap();
+    let new = |put: Put| Put { value: [&[0], &put.value[1..]].concat().into(), ..put };
+    store.write(1, (0..30_000).map(|row| new(put(row, false, 1))).collect());
+    checkpoint(&mut *store, 1);
+    // The tables of the deletions lie wholly in the gap, and the older ones reach past it.
+    store.write(2, (0..6_000).map(|row| put(row, true, 2)).collect());
+    checkpoint(&mut *store, 2);
+    eventually("scans jump over the deletions", || {
+        store.set_retention(&Retention::default());
+        live(&*store, 0, 2, 1).1 < 100
+    });
+    assert!(live_in(Order::Descending, &*store, 0, 2, usize::MAX).0.into_iter().eq((6_000..30_000).rev().map(key)));
 }
 
 #[test]
