@@ -74,7 +74,7 @@ struct With<W: clap::Args> {
 #[derive(Debug, clap::Args)]
 struct Common {
     /// Run on this cluster, writing only keys under `bench/`. Without it, a local cluster is started and removed
-    #[arg(long, value_parser = flags::list(flags::address), value_name = "HOST:PORT")]
+    #[arg(long, group = "running", value_parser = flags::list(flags::address), value_name = "HOST:PORT")]
     endpoints: Vec<List<String>>,
     /// Nodes of the local cluster [default: 6 for handoff, otherwise 3]
     #[arg(long, conflicts_with = "endpoints", value_parser = clap::value_parser!(u16).range(3..=200))]
@@ -95,7 +95,7 @@ struct Common {
     #[arg(long, value_parser = flags::list(flags::address), value_name = "HOST:PORT")]
     workers: Vec<List<String>>,
     /// Machines will be cut off or lose power from outside, so a lost lease or a late handoff is no violation
-    #[arg(long, requires = "endpoints")]
+    #[arg(long, requires = "running")]
     outside_faults: bool,
     #[command(flatten)]
     variant: Variant,

@@ -11,6 +11,8 @@ mod data;
 mod demo;
 mod file;
 mod finalize;
+#[cfg(test)]
+mod flag_tests;
 mod inspect;
 mod output;
 mod shell;
@@ -130,9 +132,4 @@ fn main() -> ExitCode {
         }
         ExitCode::FAILURE
     })
-}
-
-#[test]
-fn no_two_flags_clash() {
-    <Cli as clap::CommandFactory>::command().debug_assert();
 }

@@ -49,8 +49,8 @@ pub struct Args {
     /// Have the cluster remember how far this consumer has come, and keep its history while it is away
     #[arg(long)]
     name: Option<String>,
-    /// How far it may fall behind before its history is given up
-    #[arg(long, default_value = "1day", value_name = "TIME")]
+    /// How far a named consumer may fall behind before its history is given up
+    #[arg(long, requires = "name", default_value = "1day", value_name = "TIME")]
     keep: flags::Time,
     /// Take one share of the transactions, such as 2/8. Order holds only within a share
     #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = part)]

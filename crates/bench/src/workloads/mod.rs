@@ -29,13 +29,13 @@ pub struct Load {
     #[arg(long, value_parser = clap::value_parser!(u64).range(2..=u64::from(u32::MAX)))]
     pub accounts: Option<u64>,
     /// Use the accounts that an earlier run of this workload loaded
-    #[arg(long, requires = "endpoints")]
+    #[arg(long, requires = "running")]
     pub loaded: bool,
     /// Kill the first node of the local cluster this many seconds into the measurement
-    #[arg(long, value_name = "SECS", conflicts_with = "endpoints")]
+    #[arg(long, value_name = "SECS", group = "kill", conflicts_with = "endpoints")]
     pub kill_node_at: Option<u32>,
     /// Start that node again after this many seconds
-    #[arg(long, value_name = "SECS", default_value_t = 5)]
+    #[arg(long, value_name = "SECS", default_value_t = 5, requires = "kill")]
     pub node_down: u32,
 }
 

@@ -40,19 +40,19 @@ pub struct Args {
     #[arg(long, value_name = "SECS")]
     pub storm_at: Option<u32>,
     /// Transactions that hold that storm's locks
-    #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..=20_000))]
+    #[arg(long, requires = "storm_at", default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..=20_000))]
     pub storm_txns: u32,
     /// Let arrivals come at --burst-rate, this many seconds into the measurement
-    #[arg(long, value_name = "SECS")]
+    #[arg(long, value_name = "SECS", group = "burst")]
     pub burst_at: Option<u32>,
     /// How long that burst lasts
-    #[arg(long, value_name = "SECS", default_value_t = 10)]
+    #[arg(long, value_name = "SECS", default_value_t = 10, requires = "burst")]
     pub burst_secs: u32,
     /// Arrivals each second during that burst [default: four times --rate]
-    #[arg(long, value_parser = clap::value_parser!(u32).range(..=10_000_000))]
+    #[arg(long, requires = "burst", value_parser = clap::value_parser!(u32).range(..=10_000_000))]
     pub burst_rate: Option<u32>,
     /// Let that burst multiply only the seat maps, by this much
-    #[arg(long, value_name = "TIMES", requires = "burst_at", conflicts_with = "burst_rate")]
+    #[arg(long, value_name = "TIMES", requires = "burst", conflicts_with = "burst_rate")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000))]
     pub burst_seat_maps: Option<u32>,
     /// Open the sale this many seconds into the measurement. Until then a tenth of the arrivals come

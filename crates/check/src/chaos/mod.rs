@@ -94,18 +94,18 @@ pub struct LocalArgs {
 #[command(next_help_heading = "On a running cluster: record only, and cause no fault")]
 pub struct RemoteArgs {
     /// Addresses of nodes
-    #[arg(long, value_parser = flags::list(flags::address), requires_all = ["dir", "client", "seed"])]
+    #[arg(long, group = "running", value_parser = flags::list(flags::address), requires_all = ["dir", "client", "seed"])]
     pub endpoints: Vec<List<String>>,
     /// This process's name in the history; it writes DIR/NAME.jsonl. All processes of a run take the
     /// same --seed, which must be new to the cluster
-    #[arg(long, value_name = "NAME", requires = "endpoints", value_parser = parse_name)]
+    #[arg(long, value_name = "NAME", requires = "running", value_parser = parse_name)]
     pub client: Option<String>,
     /// Instead of the load, do what follows the last fault: settle the commits left open in DIR, lock
     /// the rows used there, and read everything
-    #[arg(long, requires = "endpoints")]
+    #[arg(long, requires = "running")]
     pub audit: bool,
     /// The most by which the clocks of any two machines differ
-    #[arg(long, default_value = "0s", requires = "endpoints", value_parser = flags::duration)]
+    #[arg(long, default_value = "0s", requires = "running", value_parser = flags::duration)]
     pub clock_error: Duration,
 }
 

@@ -50,10 +50,10 @@ pub struct Args {
     #[arg(long)]
     pub dir: PathBuf,
     /// Issue one certificate with this role [default: one for each role]
-    #[arg(long)]
+    #[arg(long, group = "one")]
     pub role: Option<Holder>,
     /// The certificate's name, and its folder's [default: its role]
-    #[arg(long, requires = "role")]
+    #[arg(long, requires = "one")]
     pub name: Option<String>,
     /// Names or IP addresses under which a gateway, or a node's metrics, will be reached
     #[arg(long = "host", value_parser = flags::list(clap::builder::StringValueParser::new()), default_value = "localhost,127.0.0.1")]
@@ -62,10 +62,10 @@ pub struct Args {
     #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u32).range(1..=i64::from(AUTHORITY_DAYS)))]
     pub days: u32,
     /// Let this client read, and neither write nor lock
-    #[arg(long, requires = "role")]
+    #[arg(long, requires = "one")]
     pub read_only: bool,
     /// Let this client use only keys that start with this. Repeat it for more prefixes
-    #[arg(long = "prefix", requires = "role", value_name = "PREFIX", value_parser = spelling::parse)]
+    #[arg(long = "prefix", requires = "one", value_name = "PREFIX", value_parser = spelling::parse)]
     pub prefixes: Vec<Key>,
     /// Issue nothing, and add the certificate with this name, or at this path, to revoked.pem
     #[arg(long, value_name = "NAME", conflicts_with_all = ["role", "hosts", "days"])]
