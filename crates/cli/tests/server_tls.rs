@@ -483,3 +483,78 @@ impl rustls::client::ResolvesClientCert for NoCertificate {
         false
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_metrics_name_no_other_tenants_consumer() {
+    let (dir, metrics) = (tempfile::tempdir().unwrap(), free_address());
+    let certs = issue(dir.path().join("certs"));
+    server_support::issue(&certs, &["--role", "client", "--name", "shop", "--prefix", "shop/"]);
+    let (node_args, data) = (vec!["--metrics".into(), metrics.clone()], dir.path().join("data"));
+    let cluster = Cluster::start(Options { certs: Some(certs.clone()), node_args, ..options(&data, 1) }).unwrap();
+    let db = leasehold::Client::builder().tls(certs.join("client")).connect(cluster.endpoints()).await.unwrap();
+    let named = leasehold::WatchOptions::default().name("payroll");
+    let _watch = db.watch_with(leasehold::Range::prefix("pay/"), named).await.unwrap();
+
+    let page = |name| https_get(&metrics, load(&certs, name).client_config(), "/metrics");
+    eventually("an operator sees the name", || page("operator").contains("payroll"));
+    let limited = page("shop");
+    assert!(limited.contains("uptime_seconds") && !limited.contains("payroll"), "{limited}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_serializable_transaction_scans_two_of_its_prefixes_that_touch() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    server_support::issue(&certs, &["--role", "client", "--name", "shop", "--prefix", "seat/A", "--prefix", "seat/B"]);
+    let (address, _cluster) = reloadable(dir.path(), &certs);
+    let db = leasehold::Client::builder().tls(certs.join("shop")).connect([address]).await.unwrap();
+    let mut txn = db.begin_with(leasehold::TxnOptions::default().serializable()).await.unwrap();
+    for row in ["seat/A", "seat/B"] {
+        txn.scan(leasehold::Range::prefix(row), 99).await.unwrap();
+    }
+    txn.put("seat/A1", "ann");
+    txn.commit().await.unwrap();
+    let beyond = db.snapshot().await.unwrap().scan("seat/A".."seat/C1", 99).await;
+    assert!(matches!(beyond, Err(leasehold::Error::Forbidden(_))), "{beyond:?}");
+}
+
+#[test]
+fn a_gateway_that_has_its_certificate_from_the_environment_demands_one_of_its_callers() {
+    let (dir, [listen, metrics]) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| free_address()));
+    let certs = issue(dir.path().join("certs"));
+    let (address, _cluster) = reloadable(dir.path(), &certs);
+    let mut command = std::process::Command::new(BINARY);
+    command.args(["gateway", "--endpoints", &address, "--listen", &listen, "--metrics", &metrics]);
+    command.env(leasehold_net::TLS_VARIABLE, certs.join("gateway"));
+    let _gateway = leasehold_local::Process::spawn(command).unwrap();
+    let is_ready = || std::net::TcpStream::connect(&metrics).is_ok() && http_get(&metrics, "/ready").contains(" 200 ");
+    eventually("it is ready", is_ready);
+
+    const TLS_ALERT: u8 = 21;
+    let (mut plain, mut first) = (std::net::TcpStream::connect(&listen).unwrap(), [0]);
+    plain.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
+    plain.read_exact(&mut first).unwrap();
+    assert_eq!(first, [TLS_ALERT]);
+    assert!(http_get(&metrics, "/metrics").contains(" 403 "));
+}
+
+#[test]
+fn a_new_authority_revokes_although_the_old_one_never_has() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|name| issue(dir.path().join(name)));
+    let [old_ca, new_ca] = [&old, &new].map(|certs| std::fs::read(certs.join("authority/ca.pem")).unwrap());
+    for folder in [old.join("node"), new.join("client"), new.join("operator")] {
+        std::fs::write(folder.join("ca.pem"), [&old_ca[..], &new_ca].concat()).unwrap();
+    }
+    let callers = ["client", "operator"].map(|name| load(&new, name));
+    let (address, mut reload) = reloadable(dir.path(), &old);
+    let admitted = || callers.each_ref().map(|tls| Session::open(&address, Some(tls), PATIENCE).is_ok());
+    assert_eq!(admitted(), [true, true]);
+
+    server_support::issue(&new, &["--revoke", "client"]);
+    std::fs::copy(new.join("revoked.pem"), old.join("node/revoked.pem")).unwrap();
+    reload();
+    assert_eq!(admitted(), [false, true]);
+    std::fs::write(old.join("node/ca.pem"), [&new_ca[..], &old_ca].concat()).unwrap();
+    Tls::load(old.join("node")).unwrap();
+}

@@ -8,6 +8,7 @@ use crate::worker::{Shared, Worker};
 use anyhow::{Context, Result, ensure};
 use leasehold::{Client, ClientBuilder, WatchMemory};
 use leasehold_flags::{self as flags, List};
+use leasehold_net::TLS_VARIABLE;
 use leasehold_proto::wire::Purpose;
 use leasehold_server::{http, logging, security};
 use std::io::Write;
@@ -57,7 +58,10 @@ pub struct Args {
     pub security: security::Args,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(mut args: Args) -> Result<ExitCode> {
+    // Its client obeys the variable, and a certificate that opens the cluster must guard the gateway too.
+    let from_variable = std::env::var_os(TLS_VARIABLE).filter(|dir| !dir.is_empty());
+    args.security.tls = args.security.tls.or(from_variable.map(Into::into));
     let _log = logging::start();
     let exporter = args.traces.as_ref().map(Exporter::start).transpose().context("cannot export traces")?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args, exporter.as_ref()))?;

@@ -76,14 +76,12 @@ impl Permissions {
         self.require(self.permits(key), || format!("does not cover \"{}\"", key.escape_ascii()))
     }
 
-    /// The range must lie within one prefix.
+    /// The range must lie within one prefix, or within several that touch.
     pub fn read_range(&self, start: &[u8], end: Option<&[u8]>) -> Check {
-        let covers = |prefix: &Key| {
-            let within = |limit: Key| end.is_some_and(|end| end <= &limit[..]);
-            start.starts_with(prefix) && prefix_end(prefix).is_none_or(within)
-        };
+        let pass = |key: Key, prefix: &Key| if key.starts_with(prefix) { prefix_end(prefix) } else { Some(key) };
+        let first_forbidden = || self.prefixes.iter().try_fold(Key::copy_from_slice(start), pass);
         let permitted =
-            self.prefixes.is_empty() || end.is_some_and(|end| end <= start) || self.prefixes.iter().any(covers);
+            self.prefixes.is_empty() || first_forbidden().is_none_or(|limit| end.is_some_and(|end| end <= &limit[..]));
         self.require(permitted, || format!("does not cover the whole range from \"{}\"", start.escape_ascii()))
     }
 
@@ -244,13 +242,7 @@ impl Permissions {
                 holder.name = holder.name.take().filter(|_| self.in_scope(holder.txn))
             }
             Response::Activity(activity) => self.redact_activity(activity),
-            Response::Status(status) => {
-                status.old_clients.clear();
-                for replica in &mut status.replicas {
-                    self.redact_activity(&mut replica.activity);
-                    replica.integrity.lost_ranges.clear();
-                }
-            }
+            Response::Status(status) => self.redact_status(status),
             // These hold no key or value but those that the request asked for.
             Response::Done
             | Response::NotLeader { .. }
@@ -301,6 +293,17 @@ impl Permissions {
             | Response::Readable(_)
             | Response::Snapshots(_)
             | Response::Locks(_) => {}
+        }
+    }
+
+    pub fn redact_status(&self, status: &mut NodeStatus) {
+        if self.prefixes.is_empty() {
+            return;
+        }
+        status.old_clients.clear();
+        for replica in &mut status.replicas {
+            self.redact_activity(&mut replica.activity);
+            replica.integrity.lost_ranges.clear();
         }
     }
 

@@ -9,6 +9,7 @@ use hyper::http::uri::Authority;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use leasehold_net::Tls;
+use leasehold_proto::Permissions;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,11 +71,11 @@ where
 }
 
 /// What a caller may see.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone)]
 pub enum Visitor {
+    /// On a port that was opened with `--insecure`.
     Trusted,
-    /// Its certificate covers only some keys.
-    Limited,
+    Certified(Arc<Permissions>),
     /// On a loopback port without TLS, where it may be a browser.
     Local,
     /// Has no certificate, as is usual for an orchestrator's probes.
@@ -82,9 +83,9 @@ pub enum Visitor {
 }
 
 impl Visitor {
-    fn refusal(self, request: &Request<Incoming>) -> Option<&'static str> {
+    fn refusal(&self, request: &Request<Incoming>) -> Option<&'static str> {
         match self {
-            Visitor::Trusted | Visitor::Limited => None,
+            Visitor::Trusted | Visitor::Certified(_) => None,
             Visitor::Local => (request.headers().get(HOST))
                 .is_some_and(|host| !is_local(host.as_bytes()))
                 .then_some("ask for localhost or an IP address"),
@@ -105,9 +106,8 @@ async fn secure<F: Future<Output = Page>>(
     let visitor = match tls {
         Some(tls) if first == [TLS_HANDSHAKE] => {
             let stream = tokio_rustls::TlsAcceptor::from(tls.open_server_config()).accept(socket).await?;
-            let visitor = tls.credential(stream.get_ref().1).map_or(Visitor::Anonymous, |it| {
-                if it.access.permissions.prefixes().is_empty() { Visitor::Trusted } else { Visitor::Limited }
-            });
+            let credential = tls.credential(stream.get_ref().1);
+            let visitor = credential.map_or(Visitor::Anonymous, |it| Visitor::Certified(it.access.permissions.clone()));
             return answer(stream, visitor, page).await;
         }
         Some(_) => Visitor::Anonymous,
@@ -123,7 +123,8 @@ async fn answer<F: Future<Output = Page>>(
     page: Arc<impl Fn(String, Visitor) -> F>,
 ) -> Result<()> {
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
-        let page = visitor.refusal(&request).map_or_else(|| Ok(page(request.uri().path().to_owned(), visitor)), Err);
+        let page =
+            visitor.refusal(&request).map_or_else(|| Ok(page(request.uri().path().to_owned(), visitor.clone())), Err);
         async move {
             let Page { status, content_type, body } = match page {
                 Ok(page) => page.await,

@@ -68,12 +68,15 @@ impl Endpoints {
         if !["/metrics", "/health", "/ready"].contains(&path) {
             return Page::text(StatusCode::NOT_FOUND, "try /metrics, /health or /ready");
         }
-        let Some(report) = self.ask().await else {
+        let Some(mut report) = self.ask().await else {
             return Page::text(StatusCode::SERVICE_UNAVAILABLE, "the node does not answer");
         };
+        if let Visitor::Certified(permissions) = visitor {
+            permissions.redact_status(&mut report.status);
+        }
         let stopping = self.shared.stop.load(SeqCst).then_some("the node is stopping");
         match (path, stopping.or(report.waiting.as_deref())) {
-            ("/metrics", _) => Page::metrics(&self.registry(&report, visitor).expect("the metrics are well named")),
+            ("/metrics", _) => Page::metrics(&self.registry(&report).expect("the metrics are well named")),
             ("/ready", Some(why)) => Page::text(StatusCode::SERVICE_UNAVAILABLE, why),
             _ => Page::text(StatusCode::OK, "ok"),
         }
@@ -89,7 +92,7 @@ impl Endpoints {
         reports.into_iter().reduce(Report::merge)
     }
 
-    fn registry(&self, report: &Report, visitor: Visitor) -> prometheus::Result<Registry> {
+    fn registry(&self, report: &Report) -> prometheus::Result<Registry> {
         let registry = Registry::new_custom(Some("leasehold".to_owned()), None)?;
         registry.register(Box::new(self.shared.histograms.commits.clone()))?;
         registry.register(Box::new(self.shared.histograms.lock_waits.clone()))?;
@@ -154,7 +157,7 @@ impl Endpoints {
         registry.register(Box::new(ages))?;
         let help = "On a shard's leader: the calls that name each of its hottest tags";
         let tags = IntGaugeVec::new(Opts::new("tag_calls_per_second", help), &["group", "tag"])?;
-        for replica in status.replicas.iter().filter(|_| visitor != Visitor::Limited) {
+        for replica in &status.replicas {
             for (tag, calls) in &replica.activity.load.tags {
                 tags.with_label_values(&[label(replica), spell(tag)]).set(*calls as i64);
             }

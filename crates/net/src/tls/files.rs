@@ -79,7 +79,7 @@ impl Files {
         Ok(Files {
             chain: attempt(dir.join(Tls::CERTIFICATE_FILE), |path| chain(&text(path)?))?,
             key: attempt(dir.join(Tls::KEY_FILE), |path| key(&text(path)?))?,
-            revoked: lists(dir, &authorities)?,
+            revoked: lists(dir, |lists| assign_with_none_missing(lists, &authorities))?,
             authorities,
         })
     }
@@ -87,12 +87,12 @@ impl Files {
     /// These files, with the folder's revocation lists in place of their own.
     pub fn with_lists_of(&self, dir: &Path) -> Result<Files, TlsError> {
         let (authorities, chain, key) = (self.authorities.clone(), self.chain.clone(), self.key.clone_key());
-        Ok(Files { revoked: lists(dir, &authorities)?, authorities, chain, key })
+        Ok(Files { revoked: lists(dir, |lists| assign(lists, &authorities))?, authorities, chain, key })
     }
 }
 
-fn lists(dir: &Path, authorities: &Chain) -> Result<Vec<Revoked>, TlsError> {
-    attempt(dir.join(Tls::REVOKED_FILE), |path| assign(RevocationList::read_all(path)?, authorities))
+fn lists(dir: &Path, assign: impl Fn(Vec<RevocationList>) -> Result<Vec<Revoked>>) -> Result<Vec<Revoked>, TlsError> {
+    attempt(dir.join(Tls::REVOKED_FILE), |path| assign(RevocationList::read_all(path)?))
 }
 
 fn chain(text: &str) -> Result<Chain> {
@@ -111,8 +111,27 @@ fn key(text: &str) -> Result<PrivateKeyDer<'static>> {
     Ok(key)
 }
 
+/// A process that starts has no earlier files to compare with. But a new authority is appended to the old, so an earlier
+/// one without a list is how a folder looks when the new list has been copied over the old.
+pub fn assign_with_none_missing(
+    lists: Vec<RevocationList>,
+    authorities: &[CertificateDer<'static>],
+) -> Result<Vec<Revoked>> {
+    let revoked = assign(lists, authorities)?;
+    let signers: Vec<_> = revoked.iter().map(|it| Authority::read(&it.authority)).collect::<Result<_>>()?;
+    for earlier in authorities.iter().take_while(|&it| revoked.last().is_some_and(|last| last.authority != *it)) {
+        let earlier = Authority::read(earlier)?;
+        if !signers.iter().any(|signer| signer.is(&earlier)) {
+            return Err("it has no list from an earlier authority in ca.pem, whose revoked certificates would be let in: append to \
+                that one's list. If it has revoked nothing, put it last in ca.pem"
+                .into());
+        }
+    }
+    Ok(revoked)
+}
+
 /// rustls consults only the first list of an authority. Each list that `leasehold certs` writes includes the one before.
-pub fn assign(lists: Vec<RevocationList>, authorities: &[CertificateDer<'static>]) -> Result<Vec<Revoked>> {
+fn assign(lists: Vec<RevocationList>, authorities: &[CertificateDer<'static>]) -> Result<Vec<Revoked>> {
     let known: Vec<_> = authorities.iter().map(Authority::read).collect::<Result<_>>()?;
     let mut by_authority = BTreeMap::<usize, Vec<_>>::new();
     for list in lists {
@@ -120,14 +139,6 @@ pub fn assign(lists: Vec<RevocationList>, authorities: &[CertificateDer<'static>
         let place = named.min_by_key(|&place| known[place].key_id != list.key_id);
         let place = place.ok_or("a list in revoked.pem is not from an authority in ca.pem")?;
         by_authority.entry(place).or_default().push(Revoked { list, authority: authorities[place].clone() });
-    }
-    // A process that starts has no earlier files to compare with. But a new authority is appended to the old, so this is
-    // how a folder looks when its list has been copied over the old one's.
-    let has_list = |authority: &Authority| by_authority.keys().any(|&place| known[place].is(authority));
-    if !known.iter().take(by_authority.keys().last().copied().unwrap_or(0)).all(has_list) {
-        return Err("it has no list from an earlier authority in ca.pem, whose revoked certificates would be let in: append to \
-            that one's list. If it has revoked nothing, put it last in ca.pem"
-            .into());
     }
     let fullest = |mut lists: Vec<Revoked>| {
         let fullest = lists.iter().rposition(|one| lists.iter().all(|other| one.includes(other)));

@@ -59,7 +59,7 @@ impl RevocationList {
 
     /// Whether a folder that trusts these authorities can use these lists.
     pub fn check_fit(lists: &[RevocationList], authorities: &[CertificateDer<'static>]) -> Result<()> {
-        super::files::assign(lists.to_vec(), authorities).map(drop)
+        super::files::assign_with_none_missing(lists.to_vec(), authorities).map(drop)
     }
 
     pub fn to_pem(&self) -> String {
