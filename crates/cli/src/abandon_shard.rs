@@ -3,13 +3,14 @@
 //! Invariant: nothing is given up without `--yes`, or while a replica has a store or does not answer. The nodes check that too.
 
 use crate::damage::check_request;
+use crate::damage::reopen::until_restored;
 use crate::inspect::survey::Survey;
 use crate::output::{self, count};
 use crate::spelling::spell;
 use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_proto::limits::MAX_ITEMS;
-use leasehold_proto::{Command, GroupId, Key, LockInfo, Request, Response, Risk};
+use leasehold_proto::{Call, Command, GroupId, Key, LockInfo, Request, Response, Risk};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -34,12 +35,13 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
     let survey = Survey::take(&dialler)?;
     check(&survey, shard)?;
     list_locks_in_doubt(&dialler, &survey, shard)?;
+    let meanwhile = until_restored(shard, survey.map.format);
     ensure!(
         yes,
-        "every row of shard {shard} would be lost for good, and would read as absent: a sold seat would look free. Its files would \
-         be deleted, and its verdicts with them, so a commit that it had just decided may show in part. Every open transaction \
-         and hold of the cluster would be rolled back, and consumers and backups that follow would have to start afresh. If no \
-         disk with that shard can come back, stop the applications and repeat this with --yes"
+        "every row of shard {shard} would be lost for good. {meanwhile} Its files would be deleted, and its verdicts with them, \
+         so a commit that it had just decided may show in part. Every open transaction and hold of the cluster would be rolled \
+         back, and consumers and backups that follow would have to start afresh. If no disk with that shard can come back, \
+         repeat this with --yes"
     );
     abandon(&dialler, &survey, shard)?;
     let deadline = Instant::now() + PATIENCE;
@@ -48,10 +50,8 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
         std::thread::sleep(POLL);
     }
     let state = if serves() { "and serves" } else { "but does not serve yet: see `leasehold status`" };
-    output::line(format!("Shard {shard} is empty now, {state}."))?;
-    output::line(format!(
-        "Before applications go on, get its rows back with `leasehold restore BACKUP --shard {shard}`."
-    ))?;
+    output::line(format!("Shard {shard} is empty now, {state}. All its rows are given up."))?;
+    output::line(meanwhile)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -100,7 +100,8 @@ fn locks_of(dialler: &Dialler, survey: &Survey, shard: GroupId) -> Option<Vec<Lo
     let leads = |&&node: &&_| survey.replica(node, shard).is_some_and(|it| it.leader == Some(node) && it.applied > 0);
     let leader = *survey.map.replicas(shard).iter().find(leads)?;
     let request = Request::Locks { prefix: Key::new(), limit: MAX_ITEMS as u32 };
-    match dialler.open(survey.address(leader), PATIENCE).ok()?.call(shard, request).ok()? {
+    let call = Call { layout: survey.map.layout, ..Call::new(0, shard, request) };
+    match dialler.open(survey.address(leader), PATIENCE).ok()?.exchange(call).ok()? {
         Response::Locks(locks) => Some(locks),
         _ => None,
     }

@@ -74,6 +74,7 @@ enum Command {
     Split(split::Args),
     Finalize(finalize::Args),
     AbandonShard(abandon_shard::Args),
+    Reopen(damage::reopen::Args),
 }
 
 impl Command {
@@ -125,6 +126,7 @@ fn main() -> ExitCode {
         Command::Split(args) => split::run(args),
         Command::Finalize(args) => finalize::run(args),
         Command::AbandonShard(args) => abandon_shard::run(args),
+        Command::Reopen(args) => damage::reopen::run(args),
     };
     result.unwrap_or_else(|error| {
         if !output::is_unread(&error) {

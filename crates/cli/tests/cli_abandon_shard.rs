@@ -14,7 +14,9 @@ fn key(row: usize) -> String {
 
 #[test]
 fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given_up() {
-    let mut site = Site::start(3, 2);
+    // A call that names the layout from before a split is told only that the shard has moved.
+    let mut site = Site::start(3, 1);
+    site.ok(&["split", "--to", "2"]);
     let keys = Vec::from_iter((0..ROWS).map(key));
     let mut buyer = site.shell(&["--lease", "10m"]);
     buyer.ok(&["begin", &format!("lock {}", keys.join(" "))]);
@@ -68,10 +70,20 @@ fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given
         String::from_iter(keys.iter().map(|&key| format!("{key}\t{}\n", value(key))))
     };
     assert_eq!(buyer.ask("commit")["ok"], false);
-    assert_eq!(site.ok(&["scan"]), rows(&sound, &[(sound[0], "refunded")]));
+    let found = String::from_iter(sound.iter().map(|key| format!("{key}\t{}", site.ok(&["get", key]))));
+    assert_eq!(found, rows(&sound, &[(sound[0], "refunded")]));
+    lost.iter().for_each(|key| assert_eq!(site.report(&["get", key])["kind"], "damaged", "{key} was sold"));
+    [&["scan"][..], &["backup", "after"]].into_iter().for_each(|it| assert!(site.refused(it).contains("shard 1")));
+    assert!(site.ok(&["status"]).contains("restore BACKUP --shard 1"));
+    assert!(site.ok(&["restore", "before", "--prefix", "order/", "--dry-run"]).contains(lost[1]));
+    site.ok(&["restore", "before", "--prefix", lost[2]]);
+    site.ok(&["restore", "before", "--shard", "0"]);
+    assert_eq!(site.report(&["get", lost[1]])["kind"], "damaged");
 
-    site.ok(&["put", lost[0], "newer"]);
+    fs::write(site.folder.path().join("newer"), format!(r#"{{"key": "{}", "value": "newer"}}"#, lost[0])).unwrap();
+    site.ok(&["import", "newer", "--overwrite"]);
     site.ok(&["restore", "before", "--shard", "1"]);
+    assert_eq!(site.report(&["status"])["shards"][1]["awaits_restore"], false);
     (0..3).for_each(|node| site.cluster.kill(node));
     (1..3).for_each(|node| site.cluster.restart(node).unwrap());
     site.cluster.restart(0).unwrap();

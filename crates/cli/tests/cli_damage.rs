@@ -151,13 +151,20 @@ fn rows_that_no_replica_has_fail_by_name_until_an_operator_gives_them_up() {
     assert!(preview.code == 1 && preview.out.contains(&key(LARGE)) && preview.err.contains("--yes"), "{preview:?}");
     assert!(site.refused(&["abandon-range", "--shard", "0", "--key", "a", "--yes"]).contains("no range"));
     site.ok(&["abandon-range", "--shard", "0", "--key", &key(LARGE), "--yes"]);
-    assert_eq!([LARGE, SMALL].map(|row| site.run(&["get", &key(row)]).code), [3, 1]);
+    let codes = || [LARGE, SMALL].map(|row| site.run(&["get", &key(row)]).code);
+    assert!(site.refused(&["reopen", "--shard", "0"]).contains("a sold seat would look free"));
+    assert_eq!(codes(), [1, 1]);
+    site.ok(&["reopen", "--shard", "0", "--yes"]);
+    assert_eq!(codes(), [3, 1]);
     site.ok(&["abandon-range", "--shard", "0", "--yes"]);
     site.scrub();
     assert_eq!(["damaged_ranges", "lost_ranges"].map(gauge), [0, 0]);
 
     drop(watched);
     (0..3).for_each(|node| site.cluster.restart(node).unwrap());
+    assert_eq!(site.report(&["get", &key(SMALL)])["kind"], "damaged");
+    assert!(site.refused(&["backup", "after"]).contains("is damaged on every replica"));
+    site.ok(&["reopen", "--shard", "0", "--yes"]);
     let left = site.ok(&["scan", "a", "z"]);
     let missing = Vec::from_iter((0..ROWS).filter(|&row| !left.contains(&format!("{}\t", key(row)))));
     assert!(missing.iter().all(|&row| is_lost(row)), "{missing:?}");
@@ -271,5 +278,6 @@ fn more_lost_ranges_than_status_lists_are_given_up_in_one_call() {
     let said = site.ok(&["abandon-range", "--shard", "0", "--yes"]);
     assert!(said.contains("- 24 more ranges") && said.contains("Gave up 40 ranges"), "{said}");
     site.scrub();
+    site.ok(&["reopen", "--shard", "0", "--yes"]);
     assert_eq!(site.ok(&["scan", "a", "z"]), listing((0..ROWS).filter(|row| !lost.contains(row))));
 }

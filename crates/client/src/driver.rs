@@ -98,6 +98,8 @@ pub(crate) struct State {
     pub clock: Clock,
     /// As the [watchdog](crate::watchdog) last reported.
     pub application_hangs: bool,
+    /// See [`crate::Client::see_missing_rows_as_absent`].
+    pub restores: bool,
     /// What has left the inbox and has yet to be served, and how many have been.
     taken: VecDeque<Input>,
     served: u64,
@@ -159,6 +161,7 @@ impl Driver {
             stopped: FxHashMap::default(),
             clock,
             application_hangs: false,
+            restores: false,
             taken: VecDeque::new(),
             served: 0,
             closed: false,
@@ -319,7 +322,10 @@ impl Driver {
         while let Some(output) = state.coordinator.poll() {
             match output {
                 Output::Send { .. } if state.closed => {}
-                Output::Send { node, lane, call } => {
+                Output::Send { node, lane, mut call } => {
+                    if state.restores {
+                        call.request = call.request.for_a_restore();
+                    }
                     if lane == Lane::Pulse {
                         self.dialer.pressure.keep_for(Duration::from_micros(state.coordinator.pressed_for()));
                     }

@@ -44,6 +44,12 @@ impl Client {
         Ok(Called::Divided(shards.map(|shard| Portion { shard, layout }).collect()))
     }
 
+    /// For a restore, from now on. Other clients' reads and locks of rows that were given up fail as [`Error::Damaged`].
+    #[doc(hidden)]
+    pub fn see_missing_rows_as_absent(&self) {
+        self.pool().drivers.iter().for_each(|driver| driver.update(|state, _| state.restores = true));
+    }
+
     /// Whether its certificate allows an operator's calls. Without TLS all are allowed.
     #[doc(hidden)]
     pub fn is_operator(&self) -> bool {

@@ -3,7 +3,7 @@
 use crate::rows::{Hole, Part};
 
 /// In order, and none is empty or touches another.
-#[derive(Clone, Debug, Default, PartialEq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct RangeSet(Vec<Hole>);
 
 impl FromIterator<Hole> for RangeSet {

@@ -147,6 +147,10 @@ pub enum Request {
     Stamp(Ticket),
     /// To that shard, with a timestamp that was issued after the ticket had arrived: [`Response::Done`].
     Stamped(Ticket, Timestamp),
+    /// From a restore. Anybody else is told [`Response::Damaged`] of a row that was given up, and has not come back.
+    Restoring(format::New<7, Box<Lookup>>),
+    /// To a shard with an [`Activity::loss`]: [`Response::Done`], or [`Response::Stale`] if that has changed.
+    Reopen(format::New<7, Reopen>),
     /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
     #[cfg(feature = "next-format")]
     Mark(format::New<{ format::NEXT }, u64>),
@@ -161,6 +165,7 @@ impl Request {
     pub fn needs_operator(&self) -> bool {
         matches!(self, Request::Commit(Commit { packed: Some(_), .. }))
             || matches!(self, Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_))
+            || matches!(self, Request::Restoring(_) | Request::Reopen(_))
     }
 
     /// Whether it is about a shard's rows or its feed, so that a split changes what it means. Records never move.
@@ -341,7 +346,8 @@ pub enum Response {
     LockMemoryFull,
     /// The timestamp is below the history that is kept, or the verdict has been collected.
     TooOld,
-    /// No replica that answers can read this row, or with no key a verdict or change record. The request changed nothing.
+    /// No replica that answers can read this row, or with no key a verdict or change record. Or an operator has given
+    /// the row up, and it has yet to be restored. The request changed nothing.
     Damaged {
         shard: GroupId,
         key: Option<Key>,

@@ -1,6 +1,7 @@
-//! What nodes say of damage in their stores.
+//! What nodes say of damage in their stores, and how rows that were given up are put back.
 
-use crate::{Key, NodeId};
+use crate::format::New;
+use crate::{Get, Key, Lock, NodeId, Request, Scan, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -55,4 +56,52 @@ pub struct Integrity {
     pub scrubbed_at: u64,
     pub scrubbed_bytes: u64,
     pub total_bytes: u64,
+}
+
+/// Names all that a shard has lost so far. A restore that began under another may have lost some of its own writes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The term of its last repair.
+    pub repair: u64,
+    /// How many ranges it has given up.
+    pub ranges: u64,
+}
+
+/// No more of a shard's missing rows will come back, so they are absent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reopen {
+    /// As of when the restore began. The request is refused if the shard has lost more since.
+    pub loss: Loss,
+    /// Issued after the restore's last commit. Earlier snapshots lack its rows for good.
+    pub at: Timestamp,
+}
+
+/// The requests by which a restore finds out what a shard lacks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Lookup {
+    Get(Get),
+    Scan(Scan),
+    Lock(Lock),
+}
+
+impl Request {
+    /// The same request, for which a missing row is absent.
+    pub fn for_a_restore(self) -> Request {
+        Request::Restoring(New(Box::new(match self {
+            Request::Get(get) => Lookup::Get(get),
+            Request::Scan(scan) => Lookup::Scan(scan),
+            Request::Lock(lock) => Lookup::Lock(lock),
+            other => return other,
+        })))
+    }
+}
+
+impl From<Lookup> for Request {
+    fn from(lookup: Lookup) -> Request {
+        match lookup {
+            Lookup::Get(get) => Request::Get(get),
+            Lookup::Scan(scan) => Request::Scan(scan),
+            Lookup::Lock(lock) => Request::Lock(lock),
+        }
+    }
 }

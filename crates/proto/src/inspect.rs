@@ -69,6 +69,8 @@ pub struct Activity {
     pub oldest_snapshot: Option<OldestSnapshot>,
     pub consumers: Vec<ConsumerInfo>,
     pub snapshots: Vec<crate::NamedSnapshot>,
+    /// From a shard that refuses the rows which it has given up, until it is [reopened](crate::Reopen).
+    pub loss: crate::format::Since<7, Option<crate::Loss>>,
 }
 
 /// The calls that have read, locked or written a shard's rows, over a few seconds.

@@ -202,6 +202,7 @@ impl Permissions {
                 Err(Forbidden("may carry a shard's timestamp only in an envelope".to_owned()))
             }
             Request::Outcome { txn, unopened: _ } => self.observe(*txn),
+            Request::Restoring(_) | Request::Reopen(_) => Err(Forbidden("may not restore a shard".to_owned())),
             Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_) => {
                 Err(Forbidden("may not change the whole cluster".to_owned()))
             }
@@ -324,6 +325,7 @@ impl Permissions {
             open: _,
             locks: _,
             waiters: _,
+            loss: _,
         }: &mut Activity,
     ) {
         oldest_snapshot.take_if(|_| self.scope != 0);

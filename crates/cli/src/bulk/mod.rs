@@ -19,7 +19,14 @@ pub async fn is_empty(db: &Client) -> Result<bool> {
 }
 
 pub async fn has_more_rows_than(db: &Client, count: usize) -> Result<bool> {
-    Outage::Fail.repeat(|| async { Ok(db.snapshot().await?.scan(.., count + 1).await?.len() > count) }).await
+    let look = || async {
+        match db.snapshot().await?.scan(.., count + 1).await {
+            // Any number of rows may have been lost there.
+            Err(leasehold::Error::Damaged { .. }) => Ok(true),
+            rows => Ok(rows?.len() > count),
+        }
+    };
+    Outage::Fail.repeat(look).await
 }
 
 /// In bytes a second. A cluster that has rows may have users, whose latency comes first.

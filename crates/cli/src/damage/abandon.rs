@@ -3,6 +3,7 @@
 //! Invariant: nothing is given up without `--yes`, and nothing but ranges that the shard's leader listed when the command began,
 //! unless it had too many to list.
 
+use super::reopen::until_restored;
 use super::{Lost, SHOW_EVERY, check_request};
 use crate::inspect::damage::older_copy;
 use crate::inspect::survey::Survey;
@@ -65,17 +66,17 @@ pub fn run(Args { shard, key, yes, target }: Args) -> Result<ExitCode> {
         .iter()
         .any(|range| range.contents == Contents::Records)
         .then_some("The outcome of a commit whose verdict is among them could no longer be learnt. ");
+    let has_rows = chosen.iter().any(|range| range.contents == Contents::Rows);
+    let meanwhile = if has_rows { format!(" {}", until_restored(shard, survey.map.format)) } else { String::new() };
     ensure!(
         yes,
-        "what cannot be read there would be deleted for good, and what can would stay. {}The shard would lose its history: \
-         open transactions that use it would fail as too old, and consumers and backups that follow would have to start \
+        "what cannot be read there would be deleted for good, and what can would stay.{meanwhile} {}The shard would lose its \
+         history: open transactions that use it would fail as too old, and consumers and backups that follow would have to start \
          afresh. If no disk with these rows can come back, repeat this with --yes",
         records.unwrap_or_default()
     );
     give_up(&dialler, shard, &chosen)?;
-    output::line(format!(
-        "Gave up {ranges}. `leasehold restore BACKUP --shard {shard}` writes the shard's missing rows again."
-    ))?;
+    output::line(format!("Gave up {ranges}.{meanwhile}"))?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,6 +1,7 @@
 //! The operator's side of damaged files: finding damage now, and giving up what no replica can read.
 
 pub mod abandon;
+pub mod reopen;
 pub mod scrub;
 
 use crate::inspect::survey::Survey;

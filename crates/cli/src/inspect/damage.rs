@@ -33,6 +33,17 @@ pub fn problem(group: &Group) -> Option<(String, String)> {
     Some((format!("{what} {has}"), format!("{keep} {advice}")))
 }
 
+/// The same for rows that have been given up.
+pub fn unrestored(group: &Group) -> Option<(String, String)> {
+    let shard = group.id.filter(|_| group.awaits_restore)?;
+    Some((
+        "rows were given up, and have not been restored. Calls that need them fail.".into(),
+        format!(
+            "Run `leasehold restore BACKUP --shard {shard}`. If none will come back, run `leasehold reopen --shard {shard}`."
+        ),
+    ))
+}
+
 /// What a replica that is too old to catch up has of the lost rows, and how to keep that.
 pub fn older_copy(address: &str) -> (String, String) {
     (

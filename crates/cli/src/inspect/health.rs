@@ -114,6 +114,8 @@ pub struct Group {
     pub hot_tags: Vec<HotTag>,
     /// The first of the ranges that no replica which answers can read.
     pub lost: Vec<Lost>,
+    /// It refuses the rows that an operator has given up.
+    pub awaits_restore: bool,
 }
 
 #[derive(Serialize)]
@@ -179,7 +181,8 @@ impl Health {
         let mut problems = Vec::from_iter(formats::problems(survey).chain(super::disks::problems(survey, &nodes)));
         let mut alike: BTreeMap<_, Vec<&Group>> = BTreeMap::new();
         for group in groups() {
-            for problem in group_problem(group).into_iter().chain(super::damage::problem(group)) {
+            let found = [group_problem(group), super::damage::problem(group), super::damage::unrestored(group)];
+            for problem in found.into_iter().flatten() {
                 alike.entry((group.leader.is_some(), problem)).or_default().push(group);
             }
         }
@@ -302,6 +305,7 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         calls_per_sec: activity.map_or(0, |activity| activity.load.calls_per_sec),
         hot_tags: tags.map(|&(ref tag, calls_per_sec)| HotTag { tag: spell(tag), calls_per_sec }).collect(),
         lost: Lost::in_group(survey, id),
+        awaits_restore: activity.is_some_and(|activity| activity.loss.0.is_some()),
     }
 }
 

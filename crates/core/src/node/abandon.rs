@@ -5,7 +5,8 @@
 //! The shard's first replica in the map asks the others, which keep out of elections for as long as it does. It then makes an
 //! empty store, and a log that begins there, in a term that has leapt. From then on this is a [repair](super::raft) that has lost
 //! every entry: that log wins the election, the others get snapshots, and the shard serves only once every primary is fenced.
-//! The shard's state says that it has lost its verdicts too, so it tells nobody that an earlier commit did not happen.
+//! The shard's state says that it has lost its verdicts too, so it tells nobody that an earlier commit did not happen. And
+//! it says that all its rows are missing, so it calls none absent until it has been restored.
 
 use super::Node;
 use super::disk::StoreId;
@@ -193,7 +194,7 @@ fn judge(
 fn empty_store(io: &mut Io, raft: &Consensus, at: LogEnd, members: Members) -> Result<Snapshot, StoreError> {
     let id = StoreId { group: raft.group, generation: io.new_generation() };
     let mut checkpoint = record::encode(&CheckpointHeader { cluster: io.map.cluster, group: id.group, at });
-    checkpoint.extend(Shard::abandoned(id.group, io.tuning.lock_table.clone()).checkpoint().0.flatten());
+    checkpoint.extend(Shard::abandoned(id.group, io.tuning.lock_table.clone(), io.map.format).checkpoint().0.flatten());
     let opened = io.disk.open(id).and_then(|opened| State::restore(io, id.group, opened.store, Some(&checkpoint)));
     let (mut state, _) = opened.inspect_err(|_| io.disk.destroy(id))?;
     state.store.checkpoint(at.index, checkpoint.into());

@@ -104,9 +104,12 @@ impl Shard {
     }
 
     /// In place of one whose rows and verdicts an operator has given up. A repair must follow.
-    pub fn abandoned(id: GroupId, tuning: TableTuning) -> Shard {
+    pub fn abandoned(id: GroupId, tuning: TableTuning, format: Format) -> Shard {
         let mut shard = Shard::new(id, tuning);
         shard.applied.verdicts_erased = Timestamp(u64::MAX);
+        if format >= 7 {
+            shard.applied.missing = table::missing::Missing::everything();
+        }
         shard
     }
 

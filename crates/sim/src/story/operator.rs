@@ -5,6 +5,7 @@
 //! | `add spare`, `drain NODE`, `accept risk at NODE [intact]` | The first spare is `spare1`, node 13 |
 //! | `abandon SHARD` | As `abandon-shard` does, once no replica waits for `accept risk` |
 //! | `abandon row KEY` | As `scrub` and then `abandon-range` do |
+//! | `reopen SHARD` | The rows that it has given up read as absent from now on |
 //! | `split box`, `plan box` | Gives that tag a shard of its own. Time passes until the first replica is born, or the map has the plan |
 //! | `skip 48h` | Sets the oracle forward to there, as a restore does |
 //! | `fill NODE` | Its disk is nearly full |
@@ -43,6 +44,10 @@ impl Story {
             }
             ["abandon", name] => self.world.abandon_shard(self.group(name).expect("a shard")),
             ["abandon", "row", key] => self.abandon_row(&words::key(key)),
+            ["reopen", name] => {
+                assert!(self.world.reopen(self.group(name).expect("a shard")), "{name} waits for no restore");
+                self.advance(100 * MS);
+            }
             [verb @ ("split" | "plan"), tag] => self.split(tag, verb == "split"),
             ["skip", time] => {
                 let (leader, past) = (self.world.leader(META).expect("a meta leader"), words::duration(time));

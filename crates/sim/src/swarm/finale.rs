@@ -80,6 +80,12 @@ impl Run {
         })
     }
 
+    fn reopen(&mut self) -> Step {
+        self.await_that("every shard is reopened", 5 * SECOND, |run| {
+            run.world.newest_map().born().all(|shard| run.world.leader(shard).is_some() && !run.world.reopen(shard))
+        })
+    }
+
     fn give_up_lost_ranges(&mut self, before: Audit) -> Step {
         if !self.lost_ranges().is_empty() {
             self.world.findings.tally.count("runs that lost a range to an old store");
@@ -93,6 +99,7 @@ impl Run {
                 run.rotten_shards().is_empty()
             })?;
             self.await_whole()?;
+            self.reopen()?;
             self.await_that("no lock is left in doubt", self.time_to_unlock(), |run| {
                 run.locks().is_some_and(|locks| locks.is_empty())
             })?;
@@ -366,6 +373,7 @@ mod tests {
         run.world.ask(run.world.leader(0).unwrap(), 0, 0, Request::Command(give_up.into()));
         run.await_that("it is given up", 5 * SECOND, |run| run.rotten_shards().is_empty()).unwrap();
         finish_split(&mut run);
+        run.reopen().unwrap();
         assert!(run.audit().unwrap().written.contains(&key));
         damage_every_copy(&run, &key);
         assert!(run.recover().is_err_and(|evidence| evidence.ends_with("all damage is mended, or lost")));

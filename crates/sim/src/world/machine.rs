@@ -4,7 +4,8 @@ use super::World;
 use crate::disk::{Folder, Medium, Tmpfs};
 use crate::time::{Clock, NEVER, SECOND};
 use crate::trouble::Trouble;
-use leasehold_proto::{Command, GroupId, META, NodeId, Request, Risk};
+use leasehold_proto::format::New;
+use leasehold_proto::{Command, GroupId, META, NodeId, Reopen, Request, Risk, Timestamp};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::mem::{replace, swap, take};
@@ -151,6 +152,16 @@ impl World {
     pub fn abandon_shard(&mut self, shard: GroupId) {
         let command = Command::AbandonShard { unix_micros: 1_800_000_000 * SECOND + self.now };
         self.ask(self.newest_map().replicas(shard)[0], 0, shard, Request::Command(command.into()));
+    }
+
+    /// Says that no restore will come. Returns whether the shard's leader was waiting for one.
+    pub fn reopen(&mut self, shard: GroupId) -> bool {
+        let Some(status) = self.leader(shard).and_then(|leader| self.status(leader)) else { return false };
+        let Some(loss) = status.replicas.iter().find(|it| it.group == shard).and_then(|it| it.activity.loss.0) else {
+            return false;
+        };
+        self.ask(status.node, 0, shard, Request::Reopen(New(Reopen { loss, at: Timestamp::NONE })));
+        true
     }
 
     /// Whether the group may rightly wait for an operator: one of its own disks is bad, and a second has no proof.

@@ -18,6 +18,7 @@ advance 2s
 abandon order
 advance 3s
 cat: commit
+reopen order
 bob: get order.7 order.8
 ---
 ann: holds seat/A1=free

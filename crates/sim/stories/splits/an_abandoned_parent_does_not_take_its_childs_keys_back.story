@@ -11,6 +11,8 @@ advance 2s
 abandon seat
 abandon box
 advance 5s
+reopen seat
+reopen box
 rows seat
 rows box
 ---

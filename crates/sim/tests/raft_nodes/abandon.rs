@@ -1,6 +1,7 @@
 //! An operator gives up a shard that has no store left.
 
 use crate::cluster::{Cluster, SHARD};
+use crate::missing_rows::reopen;
 use leasehold_proto::*;
 
 fn abandon_at(cluster: &mut Cluster, id: NodeId, shard: GroupId) -> Response {
@@ -10,7 +11,7 @@ fn abandon_at(cluster: &mut Cluster, id: NodeId, shard: GroupId) -> Response {
     cluster.replies.remove(&call).unwrap()
 }
 
-fn abandon(cluster: &mut Cluster, shard: GroupId) -> Response {
+pub fn abandon(cluster: &mut Cluster, shard: GroupId) -> Response {
     let first = cluster.node(1).map().unwrap().replicas(shard)[0];
     abandon_at(cluster, first, shard)
 }
@@ -36,7 +37,7 @@ fn sell(cluster: &mut Cluster, key: &str) {
 }
 
 /// Every replica has its log, and one of them leads.
-fn with_logs_alone(seed: u64) -> Cluster {
+pub fn with_logs_alone(seed: u64) -> Cluster {
     let mut cluster = Cluster::new(seed);
     (0..20).for_each(|row| sell(&mut cluster, &format!("old/{row}")));
     (1..=3).for_each(|id| restart_without_store(&mut cluster, id, SHARD));
@@ -70,6 +71,7 @@ fn a_shard_starts_empty_whichever_old_log_leads() {
         cluster.start(1 + seed % 3);
         assert_eq!(abandon(&mut cluster, SHARD), Response::Done, "seed {seed}");
         sell(&mut cluster, "new");
+        reopen(&mut cluster, SHARD);
         cluster.pass(1_000);
         cluster.kill(1);
         assert!(cluster.has(2, "new") && !cluster.has(2, "old/7"));
@@ -108,6 +110,7 @@ fn a_store_that_turns_up_afterwards_brings_nothing_back() {
         cluster.pass(3_000);
         assert_eq!(abandon(&mut cluster, SHARD), Response::Done);
         sell(&mut cluster, "new");
+        reopen(&mut cluster, SHARD);
         cluster.pass(1_000);
 
         cluster.kill(id);
@@ -135,6 +138,7 @@ fn a_crash_at_any_moment_leaves_a_shard_that_serves_or_can_be_abandoned_again() 
             assert_eq!(abandon(&mut cluster, SHARD), Response::Done, "node {id} at {ms} ms");
         }
         sell(&mut cluster, "new");
+        reopen(&mut cluster, SHARD);
         assert!(!cluster.has(2, "old/7"));
     }
 }

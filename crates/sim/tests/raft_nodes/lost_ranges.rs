@@ -2,13 +2,14 @@
 
 use crate::cluster::{Cluster, SHARD};
 use crate::last_store::{ask, is_sound, key, reads};
+use crate::missing_rows::reopen;
 use crate::repairs::{power_off, repaired, sell};
 use leasehold_core::rows::{Hole, Part, Space, verdict_key};
 use leasehold_proto::*;
 use leasehold_sim::disk::Rot;
 use std::ops::Range;
 
-fn selling(seed: u64, rows: usize) -> Cluster {
+pub fn selling(seed: u64, rows: usize) -> Cluster {
     let mut cluster = Cluster::new(seed);
     (0..rows).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
@@ -41,16 +42,16 @@ fn rows(rows: Range<usize>) -> DamagedRange {
     DamagedRange { contents: Contents::Rows, start: key(rows.start).into(), end: Some(key(rows.end).into()) }
 }
 
-fn get(cluster: &mut Cluster, at: Timestamp, row: usize) -> Option<Response> {
+pub fn get(cluster: &mut Cluster, at: Timestamp, row: usize) -> Option<Response> {
     ask(cluster, SHARD, Request::Get(Get { at, keys: vec![key(row).into()] }))
 }
 
-fn now(cluster: &mut Cluster) -> Timestamp {
+pub fn now(cluster: &mut Cluster) -> Timestamp {
     let Some(Response::Timestamp(at)) = ask(cluster, META, Request::Timestamp) else { panic!("no timestamp") };
     at
 }
 
-fn overwrite(cluster: &mut Cluster, row: usize, value: Option<&'static str>) {
+pub fn overwrite(cluster: &mut Cluster, row: usize, value: Option<&'static str>) {
     let start_ts = now(cluster);
     let Request::Commit(mut commit) = cluster.writing(&key(row)) else { unreachable!() };
     (commit.start_ts, commit.writes[0].value) = (start_ts, value.map(Value::from));
@@ -60,6 +61,14 @@ fn overwrite(cluster: &mut Cluster, row: usize, value: Option<&'static str>) {
 fn agree(cluster: &mut Cluster) -> bool {
     let [one, two, three] = [1, 2, 3].map(|id| cluster.host(id).disk.medium().rows(SHARD));
     one == two && two == three && (1..=3).all(|id| integrity(cluster, id).holes == 0)
+}
+
+/// Every replica loses these rows, and the operator gives them up.
+pub fn give_up(cluster: &mut Cluster, lost: Range<usize>) {
+    (1..=3).for_each(|id| damage(cluster, id, lost.clone(), 0));
+    assert_eq!(scrub(cluster, &[1, 2, 3]), [rows(lost.clone())]);
+    assert_eq!(command(cluster, 1, Command::GiveUp(rows(lost))), Some(Response::Done));
+    cluster.wait_for(1_000, agree);
 }
 
 #[test]
@@ -167,6 +176,7 @@ fn giving_a_range_up_keeps_what_reads_and_ends_the_history() {
     assert!(matches!(command(&mut cluster, 2, Command::GiveUp(rows(10..20))), Some(Response::NotLeader { .. })));
 
     assert_eq!(command(&mut cluster, 1, Command::GiveUp(rows(0..100))), Some(Response::Done));
+    reopen(&mut cluster, SHARD);
     let check = |cluster: &mut Cluster| {
         assert!((0..100).all(|row| cluster.has(1, &key(row)) != (12..14).contains(&row)));
         let resold = get(cluster, Timestamp::NONE, 15);
@@ -258,6 +268,7 @@ fn a_store_that_is_older_than_the_change_log_is_kept_until_the_range_is_given_up
     assert_eq!(integrity(&cluster, 1).older_copy, Some(3));
     assert_eq!(command(&mut cluster, 1, Command::GiveUp(rows(10..20))), Some(Response::Done));
     cluster.wait_for(15_000, agree);
+    reopen(&mut cluster, SHARD);
     assert!(!cluster.has(3, &key(10)) && cluster.has(3, &key(20)));
 }
 
@@ -690,6 +701,7 @@ fn a_shard_that_needs_both_of_two_old_stores_asks_for_an_operator() {
     assert!(cluster.replica(1, SHARD).unwrap().damage.unwrap().contains("waits for an operator"));
     cluster.wait_for(3_000, |cluster| command(cluster, 1, Command::GiveUp(rows(10..20))) == Some(Response::Done));
     cluster.wait_for(3_000, agree);
+    reopen(&mut cluster, SHARD);
     assert!(!cluster.has(2, &key(12)) && cluster.has(2, &key(299)));
 }
 

@@ -14,6 +14,7 @@ mod greetings;
 mod last_store;
 mod lock_memory;
 mod lost_ranges;
+mod missing_rows;
 mod repairs;
 mod restarts;
 mod scale;

@@ -26,6 +26,7 @@ mod wanted;
 
 use super::patience::Outage;
 use super::report;
+use crate::damage::reopen::Losses;
 use crate::data::Common;
 use crate::output;
 use crate::spelling::{self, spell};
@@ -131,14 +132,33 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (target, builder) = (&args.common.target, Client::builder().name("leasehold restore"));
     let changed = match mode {
         Mode::Check => runtime.block_on(args.vet(&mut source, Needed::Everything)).map(|()| None),
-        Mode::DryRun(prefix) => target
-            .with_threads(THREADS, builder, async |db| args.dry_run(ReadOnly::new(db), &mut source, prefix).await)
-            .map(Some),
-        Mode::Write(scope) => {
-            target.with_threads(THREADS, builder, async |db| args.restore(db, &mut source, scope).await)
-        }
+        Mode::DryRun(prefix) => target.with_threads(THREADS, builder, async |db| {
+            Losses::find(db, Scope::Prefix(prefix).shard(db)).await?;
+            args.dry_run(ReadOnly::new(db), &mut source, prefix).await.map(Some)
+        }),
+        Mode::Write(scope) => target.with_threads(THREADS, builder, async |db| {
+            let losses = Losses::find(db, scope.shard(db)).await?;
+            let changed = args.restore(db, &mut source, scope).await?;
+            if args.incomplete || matches!(scope, Scope::Prefix(_)) {
+                losses.remind();
+            } else {
+                losses.reopen(db).await?;
+            }
+            Ok(changed)
+        }),
     };
     args.tell(&source, changed?).map(|()| ExitCode::SUCCESS)
+}
+
+impl Scope<'_> {
+    /// The one that has all its keys.
+    fn shard(self, db: &Client) -> Option<GroupId> {
+        match self {
+            Scope::Cluster => None,
+            Scope::Shard(shard) => Some(shard),
+            Scope::Prefix(prefix) => db.map().shard_of_range(prefix, leasehold_proto::prefix_end(prefix).as_deref()),
+        }
+    }
 }
 
 impl Args {

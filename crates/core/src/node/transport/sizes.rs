@@ -22,7 +22,7 @@ struct Largest {
 
 fn largest<T: DeserializeOwned>(seed: u64) -> T {
     let mut largest = Largest { rng: SmallRng::seed_from_u64(seed), items: MAX_ITEMS, bytes: 8 * CHUNK_BYTES };
-    T::deserialize(&mut largest).unwrap()
+    format::within(format::NEWEST, || T::deserialize(&mut largest)).unwrap()
 }
 
 impl Largest {

@@ -92,6 +92,9 @@ pub fn judge<'a>(s: &Snapshot, txn: TxnId, key: &'a Key, claim: Claim, fx: &mut 
         Some(counter) => (Cow::Borrowed(counter), None),
         None => {
             let row = s.rows.newest(key)?;
+            if row.as_ref().is_none_or(|row| row.bytes().is_none()) {
+                super::absence::of_keys(s, [key].into_iter(), crate::rows::NEWEST)?;
+            }
             let value = counter::parse(key, row.as_ref().and_then(|row| row.value()).as_deref()).map_err(invalid)?;
             let stored = Number { value, version: row.map_or(Timestamp::NONE, |row| row.version) };
             (Cow::Owned(Counter::new(stored)), Some(stored))

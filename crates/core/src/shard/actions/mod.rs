@@ -6,6 +6,7 @@
 //! is harmless when it is repeated, as it must be anyway for a request that arrives late or twice.
 #![expect(clippy::result_large_err, reason = "an early outcome is as large as any other")]
 
+mod absence;
 mod attempts;
 mod commit;
 mod counter;
@@ -176,7 +177,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
             Some(Until::StartTimestamp { granted, entry, oldest }) => {
                 lock::stamp(s, call, lock, slot, (granted, entry, oldest), fx)
             }
-            _ => lock::lock(s, call, lock, slot, fx),
+            _ => absence::of_lock(s, call, lock).and_then(|()| lock::lock(s, call, lock, slot, fx)),
         },
         Request::Release(release) => release::release(s, release, slot, fx),
         Request::Prewrite(prewrite) => prewrite::prewrite(s, prewrite, slot, fx),

@@ -14,7 +14,7 @@
 //!
 //! A scan's page ends at a hole, unless that is at its start. So its reader gets every row before one that is lost.
 
-use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, Unfinished};
+use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, Unfinished, absence};
 use crate::rows::{ROWS_PER_STEP, Space, StoreError};
 use crate::shard::Result;
 use crate::shard::mvcc::overlay::{LOOKUP_ROWS, bounds};
@@ -45,7 +45,9 @@ pub fn get(s: &Snapshot, call: &Call, get: &Get, waited: Option<Until>, fx: &mut
     let keys = &get.keys[first..values.len()];
     let held = keys.iter().filter_map(|key| s.state.table.find(key)).filter(|held| held.is_in_doubt());
     let adders = keys.iter().filter_map(|key| s.state.counters.get(key)).flat_map(|counter| counter.in_doubt(at));
-    match await_writers(s, held.map(|held| held.holder.txn.id), adders, at) {
+    let absent = keys.iter().zip(&values[first..]).filter(|(_, value)| value.is_none() && !call.restores);
+    let awaited = await_writers(s, held.map(|held| held.holder.txn.id), adders, at);
+    match awaited.and_then(|()| absence::of_keys(s, absent.map(|(key, _)| key), at)) {
         Ok(()) if values.len() < wanted && bytes < s.cx.page_bytes && s.parked.has_room_for_unfinished() => {
             return Err(Unfinished::Get(values).into());
         }
@@ -85,6 +87,9 @@ pub fn scan(s: &Snapshot, call: &Call, scan: &Scan, waited: Option<Until>, fx: &
         read?;
     }
     let (start, end) = scan.order.passed(rest, page.next.as_deref());
+    if !call.restores {
+        absence::of_range(s, (start, end), at)?;
+    }
     let covered = bounds(start, end);
     match await_range(s, in_doubt, covered, at) {
         Ok(()) if page.next.is_some() && page.has_room(s, scan, 0, 0) && s.parked.has_room_for_unfinished() => {

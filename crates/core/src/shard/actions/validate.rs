@@ -186,6 +186,9 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         | Request::ListCommits(ListCommits { after: at, .. })
         | Request::Scan(Scan { at, .. }) => *at,
         Request::ListWrites(list) => list.txns.iter().map(|&(at, _)| at).max().unwrap_or_default(),
+        Request::Reopen(reopen) => reopen.0.at,
+        // The leader has unwrapped it.
+        Request::Restoring(_) => Timestamp::NONE,
         Request::Verify(verify) => verify.start_ts.max(verify.at),
         Request::Commit(commit) => commit.start_ts.max(commit.min_commit),
         Request::Resolve { verdict, .. } => verdict.timestamp(),

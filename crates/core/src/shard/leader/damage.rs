@@ -1,6 +1,7 @@
 //! What a leader does when a read meets a hole in its store.
 //!
-//! Invariant: what cannot be read is never taken for absent, until the log says that an operator has given it up.
+//! Invariant: what cannot be read is never taken for absent. Once an operator has given it up, it is
+//! [missing](crate::shard::table::missing) until the shard is reopened.
 //!
 //! An action that meets a hole has changed nothing. Its call waits for the mend, or fails if no replica has the range.
 //! Giving a range up changes what snapshots have seen, and what the feed would say. So the shard's history goes with it.
@@ -13,6 +14,7 @@ use crate::shard::Result;
 use crate::shard::table::effect::Effect;
 use crate::shard::waits::parked::Event;
 use crate::shard::waits::{Call, Until};
+use leasehold_proto::format::New;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
 
@@ -103,7 +105,7 @@ impl Leader {
         self.retry_damaged_if_due();
     }
 
-    pub fn give_up(&mut self, from: ReplyTo, mut range: Hole, kept: Vec<Put>) {
+    pub fn give_up(&mut self, cx: &Context, from: ReplyTo, mut range: Hole, kept: Vec<Put>) {
         // The store erases one range with each entry.
         if self.damage.erased_in > self.out.applied() {
             return self.out.reply_now(from, Response::Overloaded);
@@ -123,9 +125,21 @@ impl Leader {
         let retention =
             Retention { verdicts: retained.verdicts, ..Retention::at(max_read_ts.max(retained.safe_point)) };
         self.emit(Effect::Retain { retention, max_read_ts });
+        if range.part != Part::Verdicts && cx.map.format >= 7 {
+            self.emit(Effect::Missing(New(range.clone())));
+        }
         self.emit(Effect::Erase { range, kept });
         self.damage.erased_in = self.out.entries();
         self.overlay.take(&mut self.puts.batch, self.out.entries());
         self.out.reply(from, Response::Done);
+    }
+
+    pub(super) fn reopen(&mut self, cx: &Context, call: &Call, Reopen { loss, at }: Reopen) -> Result {
+        let own = self.state.missing.loss(self.state.repairs.ended);
+        if own == Some(loss) {
+            self.emit(Effect::Reopen(New(at)));
+        }
+        let response = if own.is_none_or(|own| own == loss) { Response::Done } else { Response::Stale };
+        self.answer(cx, call.from, response.into(), 0)
     }
 }

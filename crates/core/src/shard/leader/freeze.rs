@@ -13,7 +13,8 @@ impl Shard {
         tables: impl FnOnce() -> Poll<Option<Box<dyn Rows + Send>>>,
     ) -> Poll<Option<Frozen>> {
         let Some(leader) = &self.leader else { return Poll::Ready(None) };
-        if leader.state.lineage.layout > layout || !leader.state.header.retention.is_readable(at) {
+        let state = &leader.state;
+        if state.lineage.layout > layout || !state.header.retention.is_readable(at) || state.missing.affects(at) {
             return Poll::Ready(None);
         } else if leader.overlay.has_row_by(at) {
             return Poll::Pending;

@@ -15,9 +15,13 @@ use leasehold_proto::*;
 
 impl Leader {
     pub fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, layout: Layout) -> Result {
+        let (request, restores) = match request {
+            Request::Restoring(lookup) => ((*lookup.0).into(), true),
+            request => (request, false),
+        };
         let txn = txn_of(&request);
         prefetch_lists(&request);
-        self.intake.push((Call::new(from, request, layout, cx.micros), cx.shed));
+        self.intake.push((Call { restores, ..Call::new(from, request, layout, cx.micros) }, cx.shed));
         if txn.is_some() && self.intake.len() < BATCH { Ok(()) } else { self.serve_intake(cx) }
     }
 

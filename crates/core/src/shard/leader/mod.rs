@@ -187,6 +187,7 @@ impl Leader {
             _ if self.is_under_repair(cx) && !matches!(call.request, Request::Locks { .. }) => {
                 self.out.send_now([Output::Dropped(from)])
             }
+            Request::Reopen(reopen) => self.reopen(cx, call, reopen.0)?,
             #[cfg(feature = "next-format")]
             Request::Mark(mark) => self.mark_for(from, mark.0),
             _ => _ = self.serve(cx, call)?,

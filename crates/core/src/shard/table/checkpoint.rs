@@ -6,12 +6,14 @@
 use super::effect::Prepared;
 use super::holds::Hold;
 use super::lineage::Lineage;
+use super::missing::Missing;
 use super::state::{Repairs, State};
 use super::unwritten::Unwritten;
 use super::{Lease, RowLock, START, TxnState};
 use crate::format;
 use crate::shard::Result;
 use crate::shard::mvcc::expiry_queue::ExpiryQueue;
+use leasehold_proto::format::New;
 use leasehold_proto::{GroupId, LeaseTime, Nonce, Timestamp, Ttl, TxnId};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +35,7 @@ enum Item<'a, T, L> {
     /// Of the next lock.
     Ttl(Ttl),
     ExpiryQueue(ExpiryQueue),
+    Missing(New<7, Missing>),
 }
 
 /// Each piece is one step's work.
@@ -72,7 +75,8 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         Item::Lineage(state.lineage.clone().into()),
         Item::ExpiryQueue(state.expiry_queue),
     ];
-    let (mut items, step_bytes) = (holds.chain(last), state.table.txns().step_bytes);
+    let missing = (state.missing != Missing::default()).then(|| Item::Missing(New(state.missing.clone())));
+    let (mut items, step_bytes) = (holds.chain(last).chain(missing), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
         let mut piece = Vec::new();
         while piece.len() < step_bytes
@@ -120,6 +124,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             Item::VerdictsErased(at) => state.verdicts_erased = at,
             Item::Lineage(lineage) => state.lineage = *lineage,
             Item::ExpiryQueue(queue) => state.expiry_queue = queue,
+            Item::Missing(missing) => state.missing = missing.0,
             Item::Ttl(of_next) => ttl = Some(of_next),
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;

@@ -16,6 +16,7 @@ use crate::retention::Retention;
 use crate::rows::Hole;
 use crate::shard::Result;
 use crate::shard::mvcc::expiry_queue::Position;
+use leasehold_proto::format::New;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -75,6 +76,10 @@ pub enum Effect<'a> {
         head: Position,
         in_use: Vec<(Ttl, Timestamp, Blob)>,
     },
+    /// Rows of this range may be [missing](super::missing).
+    Missing(New<7, Hole>),
+    /// None are, for the snapshots from this timestamp on.
+    Reopen(New<7, Timestamp>),
     #[cfg(feature = "next-format")]
     Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }

@@ -17,6 +17,7 @@ pub mod holds;
 mod index;
 pub mod lineage;
 mod locks;
+pub mod missing;
 mod ordered;
 pub mod state;
 pub mod sweep;

@@ -13,6 +13,7 @@ use super::effect::{self, Change, Effect, Prepared, Record, Target, Values, Writ
 use super::holds::Detached;
 use super::holds::Holds;
 use super::lineage::{Child, Lineage};
+use super::missing::Missing;
 use super::unwritten::Unwritten;
 use super::{Blob, Kind, LockTable, RowLock, TxnState};
 use crate::prefetch::{BATCH, MOST_BYTES, prefetch};
@@ -68,6 +69,7 @@ pub struct State {
     pub repairs: Repairs,
     /// An operator has given up some verdicts below this.
     pub verdicts_erased: Timestamp,
+    pub missing: Missing,
     pub table: LockTable,
     pub carried: Carried,
     pub counters: CounterTable,
@@ -90,6 +92,7 @@ impl State {
             header: Header::default(),
             repairs: Repairs::default(),
             verdicts_erased: Timestamp::NONE,
+            missing: Missing::default(),
             table: LockTable::new(step_bytes),
             carried: Carried::default(),
             counters: CounterTable::default(),
@@ -109,6 +112,7 @@ impl State {
             header: self.header.clone(),
             repairs: self.repairs.clone(),
             verdicts_erased: self.verdicts_erased,
+            missing: self.missing.clone(),
             table: self.table.fork(),
             carried: self.carried.clone(),
             counters: self.counters.clone(),
@@ -190,6 +194,7 @@ impl State {
             Effect::Retain { ref retention, max_read_ts } => {
                 header.retention.clone_from(retention);
                 self.unwritten.drop_before(retention.oldest);
+                self.missing.forget_before(retention.snapshots.iter().copied().fold(retention.safe_point, Ord::min));
                 header.high = header.high.max(max_read_ts);
             }
             Effect::Delivered { shard, ref txns } => self.carried.remove(shard, txns),
@@ -213,6 +218,8 @@ impl State {
                 }
                 puts.erase(range, kept);
             }
+            Effect::Missing(ref range) => self.missing.add(&range.0),
+            Effect::Reopen(at) => self.missing.reopen(at.0),
             Effect::Split(ref split) => self.split(split, puts),
             Effect::CommitLayout(layout) => self.lineage.commit_layout = layout,
             Effect::Dequeue { ref records, head, ref in_use } if self.logs_changes => {

@@ -93,6 +93,8 @@ pub struct Call {
     pub from: ReplyTo,
     pub request: Request,
     pub layout: Layout,
+    /// It came as a [`Request::Restoring`].
+    pub restores: bool,
     /// On the node's monotonic clock.
     pub arrived: u64,
     /// A timestamp that the oracle issued after that, if it has waited for one.
@@ -106,7 +108,7 @@ pub struct Call {
 
 impl Call {
     pub fn new(from: ReplyTo, request: Request, layout: Layout, arrived: u64) -> Call {
-        Call { from, request, layout, arrived, fresh: None, waited: None, slices: 0, needs: 0 }
+        Call { from, request, layout, restores: false, arrived, fresh: None, waited: None, slices: 0, needs: 0 }
     }
 
     /// Leaves an empty one behind.

@@ -1,6 +1,7 @@
 //! An operator repairs or abandons a shard while it splits.
 
 use super::*;
+use crate::missing_rows::reopen;
 
 /// A split waits for a node that is away for as long as these tests last.
 pub fn patient(seed: u64) -> Cluster {
@@ -143,6 +144,7 @@ fn a_parent_that_is_abandoned_before_the_birth_leaves_a_child_to_abandon() {
     await_end(&mut cluster, 1, 2);
     for shard in [SHARD, CHILD] {
         let sold = sell(&mut cluster, 1, shard, "sold");
+        reopen(&mut cluster, shard);
         assert_eq!(keys(&mut cluster, shard), [sold]);
     }
 }
@@ -162,6 +164,7 @@ fn a_parent_that_is_abandoned_after_the_birth_leaves_the_child_its_rows() {
     abandon(&mut cluster, SHARD);
     await_end(&mut cluster, 1, 2);
     assert_eq!(keys(&mut cluster, CHILD), [first_rows(&mut cluster, CHILD), vec![sold]].concat());
+    reopen(&mut cluster, SHARD);
     assert!(keys(&mut cluster, SHARD).is_empty());
 }
 
@@ -180,5 +183,6 @@ fn a_child_that_loses_every_store_before_the_split_has_ended_can_be_abandoned() 
     await_end(&mut cluster, 1, 2);
     assert_eq!(keys(&mut cluster, SHARD), first_rows(&mut cluster, SHARD));
     let sold = sell(&mut cluster, 1, CHILD, "sold");
+    reopen(&mut cluster, CHILD);
     assert_eq!(keys(&mut cluster, CHILD), [sold]);
 }

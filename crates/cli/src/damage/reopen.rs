@@ -1,0 +1,116 @@
+//! `leasehold reopen`, and the same step at the end of a restore.
+//!
+//! Invariant: a shard is reopened only if it has lost nothing more since the command began.
+
+use crate::backup::patience::Outage;
+use crate::output;
+use crate::target::Target;
+use anyhow::{Result, bail, ensure};
+use futures_util::future::try_join_all;
+use leasehold::{Client, Error};
+use leasehold_proto::format::New;
+use leasehold_proto::{GroupId, Loss, Reopen, Request, Response};
+use std::process::ExitCode;
+
+/// Let the rows that a shard has given up read as absent, if no restore will bring them back
+#[derive(clap::Args)]
+pub struct Args {
+    /// As `leasehold status` names it
+    #[arg(long)]
+    shard: GroupId,
+    /// Go ahead. Without this it only says what would happen
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
+    target.with_client(Client::builder().name("leasehold reopen"), async |db| {
+        ensure!(db.is_operator(), "this needs an operator's certificate");
+        let shards = db.map().layout;
+        ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
+        let losses = Losses::find(db, Some(shard)).await?;
+        if losses.is_empty() {
+            return Ok(output::line(format!("Shard {shard} is open: it waits for no restore."))?);
+        }
+        ensure!(
+            yes,
+            "every row that shard {shard} has given up and not got back would read as absent: a sold seat would look free. \
+             `leasehold restore BACKUP --shard {shard}` brings them back, and reopens it. If no more will come back, repeat \
+             this with --yes"
+        );
+        losses.reopen(db).await?;
+        Ok(output::line(format!("Shard {shard} is open. The rows that it lacks read as absent now."))?)
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The shards that refuse the rows which they have given up.
+pub struct Losses(Vec<(GroupId, Loss)>);
+
+impl Losses {
+    /// Of one shard, or of all. If there are any, `db` sees those rows as absent from now on.
+    pub async fn find(db: &Client, shard: Option<GroupId>) -> Result<Losses> {
+        let shards = db.map().born().filter(|&it| shard.is_none_or(|shard| it == shard));
+        let ask = |it| async move { anyhow::Ok(Some(it).zip(Outage::Fail.repeat(|| loss_of(db, it)).await?)) };
+        let losses = Losses(try_join_all(shards.map(ask)).await?.into_iter().flatten().collect());
+        if !losses.is_empty() {
+            db.see_missing_rows_as_absent();
+        }
+        Ok(losses)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// After a restore that may have brought back only some of their rows.
+    pub fn remind(self) {
+        for (shard, _) in self.0 {
+            output::note(format_args!(
+                "Shard {shard} still refuses the other rows that it has given up: see `leasehold status`."
+            ));
+        }
+    }
+
+    /// A shard that has been split off meanwhile may lack its rows still, and needs a restore of its own.
+    pub async fn reopen(self, db: &Client) -> Result<()> {
+        for (shard, loss) in self.0 {
+            let reopen = || async {
+                let at = db.timestamp().await?;
+                Ok(db.call_leader(shard, Request::Reopen(New(Reopen { loss, at }))).await?)
+            };
+            match Outage::Fail.repeat(reopen).await?.response {
+                Response::Done => {}
+                Response::Stale => bail!("shard {shard} has lost more since this began: run it again"),
+                refusal => bail!(Error::from(refusal)),
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn loss_of(db: &Client, shard: GroupId) -> Result<Option<Loss>> {
+    // The end of a repair changes the loss. This is answered only after that, and the next call at once.
+    db.call_leader(shard, Request::Leases { txns: Vec::new() }).await?;
+    match db.call_leader(shard, Request::Activity).await?.response {
+        Response::Activity(activity) => Ok(activity.loss.0),
+        refusal => bail!(Error::from(refusal)),
+    }
+}
+
+/// What becomes of rows that are given up in a cluster of this format, as a sentence.
+pub fn until_restored(shard: GroupId, format: leasehold_proto::Format) -> String {
+    let restore = format!("`leasehold restore BACKUP --shard {shard}`");
+    if format >= 7 {
+        format!(
+            "Calls that need those rows fail until {restore} has ended, or you run `leasehold reopen --shard {shard}`."
+        )
+    } else {
+        format!(
+            "The cluster's upgrade is not finalized, so those rows read as absent, and a sold seat looks free: keep the \
+             applications away until {restore} has ended."
+        )
+    }
+}
