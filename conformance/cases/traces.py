@@ -8,7 +8,7 @@ from harness.collector import Collector, Span
 from harness.proxy import Proxy
 from harness.remote import Transaction, fails, outage
 from harness.servers import Gateway, eventually
-from harness.world import World, case, later
+from harness.world import LONG_MS, World, case, later
 
 TRACE, PARENT = "5a" * 16, "7c" * 8
 SAMPLED = f"00-{TRACE}-{PARENT}-01"
@@ -62,43 +62,49 @@ def a_collector_that_hangs_holds_up_no_transaction(w: World) -> None:
 
 @case(call=["lock", "take", "commit"])
 def a_call_that_stood_in_line_says_how_long_and_for_whom(w: World, call: str) -> None:
-    # Nothing shows when the gateway has heard of its place and of the holder's name, so the wait grows until it has.
-    assert any(tells_of_its_wait(w, call, seconds) for seconds in (1, 4, 16))
-
-
-def tells_of_its_wait(w: World, call: str, seconds: int) -> bool:
-    """It fails if it is told anything wrong, and returns whether it was told everything."""
-    gateway = w.gateway("--traces", f"http://{(collector := Collector()).address}", "--log-slow", "500ms")
-    txn = w.client(gateway, name="bob").transaction(traceparent=SAMPLED)
-    w.db.put(seat := w.key + "seat", "1")
-    txn.lock([w.key + "free"])
+    # With one shard and one thread, the gateway takes in its answers in the order in which they were given.
+    w.use_own_cluster("--shards", "1")
+    flags = "--threads", "1", "--traces", f"http://{(collector := Collector()).address}", "--log-slow", "500ms"
+    app = w.client(gateway := Gateway(w.spawn, w.cluster.endpoints, *flags), name="bob", lease_ms=LONG_MS)
+    txn = app.transaction(traceparent=SAMPLED)
+    w.db.put("seat", "1")
+    txn.lock(["free"])
     assert txn.call("waited") is None
-    with w.db.transaction(name="ann") as holder:
-        holder.lock([seat])
-        [lock] = w.cluster.locks(seat)
-        with fails("lock_timeout"):
-            txn.lock([seat], wait_ms=1000 * seconds)
-        timed_out = txn.call("waited")
-        assert (txn.get(seat), txn.call("waited")) == ("1", None)
-        eventually(lambda: not w.cluster.has_waiter(seat))
+    with w.db.transaction(name="ann", lease_ms=LONG_MS) as holder:
+        holder.lock(["seat"])
+        [lock] = w.cluster.locks("seat")
         if call == "commit":
-            txn.put(seat, "bob")
-        calls: dict[str, Callable[[], object]] = {"lock": lambda: txn.lock([seat]), "take": lambda: txn.take(seat, 1)}
+            txn.put("seat", "bob")
+        calls: dict[str, Callable[[], object]] = {
+            "lock": lambda: txn.lock(["seat"]),
+            "take": lambda: txn.take("seat", 1),
+        }
         began, waiting = time.monotonic(), later(calls.get(call, txn.commit))
-        eventually(lambda: w.cluster.has_waiter(seat))
-        time.sleep(seconds)
+        eventually(lambda: w.cluster.has_waiter("seat"))
+        # By this answer the gateway has heard of the call's place in line.
+        app.put("other", "1")
+        time.sleep(1)
         holder.rollback()
     waiting.result()
     took, waited = time.monotonic() - began, txn.call("waited")
     txn.leave()
-    for wait in filter(None, [timed_out, waited]):
-        assert (wait["key"], wait["holder"], wait["holder_name"] or "ann") == (seat, lock["holder"], "ann")
-    assert not waited or waited["ms"] <= 1000 * took
-    if not (timed_out and waited and waited["holder_name"] and waited["ms"] > 900 * seconds):
-        return False
+    assert (waited["key"], waited["holder"], waited["holder_name"]) == ("seat", lock["holder"], "ann")
+    assert 1000 <= waited["ms"] <= 1000 * took
 
     span = [span for span in exported(gateway, collector) if span.name == call][-1]
     told = [span.attributes[f"leasehold.{name}"] for name in ("waited_ms", "holder", "holder_name")]
     assert told == [waited["ms"], lock["holder"], "ann"]
     assert any("WARN" in line and "bob" in line and "ann" in line for line in w.log().splitlines())
-    return True
+
+
+@case(slow=True)
+def a_wait_that_timed_out_says_for_whom(w: World) -> None:
+    w.use_own_cluster("--shards", "1")
+    holder, txn = (w.db.transaction(name=name, lease_ms=LONG_MS) for name in ("ann", "bob"))
+    holder.lock(["seat"])
+    [lock] = w.cluster.locks("seat")
+    with fails("lock_timeout", keys=["seat"]):
+        txn.lock(["seat"], wait_ms=10_000)
+    waited = txn.call("waited")
+    assert (waited["key"], waited["holder"], waited["holder_name"]) == ("seat", lock["holder"], "ann")
+    assert (txn.get("seat"), txn.call("waited")) == (None, None)
