@@ -9,7 +9,7 @@ from pathlib import Path
 from harness.proxy import Proxy
 from harness.remote import Failure, Transaction, fails, tries
 from harness.servers import BINARY, Gateway, address_of, eventually
-from harness.world import World, case, later
+from harness.world import LONG_MS, World, case, later
 
 HOSTS = ["--host", "127.0.0.1", "--host", "localhost"]
 
@@ -50,6 +50,9 @@ class Theft(Secured):
         self.process.send_signal(signal.SIGHUP)
         # From then on it serves the gateway on no connection, new or old.
         eventually(lambda: 'took up new TLS files certificate="node"' in self._w.log())
+
+    def revoke(self, name: str, client: Path) -> None:
+        shutil.copy(certs(self._ours, "--revoke", name) / "revoked.pem", client)
 
     def honest(self, name: str) -> Gateway:
         return self.gateway_with(certs(self._ours, "--role", "gateway", "--name", name, *HOSTS) / name)
@@ -131,6 +134,34 @@ def a_gateway_whose_certificate_is_revoked_is_refused(w: World) -> None:
             w.client(honest, tls=theft.client)
 
 
+@case(has_list=[False, True])
+def a_running_client_leaves_a_gateway_that_is_revoked_and_no_other(w: World, has_list: bool) -> None:
+    theft = Theft(w)
+    folder = Path(shutil.copytree(theft.client if has_list else theft.folder / "client", w.folder / "app"))
+    doomed, honest = theft.honest("doomed"), theft.honest("new")
+    ways = [Proxy(doomed.address) for _ in range(3)]
+    idle, busy = (w.client(way, tls=str(folder)) for way in ways[:2])
+    watching = later(w.client(ways[2], honest, tls=str(folder), timeout_ms=LONG_MS).watch().next)
+    lost, kept = (db.transaction(lease_ms=LONG_MS) for db in (busy, w.client(honest, tls=str(folder))))
+    assert [idle.get("seat"), *lost.lock(["lost"]), *kept.lock(["seat"])] == [None] * 3
+
+    older = Path(theft.client, "revoked.pem").read_text()
+    theft.revoke("doomed", folder)
+    eventually(lambda: all(way.ended == way.accepted for way in ways[:2]))
+    # With its timeout, the watch gets a commit only if it has moved because of the list.
+    ways[2].cut()
+    with fails("unavailable"):
+        lost.get("seat")
+    kept.put("seat", "ann")
+    kept.leave()
+    assert watching.result()["writes"] == [("seat", "ann")]
+    path = folder / "revoked.pem"
+    for text in path.read_text(), older, "damaged", None:
+        path.write_text(text) if text else path.unlink()
+        with fails("unavailable", saying="revoked"):
+            idle.get("seat")
+
+
 @case()
 def in_a_change_of_authority_only_one_need_have_a_list(w: World) -> None:
     ours, theirs = (certs(w.folder / name, *HOSTS) for name in ("ours", "theirs"))
@@ -172,16 +203,18 @@ def it_leaves_a_gateway_that_the_nodes_refuse(w: World) -> None:
     token = w.client(*both, tls=tls, timeout_ms=60_000).run(Transaction.token)
     theft.tell_node()
     only, reader, watcher = w.client(theft.gateway, tls=tls), w.client(*both, tls=tls), w.client(*both, tls=tls)
-    eventually(lambda: is_forbidden(lambda: only.get("seat")))
+    assert is_forbidden(lambda: only.get("seat"))
     assert is_forbidden(lambda: reader.get("seat")) and reader.get("seat") is None
     assert is_forbidden(only.watch)
     assert tries(watcher.watch, "forbidden") or watcher.watch()
     assert w.client(*both, tls=tls).outcome(token) == "committed"
 
 
-@case()
-def a_list_shuts_out_neither_a_renewed_certificate_nor_several_behind_one_address(w: World) -> None:
+@case(has_list=[False, True])
+def a_list_shuts_out_neither_a_renewed_certificate_nor_several_behind_one_address(w: World, has_list: bool) -> None:
     theft = Theft(w)
+    if not has_list:
+        Path(theft.client, "revoked.pem").unlink()
     first, second = theft.honest("first"), theft.honest("second")
     db = w.client(balancer := Proxy(first.address), tls=theft.client)
     with db.transaction() as txn:

@@ -9,6 +9,8 @@ import { Session } from "./session.js";
 import { Countdown, now } from "./time.js";
 import type { TlsFolder } from "./tls.js";
 
+const REVIEW_MS = 1000;
+
 const OPTIONS: grpc.ChannelOptions = {
   // Or a new channel would share the connection of the one that it replaces.
   "grpc.use_local_subchannel_pool": 1,
@@ -44,6 +46,7 @@ export class Connection {
   #unanswered: Countdown | undefined;
   #diagnosis: Promise<string | undefined> | undefined;
   #onIdle: (() => void) | undefined;
+  #review: NodeJS.Timeout | undefined;
 
   constructor(readonly endpoint: Endpoint) {}
 
@@ -55,10 +58,7 @@ export class Connection {
   get client(): grpc.Client {
     if (this.#client) return this.#client;
     const { address, host, tls } = this.endpoint;
-    const secure = tls?.optionsFor(host);
-    const credentials = secure
-      ? grpc.ChannelCredentials.createFromSecureContext(secure.secureContext, secure)
-      : grpc.ChannelCredentials.createInsecure();
+    const credentials = tls ? this.#secure(tls) : grpc.ChannelCredentials.createInsecure();
     // gRPC would send an IP address as the TLS server name, which Node deprecates. The credentials check the real host.
     const name = isIP(host) && { "grpc.ssl_target_name_override": "gateway.invalid" };
     // Without the scheme, a host called `unix` would be taken for one.
@@ -121,7 +121,7 @@ export class Connection {
     this.#unanswered?.stop();
     this.#onIdle = () => {
       this.session.stop();
-      this.#client?.close();
+      this.#closeChannel();
       closed();
     };
     if (this.#calls.size === 0) this.#onIdle();
@@ -131,6 +131,38 @@ export class Connection {
     this.session.stop();
     this.#unanswered?.stop();
     for (const call of this.#calls) call.cancel();
+    this.#closeChannel();
+  }
+
+  #closeChannel(): void {
+    clearInterval(this.#review);
     this.#client?.close();
+  }
+
+  /** Credentials for a channel, which from then on is watched for gateways that have been revoked. */
+  #secure(tls: TlsFolder): grpc.ChannelCredentials {
+    const { secureContext, checkServerIdentity } = tls.optionsFor(this.endpoint.host);
+    // A channel dials by itself, and does not say which of its connections are still open.
+    const peers = new Map<string, Buffer>();
+    let reviewed = tls.revoked.size;
+    this.#review = setInterval(() => {
+      tls.revoked.refresh();
+      if (tls.revoked.size === reviewed) return;
+      reviewed = tls.revoked.size;
+      if ([...peers.values()].some((peer) => tls.revoked.has(peer))) this.#startAfresh();
+    }, REVIEW_MS).unref();
+    return grpc.ChannelCredentials.createFromSecureContext(secureContext, {
+      checkServerIdentity(host, peer) {
+        const refusal = checkServerIdentity(host, peer);
+        if (!refusal) peers.set(peer.fingerprint256, peer.raw);
+        return refusal;
+      },
+    });
+  }
+
+  #startAfresh(): void {
+    this.close();
+    this.#client = this.#diagnosis = undefined;
+    this.heardAt = -Infinity;
   }
 }

@@ -1,8 +1,12 @@
-/** Reads a `client` folder from `leasehold certs`. */
+/**
+ * Reads a `client` folder from `leasehold certs`.
+ *
+ * Invariant: a certificate that `revoked.pem` has listed stays refused, whatever becomes of the file.
+ */
 
 import { X509Certificate } from "node:crypto";
 import { lstatSync, readFileSync } from "node:fs";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
 import { checkServerIdentity, createSecureContext, type SecureContext } from "node:tls";
 import { AsnConvert } from "@peculiar/asn1-schema";
 import { Certificate, CertificateList, type Name } from "@peculiar/asn1-x509";
@@ -10,6 +14,7 @@ import { Invalid } from "./errors.js";
 
 export interface TlsFolder {
   path: string;
+  revoked: Revoked;
   optionsFor(host: string): { secureContext: SecureContext; checkServerIdentity: typeof checkServerIdentity };
 }
 
@@ -21,24 +26,63 @@ export function readTlsFolder(folder: string): TlsFolder {
     // Given an empty file, Node would trust the public authorities.
     new X509Certificate(ca);
     files = "revoked.pem";
-    const hasList = lstatSync(join(folder, files), { throwIfNoEntry: false });
-    const revoked = new Set(hasList ? revokedBy(read(files)) : []);
+    // The process may change its directory.
+    const revoked = new Revoked(resolve(folder, files));
     files = "cert.pem and key.pem";
     const context = createSecureContext({ ca, cert: Buffer.from(read("cert.pem")), key: Buffer.from(read("key.pem")) });
     // Node's `crl` option would refuse every gateway of an authority that has no list yet, as during a change of authority.
     return {
       path: folder,
+      revoked,
       optionsFor: (host) => ({
         secureContext: context,
         checkServerIdentity(_, peer) {
-          const { issuer, serialNumber } = AsnConvert.parse(peer.raw, Certificate).tbsCertificate;
-          if (revoked.has(identity(issuer, serialNumber))) return new Error("it has been revoked");
+          revoked.refresh();
+          if (revoked.has(peer.raw)) return new Error("it has been revoked");
           return checkServerIdentity(host, peer);
         },
       }),
     };
   } catch (cause) {
     throw new Invalid(`cannot use ${files} in ${folder} for TLS: ${String(cause)}`, { cause });
+  }
+}
+
+class Revoked {
+  readonly #identities = new Set<string>();
+  #pem: string | undefined;
+  #failure: string | undefined;
+
+  constructor(private readonly path: string) {
+    this.#read();
+  }
+
+  /** It only grows. */
+  get size(): number {
+    return this.#identities.size;
+  }
+
+  has(certificate: Buffer): boolean {
+    const { issuer, serialNumber } = AsnConvert.parse(certificate, Certificate).tbsCertificate;
+    return this.#identities.has(identity(issuer, serialNumber));
+  }
+
+  refresh(): void {
+    let failure;
+    try {
+      this.#read();
+    } catch (cause) {
+      failure = `cannot use ${this.path}, so only the earlier revocations hold: ${String(cause)}`;
+      if (failure !== this.#failure) process.emitWarning(failure, "LeaseholdWarning");
+    }
+    this.#failure = failure;
+  }
+
+  #read(): void {
+    if (!lstatSync(this.path, { throwIfNoEntry: false })) return;
+    const pem = readFileSync(this.path, "utf8");
+    if (pem !== this.#pem) for (const one of revokedBy(pem)) this.#identities.add(one);
+    this.#pem = pem;
   }
 }
 

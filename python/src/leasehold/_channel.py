@@ -1,7 +1,11 @@
-"""The connection to one gateway."""
+"""The connection to one gateway.
+
+Invariant: a second after `revoked.pem` lists a certificate, no call is open on a gRPC channel that would take it.
+"""
 
 import asyncio
 import copy
+import weakref
 from collections.abc import AsyncIterator
 from typing import Any, TypeAlias, TypeVar
 
@@ -12,12 +16,14 @@ from leasehold import _process, errors
 from leasehold._endpoint import Endpoint
 from leasehold._session import Session
 from leasehold._stream import now
+from leasehold._tls import Tls, Trusted
 from leasehold.v1 import gateway_pb2 as pb
 
 _Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.WatchRequest, pb.Commits]"
 WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.WatchRequest, pb.Commits]"
 Answer = TypeVar("Answer", bound=Message)
 _Sent = TypeVar("_Sent", bound=Message)
+_Call = TypeVar("_Call", bound=grpc.aio.Call)
 _State = grpc.ChannelConnectivity
 
 _OPTIONS: list[tuple[str, int | str]] = [
@@ -34,6 +40,7 @@ _OPTIONS: list[tuple[str, int | str]] = [
     ("grpc.service_config_disable_resolution", 1),
 ]
 _DIAGNOSIS_SECONDS = 3.0
+_REVIEW_SECONDS = 1.0
 _DIALS = (1, 4, 16)
 """A load balancer may show one gateway's certificate, and then send gRPC to another. So each try dials more often."""
 
@@ -55,9 +62,12 @@ class Channel:
         self._diagnosed_at = 0.0
         self._checking: asyncio.Task[errors.Unavailable | None] | None = None
         self._retired: dict[asyncio.Task[None], grpc.aio.Channel] = {}
+        self._trusted: Trusted = None
+        self._calls = weakref.WeakKeyDictionary[grpc.aio.Call, Trusted]()
+        self._is_reviewed = False
 
     async def check(self, seconds: float) -> None:
-        """If certificates may be revoked, waits for a connection to a gateway whose own is not."""
+        """Under TLS, waits for a connection to a gateway whose certificate is not revoked."""
         if not self.endpoint.must_check or (self._channel and self._channel.get_state() is _State.READY):
             return
         if self._checking is None or self._checking.done():
@@ -79,7 +89,7 @@ class Channel:
                 return error
             # gRPC's channel keeps the certificates that it was made with.
             self._retire()
-            channel = self._connect()
+            channel = self._connect(may_trust_any=dials > 1)
             while (state := channel.get_state(try_to_connect=True)) in (_State.IDLE, _State.CONNECTING):
                 await channel.wait_for_state_change(state)
             if state is _State.READY:
@@ -124,12 +134,12 @@ class Channel:
     ) -> "grpc.aio.StreamStreamCall[_Sent, Answer]":
         start: grpc.aio.StreamStreamMultiCallable[_Sent, Answer]
         start = self._connect().stream_stream(f"/leasehold.v1.Gateway/{name}", sent.SerializeToString, kind.FromString)
-        return _process.track(start(messages))
+        return self._track(start(messages))
 
     def watch(self, request: pb.WatchRequest) -> WatchCall:
         method = "/leasehold.v1.Gateway/Watch"
         watch: _Watch = self._connect().unary_stream(method, pb.WatchRequest.SerializeToString, pb.Commits.FromString)
-        return _process.track(watch(request))
+        return self._track(watch(request))
 
     async def ask(self, name: str, request: Message, kind: type[Answer], seconds: float) -> Answer:
         if isinstance(answer := await self._ask(name, request, kind, seconds), errors.Error):
@@ -149,7 +159,7 @@ class Channel:
         await self.check(seconds)
         ask: grpc.aio.UnaryUnaryMultiCallable[Message, Answer]
         ask = self._connect().unary_unary(method, type(request).SerializeToString, kind.FromString)
-        self._questions.add(call := _process.track(ask(request, timeout=deadline - now())))
+        self._questions.add(call := self._track(ask(request, timeout=deadline - now())))
         try:
             return await call
         except grpc.aio.AioRpcError as error:
@@ -197,12 +207,41 @@ class Channel:
         for channel in channels:
             await _process.close_channel(channel)
 
-    def _connect(self) -> grpc.aio.Channel:
+    def _connect(self, may_trust_any: bool = False) -> grpc.aio.Channel:
+        """It can trust any gateway only while nothing is revoked, and then ends at the first revocation."""
         if self._channel is None:
+            credentials = None
+            if tls := self.endpoint.tls:
+                self._trusted = None if may_trust_any and tls.accepts(None) else self.endpoint.checked()
+                credentials = tls.credentials(self._trusted)
+                self._review_later(tls)
             # Without the scheme, a host called `unix` would be taken for one.
             target = f"dns:///{self.endpoint.address}"
-            self._channel = _process.open_channel(target, self.endpoint.credentials(), _OPTIONS)
+            self._channel = _process.open_channel(target, credentials, _OPTIONS)
         return self._channel
+
+    def _track(self, call: _Call) -> _Call:
+        self._calls[call] = self._trusted
+        return _process.track(call)
+
+    def _review_later(self, tls: Tls) -> None:
+        if not self._is_reviewed:
+            # The timer must not keep a client that has been dropped.
+            self._is_reviewed, review = True, weakref.WeakMethod(self._review)
+            asyncio.get_running_loop().call_later(_REVIEW_SECONDS, lambda: (alive := review()) and alive(tls))
+
+    def _review(self, tls: Tls) -> None:
+        self._is_reviewed = False
+        if _process.is_forked() or (self._channel is None and all(call.done() for call in self._calls)):
+            return
+        self._review_later(tls)
+        tls.refresh()
+        for call, trusted in list(self._calls.items()):
+            if not tls.accepts(trusted):
+                call.cancel()
+        # A check that is under way still needs the channel.
+        if not tls.accepts(self._trusted) and (self._checking is None or self._checking.done()):
+            self._retire()
 
     async def _diagnose(self, seconds: float) -> str | None:
         """Calls that fail within a second share one diagnosis."""

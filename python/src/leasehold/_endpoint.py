@@ -1,71 +1,23 @@
-"""A gateway's address and the client's certificates, and what is wrong with them when no connection comes about.
+"""A gateway's address and certificates, and what is wrong when no connection comes about.
 
-Invariant: with a `revoked.pem`, gRPC trusts only gateways' own certificates that have been checked against it.
-
-gRPC takes no such list, and does not show its peer's certificate. So those are fetched on other connections.
+gRPC takes no revocation list, and does not show its peer's certificate. So those are fetched on other connections, and
+gRPC is told to trust only them.
 """
 
 import _thread
 import asyncio
 import concurrent.futures
 import contextlib
-import os
 import re
 import socket
 import ssl
-from collections.abc import Container
-from pathlib import Path
-
-import grpc
 
 from leasehold import errors
+from leasehold._tls import Tls
 
 _HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
 _NOT_A_GATEWAY = "Give the address of `leasehold gateway`, whose default port is 7500"
 _STRAGGLER_SECONDS = 0.25
-
-
-class Tls:
-    """A folder that `leasehold certs` wrote."""
-
-    def __init__(self, folder: str | os.PathLike[str]) -> None:
-        self.folder = Path(folder).expanduser()
-        # gRPC would take files that it cannot use, and fail only later, without a reason.
-        self.context = self._check()
-        # Read once, so that a later connection cannot take up files that nobody has checked.
-        self._files = [(self.folder / name).read_bytes() for name in ("ca.pem", "key.pem", "cert.pem")]
-        self.revoked = self._read_revoked()
-
-    def credentials(self, checked: set[bytes]) -> grpc.ChannelCredentials:
-        roots, key, chain = (file.removeprefix(b"\xef\xbb\xbf") for file in self._files)
-        if self.revoked is not None:
-            if not checked:
-                # gRPC would trust the system's authorities.
-                raise errors.Unavailable("no gateway's certificate has been checked")
-            roots = "".join(map(ssl.DER_cert_to_PEM_cert, checked)).encode()
-        return grpc.ssl_channel_credentials(roots, key, chain)
-
-    def _read_revoked(self) -> Container[bytes] | None:
-        if not os.path.lexists(path := self.folder / "revoked.pem"):
-            return None
-        # It is slow to load, and few clients need it.
-        from leasehold._revoked import Revoked
-
-        try:
-            return Revoked(path.read_bytes())
-        except (OSError, ValueError) as error:
-            raise errors.Invalid(f"cannot use revoked.pem in {self.folder} for TLS: {error}") from None
-
-    def _check(self) -> ssl.SSLContext:
-        context, files = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), "ca.pem"
-        context.set_alpn_protocols(["h2"])
-        try:
-            context.load_verify_locations(self.folder / "ca.pem")
-            files = "cert.pem and key.pem"
-            context.load_cert_chain(self.folder / "cert.pem", self.folder / "key.pem", password="")
-        except OSError as error:
-            raise errors.Invalid(f"cannot use {files} in {self.folder} for TLS: {error}") from None
-        return context
 
 
 class Endpoint:
@@ -75,12 +27,13 @@ class Endpoint:
             raise errors.Invalid(f"{address!r} is not a gateway's address, such as host:7500 or [::1]:7500")
         self.address, self.tls = address, tls
         self._host, self._port = parts[1] or parts[2], int(parts[3])
-        self.must_check = tls is not None and tls.revoked is not None
+        self.must_check = tls is not None
         self._checked: set[bytes] = set()
         """Gateways behind one address may differ, and their certificates may be renewed."""
 
-    def credentials(self) -> grpc.ChannelCredentials | None:
-        return self.tls.credentials(self._checked) if self.tls else None
+    def checked(self) -> frozenset[bytes]:
+        """The certificates that have passed, and have not been revoked since."""
+        return frozenset(one for one in self._checked if self.tls and self.tls.accepts(frozenset([one])))
 
     async def check_certificates(self, dials: int) -> errors.Unavailable | None:
         """Dials each of its IP addresses so many times, and trusts those that pass. Gives an error if none does."""
@@ -131,10 +84,11 @@ class Endpoint:
         reader, writer = await asyncio.open_connection(host, self._port, ssl=context, server_hostname=name)
         try:
             certificate = None
-            if self.tls and self.tls.revoked is not None:
+            if self.tls:
                 if (session := writer.get_extra_info("ssl_object")) is None:
                     return None
-                if (certificate := session.getpeercert(binary_form=True)) in self.tls.revoked:
+                self.tls.refresh()
+                if not self.tls.accepts(frozenset([certificate := session.getpeercert(binary_form=True)])):
                     return "its certificate has been revoked"
             writer.write(_HTTP2_PREFACE)
             answer = await reader.read(64)

@@ -14,8 +14,9 @@ from google.protobuf.message import Message
 from leasehold import _order, _process, errors
 from leasehold._bookmark import Bookmark
 from leasehold._channel import Answer, Channel
-from leasehold._endpoint import Endpoint, Tls
+from leasehold._endpoint import Endpoint
 from leasehold._stream import now
+from leasehold._tls import Tls
 from leasehold.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:

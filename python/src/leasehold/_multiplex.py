@@ -82,7 +82,10 @@ class Multiplex:
             yield message
 
     async def _read(self) -> errors.Error | None:
-        call = self.channel.converse("Multiplex", pb.Fragments, pb.Responses, self._messages())
+        try:
+            call = self.channel.converse("Multiplex", pb.Fragments, pb.Responses, self._messages())
+        except errors.Unavailable as revoked_meanwhile:
+            return revoked_meanwhile
         was_answered = False
         try:
             await call.initial_metadata()

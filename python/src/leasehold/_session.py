@@ -103,7 +103,11 @@ class Session:
 
     async def _renew(self, channel: "Channel") -> None:
         is_detour, departures, echo = channel is not self._own, Departures(), pb.GroupEcho(group=self.group)
-        call = channel.converse("KeepAlive", pb.GroupEcho, pb.GroupPing)
+        try:
+            call = channel.converse("KeepAlive", pb.GroupEcho, pb.GroupPing)
+        except errors.Unavailable:
+            # The gateway has just been revoked, which ends the members too.
+            return
         # The traceback of a cancellation would keep the call, and so gRPC, alive.
         with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError, asyncio.CancelledError, TimeoutError):
             while True:
