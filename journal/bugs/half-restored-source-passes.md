@@ -6,6 +6,8 @@
 
 **Fix.** `restore/vet.rs` judges the source for every mode and for `--check`, before any write. A plain refusal would have made such a backup useless even when it is all that is left, so `--incomplete` takes it. That flag cannot be given with `--prefix`.
 
+A restore of a backup of 0.3.0 or earlier had no marker, so nothing showed that its cluster was half restored. It now has one, which `backups_from_0_3_0_restore_and_are_continued` tests.
+
 **Cost.** The command itself reads the parts that could have a marker: of the commits, between a 32nd in busy hours and all in quiet ones. A restore that goes on after an interruption checks its parts again. A script that restores a backup made with `--skip` needs the flag.
 
 **Why the tests missed it.** The one test used the one mode that looked.

@@ -73,9 +73,16 @@ impl Archive {
         store.expect_own_layout().await?;
         let manifest = if let Store::File(_) = store { None } else { store.get(MANIFEST, None).await? };
         let mut found = manifest.map(|frame| (MANIFEST.to_owned(), frame));
-        if found.as_ref().is_none_or(|(_, frame)| Header::verified(frame).is_err()) {
-            let base = Generation::oldest(&store).await?.base();
-            found = journal::first_frame(&store, &base).await?.map(|frame| (base, frame)).or(found);
+        let is_sound =
+            |found: &Option<(String, Bytes)>| found.as_ref().is_some_and(|it| Header::verified(&it.1).is_ok());
+        if !is_sound(&found) {
+            // A file lists no name.
+            let mut bases = Generation::with_bases(&store).await?.into_iter().chain([Generation::FIRST]);
+            while !is_sound(&found)
+                && let Some(base) = bases.next().map(Generation::base)
+            {
+                found = journal::first_frame(&store, &base).await?.map(|frame| (base, frame)).or(found);
+            }
         }
         let Some((name, frame)) = found else { return Ok(None) };
         let header = Header::verified(&frame);

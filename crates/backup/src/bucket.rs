@@ -6,10 +6,13 @@
 
 use crate::blocking;
 use crate::draft::Draft;
+use crate::failure::{Refused, Unreachable, lacks_permission};
+use crate::link::Link;
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -18,23 +21,11 @@ use object_store::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-
-/// The storage failed in a way that may pass.
-#[derive(Debug)]
-pub struct Unreachable(pub String);
-
-impl fmt::Display for Unreachable {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for Unreachable {}
 
 /// All that it takes to open a bucket.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -50,6 +41,9 @@ pub struct Bucket {
     objects: Box<dyn ObjectStore>,
     access: Access,
     credentials: Option<AwsCredentialProvider>,
+    /// Until then a refusal is a mistake in the settings, and is not worth repeating.
+    has_served: AtomicBool,
+    link: Link,
 }
 
 impl Bucket {
@@ -59,32 +53,32 @@ impl Bucket {
             name.parse::<AmazonS3ConfigKey>().ok()?;
             Some((name, value.into_string().ok().filter(|value| !value.is_empty())?))
         };
-        Bucket::open(Access {
-            url: url.into(),
-            settings: std::env::vars_os().filter_map(setting).collect(),
-            credential: None,
-        })
+        let settings = std::env::vars_os().filter_map(setting).collect();
+        Bucket::open(Access { url: url.into(), settings, credential: None })
     }
 
     /// The last one in S3 is kept, and with it its connections. A folder's path may lead elsewhere each time.
     pub fn granted(access: Access) -> Result<Arc<Bucket>> {
         static LAST: Mutex<Option<Arc<Bucket>>> = Mutex::new(None);
+        // It has served the caller.
+        let open = |access| Ok(Arc::new(Bucket { has_served: true.into(), ..Bucket::open(access)? }));
         if access.url.starts_with("file://") {
-            return Bucket::open(access).map(Arc::new);
+            return open(access);
         }
         ensure!(access.credential.is_some(), "no credentials were sent");
         let mut last = LAST.lock().expect("nothing panics under this lock");
         match &*last {
             Some(bucket) if bucket.access == access => Ok(bucket.clone()),
-            _ => Ok(last.insert(Bucket::open(access)?.into()).clone()),
+            _ => Ok(last.insert(open(access)?).clone()),
         }
     }
 
     fn open(access: Access) -> Result<Bucket> {
+        let (has_served, link) = Default::default();
         if let Some(folder) = access.url.strip_prefix("file://") {
             ensure!(std::path::Path::new(folder).is_dir(), "there is no folder {folder}");
             let objects = LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true);
-            return Ok(Bucket { objects: Box::new(objects), access, credentials: None });
+            return Ok(Bucket { objects: Box::new(objects), access, credentials: None, has_served, link });
         }
         let place = access.url.strip_prefix("s3://").context("it is no s3:// address")?;
         let (name, prefix) = place.split_once('/').unwrap_or((place, ""));
@@ -104,14 +98,21 @@ impl Bucket {
         }
         let s3 = builder.with_bucket_name(name).build().context("check the AWS_* settings")?;
         let credentials = Some(s3.credentials().clone());
-        Ok(Bucket { objects: Box::new(PrefixStore::new(s3, Path::parse(prefix)?)), access, credentials })
+        Ok(Bucket {
+            objects: Box::new(PrefixStore::new(s3, Path::parse(prefix)?)),
+            access,
+            credentials,
+            has_served,
+            link,
+        })
     }
 
     /// With the credentials of the moment, since a role's expire.
     pub async fn access(&self) -> Result<Access> {
         let Some(credentials) = &self.credentials else { return Ok(self.access.clone()) };
         let none = "found no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or run it under a role";
-        let now = credentials.get_credential().await.map_err(|_| Unreachable(none.into()))?;
+        let now =
+            credentials.get_credential().await.map_err(|_| self.unless_mistaken(Unreachable(none.into()).into()))?;
         let credential = Some((now.key_id.clone(), now.secret_key.clone(), now.token.clone()));
         Ok(Access { credential, ..self.access.clone() })
     }
@@ -119,8 +120,9 @@ impl Bucket {
     /// `None` if it is missing.
     pub async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
         let (path, start) = (Path::from(name), range.as_ref().map(|range| range.start));
+        let length = range.as_ref().map_or(0, |range| range.end - range.start);
         let get = async { self.objects.get_opts(&path, GetOptions::new().with_range(range)).await?.bytes().await };
-        let error = match get.await {
+        let error = match self.link.carry(length, get).await {
             Ok(bytes) => return Ok(Some(bytes)),
             Err(error @ object_store::Error::NotFound { .. }) if !error.to_string().contains("NoSuchBucket") => {
                 return Ok(None);
@@ -138,7 +140,9 @@ impl Bucket {
     }
 
     pub async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<()> {
-        let put = self.objects.put_opts(&name.into(), PutPayload::from_iter(pieces), Default::default()).await;
+        let (path, payload) = (Path::from(name), PutPayload::from_iter(pieces));
+        let length = payload.content_length() as u64;
+        let put = self.link.carry(length, self.objects.put_opts(&path, payload, Default::default())).await;
         self.explained(put).await.map(drop)
     }
 
@@ -207,21 +211,35 @@ impl Bucket {
 
     async fn explained<T>(&self, outcome: object_store::Result<T>) -> Result<T> {
         match outcome {
-            Ok(value) => Ok(value),
+            Ok(value) => {
+                self.has_served.store(true, Relaxed);
+                Ok(value)
+            }
             Err(error) => Err(self.explain(error).await),
         }
     }
 
     async fn explain(&self, error: object_store::Error) -> Error {
-        let may_pass = matches!(error, object_store::Error::Generic { .. }) && self.credentials.is_some();
+        let is_generic = matches!(error, object_store::Error::Generic { .. });
         let error = Error::from(error);
+        if error.chain().filter_map(|it| it.downcast_ref::<HttpError>()).any(|it| it.kind() == HttpErrorKind::Timeout) {
+            self.link.note_timeout();
+        }
         let (text, cause) = (error.to_string(), error.root_cause().to_string());
         let text = if text.contains(&cause) { text } else { format!("{text}: {cause}") };
-        match self.access().await {
-            Ok(access) if may_pass => Unreachable(access.redact(&text)).into(),
-            Ok(access) => anyhow!(access.redact(&text)),
+        // For a listing, `object_store` gives the status only as text.
+        let has_status = |status| text.contains(&format!("status code: {status}"));
+        let is_refused = [401, 403, 404].into_iter().any(has_status) || lacks_permission(&error);
+        match self.access().await.map(|access| access.redact(&text)) {
+            Ok(text) if is_refused => self.unless_mistaken(Refused(text).into()),
+            Ok(text) if is_generic && self.credentials.is_some() => Unreachable(text).into(),
+            Ok(text) => anyhow!(text),
             Err(error) => error,
         }
+    }
+
+    fn unless_mistaken(&self, passing: Error) -> Error {
+        if self.has_served.load(Relaxed) { passing } else { anyhow!("{passing}") }
     }
 }
 

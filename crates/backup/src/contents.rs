@@ -86,11 +86,17 @@ impl Contents {
             damage: None,
         };
         let manifest = contents.read_manifest().await?;
-        let mut generation = match &manifest {
-            Some(manifest) => manifest.bases.first().context("its first copy of the rows is not whole yet")?.generation,
-            None => Generation::oldest(&contents.archive.store).await?,
-        };
         let (followed, mut readings) = (manifest.as_ref().and_then(|it| it.followed), Vec::new());
+        let (mut generation, last) = match &manifest {
+            Some(manifest) => {
+                let oldest = manifest.bases.first().context("its first copy of the rows is not whole yet")?;
+                (oldest.generation, followed.map(|it| it.generation))
+            }
+            None => {
+                let found = Generation::with_bases(&contents.archive.store).await?;
+                (found.first().copied().unwrap_or(Generation::FIRST), found.last().copied())
+            }
+        };
         loop {
             let base = contents.read_base(generation, manifest.as_ref()).await?;
             let mut listed =
@@ -99,7 +105,7 @@ impl Contents {
                 contents.read_changes(&mut listed, followed, &mut readings).await?;
                 contents.join(&mut listed).await?;
             }
-            let has_next = listed.goes_on || followed.is_some_and(|it| generation < it.generation);
+            let has_next = listed.goes_on || last.is_some_and(|last| generation < last);
             contents.generations.push(listed);
             generation = generation.next();
             if !has_next {
@@ -123,7 +129,7 @@ impl Contents {
                 return Ok(Some(manifest));
             }
             Ok(None) => None,
-            Err(error) if error.is::<Unreachable>() => return Err(error),
+            Err(error) if !is_damage(&error) => return Err(error),
             Err(error) => Some(error),
         };
         self.is_continuous = self.archive.store.names().await?.iter().any(|name| name.starts_with("changes"));
@@ -209,7 +215,7 @@ impl Contents {
 
     /// A generation that has been dropped since the manifest was read is not damaged.
     async fn note(&mut self, generation: Generation, damage: Error) -> Result<()> {
-        if damage.is::<Unreachable>() {
+        if !is_damage(&damage) {
             return Err(damage);
         }
         let is_dropped = |now: Manifest| now.bases.first().is_some_and(|oldest| generation < oldest.generation);
@@ -278,6 +284,11 @@ impl Contents {
                 until,
             }
         })
+    }
+
+    /// `None` if it is not whole.
+    pub fn base(&self, generation: Generation) -> Option<&Base> {
+        self.generations.iter().find(|it| it.generation == generation)?.base.as_ref()
     }
 
     /// Every part.

@@ -18,8 +18,10 @@ mod changes;
 pub mod clock;
 mod contents;
 mod draft;
+mod failure;
 mod frame;
 mod journal;
+mod link;
 mod manifest;
 mod store;
 #[cfg(test)]
@@ -27,9 +29,9 @@ mod tests;
 
 pub use archive::{Archive, Grant, Part};
 pub use base::{Base, BaseEntry, Begun, Row, RowPart, Rows, Skipped, Summary, Unread, rows};
-pub use bucket::Unreachable;
 pub use changes::{ChangePart, LANES, Segment, Synced, Write, writes};
 pub use contents::{Contents, Plan};
+pub use failure::{Refused, Unreachable, is_damage};
 pub use frame::{Frame, Seal, Secret};
 pub use journal::{Entries, Journal, Position, Rival};
 pub use manifest::{Followed, Generation, Kept, MANIFEST, Manifest};

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use leasehold_coordinator::Cursor;
 use leasehold_proto::format;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 pub const MANIFEST: &str = "manifest";
 
@@ -40,10 +41,10 @@ impl Generation {
         (name == found.base() || name == found.changes()).then_some(found)
     }
 
-    /// For want of a manifest.
-    pub(crate) async fn oldest(store: &Store) -> Result<Generation> {
+    /// For want of a manifest. The oldest may be half deleted.
+    pub(crate) async fn with_bases(store: &Store) -> Result<BTreeSet<Generation>> {
         let of_base = |name: String| Generation::of(&name).filter(|it| it.base() == name);
-        Ok(store.names().await?.into_iter().filter_map(of_base).min().unwrap_or(Generation::FIRST))
+        Ok(store.names().await?.into_iter().filter_map(of_base).collect())
     }
 }
 

@@ -204,6 +204,17 @@ async fn a_generation_is_begun_by_its_first_entry_and_not_by_a_part() {
 }
 
 #[tokio::test]
+async fn a_damaged_manifest_costs_no_later_moment_although_the_oldest_generation_is_half_deleted() {
+    for deleted in ["base/journal/0000000001", "changes/journal/0000000001"] {
+        let [_, (folder, store)] = stores();
+        follow(&Archive::new(store.clone(), None)).await.unwrap();
+        fs::remove_file(folder.path().join(deleted)).unwrap();
+        fs::write(folder.path().join(MANIFEST), "garbage").unwrap();
+        assert!(moments(&checked(&store, None).await.unwrap()).await.ends_with(&[13, 14]), "{deleted}");
+    }
+}
+
+#[tokio::test]
 async fn of_two_runs_in_one_journal_the_one_with_the_manifest_counts_and_the_other_fails() {
     let [_, (_folder, store)] = stores();
     let archive = Archive::new(store.clone(), None);

@@ -1,7 +1,9 @@
 //! The folder of a continuous backup: damage, old formats, and what a restore leaves alone.
 
+mod backup_support;
 mod cli_support;
 
+use backup_support::hold;
 use cli_support::{BINARY, Site, Talk, eventually, run, timestamp};
 use leasehold_local::free_ports;
 use std::fs;
@@ -238,6 +240,16 @@ fn restores_and_is_continued(release: &str, cluster: &str, last_commit: &str) {
     assert_eq!(restored(&dir.path().join("file"), &[]), "a\t1\nb\t1\n");
     let old_end = check()["time"].as_str().unwrap().to_owned();
     assert_eq!(restored(&folder, &["--until", &old_end]), "a\t2\nn\t7\n");
+
+    let (half, restore) = (Site::start(1, 1), ["restore", folder.to_str().unwrap()]);
+    let (mut gate, mut first) = (hold(&half, "a"), Talk::start(half.command(&restore)));
+    eventually(|| half.run(&["get", "n"]), |ran| ran.code == 0);
+    first.process.kill();
+    gate.ok(&["rollback"]);
+    half.ok(&["backup", "half"]);
+    assert!(half.refused(&["restore", "half", "--check"]).contains("still being restored"));
+    half.ok(&restore);
+    assert_eq!(half.ok(&["scan"]), "a\t2\nn\t7\n");
 
     let whole = fs::read(folder.join("changes")).unwrap();
     fs::write(folder.join("changes"), &whole[..whole.len() - 1]).unwrap();

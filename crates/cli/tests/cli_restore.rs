@@ -170,6 +170,7 @@ fn import_loads_what_scan_prints_and_stops_at_a_bad_line() {
     assert!(target.ok(&["scan", "--json"]) == printed);
     assert!(printed.contains(r#""ttl":3600"#));
     assert!(target.refused(&["import", "rows"]).contains("has rows already"));
+    assert!(run(target.command(&["import", "--overwrite"]), b"\xff\xfe{\0").err.contains("UTF-16"));
 
     let long = json!({ "key": "k".repeat(5_000), "value": "" }).to_string();
     let bad =

@@ -6,6 +6,7 @@ mod cli_support;
 use backup_support::{bases, follow, hold, import, kept, lines, local, shared};
 use cli_support::{Site, Talk, eventually, run, timestamp};
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 use std::time::Duration;
 
@@ -151,6 +152,17 @@ fn a_cluster_that_gets_a_row_before_the_first_write_is_no_longer_empty() {
 }
 
 #[test]
+fn nor_is_one_that_gets_a_row_while_import_waits_for_its_input() {
+    let site = Site::start(1, 1);
+    let mut import = Talk::start(site.command(&["import"]));
+    assert!(import.process.wait(Duration::from_secs(1)).is_none());
+    site.ok(&["put", "seat", "sold"]);
+    // On a slow machine its first test has refused already.
+    _ = import.process.child.stdin.take().unwrap().write_all(br#"{"key":"seat","value":"free"}"#);
+    assert_eq!((exit_code(import), &*site.ok(&["scan"])), (1, "seat\tsold\n"));
+}
+
+#[test]
 fn every_mode_refuses_a_backup_that_lacks_rows_before_it_writes() {
     let (site, half, empty) = (Site::start(1, 1), Site::start(1, 1), Site::start(1, 1));
     site.script("put gate 1\nput seat ann\n");
@@ -251,6 +263,48 @@ fn a_paced_restore_allows_for_what_small_rows_count_as() {
     let marker: serde_json::Value = serde_json::from_slice(&target.run(&["get", MARKER, "--raw"]).bytes).unwrap();
     let [began, deadline] = ["owner", "deadline"].map(|field| leasehold::Timestamp(timestamp(&marker[field])).tick());
     assert!(Duration::from_micros(deadline - began) > Duration::from_secs(5), "{marker}");
+}
+
+#[test]
+fn a_repeated_overwrite_finds_a_leftover_that_was_deleted_before_the_newest_base() {
+    let (site, target) = (Site::start(1, 1), Site::start(1, 1));
+    let live = &local(&site, "live");
+    site.ok(&["put", "refunded", "ann"]);
+    let mut follower = Talk::start(site.command(&["backup", "--follow", live, "--base-every=1s"]));
+    follower.line();
+    target.ok(&["restore", live]);
+    let deleted = timestamp(&site.report(&["delete", "refunded"])["commit_ts"]);
+    eventually(|| bases(live), |it| it.last() > Some(&deleted));
+    assert!(target.refused(&["restore", live, "--overwrite"]).contains("refunded"));
+    assert!(target.refused(&["restore", live, "--overwrite", "--shard=0"]).contains("refunded"));
+}
+
+#[test]
+fn the_last_sound_base_is_not_deleted_for_a_damaged_one() {
+    let (site, target) = (Site::start(1, 1), Site::start(1, 1));
+    let live = &shared(&site, "live");
+    site.ok(&["put", "seat", "ann"]);
+    let mut follower = Talk::start(site.command(&["backup", "--follow", live, "--base-every=1s"]));
+    follower.line();
+    eventually(|| bases(live), |it| it.len() > 1);
+    follower.process.kill();
+    // Until no base is under way.
+    let mut follower = follow(&site, live);
+    let folder_of = |base: usize| site.folder.path().join(format!("live/base.{base}"));
+    kept(&site, live, "order");
+    let is_last = |count: &usize| !site.folder.path().join(format!("live/changes.{}/journal", count + 1)).exists();
+    let count = eventually(|| bases(live).len(), is_last);
+    let until = kept(&site, live, "order");
+    follower.process.kill();
+    for part in (2..=count).flat_map(|base| folder_of(base).join("parts").read_dir().unwrap()) {
+        let path = part.unwrap().path();
+        fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().iter().map(|byte| !byte))).unwrap();
+    }
+
+    let mut follower = Talk::start(site.command(&["backup", "--follow", live, "--retain=1s", "--base-every=1h"]));
+    assert_eq!(follower.process.wait(Duration::from_secs(30)).and_then(|it| it.code()), Some(1));
+    target.ok(&["restore", live, "--until", &until]);
+    assert_eq!(target.ok(&["scan"]), site.ok(&["scan"]));
 }
 
 #[test]

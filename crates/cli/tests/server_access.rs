@@ -677,7 +677,7 @@ async fn a_limited_certificate_commits_above_a_timestamp_that_only_it_has_heard_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_an_operator_moves_the_oracle_and_any_client_restores_an_earlier_backup() {
+async fn only_an_operator_moves_the_oracle_or_restores_and_any_client_backs_up_to_a_file() {
     let shop = Shop::open();
     let skip = |name| shop.session(name).call(META, Request::SkipPast(Timestamp::from_tick(1 << 40))).unwrap();
     assert!(matches!(skip("client"), Response::Invalid(why) if why.contains("operator")));
@@ -692,8 +692,13 @@ async fn only_an_operator_moves_the_oracle_and_any_client_restores_an_earlier_ba
     };
     assert!(String::from_utf8_lossy(&shared("client").stderr).contains("operator's certificate"));
     assert!(shared("operator").status.success());
-    for command in ["backup", "restore"] {
-        assert!(run(&[&[command, backup.to_str().unwrap()][..], &flags].concat()).status.success(), "{command}");
+    let (as_client, backup) = (|args: &[&str]| run(&[args, &flags].concat()), backup.to_str().unwrap());
+    for args in [&["put", SEAT, "ann"][..], &["backup", backup], &["delete", SEAT]] {
+        assert!(as_client(args).status.success(), "{args:?}");
+    }
+    for args in [&["restore", backup][..], &["restore", backup, "--shard=0"]] {
+        assert!(String::from_utf8_lossy(&as_client(args).stderr).contains("operator's certificate"), "{args:?}");
+        assert_eq!(as_client(&["scan"]).stdout, b"");
     }
 }
 

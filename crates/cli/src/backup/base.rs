@@ -133,7 +133,10 @@ impl Writer {
             let read_back = || Entries::<BaseEntry>::after(&self.archive, &journal.name, Position::default());
             let mut entries = self.outage.repeat(read_back).await?;
             entries.stop_at(*end);
-            anyhow::ensure!(entries.end == *end, "another program has changed it");
+            if entries.end != *end {
+                let why = entries.rest.unwrap_or_else(|| anyhow::anyhow!("its journal ends elsewhere"));
+                return Err(why.context("another program has changed it"));
+            }
         }
         let micros = jiff::Timestamp::now().as_microsecond();
         Ok(Written { kept: Kept { generation: self.generation, summary: begun.summary(), end: *end, micros }, unused })

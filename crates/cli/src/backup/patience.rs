@@ -3,7 +3,7 @@
 use crate::output;
 use anyhow::{Result, ensure};
 use leasehold::Error;
-use leasehold_backup::Unreachable;
+use leasehold_backup::{Refused, Unreachable};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +18,7 @@ pub enum Outage {
 }
 
 pub fn may_pass(error: &anyhow::Error) -> bool {
-    error.is::<Unreachable>() || error.downcast_ref().is_some_and(Error::is_transient)
+    error.is::<Unreachable>() || error.is::<Refused>() || error.downcast_ref().is_some_and(Error::is_transient)
 }
 
 impl Outage {
@@ -29,10 +29,12 @@ impl Outage {
                 Err(error) if may_pass(&error) => error,
                 outcome => return outcome,
             };
-            if first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE && !has_said {
-                has_said = true;
-                ensure!(self == Outage::Wait, error);
-                output::note(format_args!("Still trying: {}", output::message(&error)));
+            if first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
+                // A service that ends may get new credentials when it is restarted.
+                ensure!(self == Outage::Wait && !error.is::<Refused>(), error);
+                if !std::mem::replace(&mut has_said, true) {
+                    output::note(format_args!("Still trying: {}", output::message(&error)));
+                }
             }
             sleep(Duration::from_millis(200)).await;
         }

@@ -145,12 +145,13 @@ async fn open_partial(path: &Path, secret: Option<&Secret>) -> Result<Archive> {
 
 async fn to_bucket(url: &str, secret: Option<&Secret>, writer: impl FnOnce(Archive) -> Writer) -> Result<Kept> {
     let store = Store::bucket_to_write(url)?;
-    let names = store.names().await?;
+    let names = Outage::Fail.repeat(|| store.names()).await?;
     ensure!(!names.iter().any(|name| name == MANIFEST), "a backup {EXISTS}");
     if let Some(name) = names.iter().find(|&name| *name != Generation::FIRST.base()) {
         anyhow::bail!("it holds {name:?}, but no backup: give a path of its own");
     }
-    let begun = Archive::find(store.clone(), secret).await.context("it has an unfinished backup")?;
+    let begun =
+        Outage::Fail.repeat(|| Archive::find(store.clone(), secret)).await.context("it has an unfinished backup")?;
     ensure!(begun.is_some() || names.is_empty(), "it holds \"base\", but no backup: give a path of its own");
     let archive = begun.unwrap_or_else(|| Archive::new(store, secret));
     let written = writer(archive.clone()).write().await?;

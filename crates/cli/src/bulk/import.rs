@@ -18,7 +18,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::num::NonZeroU32;
 use std::process::ExitCode;
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, block_in_place};
 
 /// Lines are parsed in blocks of about this size, so many at once.
 const BLOCK_BYTES: u64 = 2 << 20;
@@ -62,10 +62,17 @@ struct Block {
 }
 
 pub fn run(Args { file, overwrite, rate_mib, common }: Args) -> Result<ExitCode> {
-    let input = file.open()?;
+    let mut input = BufReader::new(file.open()?);
     let (rows, bytes) = common.target.with_threads(4, Client::builder().name("leasehold import"), async |db| {
-        let is_empty = super::is_empty(db).await?;
-        ensure!(is_empty || overwrite, "the cluster has rows already: give --overwrite to load these among them");
+        let is_empty = async || {
+            let is_empty = super::is_empty(db).await?;
+            ensure!(is_empty || overwrite, "the cluster has rows already: give --overwrite to load these among them");
+            Ok(is_empty)
+        };
+        is_empty().await?;
+        // A pipe may take long to begin.
+        block_in_place(|| input.fill_buf().map(drop)).with_context(|| format!("cannot read {file}"))?;
+        let is_empty = is_empty().await?;
         let (loader, mut interrupts) =
             (db.loader().rate_limit(super::rate(db, rate_mib, is_empty)), Interrupts::catch()?);
         let loaded = tokio::select! {
@@ -105,9 +112,8 @@ async fn load(mut loader: Loader, mut blocks: Blocks, file: &FileArg) -> Result<
 }
 
 /// On a thread that the runtime does not wait for, since a pipe may never end.
-fn read(input: impl Read + Send + 'static) -> Blocks {
+fn read(mut input: impl BufRead + Send + 'static) -> Blocks {
     let ((sender, blocks), runtime) = (mpsc::channel(BLOCKS_AT_ONCE), tokio::runtime::Handle::current());
-    let mut input = BufReader::new(input);
     let mut next = move || {
         let mut text = Vec::with_capacity(BLOCK_BYTES as usize + (64 << 10));
         if input.by_ref().take(BLOCK_BYTES).read_to_end(&mut text)? as u64 == BLOCK_BYTES {
@@ -146,6 +152,7 @@ fn parse_line(line: &[u8], rows: &mut Vec<u8>) -> Result<()> {
     match line.trim_ascii_start() {
         [] => return Ok(()),
         [b'{', ..] => {}
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => bail!("it is in UTF-16: save it as UTF-8"),
         _ => bail!(r#"expected one object such as {{"key":"seat/1","value":"ann"}}, as `scan --json` prints"#),
     }
     let Line { key, value, ttl } = serde_json::from_slice(line)

@@ -1,8 +1,10 @@
 //! A continuous backup ends as soon as it finds that `restore` would refuse it.
 
 use crate::backup::patience::Outage;
-use anyhow::{Context, Result};
-use leasehold_backup::{Archive, Contents, Store};
+use crate::backup::restore::parallel;
+use anyhow::{Context, Error, Result, anyhow};
+use leasehold::Client;
+use leasehold_backup::{Archive, Contents, Generation, Store, is_damage};
 use std::fs::File;
 use std::time::{Duration, Instant};
 
@@ -44,5 +46,22 @@ async fn check(archive: &Archive) -> Result<()> {
         if archive.store.is_shared() { contents.take_stock().await } else { contents.check(1, drop).await }?;
         contents.expect_whole()
     };
-    Outage::Wait.repeat(check).await.context(BROKEN)
+    Outage::Wait.repeat(check).await.map_err(explain)
+}
+
+/// Reads every byte of a base, on the nodes if they can, before the older ones are deleted for its sake.
+pub async fn prove(db: Client, archive: Archive, generation: Generation) -> Result<Generation> {
+    let check = || async {
+        let contents = Contents::of(archive.clone()).await.map_err(explain)?;
+        let base = contents.base(generation).context(generation.base()).context(BROKEN)?;
+        parallel::check(&db, &archive, &Vec::from_iter(base.parts.iter().map(|it| it.part.clone())), drop).await
+    };
+    match Outage::Wait.repeat(check).await? {
+        Some((_, damage)) => Err(anyhow!(damage).context(BROKEN)),
+        None => Ok(generation),
+    }
+}
+
+pub fn explain(error: Error) -> Error {
+    if is_damage(&error) { error.context(BROKEN) } else { error }
 }

@@ -1,6 +1,6 @@
 //! Lists the segments that have been stored, takes new bases, and drops old generations.
 //!
-//! Invariant: a generation is deleted only after a manifest without it is durable, and the next base is whole.
+//! Invariant: a generation is deleted only after a manifest without it is durable, and the next base has been read back.
 //!
 //! Deleting also waits for one more entry in the journal. If that is stored, no other writer has taken over with the older manifest.
 //!
@@ -13,9 +13,11 @@ use super::place::Opened;
 use super::{Schedule, Settings, checks};
 use crate::output;
 use anyhow::{Context, Result};
+use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use leasehold::{Client, Consumer, Cursor, Timestamp};
 use leasehold_backup::clock::Reading;
 use leasehold_backup::*;
+use std::pin::pin;
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
@@ -91,6 +93,7 @@ impl Keeper {
         }
         let (mut batch, mut is_whole, mut has_said, mut has_dropped) = (Vec::new(), false, false, false);
         let (mut finished, mut has_rival) = (None::<Kept>, false);
+        let (mut proof, mut proven) = (pin!(Fuse::terminated()), None);
         loop {
             tokio::select! {
                 count = cuts.recv_many(&mut batch, super::SEGMENTS_AT_ONCE / 2) => if count == 0 {
@@ -101,6 +104,7 @@ impl Keeper {
                     base => finished = Some(base?),
                 },
                 Some(checked) = self.check.join_next() => is_whole = checked?.map(|()| true)?,
+                generation = &mut proof => proven = Some(generation?),
             }
             if batch.is_empty() {
                 continue;
@@ -122,14 +126,19 @@ impl Keeper {
             }
             let now = jiff::Timestamp::now().as_microsecond();
             let unneeded = if is_whole { self.schedule.unneeded(&self.bases, through, now) } else { 0 };
-            self.bases.drain(..unneeded);
+            let sound = self.bases.iter().take(unneeded + 1).position(|it| Some(it.generation) == proven);
+            if sound.unwrap_or(0) < unneeded && proof.is_terminated() {
+                let Writer { db, archive, .. } = self.writer.clone();
+                proof.set(checks::prove(db, archive, self.bases[unneeded].generation).fuse());
+            }
+            let dropped = self.bases.drain(..sound.unwrap_or(0)).count();
             let manifest = Manifest { bases: self.bases.clone(), followed: Some(self.followed) };
             Outage::Wait.repeat(|| manifest.advance(&self.writer.archive)).await?;
             self.consumer.acknowledge_later(self.followed.cursor)?;
 
             let Some(&last) = self.bases.last().filter(|_| is_whole) else { continue };
             // An earlier run may not have finished deleting.
-            has_dropped = !has_said || unneeded > 0;
+            has_dropped = !has_said || dropped > 0;
             if has_dropped {
                 // A check that is under way would miss what is deleted.
                 self.check = JoinSet::from_iter([checks::repeat(self.writer.archive.clone())]);

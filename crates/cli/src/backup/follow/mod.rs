@@ -71,7 +71,7 @@ pub fn run(Common { target, json }: Common, settings: Settings) -> Result<()> {
         let mut following = pin!(async {
             let db = target.connect_when_up(Client::builder().name("leasehold backup")).await?;
             super::save::expect_role(&db, &settings.location)?;
-            let opened = place.open(&db).await?;
+            let opened = Outage::Wait.repeat(|| place.open(&db)).await?;
             let archive = opened.archive.clone();
             match follow(&db, &place, opened, &settings, json, &stop).await {
                 Err(error)
@@ -110,7 +110,7 @@ async fn follow(
     json: bool,
     stop: &tokio::sync::watch::Sender<()>,
 ) -> Result<()> {
-    let name = place.consumer_name().await?;
+    let name = Outage::Wait.repeat(|| place.consumer_name()).await?;
     let (place, options) = (xxh3_64(name.as_bytes()), WatchOptions::default().name(name));
     let options = settings.schedule.keep.into_iter().fold(options, WatchOptions::keep);
     let options = options.since(opened.followed.cursor).manual_ack();

@@ -69,7 +69,7 @@ impl Place {
                 .await;
         }
         let archive = Archive::find(self.store.clone(), self.secret.as_ref()).await?.context(BROKEN)?;
-        let Manifest { bases, followed } = Manifest::read(&archive).await.context(BROKEN)?.context(BROKEN)?;
+        let Manifest { bases, followed } = Manifest::read(&archive).await.map_err(checks::explain)?.context(BROKEN)?;
         let followed = followed.context("it holds a backup that was made without --follow")?;
         if followed.cursor.cluster != db.map().cluster {
             // In a bucket its writer may still run.
@@ -85,7 +85,7 @@ impl Place {
         // Listed first, since a writer that still runs begins a generation only after it has ended the one before.
         let begun = archive.generations_after(followed.generation).await?;
         let followed = match catch_up(&archive, followed).await {
-            Err(error) if bases.is_empty() && !error.is::<Unreachable>() => return self.begin(db).await,
+            Err(error) if bases.is_empty() && is_damage(&error) => return self.begin(db).await,
             caught_up => caught_up?,
         };
         let strays = Vec::from_iter(begun.range(followed.generation.next()..).flat_map(|it| [it.base(), it.changes()]));

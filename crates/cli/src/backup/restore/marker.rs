@@ -4,10 +4,10 @@
 //!
 //! It is in the cluster, so that any machine can go on with it, and so that it cannot outlast the rows that it describes.
 
+use super::source::Source;
 use crate::backup::patience::Outage;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use leasehold::{Client, Error, Timestamp};
-use leasehold_backup::{Archive, Plan};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -19,7 +19,7 @@ pub const KEYS: [&[u8]; 2] = [KEY, SOURCES_KEY];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Marker {
-    /// Its [identity].
+    /// Its [identity](Source::identity).
     pub backup: u128,
     pub base: Timestamp,
     pub until: Timestamp,
@@ -33,16 +33,28 @@ pub struct Marker {
 }
 
 impl Marker {
-    pub fn new(db: &Client, archive: &Archive, plan: &Plan) -> Marker {
+    pub fn new(db: &Client, source: &Source) -> Marker {
         let (base, until, (owner, deadline, stage, done)) =
-            (plan.base.summary.timestamp, plan.until, Default::default());
+            (source.summary().timestamp, source.until, Default::default());
         let base_lanes = db.map().shards.len().max(2 * db.map().nodes.len());
-        Marker { backup: identity(archive, plan), base, until, owner, deadline, base_lanes, stage, done }
+        Marker { backup: source.identity(), base, until, owner, deadline, base_lanes, stage, done }
     }
 
-    pub fn is_of(&self, archive: &Archive, plan: &Plan) -> bool {
-        // 0.4.0 noted only the id.
-        self.base == plan.base.summary.timestamp && [identity(archive, plan), archive.id()].contains(&self.backup)
+    /// Stores a new one in an empty cluster, or takes over one that was found.
+    pub async fn claim(self, db: &Client) -> Result<Marker> {
+        let owner = Outage::Fail.repeat(|| async { Ok(db.timestamp().await?) }).await?;
+        let claimed = if self.owner == Timestamp::NONE {
+            let new = Marker { owner, ..self };
+            new.save(db, true).await.map(|()| new)?
+        } else {
+            self.take_over(db, owner).await?
+        };
+        // Before the first row. Until the marker was there, nothing kept another restore out.
+        if claimed.deadline == Timestamp::NONE && crate::bulk::has_more_rows_than(db, 1).await? {
+            claimed.remove(db).await?;
+            bail!(Error::Invalid(super::HAS_ROWS.into()));
+        }
+        Ok(claimed)
     }
 
     pub async fn read(db: &Client) -> Result<Option<Marker>> {
@@ -86,7 +98,7 @@ impl Marker {
     }
 
     /// Gives the marker as it is now, since its owner may still have been running.
-    pub async fn take_over(&self, db: &Client, owner: Timestamp) -> Result<Marker> {
+    async fn take_over(&self, db: &Client, owner: Timestamp) -> Result<Marker> {
         let take = || async {
             let mut txn = db.begin().await?;
             let found =
@@ -98,12 +110,6 @@ impl Marker {
         };
         Outage::Fail.repeat(take).await
     }
-}
-
-/// The marker counts parts, and a copy of a backup that was followed by itself has the same id with other parts.
-fn identity(archive: &Archive, Plan { base, changes, .. }: &Plan) -> u128 {
-    let parts = base.parts.iter().map(|it| &it.part).chain(changes.iter().map(|it| &it.part));
-    parts.fold(archive.id(), |identity, part| identity ^ part.id)
 }
 
 /// A repeat waits for the row's lock, and so for this one's outcome.

@@ -8,7 +8,7 @@
 use super::source::Source;
 use super::wanted::Wanted;
 use crate::backup::Progress;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail};
 use futures_util::TryStreamExt;
 use leasehold::Client;
 use leasehold_proto::PackedRow;
@@ -52,6 +52,16 @@ pub async fn each_row(
 
 /// A continuous backup's end moves on. So this fails if the cluster has a row as the backup once had it, which is deleted by now.
 pub async fn expect_no_leftovers(db: &Client, source: &Source, wanted: &Wanted) -> Result<()> {
+    let advice = format!("To let such rows stay, add --until {}", source.until);
+    let cannot = || format!("nothing was written: cannot look for rows that an earlier restore has left. {advice}");
+    let Some(key) = find_leftover(db, source, wanted).await.with_context(cannot)? else { return Ok(()) };
+    bail!(
+        "nothing was written: the cluster has {key:?} as the folder had it before it was deleted, as an earlier restore \
+         would leave it. To finish that restore, add the --until that it printed. {advice}"
+    )
+}
+
+async fn find_leftover(db: &Client, source: &Source, wanted: &Wanted) -> Result<Option<String>> {
     let mut rest = (source.deletes() > 0).then_some(0);
     while let Some(first) = rest {
         let (pass, mut chunks) = (Pass::count(source, wanted, first).await?, source.read_all()?);
@@ -60,21 +70,14 @@ pub async fn expect_no_leftovers(db: &Client, source: &Source, wanted: &Wanted) 
             rows.retain(|row| row.value.is_some() && pass.is_deleted(row.key));
             for rows in rows.chunks(ROWS_PER_READ) {
                 let found = db.snapshot().await?.batch_get(rows.iter().map(|row| row.key)).await?;
-                for (row, found) in rows.iter().zip(found) {
-                    ensure!(
-                        found.as_deref() != row.value,
-                        "nothing was written: the cluster has {:?} as the folder had it before it was deleted, as an \
-                         earlier restore would leave it. To finish that restore, add the --until that it printed. \
-                         To let such rows stay, add --until {}",
-                        String::from_utf8_lossy(row.key),
-                        source.until
-                    );
+                if let Some((row, _)) = rows.iter().zip(found).find(|(row, found)| found.as_deref() == row.value) {
+                    return Ok(Some(String::from_utf8_lossy(row.key).into()));
                 }
             }
         }
         rest = pass.rest();
     }
-    Ok(())
+    Ok(None)
 }
 
 /// What the commits do to a share of the keys, which gets smaller whenever they would not fit.

@@ -14,7 +14,7 @@
 pub mod marker;
 mod merge;
 mod missing;
-mod parallel;
+pub mod parallel;
 mod range;
 mod read_only;
 mod source;
@@ -200,6 +200,8 @@ impl Args {
     }
 
     async fn restore(&self, db: &Client, source: &mut Source, scope: Scope<'_>) -> Result<Option<range::Changed>> {
+        // The nodes would refuse too, but only once the marker has been written.
+        ensure!(db.is_operator(), "a restore needs an operator's certificate");
         let (cluster, shards) = (ReadOnly::new(db), db.map().layout);
         if let Scope::Shard(shard) = scope {
             ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
@@ -211,7 +213,7 @@ impl Args {
         let wanted = Wanted::find(db, self.shard, self.overwrite).await?;
         self.vet(source, Needed::Moment(cluster, self.prefix.as_ref())).await?;
         if source.open_end().is_some() && self.overwrite && matches!(before, Target::Serving) {
-            merge::expect_no_leftovers(db, source, &wanted).await?;
+            source.with_oldest_base(async |source| merge::expect_no_leftovers(db, source, &wanted).await).await?;
         }
         // That may have taken hours.
         let target = self.find_target(cluster, scope).await?;
@@ -220,8 +222,8 @@ impl Args {
         skip.context("cannot move the cluster's timestamps past the backup's")?;
 
         let (source, is_empty) = (&*source, !matches!(target, Target::Serving));
-        let (rate, is_marked) = (crate::bulk::rate(db, self.rate_mib, is_empty), is_empty && source.plan().is_some());
-        let (mut interrupts, again) = (Interrupts::catch()?, self.again(is_marked, source.open_end()));
+        let rate = crate::bulk::rate(db, self.rate_mib, is_empty);
+        let (mut interrupts, again) = (Interrupts::catch()?, self.again(source.open_end()));
         if source.open_end().is_some() {
             output::note(format_args!("If this restore is interrupted, {again}"));
         }
@@ -229,15 +231,11 @@ impl Args {
             match (scope, target, source.plan()) {
                 (Scope::Prefix(prefix), ..) => return range::restore(db, source, prefix, rate).await.map(Some),
                 (Scope::Shard(_), ..) if !self.overwrite => missing::restore(db, source, &wanted, rate).await?,
-                (_, Target::Unfinished(marker), Some((archive, plan))) => {
-                    parallel::restore(db, archive, &plan, Some(marker), rate).await?
-                }
-                (_, Target::Empty, Some((archive, plan))) => {
-                    parallel::restore(db, archive, &plan, Some(Marker::new(db, archive, &plan)), rate).await?
-                }
+                (_, Target::Unfinished(marker), _) => fill(db, source, marker, &wanted, rate).await?,
+                (_, Target::Empty, _) => fill(db, source, Marker::new(db, source), &wanted, rate).await?,
                 // With commits to replay, applications would see the versions that those replace.
-                (Scope::Cluster, _, Some((archive, plan))) if plan.changes.is_empty() => {
-                    parallel::restore(db, archive, &plan, None, rate).await?
+                (Scope::Cluster, _, Some((_, plan))) if plan.changes.is_empty() => {
+                    parallel::restore(db, source, None, rate).await?
                 }
                 _ => merge::restore(db, source, &wanted, rate).await?,
             }
@@ -251,9 +249,8 @@ impl Args {
     }
 
     /// How to finish a restore that has stopped. With `--shard`, `--overwrite` would replace rows that are newer than the backup.
-    fn again(&self, is_marked: bool, end: Option<Timestamp>) -> String {
-        let overwrite = self.overwrite || !is_marked && self.shard.is_none() && self.prefix.is_none();
-        let flags = [overwrite.then(|| "--overwrite".into()), end.map(|end| format!("--until {end}"))];
+    fn again(&self, end: Option<Timestamp>) -> String {
+        let flags = [self.overwrite.then(|| "--overwrite".into()), end.map(|end| format!("--until {end}"))];
         let flags = Vec::from_iter(flags.into_iter().flatten()).join(" ");
         if flags.is_empty() { "run it again".into() } else { format!("run it again with {flags}") }
     }
@@ -283,6 +280,19 @@ impl Args {
         source.damage().into_iter().for_each(output::note);
         Ok(())
     }
+}
+
+/// Into a cluster that has no other rows, and has the marker for as long as that takes.
+async fn fill(db: &Client, source: &Source, marker: Marker, wanted: &Wanted, rate: Option<u64>) -> Result<()> {
+    let marker = marker.claim(db).await?;
+    if source.plan().is_some() {
+        parallel::restore(db, source, Some(marker.clone()), rate).await?;
+    } else {
+        // A deadline tells a repeat that the rows are this restore's.
+        Marker { deadline: marker.owner, ..marker.clone() }.save(db, false).await?;
+        merge::restore(db, source, wanted, rate).await?;
+    }
+    marker.remove(db).await
 }
 
 async fn skip_past(db: &Client, last: Timestamp) -> Result<()> {

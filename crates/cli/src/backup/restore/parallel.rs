@@ -3,6 +3,7 @@
 //! Invariant: a lane's next task begins only when its last has finished, or the oracle has passed that one's deadline.
 
 use super::marker::Marker;
+use super::source::Source;
 use super::stages::{self, Lane, Step};
 use super::task::{self, Form, Task};
 use crate::backup::Progress;
@@ -13,7 +14,7 @@ use crate::output;
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use leasehold::{Client, Error, Timestamp};
-use leasehold_backup::{Archive, Part, Plan};
+use leasehold_backup::{Archive, Part};
 use leasehold_proto::{NodeId, Reply, Request, Response};
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -47,27 +48,10 @@ struct Restore<'a> {
     progress: RefCell<Progress>,
 }
 
-pub async fn restore(
-    db: &Client,
-    archive: &Archive,
-    plan: &Plan<'_>,
-    marker: Option<Marker>,
-    rate: Option<u64>,
-) -> Result<()> {
-    let (is_marked, owner) = (marker.is_some(), now(db).await?);
-    let marker = match marker {
-        Some(found) if found.owner != Timestamp::NONE => found.take_over(db, owner).await?,
-        Some(new) => {
-            let new = Marker { owner, ..new };
-            new.save(db, true).await.map(|()| new)?
-        }
-        None => Marker::new(db, archive, plan),
-    };
-    // Before the first task. Until the marker was there, nothing kept another restore out.
-    if is_marked && marker.deadline == Timestamp::NONE && crate::bulk::has_more_rows_than(db, 1).await? {
-        marker.remove(db).await?;
-        bail!(Error::Invalid(super::HAS_ROWS.into()));
-    }
+/// Its progress is kept in the `claimed` marker, if there is one.
+pub async fn restore(db: &Client, source: &Source, claimed: Option<Marker>, rate: Option<u64>) -> Result<()> {
+    let (archive, plan) = &source.plan().expect("it has parts");
+    let (is_marked, marker) = (claimed.is_some(), claimed.unwrap_or_else(|| Marker::new(db, source)));
     let (stages, first, deadline) = (stages::of(plan, marker.base_lanes), marker.stage, marker.deadline);
     let bytes = |steps: &[Step]| steps.iter().map(|step| step.share).sum::<u64>();
     let total = |count| stages.iter().take(count).flat_map(|it| &it.lanes).map(|it| bytes(&it.steps)).sum::<u64>();
@@ -98,7 +82,7 @@ pub async fn restore(
         restore.saved.lock().await.iter_mut().for_each(|saved| *saved = Timestamp::NONE);
         try_join_all(stage.lanes.iter().enumerate().map(|(index, lane)| restore.lane(stage.form, index, lane))).await?;
     }
-    if is_marked { restore.marker.into_inner().remove(db).await } else { Ok(()) }
+    Ok(())
 }
 
 impl Restore<'_> {

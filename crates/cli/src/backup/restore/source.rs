@@ -9,7 +9,7 @@ use crate::backup::patience::Outage;
 use crate::backup::{Progress, contents, format::Reader};
 use crate::file::FileArg;
 use crate::output;
-use anyhow::{Context, Error, Result, bail, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::{self, LocalBoxStream};
 use leasehold::Key;
@@ -52,7 +52,7 @@ impl Source {
                 Kept::ReleasedFile(file.try_clone()?, Reader::new(BufReader::new(&**file))?.verify(checked())?)
             }
             Store::Folder(path) if is_released => Kept::ReleasedFolder(contents::Contents::read(path, checked())?),
-            _ => Kept::Parts(Contents::read(store, secret).await?),
+            _ => Kept::Parts(Outage::Fail.repeat(|| Contents::read(store.clone(), secret)).await?),
         };
         let mut source = Source { kept, asked, until: Timestamp::NONE, base: None };
         ensure!(
@@ -88,12 +88,36 @@ impl Source {
 
     /// Takes the moment and the base of a restore that was interrupted, unless that was of something else.
     pub fn go_on_with(&mut self, marker: &Marker) -> Result<()> {
-        const OTHER: &str = "this is another backup, or no longer has the parts that it began with";
-        let Kept::Parts(contents) = &self.kept else { bail!(OTHER) };
-        ensure!(contents.plans(marker.until).any(|plan| marker.is_of(&contents.archive, &plan)), OTHER);
+        let is_the_same = match &self.kept {
+            Kept::Parts(contents @ Contents { archive, .. }) => contents.plans(marker.until).any(|plan| {
+                // 0.4.0 noted only the id.
+                plan.base.summary.timestamp == marker.base
+                    && [identity(archive, &plan), archive.id()].contains(&marker.backup)
+            }),
+            _ => self.identity() == marker.backup && marker.until <= self.until,
+        };
+        ensure!(is_the_same, "this is another backup, or no longer has the parts that it began with");
         ensure!(self.asked.is_none() || self.until == marker.until, "this one is up to timestamp {}", self.until);
         (self.asked, self.until, self.base) = (Some(Until::Timestamp(marker.until)), marker.until, Some(marker.base));
         Ok(())
+    }
+
+    /// Tells it from any other that a restore might be repeated with.
+    pub fn identity(&self) -> u128 {
+        let Summary { timestamp, bytes, .. } = self.summary();
+        self.plan()
+            .map_or(u128::from(timestamp.0) << 64 | u128::from(bytes), |(archive, plan)| identity(archive, &plan))
+    }
+
+    /// Lets `work` see every version that the backup has, up to the moment.
+    pub async fn with_oldest_base<T>(&mut self, work: impl AsyncFnOnce(&Source) -> T) -> T {
+        let chosen = self.base;
+        if let Kept::Parts(contents) = &self.kept {
+            self.base = contents.plans(self.until).next().map(|it| it.base.summary.timestamp);
+        }
+        let outcome = work(self).await;
+        self.base = chosen;
+        outcome
     }
 
     pub async fn check_all(&mut self) -> Result<()> {
@@ -264,6 +288,12 @@ impl Source {
         let after = if through < self.followed_to() { format!(" after timestamp {through}") } else { String::new() };
         Some(format!("The backup is damaged{after}: {}", output::message(damage)))
     }
+}
+
+/// A marker counts parts, and a copy of a backup that was followed by itself has the same id with other parts.
+fn identity(archive: &Archive, Plan { base, changes, .. }: &Plan) -> u128 {
+    let parts = base.parts.iter().map(|it| &it.part).chain(changes.iter().map(|it| &it.part));
+    parts.fold(archive.id(), |identity, part| identity ^ part.id)
 }
 
 /// Lets an interrupt through, although reading never waits.

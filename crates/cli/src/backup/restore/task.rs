@@ -8,7 +8,7 @@ use super::marker;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use leasehold::{Bytes, Client};
-use leasehold_backup::{Archive, Part, Plan, Unreachable};
+use leasehold_backup::{Archive, Part, Plan, is_damage};
 use leasehold_proto::{PackedRow, PackedRows, SLOTS, Timestamp, slot};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -106,7 +106,7 @@ pub async fn check(archive: &Archive, parts: Vec<Part>) -> Result<Option<(Part, 
     let mut outcomes = stream::iter(parts).map(read).buffered(READ_AT_ONCE);
     while let Some(outcome) = outcomes.next().await {
         match outcome {
-            (Some(error), _) if error.is::<Unreachable>() => return Err(error),
+            (Some(error), _) if !is_damage(&error) => return Err(error),
             (Some(damage), part) => return Ok(Some((part, crate::output::message(&damage)))),
             (None, _) => {}
         }
