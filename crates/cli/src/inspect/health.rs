@@ -133,6 +133,9 @@ pub struct Replica {
     pub has_older_copy: bool,
     #[serde(skip)]
     pub has_store: bool,
+    /// A move's newcomer does not, at first.
+    #[serde(skip)]
+    pub votes: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -269,6 +272,8 @@ fn node(survey: &Survey, info: &NodeInfo) -> Node {
 
 fn group(survey: &Survey, id: GroupId) -> Group {
     let leader = survey.leader(id);
+    let statuses = survey.map.replicas(id).iter().filter_map(|&node| survey.replica(node, id));
+    let best_informed = statuses.filter(|it| !it.voters.is_empty()).max_by_key(|it| (it.committed, it.last_index));
     let replica = |&node: &NodeId| {
         let status = survey.replica(node, id);
         let state = match status.map(|status| (status.role, status)) {
@@ -287,7 +292,8 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         let has_store = status.is_some_and(|status| status.applied > 0);
         let (damaged_ranges, lost_ranges) = status.map_or((0, 0), |it| (it.integrity.holes, it.integrity.lost));
         let (address, has_older_copy) = (spell(survey.address(node)), survey.older_copy(id) == Some(node));
-        Replica { address, state, waiting, damage, damaged_ranges, lost_ranges, has_older_copy, has_store }
+        let votes = best_informed.is_none_or(|it| it.voters.contains(&node));
+        Replica { address, state, waiting, damage, damaged_ranges, lost_ranges, has_older_copy, has_store, votes }
     };
     let activity = leader.map(|(_, status)| &status.activity);
     let sizes =
@@ -323,11 +329,9 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
     let has_disk =
         |it: &Replica| it.state != State::Down && !it.waiting.as_ref().is_some_and(|why| why.contains("empty or old"));
     // An operator who vouches for a rebooted machine's disk spares the cluster a repair.
-    let can_vouch = |it: &Replica| {
-        is_cause(it)
-            && has_disk(it)
-            && 2 * group.replicas.iter().filter(|it| has_disk(it)).count() > group.replicas.len()
-    };
+    let voters = || group.replicas.iter().filter(|it| it.votes);
+    let has_most_disks = 2 * voters().filter(|it| has_disk(it)).count() > voters().count();
+    let can_vouch = |it: &Replica| is_cause(it) && it.votes && has_disk(it) && has_most_disks;
     let recovering = group.having(State::Recovering).min_by_key(|it| (!is_cause(it), !can_vouch(it), &it.address));
     let mut reasons = group.replicas.iter().filter_map(|replica| replica.waiting.as_deref());
     let repair = reasons.find(|why| why.starts_with("after accept-risk"));
@@ -485,6 +489,7 @@ mod tests {
             lost_ranges: 0,
             has_older_copy: false,
             has_store: false,
+            votes: true,
         }
     }
 
@@ -531,6 +536,19 @@ mod tests {
         let (old, booted) = ("its disk is empty or old", "it cannot prove that its disk is current");
         assert!(advice([old, booted, booted]).contains("`leasehold accept-risk b --intact --yes`"));
         assert!(advice([old, old, booted]).contains("`leasehold accept-risk a`"));
+    }
+
+    #[test]
+    fn a_moves_empty_newcomer_does_not_count_against_two_good_disks() {
+        let waiting = |address, disk| recovering(address, &format!("{disk}; so it waits for an operator"));
+        let replicas = vec![
+            waiting("a", "its disk is empty or old"),
+            Replica { has_store: true, ..waiting("b", "it cannot prove that its disk is current") },
+            Replica { state: State::Candidate, waiting: None, has_store: true, ..recovering("c", "") },
+            Replica { votes: false, ..waiting("d", "its disk is empty or old") },
+        ];
+        let advice = group_problem(&Group { id: Some(0), replicas, ..Group::default() }).unwrap().1;
+        assert!(advice.contains("`leasehold accept-risk b --intact --yes`"), "{advice}");
     }
 
     #[test]
