@@ -19,13 +19,7 @@ use serde::{Deserialize, Serialize};
 /// How often a leader's [`Machine::tick`] is called.
 pub const TICK_MS: u64 = TICK / MS;
 
-/// More elections than the missing disks can have held. A repair skips once to twice as many terms.
-pub(crate) const LEAP: u64 = 1 << 20;
-
-/// Whether a repair lies between two terms.
-pub(crate) fn is_leap(from: u64, to: u64) -> bool {
-    to.saturating_sub(from) >= LEAP / 2
-}
+pub(crate) use leasehold_proto::{LEAP, is_leap};
 
 /// A client's connection, on this node or on the one that relays for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -105,3 +105,11 @@ impl TxnId {
         Some(TxnId { coordinator: u64::from_str_radix(coordinator, 16).ok()?, number: number.parse().ok()? })
     }
 }
+
+/// More elections than the missing disks can have held. A repair skips once to twice as many terms.
+pub const LEAP: u64 = 1 << 20;
+
+/// Whether a repair lies between two terms.
+pub fn is_leap(from: u64, to: u64) -> bool {
+    to.saturating_sub(from) >= LEAP / 2
+}

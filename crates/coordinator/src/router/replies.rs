@@ -12,6 +12,10 @@ impl Router {
         if !self.has_group(reply.group) {
             return None;
         }
+        // Disks that a repair has given up may have come back, and what they commit will be lost.
+        if reply.term != 0 && is_leap(reply.term, self.route(reply.group).term) {
+            return None;
+        }
         self.issued = self.issued.max(reply.issued);
         let Some(mut call) = self.take_call(reply.id) else {
             if reply.response == Response::Reserved || reply.response.large_read().is_some() {

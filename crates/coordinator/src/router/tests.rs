@@ -529,3 +529,14 @@ fn ticks_pass_over_waiters_who_are_still_checked_and_repeated() {
     rig.run(100);
     assert_eq!(rig.router.next_tick(), None);
 }
+
+#[test]
+fn no_answer_counts_from_before_a_repair_that_it_has_seen() {
+    let mut rig = Rig::with_calls(1);
+    for (term, unanswered) in [(LEAP, 0), (2, 1), (LEAP + 1, 0)] {
+        rig.term = term;
+        rig.open(get(1));
+        rig.run(5_000);
+        assert_eq!(rig.router.calls.len(), unanswered, "term {term}");
+    }
+}

@@ -120,6 +120,8 @@ struct Leader {
     /// While there is one, the oracle is silent and the map stands still.
     repair: Option<Repair>,
     repaired: u64,
+    /// Somebody has a timestamp from after a repair that this log lacks. The oracle is silent then too.
+    is_outdated: bool,
     timeline: Timeline,
     calendar: Calendar,
     wall_clock: Option<WallClock>,
@@ -237,6 +239,9 @@ impl Leader {
 
     fn timestamp(&mut self, cx: &Context) -> Option<Timestamp> {
         self.notice_repair(cx);
+        if self.is_outdated {
+            return None;
+        }
         let (at, bound) = self.repair.is_none().then(|| self.oracle.issue(cx.micros))?;
         self.effects.extend(bound.map(Effect::Bound));
         self.timeline.advance(cx.micros / 1000, at);
@@ -258,6 +263,7 @@ impl Leader {
         if cx.risked > last || is_leap(last, cx.term) {
             self.repair = Some(Repair::new(cx.term.max(cx.risked), self.map.layout));
         }
+        self.is_outdated = repair::has_leapt(self.oracle.reading(cx.micros), cx.issued);
         // A map from the lost entries, which nodes would prefer to any that this leader makes.
         if cx.map.epoch > self.map.epoch {
             self.map = cx.map.clone();
@@ -313,7 +319,12 @@ impl Machine for Meta {
     }
 
     fn waiting(&self) -> Option<String> {
-        self.leader.as_ref()?.repair.as_ref().map(Repair::waiting)
+        let leader = self.leader.as_ref()?;
+        let outdated = || {
+            "a client or node has far later timestamps, so a recovery has gone on from another disk; it issues none"
+                .into()
+        };
+        leader.repair.as_ref().map(Repair::waiting).or_else(|| leader.is_outdated.then(outdated))
     }
 
     fn lead(&mut self, cx: &Context) {
@@ -329,6 +340,7 @@ impl Machine for Meta {
             balancer: Default::default(),
             moved: Vec::new(),
             repair: None,
+            is_outdated: false,
             repaired: self.applied.repaired,
             safe_point,
             calendar: self.applied.calendar.clone(),

@@ -48,6 +48,11 @@ impl Repair {
     }
 }
 
+/// Whether only a repair explains that the cluster has `issued` a timestamp so far beyond the oracle's own.
+pub fn has_leapt(own: Timestamp, issued: Timestamp) -> bool {
+    issued.tick().saturating_sub(own.tick()) >= LEAP_MICROS / 2
+}
+
 /// Once the repair of this term has ended. Any sooner, an old map would beat the survivors' newer one.
 pub fn leap(map: &mut ClusterMap, term: u64) {
     map.epoch = (map.epoch + LEAP_EPOCHS).max(term / 1_000);

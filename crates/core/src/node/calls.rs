@@ -9,6 +9,9 @@ use crate::machine::{Caller, ReplyTo};
 use leasehold_proto::*;
 use std::task::Poll;
 
+/// Less than it takes to finish one repair, change disks and begin another.
+const CLOCKS_APART_SECS: u64 = 10;
+
 impl PeerMessage {
     /// The group of the first call that it relays, and where the replies go.
     pub fn relayed_for(&self) -> Option<(GroupId, ReplyTo)> {
@@ -50,7 +53,10 @@ impl Node {
             Request::Echo(bytes) => Response::Echo(bytes),
             Request::Status => return self.pass_status(from, Box::new(self.status())),
             Request::Command(ref command) if let Command::AcceptRisk(risk) = **command => {
-                return self.accept_risk(from, risk, false);
+                match self.date_repair(risk.unix_micros) {
+                    Ok(unix_micros) => return self.accept_risk(from, Risk { unix_micros, ..risk }, false),
+                    Err(why) => Response::Invalid(why),
+                }
             }
             Request::Command(ref command) if let Command::Init(founding) = &**command => {
                 match self.init(founding.clone()) {
@@ -67,7 +73,9 @@ impl Node {
             }
             _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
             Request::Command(ref command) if let Command::AbandonShard { unix_micros } = **command => {
-                let Err(why) = self.abandon_shard(group, from, unix_micros) else { return };
+                let Err(why) = self.date_repair(unix_micros).and_then(|at| self.abandon_shard(group, from, at)) else {
+                    return;
+                };
                 Response::Invalid(why)
             }
             Request::Command(command) if command.is_for_a_replica() => {
@@ -88,6 +96,18 @@ impl Node {
             request => return self.for_leader(group, group, u8::from(relay), Work::Call(from, request, layout)),
         };
         self.reply(from, group, response);
+    }
+
+    /// The time of day orders two repairs from different disks, so it takes two clocks that agree. The node's is the one used.
+    fn date_repair(&self, operators_micros: u64) -> Result<u64, String> {
+        let own = self.io.tuning.wall_clock.map_or(operators_micros, |clock| clock(self.io.now));
+        match own.abs_diff(operators_micros) / 1_000_000 {
+            ..CLOCKS_APART_SECS => Ok(own),
+            secs => Err(format!(
+                "the node's clock and this machine's differ by {secs} s, so nothing was given up. Set the one that is wrong, \
+                 since the time decides between two recoveries"
+            )),
+        }
     }
 
     fn check_format(&self, request: &Request) -> Result<(), String> {

@@ -169,9 +169,31 @@ impl Node {
     }
 
     fn hear_of(&mut self, leadership: Leadership) {
-        if !self.io.map.replicas(leadership.group).is_empty() && self.leaders.hear(self.io.now, leadership) {
-            self.leader_changed(leadership.group);
+        let Leadership { group, term, leader } = leadership;
+        if self.io.map.replicas(group).is_empty() {
+            return;
         }
+        if self.leaders.hear(self.io.now, leadership) {
+            self.leader_changed(group);
+            let fenced = self.last_fence_for(group);
+            self.leaders.note_term(group, fenced);
+        }
+        let highest = self.leaders.note_term(group, term);
+        if leader != 0 && is_leap(term, highest) {
+            self.io.send(leader, Part::Leaders(vec![Leadership { group, term: highest, leader: 0 }]));
+        }
+        if self.replicas.get(&group).is_some_and(|replica| is_leap(replica.raft.term(), highest))
+            && let Some((replica, io)) = self.wake(group)
+        {
+            replica.raft.hear_of_term(io, highest);
+            replica.react(io);
+        }
+    }
+
+    /// The term of that shard's last repair, which every other shard has logged. So it outlives this node's restart.
+    fn last_fence_for(&mut self, shard: GroupId) -> u64 {
+        let shards = self.replicas.values_mut().filter_map(|replica| replica.exec.state()?.machine.shard());
+        shards.map(|own| own.last_fence_for(shard)).max().unwrap_or(0)
     }
 
     fn leader_changed(&mut self, group: GroupId) {

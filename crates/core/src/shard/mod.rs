@@ -133,6 +133,11 @@ impl Shard {
         self.applied.table.txns().end() as usize
     }
 
+    /// The term of that shard's last repair, or zero.
+    pub fn last_fence_for(&self, shard: GroupId) -> u64 {
+        self.applied.repairs.fences.get(&shard).copied().unwrap_or(0)
+    }
+
     pub fn has_just_split(&self) -> bool {
         self.has_just_split
     }

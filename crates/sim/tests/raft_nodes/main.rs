@@ -10,6 +10,7 @@ mod disks;
 mod fleet;
 mod full_disks;
 mod garbled;
+mod given_up;
 mod greetings;
 mod last_store;
 mod lock_memory;

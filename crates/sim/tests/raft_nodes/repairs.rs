@@ -7,9 +7,9 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 /// The operator's clock is right, and shows a time in 2027.
-const RIGHT: Option<u64> = Some(1_800_000_000_000_000);
+pub const RIGHT: Option<u64> = Some(1_800_000_000_000_000);
 
-fn accept_risk(cluster: &mut Cluster, id: NodeId, clock: Option<u64>) {
+pub fn accept_risk(cluster: &mut Cluster, id: NodeId, clock: Option<u64>) {
     let unix_micros = clock.map_or(0, |at_start| at_start + cluster.now_ms * 1_000);
     let command = Command::AcceptRisk(Risk { unix_micros, ..Risk::default() });
     assert_eq!(cluster.command(id, command), Some(Response::Done));
@@ -40,7 +40,7 @@ fn sell_many(cluster: &mut Cluster, prefix: &str, count: usize) {
     (0..count).for_each(|row| sell(cluster, &format!("{prefix} {row}")));
 }
 
-fn count(cluster: &mut Cluster, prefix: &str) -> usize {
+pub fn count(cluster: &mut Cluster, prefix: &str) -> usize {
     let (start, end) = (Key::from(format!("{prefix} ")), Some(Key::from(format!("{prefix}!"))));
     let scan = Request::Scan(Scan { at: Timestamp::NONE, start, end, limit: 1_000, order: Order::Ascending });
     let rows = (0..100).find_map(|_| {
@@ -53,7 +53,7 @@ fn count(cluster: &mut Cluster, prefix: &str) -> usize {
 
 /// Until these are the voters, and have the same log and the same rows.
 #[track_caller]
-fn await_agreement(cluster: &mut Cluster, nodes: &[NodeId]) {
+pub fn await_agreement(cluster: &mut Cluster, nodes: &[NodeId]) {
     cluster.wait_for(30_000, |cluster| {
         let Some(led) = cluster.leader(SHARD).and_then(|leader| cluster.replica(leader, SHARD)) else { return false };
         let is_current =
@@ -492,6 +492,8 @@ fn two_disks_that_were_given_up_are_no_majority_together() {
         cluster.start(id);
     }
     cluster.pass(3_000);
+    // Nobody who has seen the repair is there to tell of it.
+    cluster.issued = Issued::default();
     assert!(!cluster.put(2, "sold 1"), "the old history has taken a commit");
 }
 

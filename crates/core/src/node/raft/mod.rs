@@ -20,6 +20,7 @@ mod incarnation;
 mod lag;
 mod log;
 mod members;
+mod outdated;
 mod read_index;
 mod receipt;
 mod receive;
@@ -134,6 +135,8 @@ pub(super) struct Consensus {
     resigned: (u64, NodeId),
     /// Until then it does not stand without a store.
     aside_until: u64,
+    /// Of a repair that has made it [outdated].
+    later_term: u64,
 }
 
 impl Consensus {
@@ -165,6 +168,7 @@ impl Consensus {
             lag: Lag::default(),
             resigned: (0, 0),
             aside_until: 0,
+            later_term: 0,
         };
         consensus.begin_incarnation(io);
         consensus

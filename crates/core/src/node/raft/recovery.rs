@@ -511,6 +511,10 @@ impl Consensus {
 
     /// Returns whether the replica lacked proof. One that follows a leader needs no help.
     pub fn accept_risk(&mut self, io: &mut Io, risk: Risk) -> bool {
+        if self.is_outdated() && !risk.intact {
+            self.overrule_later_repair(io, risk.unix_micros);
+            return true;
+        }
         if !self.recovery.is_proven() && self.leader().is_none() {
             io.tell(self.group, "an operator has accepted that commits may be lost");
             self.recovery.accept_risk(risk);
@@ -520,6 +524,10 @@ impl Consensus {
 
     /// For the operator: what its recovery waits for, unless that is over.
     pub fn recovery_awaits(&self, io: &Io) -> Option<String> {
+        if self.is_outdated() {
+            let why = "a recovery has gone on from another disk, so this one counts as empty or old; it waits to hear from that one";
+            return Some(why.into());
+        }
         let over = self.recovery.is_proven() && io.wal.is_synced(self.recovery.recorded_in);
         (!over).then(|| self.recovery.describe(&self.own(io), self.leader()))
     }

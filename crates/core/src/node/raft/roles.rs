@@ -217,6 +217,9 @@ impl Consensus {
     }
 
     pub(super) fn may_lead(&self, io: &Io) -> bool {
+        if self.is_outdated() {
+            return false;
+        }
         let is_able = self.execution.applied.is_some() && !self.complaints.has_just_yielded(io.now);
         let needed = is_able || self.election.silence(io.now) >= LAST_RESORT && io.now >= self.aside_until;
         // In a repair a learner's log may be the best. It wins by the voters' votes alone, and then transfers the group.

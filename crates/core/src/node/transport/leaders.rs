@@ -15,6 +15,8 @@ pub struct Leaders {
     /// By the meta leader's word, every other shard is led by its first replica.
     exceptions: BTreeMap<GroupId, Leadership>,
     exceptions_until: u64,
+    /// Of each group, however long ago.
+    highest_terms: BTreeMap<GroupId, u64>,
 }
 
 impl Leaders {
@@ -25,6 +27,11 @@ impl Leaders {
             Some(known) => Some(known.leader).filter(|&leader| leader != 0),
             None => map.replicas(group).first().copied().filter(|_| informed),
         }
+    }
+
+    /// Returns the highest that the group is known to have had.
+    pub fn note_term(&mut self, group: GroupId, term: u64) -> u64 {
+        *self.highest_terms.entry(group).and_modify(|highest| *highest = term.max(*highest)).or_insert(term)
     }
 
     /// Returns whether that is news.

@@ -1,0 +1,129 @@
+//! Those who have seen a repair stop the disks that it gave up, even where these are a majority.
+
+use crate::cluster::{Cluster, SHARD};
+use crate::repairs::{RIGHT, accept_risk, await_agreement, count, repaired, sell};
+use leasehold_proto::*;
+
+/// The group goes on from its first replica's disk, and sells a seat. That node then stops, and the two lost disks come back.
+fn bring_back_two_disks(cluster: &mut Cluster, group: GroupId, restarted: &[NodeId]) -> [NodeId; 3] {
+    cluster.pass(1_000);
+    let replicas @ [_, lost @ ..]: [NodeId; 3] = cluster.node(1).map().unwrap().replicas(group).try_into().unwrap();
+    let machines = lost.map(|id| {
+        cluster.kill(id);
+        let medium = &mut *cluster.host(id).disk.medium();
+        (id, std::mem::take(&mut medium.folder), std::mem::take(&mut medium.tmpfs))
+    });
+    lost.into_iter().for_each(|id| cluster.start(id));
+    cluster.pass(2_000);
+    accept_risk(cluster, lost[0], RIGHT);
+    cluster.pass(3_000);
+    sell(cluster, "sold 0");
+    cluster.pass(1_000);
+    replicas.iter().chain(restarted).for_each(|&id| cluster.kill(id));
+    cluster.pass(10);
+    restarted.iter().for_each(|&id| cluster.start(id));
+    cluster.pass(3_500);
+    for (id, folder, tmpfs) in machines {
+        cluster.host(id).disk.medium().folder = folder;
+        cluster.host(id).disk.medium().tmpfs = tmpfs;
+        cluster.start(id);
+    }
+    replicas
+}
+
+/// A buyer tries through these nodes for three seconds, from the first moment.
+#[track_caller]
+fn assert_sells_nothing(cluster: &mut Cluster, via: &[NodeId]) {
+    cluster.replies.clear();
+    for &id in via.iter().cycle().take(3_000) {
+        let commit = cluster.writing("sold 0");
+        cluster.send(id, SHARD, commit);
+        cluster.send(id, SHARD, Request::Get(Get { at: Timestamp::NONE, keys: vec!["sold 0".into()] }));
+        cluster.step();
+    }
+    let is_served = |it: &&Response| matches!(it, Response::Values { .. } | Response::Decided(Verdict::Committed(_)));
+    assert_eq!(cluster.replies.values().find(is_served), None);
+}
+
+/// The good node shows the other two that their disks are old, which takes an operator again.
+#[track_caller]
+fn assert_goes_on_from(cluster: &mut Cluster, good: NodeId, old: NodeId) {
+    cluster.start(good);
+    cluster.pass(2_000);
+    accept_risk(cluster, old, RIGHT);
+    assert_eq!(count(cluster, "sold"), 1);
+}
+
+#[test]
+fn other_nodes_stop_two_disks_that_were_given_up_even_after_their_own_restart() {
+    for restarted in [&[][..], &[4, 5, 6, 7, 8, 9]] {
+        // Shard 0 is on nodes 1 to 3, and the meta group shares its nodes with another shard.
+        let mut cluster = Cluster::with_nodes(1, 9, 3);
+        let [good, lost @ ..] = bring_back_two_disks(&mut cluster, SHARD, restarted);
+        assert_sells_nothing(&mut cluster, &lost);
+        let why = lost.into_iter().find_map(|id| cluster.replica(id, SHARD)?.waiting).unwrap();
+        assert!(why.contains("a recovery has gone on from another disk"), "{why}");
+        assert_goes_on_from(&mut cluster, good, lost[0]);
+    }
+}
+
+#[test]
+fn a_client_that_has_seen_the_repair_stops_two_disks_that_no_other_node_can() {
+    let mut cluster = Cluster::new(2);
+    let [good, lost @ ..] = bring_back_two_disks(&mut cluster, META, &[]);
+    assert_sells_nothing(&mut cluster, &lost);
+    assert_goes_on_from(&mut cluster, good, lost[0]);
+}
+
+#[test]
+fn no_repair_begins_by_a_clock_that_the_nodes_own_contradicts() {
+    let mut cluster = repaired(3, 0, 1, RIGHT);
+    sell(&mut cluster, "between 0");
+    cluster.pass(5_000);
+    cluster.tuning.wall_clock = Some(|micros| RIGHT.unwrap_or(0) + micros);
+    cluster.kill(1);
+    cluster.wipe(2);
+    cluster.start(3);
+    cluster.pass(2_000);
+    let hour = 3_600_000_000;
+    for unix_micros in RIGHT.into_iter().flat_map(|right| [right - hour, right + hour]) {
+        for command in
+            [Command::AcceptRisk(Risk { unix_micros, ..Risk::default() }), Command::AbandonShard { unix_micros }]
+        {
+            let answer = cluster.call(2, SHARD, Request::Command(command.into()));
+            assert!(matches!(&answer, Some(Response::Invalid(why)) if why.contains("clock")), "{answer:?}");
+        }
+    }
+    // This one is 9 s slow, and so before the first repair.
+    accept_risk(&mut cluster, 2, RIGHT.map(|right| right - 9_000_000));
+    sell(&mut cluster, "sold 0");
+    cluster.start(1);
+    await_agreement(&mut cluster, &[1, 2, 3]);
+    assert_eq!(["between", "sold"].map(|it| count(&mut cluster, it)), [0, 1]);
+}
+
+#[test]
+fn a_later_repair_that_wrong_clocks_put_first_serves_nothing_until_it_has_passed_the_other() {
+    let mut cluster = Cluster::with_nodes(4, 6, 1);
+    cluster.tuning.dead_after_ms = 300_000;
+    (4..=6).for_each(|id| cluster.kill(id));
+    (4..=6).for_each(|id| cluster.start(id));
+    cluster.pass(1_000);
+    cluster.kill(3);
+    cluster.wipe(2);
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 2, RIGHT);
+    sell(&mut cluster, "between 0");
+    cluster.kill(1);
+    cluster.wipe(2);
+    cluster.pass(10);
+    cluster.start(3);
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 2, None);
+    assert_sells_nothing(&mut cluster, &[2, 3]);
+    accept_risk(&mut cluster, 3, None);
+    sell(&mut cluster, "sold 0");
+    cluster.start(1);
+    await_agreement(&mut cluster, &[1, 2, 3]);
+    assert_eq!(["between", "sold"].map(|it| count(&mut cluster, it)), [0, 1]);
+}

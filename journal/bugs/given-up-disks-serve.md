@@ -1,0 +1,24 @@
+# Two disks that a recovery gave up served old data
+
+**Found by** the work on [repair terms](repair-terms.md), which left it as a known issue.
+
+**How it showed.** Both lost disks came back while the good node was down. They elected a leader, said that sold seats were free, and took commits that were lost later.
+
+**Cause.** The two cannot tell the recovery from a cut. Others could, and said nothing. A client even followed a lower term on purpose, by a rule from before terms leapt.
+
+**Fix.** None of these needs a new format.
+
+| Who has seen the recovery | What it does |
+|---|---|
+| Another node | It remembers each group's highest term, and after a restart finds it in its shards' fences. It answers a leader from before a leap with that term, and the leader resigns. |
+| A client or gateway | It ignores a reply from before a leap that it has seen |
+| Anybody with a later timestamp | Calls and messages carry it. An oracle that is half a week behind it issues nothing, so no new leader of a shard serves. |
+
+Marking such a disk as bad was rejected on paper. If a wrong clock has given the later recovery the lower term, each of its leaders would rejoin and be marked again, with no way out.
+
+**Cost.** One number for each group in each node. A timestamp from far ahead now stops the oracle until its holders and all nodes have stopped, where it used to turn timestamps back.
+
+**What is left.** The two serve if they hear nobody who remembers the recovery, as when all three nodes of a small cluster and all its clients have restarted. Their disks and their inputs are then just those of a run
+in which the good node died and nobody recovered, and in that run they must serve. So no fix exists. Nor is a leader stopped before the answer to its announcement arrives. It needs a timestamp first, which takes as long, but one lost message can leave it a second.
+
+**Tests.** `raft_nodes/given_up.rs`, and `no_answer_counts_from_before_a_repair_that_it_has_seen`. The seeds never bring two disks back. `two_disks_that_were_given_up_are_no_majority_together` still shows what is left, now with a new client.
