@@ -10,6 +10,8 @@
 //! A row's newest version answers that, so a hold needs no history. A deletion may have been collected, so this also
 //! keeps whether the row was there. Past its limits it takes every row for read, which errs only towards refusing, but
 //! for a deletion that has been collected.
+//!
+//! Each owner has those limits to itself. If all owners' reads together exceed them at a detach, the oldest are forgotten.
 
 use super::Transaction;
 use super::read_set::ReadSet;
@@ -19,6 +21,7 @@ use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
 use leasehold_proto::{Expect, Key, Ranges, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Stands for the present owner's start timestamp, which may yet move.
@@ -29,6 +32,9 @@ const ITEM_BYTES: usize = 64;
 
 /// A blind write is compared with each.
 const MAX_RANGES: usize = 1_024;
+
+/// A resumer may read this much however short of memory its client is, or a paid hold could not commit.
+const SPARE_BYTES: usize = 16 << 10;
 
 /// A hold saves this, in a layout that [`leasehold_proto::Permissions::covers_saved`] knows.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,9 +47,17 @@ pub(crate) struct Footprint {
     forgotten: Option<Timestamp>,
     #[serde(skip)]
     pub bytes: usize,
+    /// How much the earlier owners have left.
+    #[serde(skip)]
+    inherited_bytes: usize,
+    #[serde(skip)]
+    inherited_ranges: usize,
     /// It takes no more of the present owner's reads.
     #[serde(skip)]
     is_full: bool,
+    /// And one of those has been left out.
+    #[serde(skip)]
+    is_incomplete: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,7 +89,7 @@ impl Range {
 impl Footprint {
     /// For a transaction that is not expected to be detached.
     pub fn unkept() -> Footprint {
-        Footprint { forgotten: Some(OWN), is_full: true, ..Footprint::default() }
+        Footprint { forgotten: Some(OWN), is_full: true, is_incomplete: true, ..Footprint::default() }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
@@ -87,8 +101,10 @@ impl Footprint {
     }
 
     fn has_room(&mut self, bytes: usize, ranges: usize) -> bool {
-        self.is_full |= self.bytes + bytes > MAX_READ_SET_BYTES || self.ranges.len() + ranges > MAX_RANGES;
+        self.is_full |= self.bytes + bytes > self.inherited_bytes + MAX_READ_SET_BYTES
+            || self.ranges.len() + ranges > self.inherited_ranges + MAX_RANGES;
         if self.is_full {
+            self.is_incomplete = true;
             self.forgotten.get_or_insert(OWN);
         } else {
             self.bytes += bytes;
@@ -134,8 +150,29 @@ impl Footprint {
         let keys = self.keys.values_mut().map(|(at, _)| at);
         let all = keys.chain(self.ranges.iter_mut().map(|range| &mut range.at)).chain(&mut self.forgotten);
         all.filter(|at| **at == OWN).for_each(|at| *at = start_ts);
-        let keys = self.keys.keys().map(|key| key.len() + ITEM_BYTES);
-        (self.bytes, self.is_full) = (keys.chain(self.ranges.iter().map(Range::bytes)).sum(), false);
+        self.keep_latest();
+        (self.inherited_bytes, self.inherited_ranges) = (self.bytes, self.ranges.len());
+        (self.is_full, self.is_incomplete) = (false, false);
+    }
+
+    /// Keeps the reads of as many of the latest owners as the limits allow.
+    fn keep_latest(&mut self) {
+        let mut sizes = BTreeMap::<Timestamp, (usize, usize)>::new();
+        self.keys.iter().for_each(|(key, &(at, _))| sizes.entry(at).or_default().0 += key.len() + ITEM_BYTES);
+        for range in &self.ranges {
+            let size = sizes.entry(range.at).or_default();
+            *size = (size.0 + range.bytes(), size.1 + 1);
+        }
+        let mut ranges = self.ranges.len();
+        self.bytes = sizes.values().map(|size| size.0).sum();
+        while (self.bytes > MAX_READ_SET_BYTES || ranges > MAX_RANGES)
+            && let Some((at, size)) = sizes.pop_first()
+        {
+            (self.bytes, ranges) = (self.bytes - size.0, ranges - size.1);
+            self.forgotten = Some(self.forgotten.map_or(at, |since| since.min(at)));
+        }
+        self.keys.retain(|_, (at, _)| sizes.contains_key(at));
+        self.ranges.retain(|range| sizes.contains_key(&range.at));
     }
 
     /// What a row must be like to be written unseen.
@@ -158,7 +195,8 @@ impl Transaction {
         if self.footprint.bytes != before {
             memory.add(self.footprint.bytes);
             memory.remove(before);
-            if memory.get() > MAX_CLIENT_READ_SET_BYTES && self.footprint.bytes > before {
+            let assured = self.turn().map_or(0, |_| self.footprint.inherited_bytes + SPARE_BYTES);
+            if memory.get() > MAX_CLIENT_READ_SET_BYTES && self.footprint.bytes > before.max(assured) {
                 self.footprint.is_full = true;
             }
         }
@@ -166,11 +204,11 @@ impl Transaction {
 
     /// The keys and the ranges that its present owner has read without a lock.
     pub fn own_reads(&self) -> Result<(Vec<&Key>, Ranges), Error> {
-        let Footprint { keys, ranges, forgotten, is_full, .. } = &self.footprint;
+        let Footprint { keys, ranges, is_incomplete, .. } = &self.footprint;
         if !self.needs_footprint() {
             let ranges = self.reads.ranges.iter().map(|it| (it.start.clone(), it.end.clone()));
             return Ok((self.reads.keys.keys().collect(), Ranges::union(ranges)));
-        } else if *is_full && forgotten.is_some() {
+        } else if *is_incomplete {
             return Err(Error::Invalid(format!(
                 "a serializable transaction has read too much to check: the limits are {MAX_RANGES} scans and {MAX_READ_SET_BYTES} bytes of keys"
             )));
@@ -217,6 +255,26 @@ mod tests {
         assert_eq!(guards(&footprint)[..2], [Expect::Any, unchanged(10, false)]);
         footprint.hand_on(Timestamp(20));
         assert_eq!(guards(&footprint)[..2], [unchanged(20, false), unchanged(10, false)]);
+    }
+
+    #[test]
+    fn a_resumers_read_counts_however_much_its_basket_has_read() {
+        let (order, seat) = (Key::from("order/2027-01-09/7"), |number| Key::from(format!("seat/{number}")));
+        let by_key = |footprint: &mut Footprint| (0..60_000).for_each(|number| footprint.add_key(&seat(number), false));
+        let by_scan = |footprint: &mut Footprint| {
+            (0..=MAX_RANGES).for_each(|number| footprint.add_range((&seat(number), &None), &[], [].into_iter()));
+        };
+        for read_seats in [&by_key as &dyn Fn(&mut Footprint), &by_scan] {
+            let mut footprint = Footprint::default();
+            read_seats(&mut footprint);
+            footprint.hand_on(Timestamp(10));
+            assert_eq!(footprint.guard(&order), unchanged(10, false));
+            footprint.add_range((&order, &leasehold_proto::prefix_end(&order)), &[], [&order[..]].into_iter());
+            assert_eq!((footprint.guard(&order), footprint.is_incomplete), (Expect::Any, false));
+            footprint.hand_on(Timestamp(20));
+            assert!(footprint.bytes <= MAX_READ_SET_BYTES && footprint.ranges.len() <= MAX_RANGES);
+            assert_eq!([&order, &seat(1)].map(|key| footprint.guard(key)), [unchanged(20, true), unchanged(10, false)]);
+        }
     }
 
     #[test]
