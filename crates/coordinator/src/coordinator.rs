@@ -8,7 +8,7 @@ use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
 use crate::ops::{Progress, Running, admit};
 use crate::replan::Splits;
-use crate::router::Router;
+use crate::router::{Owner, Router, Target};
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
@@ -255,7 +255,13 @@ impl Coordinator {
             let result = Err(self.forgotten(handle));
             return self.world.router.outputs.push_back(Output::Done { handle, result });
         };
-        if let (Some(error), Op::Commit { .. } | Op::Detach { .. }) = (&entry.refused_write, &op)
+        // A commit that was sent all the same could only be reported as unknown. Its probe finds out when the cause has gone.
+        let needs_a_node = entry.txn.identity.is_some() || entry.txn.written().next().is_some();
+        let shut_out = self.shut_out.as_ref().filter(|_| matches!(op, Op::Commit { .. }) && needs_a_node);
+        if shut_out.is_some() {
+            self.world.router.open(Owner::Until(self.world.now() + STALL), Target::AnyNode, Request::Timestamp);
+        }
+        if let (Some(error), Op::Commit { .. } | Op::Detach { .. }) = (entry.refused_write.as_deref().or(shut_out), &op)
             && entry.txn.check_usable().is_ok()
         {
             if let Op::Commit { .. } = op {

@@ -260,6 +260,17 @@ fn a_sign_of_life_after_a_silence_adds_nothing_to_the_heartbeats_before_it() {
 /// An open bug: journal/bugs/shut-out-commit.md.
 #[test]
 #[should_panic(expected = "the cause is hidden")]
+fn a_commit_that_is_under_way_says_why_its_client_is_shut_out() {
+    let Rig { mut coordinator, handle, now, .. } = Rig::holding(Options::default());
+    coordinator.write(handle, "seat".into(), Some("ann".into())).unwrap();
+    coordinator.submit(now, handle, Op::Commit { wait: 0 });
+    coordinator.set_shut_out(now, Some(Error::Incompatible("it needs format 7".into())));
+    let failure = |output| if let Output::Done { result, .. } = output { result.err() } else { None };
+    let error = std::iter::from_fn(|| coordinator.poll()).find_map(failure).unwrap();
+    assert!(error.to_string().contains("format 7"), "the cause is hidden: {error}");
+}
+
+#[test]
 fn a_commit_says_why_its_client_is_shut_out() {
     let Rig { mut coordinator, handle, now, .. } = Rig::holding(Options::default());
     let cause = Error::Incompatible("it needs format 7".into());
@@ -272,5 +283,5 @@ fn a_commit_says_why_its_client_is_shut_out() {
         std::iter::from_fn(|| coordinator.poll()).find_map(failure).unwrap()
     });
     assert_eq!(of_read, cause);
-    assert!(of_commit.to_string().contains("format 7"), "the cause is hidden: {of_commit}");
+    assert_eq!((of_commit, coordinator.commit_error(handle)), (cause, None));
 }
