@@ -293,7 +293,11 @@ fn apply_writes(txn: &mut Transaction, request: Request, kept: &mut Kept) -> lea
             (Some(value), None, None) => txn.try_put(key, value)?,
             (Some(value), None, Some(ttl)) => txn.try_put_with_ttl(key, value, Duration::from_millis(ttl))?,
             (None, None, None) => txn.try_delete(key)?,
-            (None, Some(amount), None) => txn.try_add(key, amount)?,
+            (None, Some(amount), None) => match txn.try_add(&key, amount) {
+                // That depends on the row, which no client can check. It is the commit's error, and not that of the next call.
+                Err(Error::Invalid(_)) => txn.add(key, amount),
+                added => added?,
+            },
             (None, _, Some(_)) => return Err(Error::Invalid("only a write with a value can have a ttl".into())),
             (Some(_), Some(_), _) => return Err(Error::Invalid("a write has a value or an add, not both".into())),
         }
