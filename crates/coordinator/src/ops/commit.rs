@@ -86,8 +86,8 @@ impl Committing {
             wait_until: (wait > 0).then(|| world.now().saturating_add(wait)),
             one_shot: false,
             may_restart: txn.phase == Phase::Fresh,
-            blind: (txn.start_ts == Timestamp::NONE || txn.has_only_a_token) && !txn.pinned,
-            locks_first: txn.has_only_a_token && !txn.pinned && txn.identity.is_some() && !txn.writes.is_empty(),
+            blind: (txn.start_ts == Timestamp::NONE || txn.is_snapshot_unused) && !txn.pinned,
+            locks_first: txn.is_snapshot_unused && !txn.pinned && txn.identity.is_some() && !txn.writes.is_empty(),
             has_locked: false,
             is_dated: txn.start_ts == Timestamp::NONE || txn.written().next().is_none(),
             wants_date: is_stale && world.now() >= last_began + KEEP_RECENT_MS * MS,
@@ -275,7 +275,8 @@ impl Committing {
             }
             Stage::Starting if txn.stops_at(world, Step::BeforePrewrite) => return Ok(FROZEN),
             Stage::Starting if self.locks_first => {
-                self.lock(txn, world, txn.written().cloned().collect());
+                let writes = prewrite::writes(txn, world);
+                self.lock(txn, world, writes.iter().flat_map(|(_, writes)| unheld(txn, writes)).collect());
                 return Ok(None);
             }
             Stage::Starting if self.reading.at(txn, world, usize::MAX).is_none() => {}

@@ -154,9 +154,11 @@ impl Running {
 
     fn start_now(op: Op, txn: &mut Transaction, world: &mut World) -> Result<Running, Error> {
         match op {
-            Op::Token | Op::Prelock { .. } => txn.has_only_a_token |= txn.start_ts == Timestamp::NONE,
-            Op::Commit { .. } => {}
-            _ => txn.has_only_a_token = false,
+            Op::Token | Op::Prelock { .. } | Op::Take { .. } => {
+                txn.is_snapshot_unused |= txn.start_ts == Timestamp::NONE
+            }
+            Op::Commit { .. } | Op::Unlock(_) => {}
+            _ => txn.is_snapshot_unused = false,
         }
         Ok(match op {
             Op::StartTs => Running::Ask(Ask::start_ts(txn, world)),

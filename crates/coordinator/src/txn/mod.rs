@@ -53,8 +53,8 @@ pub(crate) struct Transaction {
     pub started_at: Micros,
     /// The start timestamp cannot move.
     pub pinned: bool,
-    /// It has a start timestamp only because its token needs one, so nothing has been read at that.
-    pub has_only_a_token: bool,
+    /// It has a start timestamp only because a token, a prelock or a reservation needs one.
+    pub is_snapshot_unused: bool,
     /// Its start timestamp is good for a commit, but may be from before its resume, or from before its work began.
     pub lacks_snapshot: bool,
     pub reads: ReadSet,
@@ -111,7 +111,7 @@ impl Transaction {
             start_ts: options.start_ts,
             started_at: now,
             pinned: options.pinned,
-            has_only_a_token: false,
+            is_snapshot_unused: false,
             lacks_snapshot: false,
             reads: ReadSet::default(),
             footprint: if is_snapshot { Footprint::unkept() } else { Footprint::default() },

@@ -79,7 +79,7 @@ impl Transaction {
             unheard: _,
             prelocks: _,
             pinned: _,
-            has_only_a_token: _,
+            is_snapshot_unused: _,
             has_bare_locks: _,
             lacks_snapshot: _,
             frozen: _,
