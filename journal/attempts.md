@@ -35,9 +35,5 @@ the holders and wait queues of its own keys, and a counter's shares if that is s
 - Parking the request until the verdict looked enough. But the router repeats no open call, so a lost rollback would stay lost, and a
   request that had been given up would be granted much later. It is served again every 0.5 s.
 - A one-shot commit has no record, and so nowhere to put a nonce. A later attempt that subtracts from a counter opens a record.
-
-## What is left
-
-A copy that arrives after the later attempt has joined a line can still take one of its free keys. The later attempt then
-waits until the copy's lease ends, or its own wait does, when the last try ends the copy. That costs time, and no wrong answer.
-Turning the copy away would make every first attempt search the lines.
+- A copy that arrived after the later attempt had joined a line could still take one of its free keys. I thought that turning it away would
+  make every first attempt search the lines. [It does not](bugs/late-copies-of-a-first-call.md).

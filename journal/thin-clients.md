@@ -28,7 +28,7 @@ broken, it resumed again. That needed the shard to count which turns were repeat
 the resumer's own verdict says whether it detached, and `EndHold` already checks the turn. So that count is gone.
 
 One case is a little worse. A copy of a resume that wakes after its successor has ended takes a turn, and the successor's rollback
-then fails as `already_resumed`. The hold is untouched, and the application resumes it again.
+then fails as `already_resumed`. The hold is untouched, and the application resumes it again. That has since been [fixed](bugs/late-copies-of-a-first-call.md).
 
 At first `Finish` had the client's whole timeout. A test then failed once: its proxy left a dead connection open, and the rollback waited
 on that. A second resume had been a stream, which begins again on a new connection after 2 s. So `Finish` now does the same.

@@ -238,6 +238,37 @@ def a_serializable_buyer_does_not_wait_for_a_basket_after_a_conflict_on_the_coun
     assert (attempts, w.db.get(w.key)) == (["10", "9"], "6")
 
 
+@case(call=["take", "add"])
+def a_counter_goes_on_beside_an_attempt_that_has_only_read_it(w: World, call: str) -> None:
+    def work(txn: Transaction) -> None:
+        attempts.append(txn)
+        if len(attempts) == 1:
+            txn.get(w.key)
+        with w.client(lock_wait_ms=0).transaction() as buyer:
+            buyer.take(w.key, 1) if call == "take" else buyer.add(w.key, -1)
+        txn.put(w.key + "report", "made")
+
+    attempts = list[object]()
+    w.db.put(w.key, "10")
+    w.db.run(work, serializable=True)
+    assert (len(attempts), w.db.get(w.key)) == (2, "8")
+
+
+@case()
+def an_add_to_a_row_that_is_no_number_fails_the_commit_and_no_call_of_the_work(w: World) -> None:
+    def work(txn: Transaction) -> None:
+        txn.lock([w.key, w.key + "other"])
+        txn.add(w.key, 1)
+        txn.unlock([w.key + "other"])
+        finished.append(txn)
+
+    finished = list[object]()
+    w.db.put(w.key, "ann")
+    with fails("invalid"):
+        w.db.run(work)
+    assert (len(finished), w.db.get(w.key)) == (1, "ann")
+
+
 @case()
 def run_does_not_lock_the_row_of_another_transactions_conflict(w: World) -> None:
     def work(txn: Transaction) -> None:

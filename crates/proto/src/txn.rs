@@ -1,5 +1,6 @@
 //! The requests of a transaction. Each is harmless when it arrives late, twice or after the verdict.
 
+use crate::format::New;
 use crate::{GroupId, Key, LeaseTime, Terms, Timestamp, Ttl, TxnId, Value};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -120,6 +121,10 @@ impl Lock {
         self.pinned != Pinned::No
     }
 
+    pub fn is_weak(&self) -> bool {
+        !self.keys.is_empty() && self.keys.iter().all(|(_, expect)| matches!(expect, Expect::Weak(_)))
+    }
+
     /// The place in line that it has had before.
     pub fn place(&self) -> Option<Place> {
         if let Wait::InLine { place, .. } = self.wait { place } else { None }
@@ -149,17 +154,27 @@ pub enum Expect {
         since: Timestamp,
         was_present: bool,
     },
+    /// Asks for a lock that the transaction does not rely on. The shard may release it unasked, until another request is granted
+    /// the row. It refuses a counter that is in use, and a hold's row.
+    #[doc(hidden)]
+    Weak(New<7>),
 }
 
 impl Expect {
     pub fn allows(&self, value: Option<&[u8]>) -> bool {
         match self {
-            Expect::Any | Expect::Share(_) | Expect::Overdraft(_) | Expect::Adding(_) => true,
+            Expect::Any | Expect::Weak(_) | Expect::Share(_) | Expect::Overdraft(_) | Expect::Adding(_) => true,
             Expect::Unchanged { was_present, .. } => value.is_some() || !was_present,
             Expect::Absent => value.is_none(),
             Expect::Equals(expected) => value == Some(expected),
             Expect::Sum(delta, expected) => crate::counter::plus(value, *delta).as_deref().or(value) == Some(expected),
         }
+    }
+
+    /// Whether it asks for a row's lock, whatever the row holds.
+    #[doc(hidden)]
+    pub fn is_any(&self) -> bool {
+        matches!(self, Expect::Any | Expect::Weak(_))
     }
 
     /// Whether it allows a row whose last commit was then.
@@ -174,7 +189,7 @@ impl Expect {
         match self {
             Expect::Equals(value) => value.len(),
             Expect::Sum(_, value) => value.len(),
-            Expect::Any | Expect::Absent | Expect::Unchanged { .. } => 0,
+            Expect::Any | Expect::Weak(_) | Expect::Absent | Expect::Unchanged { .. } => 0,
             Expect::Share(_) | Expect::Overdraft(_) | Expect::Adding(_) => 0,
         }
     }

@@ -120,6 +120,8 @@ pub struct TxnRecord {
     /// The keys that it was not given, and has not asked for again.
     pub asked: Vec<Asked>,
     pub prelocks: Vec<Prelock>,
+    /// The counters that it could not take from because of these transactions, and when it heard so.
+    pub blocked_takes: Vec<(Key, TxnId, Micros)>,
     pub refusals: Vec<Refusal>,
     pub errors: Vec<(Error, Micros)>,
     /// When each call began and ended, if it had no lock to wait for.

@@ -56,7 +56,9 @@ impl TxnRecord {
                 _ => false,
             };
         }
-        if let (Op::Detach { .. }, Some(Ok(_))) = (op, result) {
+        if let (Op::Take { key, .. }, Some(Err(error))) = (op, result) {
+            self.blocked_takes.extend(error.holder().map(|holder| (key.clone(), holder.txn, now)));
+        } else if let (Op::Detach { .. }, Some(Ok(_))) = (op, result) {
             let identity = self.identities.last().expect("it has detached").0;
             for Prelock { key, asked, .. } in &self.prelocks {
                 let is_held = self.locks.iter().chain(&self.reservations).any(|(held, _)| held == key);

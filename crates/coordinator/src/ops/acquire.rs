@@ -165,7 +165,10 @@ impl Acquire {
         let is_useful = txn.lacks_snapshot && (strength == Strength::Firm || txn.options.max_hold_ms.is_none());
         let keys = BTreeSet::from_iter(keys.into_iter().filter(|_| is_useful));
         txn.prelocks.asked.extend(keys.iter().cloned());
-        let plan = InOrder::new(world, keys.into_iter().map(|key| (key, Expect::Any)).collect(), wait, txn.holds_any());
+        let is_weak = strength == Strength::Weak && world.router.map.format >= 7;
+        let expect = if is_weak { Expect::Weak(format::New(())) } else { Expect::Any };
+        let keys = keys.into_iter().map(|key| (key, expect.clone())).collect();
+        let plan = InOrder::new(world, keys, wait, txn.holds_any());
         let start = StartTs { prelock: Some(strength), ..StartTs::of(txn, false) };
         Ok(Acquire { start, wants_values: false, ..Acquire::new(txn, world, Plan::InOrder(plan), false) })
     }

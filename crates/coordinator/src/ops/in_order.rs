@@ -129,7 +129,7 @@ impl Part {
 
     /// The keys that are not granted, and of whose rows something is expected.
     fn expected(&self) -> impl Iterator<Item = &(Key, Expect)> {
-        self.keys[self.found.len()..].iter().filter(|(_, expect)| *expect != Expect::Any && expect.share().is_none())
+        self.keys[self.found.len()..].iter().filter(|(_, expect)| !expect.is_any() && expect.share().is_none())
     }
 
     fn stop_listening(&mut self, txn: &mut Transaction, world: &mut World) {
@@ -172,7 +172,7 @@ impl InOrder {
         let best = self.parts.iter().max_by_key(|&part| {
             let (heat, keys) = world.contention.rank(part.keys.iter().map(|(key, _)| key));
             // A primary that refuses the first request writes nothing.
-            (heat, part.keys.iter().any(|(_, expect)| *expect != Expect::Any), keys)
+            (heat, part.keys.iter().any(|(_, expect)| !expect.is_any()), keys)
         });
         best.map(|part| part.shard)
     }

@@ -1,10 +1,10 @@
 //! An attempt is never refused because of an earlier one of its run, and ends no other transaction. Its prelocks hide no free key
-//! from its work.
+//! from its work, and the weak ones stop nobody from taking from a counter.
 
 use super::{Findings, Promise, name};
 use crate::history::{History, Prelock, TxnRecord};
-use crate::time::{At, Micros};
-use leasehold_coordinator::Error;
+use crate::time::{At, Micros, SECOND};
+use leasehold_coordinator::{Error, Strength};
 use leasehold_proto::TxnId;
 
 fn is_later(one: &TxnRecord, other: &TxnRecord) -> bool {
@@ -39,6 +39,17 @@ pub fn check(history: &History, findings: &mut Findings) {
         if let Some(when) = prelock.passed_over.filter(|&when| !may_have_yielded(history, txn, prelock, when)) {
             let evidence = format!("{} passed over {key:?} at {}, which it had only prelocked", name(txn), At(when));
             findings.broken(Promise::Service, evidence);
+        }
+        for (_, _, when) in
+            history.txns.iter().flat_map(|it| &it.blocked_takes).filter(|it| it.0 == key && is(txn, it.1))
+        {
+            // Only the leader that granted it knows that it is weak.
+            let elected = history.terms.values().any(|at| (prelock.asked.saturating_sub(SECOND)..=*when).contains(at));
+            if prelock.strength == Strength::Weak && *when < prelock.wanted && !elected {
+                let evidence =
+                    format!("a take from {key:?} failed at {} because {} had prelocked it", At(*when), name(txn));
+                findings.broken(Promise::Service, evidence);
+            }
         }
     }
     for &(app, id, when) in &history.superseded {

@@ -47,6 +47,7 @@ impl<'de> Deserializer<'de> for &mut Largest {
 
     draw! {
         deserialize_any() => |_, _visitor| panic!("a message has a new kind of field");
+        deserialize_unit() => |_, visitor| visitor.visit_unit();
         deserialize_bool() => |_, visitor| visitor.visit_bool(true);
         deserialize_u8() => |_, visitor| visitor.visit_u8(u8::MAX);
         deserialize_u16() => |_, visitor| visitor.visit_u16(u16::MAX);
@@ -85,7 +86,7 @@ impl<'de> Deserializer<'de> for &mut Largest {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i128 f32 f64 char str bytes unit unit_struct tuple_struct map identifier ignored_any
+        i8 i16 i32 i128 f32 f64 char str bytes unit_struct tuple_struct map identifier ignored_any
     }
 }
 

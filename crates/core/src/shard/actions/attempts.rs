@@ -7,7 +7,8 @@
 //! higher attempt. The counter is short, but by her own reservation, so that is rolled back. Only its primary can do so. If
 //! that is another shard, her new coordinator is told to ask it, and the request waits here for the verdict.
 //!
-//! A first attempt only has its nonce logged. A later one looks at those in its way, so nothing is indexed by run.
+//! A later attempt looks at those in its way, so no holder is indexed by run. It does not look again while it stands in line, so
+//! an earlier one that comes for its rows meanwhile is refused.
 
 use super::{Act, Effects, Outcome, Snapshot, counter, validate, verdict};
 use crate::shard::table::Slot;
@@ -35,27 +36,34 @@ pub(super) fn name(s: &Snapshot, txn: TxnId, terms: Terms, fx: &mut Effects) {
 pub(super) fn end_earlier(s: &Snapshot, request: &Request, slot: Option<&Slot>, fx: &mut Effects) -> Act<()> {
     // A commit has no terms.
     let own = validate::terms_of(request).map_or(slot.and_then(|it| it.state.attempt), |(_, terms)| terms.attempt);
-    let Some((own, txn)) = own.filter(|own| own.attempt > 0).zip(validate::txn_of(request)) else { return Ok(()) };
+    let Some((own, txn)) = own.zip(validate::txn_of(request)) else { return Ok(()) };
+    let is_same_scope = |other: Txn| txn.id.speaks_for(other.id) && other.id.speaks_for(txn.id);
     let is_earlier = |other: Txn, attempt: Option<Nonce>| {
-        let is_same_scope = txn.id.speaks_for(other.id) && other.id.speaks_for(txn.id);
-        attempt.is_some_and(|it| it.random == own.random && it.attempt < own.attempt) && is_same_scope
+        attempt.is_some_and(|it| it.random == own.random && it.attempt < own.attempt) && is_same_scope(other)
     };
     let (keys, writes) = validate::rows_of(request);
     let locks = keys.iter().map(|(key, expect)| (key, expect.share().is_some()));
     let rows = locks.chain(writes.iter().map(|write| (&write.key, write.delta.is_some())));
+    let waiting = || s.queues.attempts_of(own.random).map(|waiter| &waiter.request);
+    let common_row = |request: &Lock| {
+        let keys = FxHashSet::from_iter(request.keys.iter().map(|(key, _)| key));
+        rows.clone().map(|(key, _)| key).find(|key| keys.contains(key))
+    };
+
+    let is_later = |it: &&Lock| it.terms.attempt.is_some_and(|it| it.attempt > own.attempt) && is_same_scope(it.txn);
+    // A commit's refusal would have to be a verdict.
+    if let Some(key) = waiting().filter(is_later).find_map(common_row).filter(|_| matches!(request, Request::Lock(_))) {
+        return Err(Response::Conflict { key: key.clone() }.into());
+    } else if own.attempt == 0 {
+        return Ok(());
+    }
 
     let blockers =
         rows.clone().flat_map(|(key, shares)| s.graph().blockers(txn.id, key, shares, s.state.table.find(key)));
     let holders = blockers.chain(counter::debtors(s, request, txn.id)).filter_map(|it| s.state.table.get(it));
     let holder = holders.filter(|it| it.verdict.is_none()).find(|it| is_earlier(it.txn, it.attempt)).map(|it| it.txn);
-    let waiter = || {
-        let requests = s.queues.attempts_of(own.random).map(|waiter| &waiter.request);
-        let wants_a_row = |request: &&Lock| {
-            let keys = FxHashSet::from_iter(request.keys.iter().map(|(key, _)| key));
-            rows.clone().any(|(key, _)| keys.contains(key))
-        };
-        requests.filter(|it| is_earlier(it.txn, it.terms.attempt)).find(wants_a_row).map(|it| it.txn)
-    };
+    let waiter =
+        || waiting().find(|it| is_earlier(it.txn, it.terms.attempt) && common_row(it).is_some()).map(|it| it.txn);
     let Some(earlier) = holder.or_else(waiter) else { return Ok(()) };
 
     if earlier.primary == s.shard {

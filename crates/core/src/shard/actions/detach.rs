@@ -140,11 +140,12 @@ pub fn resume(s: &Snapshot, call: &Call, resume: &Resume, fx: &mut Effects) -> A
     let opened = s.state.table.get(txn).and_then(|resumer| resumer.record.as_ref());
     let start_ts = opened.map(|record| record.start_ts).or(call.fresh).unwrap_or_default();
     if resumer != Some(txn) {
-        let is_repeat = (nonce.zip(state.and_then(|state| state.nonce)))
-            .is_some_and(|(new, old)| new.random == old.random && new.attempt >= old.attempt);
+        let of_last_run = nonce.zip(state.and_then(|state| state.nonce)).filter(|(new, old)| new.random == old.random);
+        // A late copy gets no turn even once its repeat has ended, since that may yet roll the hold back.
+        let may_have_turn = of_last_run.map_or(resumer.is_none(), |(new, old)| new.attempt >= old.attempt);
         // A resumer asks for later parts with later readings.
         let since = || if part == 0 { s.timestamps.lowest_verdict_since(reading) } else { Timestamp::NONE };
-        if !detached.has_no_owner() || resumer.is_some() && !is_repeat {
+        if !detached.has_no_owner() || !may_have_turn {
             return Err(Response::NotDetached.into());
         } else if s.state.table.get(txn).is_some()
             || matches!(verdict::status_since(s, txn, None, since)?, TxnStatus::Decided(_))

@@ -75,6 +75,9 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
         fx.leaves = (!in_line || waiting.keys != lock.keys || waiting.pinned != lock.pinned).then_some(txn.id);
         return Ok(if fx.leaves.is_some() { Outcome::Again } else { Until::FirstInLine { start_ts }.into() });
     }
+    if let Some(key) = s.graph().bars(lock) {
+        return Err(Response::Unexpected { key: key.clone() }.into());
+    }
     let early = start_ts == Timestamp::NONE && may_grant_early(s);
     // A refused first call leaves nothing behind, so the losers of a sale cost no log write.
     let taking = match lock.wait {
@@ -293,7 +296,7 @@ fn check_holders_are_known(s: &Snapshot, Ask { lock, start_ts, .. }: Ask) -> Act
 fn check_expectations(s: &Snapshot, call: &Call, lock: &Lock, held: &[Option<Held>]) -> Act<()> {
     let at = call.fresh.unwrap_or(Share::HIGHEST_FLOOR);
     for (index, ((key, expect), &held)) in lock.keys.iter().zip(held).enumerate() {
-        if *expect == Expect::Any && !lock.is_pinned() || expect.share().is_some() {
+        if expect.is_any() && !lock.is_pinned() || expect.share().is_some() {
             continue;
         }
         let Err(refusal) = judge(s, lock, index, held) else { continue };

@@ -12,6 +12,7 @@ mod intake;
 #[cfg(feature = "next-format")]
 mod next_format;
 mod packed;
+mod prelocks;
 mod repair;
 mod split;
 mod status;
@@ -63,6 +64,7 @@ pub struct Leader {
     timestamps: Timestamps,
     oracle: Oracle,
     queues: WaitQueues,
+    weak: prelocks::WeakLocks,
     /// Each with what was to be refused when it arrived.
     intake: Vec<(Call, shed::Shed)>,
     parked: Parked,
@@ -107,6 +109,7 @@ impl Leader {
             out: Outbox::default(),
             oracle: Oracle::new(cx),
             queues: WaitQueues::new(cx.term, cx.now),
+            weak: Default::default(),
             intake: Vec::new(),
             parked: Parked::default(),
             withdrawn,
@@ -208,6 +211,7 @@ impl Leader {
             _ => {}
         }
         validate::subject(&call.request).into_iter().for_each(|txn| self.expire(cx, txn));
+        self.clear_weak_locks_for(cx, &call.request);
         let (outcome, needs, work) = {
             let (waited, snapshot) = (call.waited.take(), self.snapshot(cx));
             let mut effects = Effects::default();
@@ -418,7 +422,9 @@ impl Leader {
     /// Offers each row that has come free to the head of its queue.
     fn hand_off(&mut self, cx: &Context) -> Result {
         while let Some(txn) = self.queues.next_candidate(cx.now) {
-            if self.graph().is_blocked(txn) {
+            if self.turn_away_if_barred(txn) {
+                continue;
+            } else if self.graph().is_blocked(txn) {
                 self.give_way(txn);
                 continue;
             }
@@ -626,6 +632,7 @@ impl Leader {
         self.tick_repair(cx);
         self.questions.follow_map(cx);
         self.withdrawn.tick();
+        self.review_weak_locks(cx.now);
         self.expectations.tick();
         self.parked.tick(cx.micros);
         self.oracle.tick(cx.micros);

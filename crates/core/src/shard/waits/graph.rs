@@ -1,9 +1,9 @@
 //! Who is in whose way.
 
 use super::queues::WaitQueues;
-use crate::shard::table::Held;
 use crate::shard::table::counters::Share;
 use crate::shard::table::state::State;
+use crate::shard::table::{Held, TxnState};
 use leasehold_proto::*;
 
 #[derive(Clone, Copy)]
@@ -42,6 +42,16 @@ impl<'a> Graph<'a> {
     /// The first who is in the way at each of the request's keys.
     pub fn obstacles(self, lock: &Lock) -> impl Iterator<Item = (&Key, TxnId)> {
         lock.keys.iter().filter_map(move |wanted| Some((&wanted.0, self.blockers_at(lock.txn.id, wanted).next()?)))
+    }
+
+    /// A key that a weak request may neither have nor wait for: a counter that is in use, or a hold's row.
+    pub fn bars(self, lock: &Lock) -> Option<&Key> {
+        let is_hold = |holder: &TxnState| holder.prepared.is_some() && holder.verdict.is_none();
+        lock.is_weak().then_some(&lock.keys)?.iter().map(|(key, _)| key).find(|key| {
+            self.state.counters.get(key).is_some()
+                || self.queues.queue(key).is_some_and(|queue| queue.has_sharers())
+                || self.state.table.find(key).is_some_and(|held| is_hold(held.holder))
+        })
     }
 
     pub fn is_blocked(self, waiter: TxnId) -> bool {

@@ -88,6 +88,8 @@ pub struct Queue {
     places: BTreeMap<Turn, TxnId>,
     /// Those that a write to the row may turn away, each with the key's position in its request.
     picky: BTreeMap<Turn, (TxnId, usize)>,
+    weak: BTreeSet<Turn>,
+    sharers: BTreeSet<Turn>,
     kept: bool,
     pace: Pace,
     /// The place after that of the waiter whose search was last repeated.
@@ -97,6 +99,14 @@ pub struct Queue {
 impl Queue {
     pub fn waiters(&self) -> impl ExactSizeIterator<Item = TxnId> {
         self.places.values().copied()
+    }
+
+    pub fn weak_waiters(&self) -> impl Iterator<Item = TxnId> {
+        self.weak.iter().map(|place| self.places[place])
+    }
+
+    pub fn has_sharers(&self) -> bool {
+        !self.sharers.is_empty()
     }
 
     /// Whether a newcomer may reach its head in time. One write to the row can turn all the picky away.
@@ -212,15 +222,17 @@ impl WaitQueues {
     fn join_at(&mut self, place: Place, request: Lock, reply: ReplyTo, since: LeaseTime) {
         self.arrivals += 1;
         let (place, txn) = ((place, self.arrivals), request.txn.id);
-        let mut ahead = 0;
+        let (mut ahead, is_weak) = (0, request.is_weak());
         for (index, (key, expect)) in request.keys.iter().enumerate() {
             let queue = self.queues.entry(key.clone()).or_default();
             ahead = ahead.max(queue.places.len() as u32);
             queue.places.insert(place, txn);
+            queue.weak.extend(is_weak.then_some(place));
+            queue.sharers.extend(expect.share().map(|_| place));
             if queue.kept && queue.waiters().next() == Some(txn) {
                 self.offers.push_back(Blob::from(&key[..]));
             }
-            if request.is_pinned() || *expect != Expect::Any {
+            if request.is_pinned() || !expect.is_any() {
                 queue.picky.insert(place, (txn, index));
             }
         }
@@ -252,6 +264,8 @@ impl WaitQueues {
             let was_head = queue.waiters().next() == Some(txn);
             queue.places.remove(&waiter.place);
             queue.picky.remove(&waiter.place);
+            queue.weak.remove(&waiter.place);
+            queue.sharers.remove(&waiter.place);
             queue.pace.departed();
             if queue.places.is_empty() {
                 self.queues.remove(key);
