@@ -23,5 +23,4 @@ A named consumer keeps all history after its bookmark: for a day, that is every 
 keeps only the versions that it sees. It has a consumer's terms: a day by default, 30 at most, and the oldest go first when a disk is nearly full.
 
 The first version let any pinned timestamp be named. But a coordinator also pins a timestamp that is too old already, so a name could be accepted
-and never be readable. The leader now tracks which pins have been unbroken since the safe point passed them. A new leader takes the logged pins for unbroken, so
-right after an election such a name can still be accepted. Its reads then fail as too old.
+and never be readable. The leader now tracks which pins have been unbroken since the safe point passed them. The log says [which pins came too late](bugs/name-for-a-late-pin.md), so a new leader knows too.

@@ -11,3 +11,9 @@
 **Test.** `a_consumers_name_belongs_to_certificates_with_the_same_limits`.
 
 **Cost.** A consumer that moves to other limits takes a new name, and starts from its latest cursor. The manual first said to drop the name and use the last commit's cursor, which another check found too old on a quiet prefix. Certificates with the same limits can still move each other's consumers.
+
+## What is open
+
+A certificate has a name, a key, a role and limits. The manual renews one by issuing another with a new name and key, and promises that its consumers go on. So a renewal differs in nothing from a second program's certificate with
+the same limits, and no rule at the nodes can admit one and refuse the other. Telling them apart needs something new in the certificate, which the operator carries over at a renewal.
+An extra prefix that only one program has already does that. The test is `a_certificate_with_equal_limits_cannot_move_anothers_consumer`, which is expected to fail.

@@ -8,4 +8,15 @@
 
 **Test.** `limited_certificates_leave_room_for_others`.
 
-**Cost.** A limited certificate has at most 1,024 names and parts. Two with different limits can still use up the places of all limited ones, until an operator drops names.
+**Cost.** A limited certificate has at most 1,024 names and parts.
+
+## Two could shut out a third
+
+**Found by** an independent tester (a model), by reading. Two certificates with different limits used up the limited ones' half, of consumers or of named snapshots.
+
+**Fix.** Each set of limits is sure of 16 names, 64 watches without a name and one snapshot, even beyond the totals. Certificates without limits are sure of their half. Only the authority can make new sets of limits, so the table stays bounded.
+The rule was written twice, and is now in `meta/shares.rs`.
+
+**Not chosen.** Giving each newcomer half of what is left would take the second certificate's documented quarter away.
+
+**Tests.** The one above, which expected no place for the third, and `two_limited_certificates_leave_a_third_a_name`.

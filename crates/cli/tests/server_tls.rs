@@ -558,3 +558,33 @@ fn a_new_authority_revokes_although_the_old_one_never_has() {
     std::fs::write(old.join("node/ca.pem"), [&new_ca[..], &old_ca].concat()).unwrap();
     Tls::load(old.join("node")).unwrap();
 }
+
+/// An open bug: journal/bugs/consumer-owners.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the consumer has skipped a commit")]
+async fn a_certificate_with_equal_limits_cannot_move_anothers_consumer() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let (address, _cluster) = reloadable(dir.path(), &certs);
+    let connect = async |name| {
+        server_support::issue(&certs, &["--role", "client", "--name", name, "--prefix", "order/"]);
+        leasehold::Client::builder().tls(certs.join(name)).connect([&address]).await.unwrap()
+    };
+    let (mailer, other) = (connect("mailer").await, connect("other").await);
+    let order = async |key| {
+        let mut txn = mailer.begin().await.unwrap();
+        txn.put(key, "paid");
+        txn.commit().await.unwrap()
+    };
+    let (orders, outbox) =
+        (|| leasehold::Range::prefix("order/"), || leasehold::WatchOptions::default().name("outbox"));
+    drop(mailer.watch_with(orders(), outbox()).await.unwrap());
+    order("order/1").await;
+    if let Ok(mut watch) = other.watch_with(orders(), outbox()).await {
+        watch.next().await.unwrap();
+        watch.consumer().acknowledge(watch.cursor()).await.unwrap();
+    }
+    order("order/2").await;
+    let first = mailer.watch_with(orders(), outbox()).await.unwrap().next().await.unwrap();
+    assert_eq!(first.writes[0].0, "order/1", "the consumer has skipped a commit");
+}

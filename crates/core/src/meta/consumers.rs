@@ -10,6 +10,7 @@
 //! A name that survives may have come further than its bookmark says, so all history that is left is kept for it. It may also
 //! have stepped back, so it too must say where it is.
 
+use super::shares::full_pool;
 use super::timeline::Timeline;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
@@ -280,24 +281,12 @@ impl Consumers {
 
     /// A lost consumer is remembered, so that it is told when it returns. Only one without a name may give up its place:
     /// it brings its cursor, where a forgotten name would begin at the present.
-    ///
-    /// Limited certificates get half of the places, and those of one owner a quarter.
     fn make_room(&mut self, new: &Consumer, time: &Timeline) -> bool {
-        let (all, is_limited) = (if new.named { MAX_NAMED } else { MAX_UNNAMED }, new.owner != 0);
-        let pools: [(usize, &dyn Fn(u64) -> bool); 3] = [
-            (all / 4, &|owner| is_limited && owner == new.owner),
-            (all / 2, &|owner| is_limited && owner != 0),
-            (all, &|_| true),
-        ];
-        pools.into_iter().all(|(places, is_in)| {
-            let pool = || self.bookmarks.consumers.iter().filter(|(_, it)| it.named == new.named && is_in(it.owner));
-            if self.bookmarks.consumers.len() < places || pool().count() < places {
-                return true;
-            }
-            let lost =
-                pool().find(|(_, it)| !new.named && self.kept_from(it, time).is_none()).map(|(id, _)| id.clone());
-            lost.map(|id| self.update(id, None)).is_some()
-        })
+        let all = if new.named { MAX_NAMED } else { MAX_UNNAMED };
+        let alike = || self.bookmarks.consumers.iter().filter(|(_, it)| it.named == new.named);
+        let Some(full) = full_pool(all, new.owner, alike().map(|(_, it)| it.owner)) else { return true };
+        let lost = alike().find(|(_, it)| !new.named && full.has(it.owner) && self.kept_from(it, time).is_none());
+        lost.map(|(id, _)| id.clone()).map(|id| self.update(id, None)).is_some()
     }
 
     fn update(&mut self, id: Id, consumer: Option<Consumer>) {
@@ -428,7 +417,8 @@ mod tests {
                 let answers = subscribers.map(|who| consumers.subscribe(who, Subscribe::Open(None), &time(HOUR), HOUR));
                 answers.take(tries).take_while(|answer| matches!(answer, Response::Bookmark(..))).count()
             };
-            assert_eq!([fill(1, most), fill(2, most), fill(3, most), fill(0, 9)], [most / 4, most / 4, 0, 9]);
+            assert_eq!([fill(1, most), fill(2, most), fill(3, most), fill(0, 9)], [most / 4, most / 4, most / 256, 9]);
+            assert_eq!([fill(0, most), fill(4, most)], [most / 2 - 9, most / 256]);
         }
     }
 

@@ -16,6 +16,7 @@ mod planner;
 pub(crate) mod receipts;
 mod repair;
 mod safe_point;
+mod shares;
 pub(crate) mod split;
 mod timeline;
 pub(crate) mod usage;
@@ -382,7 +383,7 @@ impl Machine for Meta {
                 leader.skip_past(cx, past);
                 Response::Done
             }
-            Request::Pin(pins) => leader.safe_point.coordinators.pin(pins, leader.timeline.now_ms()),
+            Request::Pin(pins) => leader.pin(cx, pins),
             Request::Snapshot(owner, call) => match leader.timestamp(cx) {
                 Some(_) => leader.snapshot_call(cx, owner, *call),
                 None => return Ok(()),
@@ -537,15 +538,13 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_repair_at_the_first_start_after_an_upgrade_does_not_age_the_history() {
-        let map = ClusterMap::new(1, vec![("a:1".into(), String::new())], 1, 1, 600_000).unwrap();
-        let cx = Context {
+    fn context(map: &ClusterMap, term: u64) -> Context<'_> {
+        Context {
             now: 1,
             micros: 1_000,
             next_index: 1,
             rows: &NoRows,
-            map: &map,
+            map,
             shed: Shed::NONE,
             page_bytes: 0,
             followers_free: 0,
@@ -554,9 +553,39 @@ mod tests {
             follows_outage: false,
             has_unread_notes: false,
             issued: Timestamp::NONE,
-            term: LEAP,
+            term,
             risked: 0,
-        };
+        }
+    }
+
+    #[test]
+    fn a_new_leader_gives_no_name_to_a_snapshot_that_was_pinned_too_late() {
+        let map = ClusterMap::new(1, vec![("a:1".into(), String::new())], 1, 1, 600_000).unwrap();
+        let (cx, mut meta) = (context(&map, 1), Meta::new(map.clone(), None));
+        let [in_time, late, floor] = [10, 20, 30].map(Timestamp::from_tick);
+        meta.applied.bound = 40;
+        meta.lead(&cx);
+        let old = meta.leader.as_mut().unwrap();
+        old.pin(&cx, Pins { coordinator: 1, snapshots: vec![in_time], ..Pins::default() });
+        old.consumers.collected_below(floor);
+        old.pin(&cx, Pins { coordinator: 2, snapshots: vec![late], ..Pins::default() });
+        // While a shard is away, what is let go stays pinned.
+        old.pin(&cx, Pins { coordinator: 2, ..Pins::default() });
+        let entry = meta.flush(&cx).unwrap().entry.unwrap();
+        meta.applied.apply::<ClusterMap>(format::body(&entry).unwrap().take().unwrap()).unwrap();
+        meta.restore(&format::encode(&meta.applied)).unwrap();
+
+        meta.lead(&cx);
+        let new = meta.leader.as_mut().unwrap();
+        new.timestamp(&cx).unwrap();
+        let keep = |at| new.snapshot_call(&cx, 0, SnapshotCall::Keep { name: format!("at {at}"), at, keep_ms: 1_000 });
+        assert_eq!([in_time, late].map(keep), [Response::Done, Response::TooOld]);
+    }
+
+    #[test]
+    fn a_repair_at_the_first_start_after_an_upgrade_does_not_age_the_history() {
+        let map = ClusterMap::new(1, vec![("a:1".into(), String::new())], 1, 1, 600_000).unwrap();
+        let cx = context(&map, LEAP);
         let (mut meta, last) = (Meta::new(map.clone(), None), Timestamp::from_tick(3_600_000_000));
         meta.applied.bound = last.tick();
         meta.lead(&cx);

@@ -4,6 +4,7 @@
 //!
 //! Like a pin, it keeps only the versions that it sees.
 
+use super::shares::full_pool;
 use super::timeline::Timeline;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
@@ -102,10 +103,7 @@ impl Named {
     }
 
     fn has_room(&self, owner: u64) -> bool {
-        let owners = || self.all.values().map(|kept| kept.owner);
-        let within_share = owners().filter(|&it| it == owner).count() < MAX_NAMED_SNAPSHOTS / 4
-            && owners().filter(|&it| it != 0).count() < MAX_NAMED_SNAPSHOTS / 2;
-        self.all.len() < MAX_NAMED_SNAPSHOTS && (owner == 0 || within_share)
+        full_pool(MAX_NAMED_SNAPSHOTS, owner, self.all.values().map(|kept| kept.owner)).is_none()
     }
 
     /// A certificate with prefixes sees only its own.
@@ -185,5 +183,14 @@ mod tests {
             assert!(named.keep(other, "n0".into(), at(1), 2 * HOUR, 0).is_err());
         }
         assert_eq!([shows, 0].map(|owner| named.list(owner, &time(2)).len()), [1, MAX_NAMED_SNAPSHOTS / 4 + 1]);
+    }
+
+    #[test]
+    fn two_limited_certificates_leave_a_third_a_name() {
+        let mut named = Named::default();
+        let fill = |owner| {
+            (0..).take_while(|name: &u32| named.keep(owner, format!("{owner}-{name}"), at(1), HOUR, 0).is_ok()).count()
+        };
+        assert_eq!([2, 4, 6, 0].map(fill), [64, 64, 1, 128]);
     }
 }

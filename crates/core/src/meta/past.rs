@@ -46,10 +46,19 @@ impl Leader {
         }
     }
 
+    pub(super) fn pin(&mut self, cx: &Context, pins: Pins) -> Response {
+        let late = pins.snapshots.iter().copied().filter(|&at| cx.map.format >= 7 && !self.has_history(at)).collect();
+        self.safe_point.coordinators.pin(pins, late, self.timeline.now_ms())
+    }
+
+    fn has_history(&self, at: Timestamp) -> bool {
+        at >= self.consumers.floor() || self.safe_point.is_pinned(at)
+    }
+
     fn unless_unreadable(&self, at: Timestamp) -> Response {
         if at > self.timeline.latest().last_step() {
             Response::Invalid(format!("the timestamp {at} is in the future: this cluster has not issued it"))
-        } else if at != Timestamp::NONE && (at >= self.consumers.floor() || self.safe_point.is_pinned(at)) {
+        } else if at != Timestamp::NONE && self.has_history(at) {
             Response::Readable(at)
         } else {
             Response::TooOld

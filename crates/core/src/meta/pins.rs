@@ -7,7 +7,7 @@
 
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Of those without limits in their certificates. As many again are shared by the others, each owner having a tenth at most.
 const MAX_COORDINATORS: usize = 10_000;
@@ -36,6 +36,8 @@ pub struct Pinned {
     pins: Pins,
     /// On the [timeline](super::timeline).
     heard_at: u64,
+    /// Those of its snapshots whose history may have gone before they were pinned, in order.
+    late: format::Since<7, Vec<Timestamp>>,
 }
 
 impl Pinned {
@@ -84,7 +86,7 @@ impl Coordinators {
         std::mem::take(&mut self.updates)
     }
 
-    pub fn pin(&mut self, pins: Pins, now_ms: u64) -> Response {
+    pub fn pin(&mut self, pins: Pins, late: Vec<Timestamp>, now_ms: u64) -> Response {
         let id = (pins.owner, pins.coordinator);
         let last = self.all.0.get(&id);
         if pins.snapshots.len() > MAX_PINS || !pins.snapshots.is_sorted() || pins.name.len() > limits::MAX_NAME_BYTES {
@@ -94,15 +96,16 @@ impl Coordinators {
         } else if last.is_none() && !self.has_room(pins.owner) {
             return Response::Overloaded;
         }
-        let is_logged = last.is_some_and(|Pinned { pins: last, heard_at }| {
-            (&last.snapshots, last.from, heard_at / RENEW_MS) == (&pins.snapshots, pins.from, now_ms / RENEW_MS)
+        let is_logged = last.is_some_and(|Pinned { pins: last, heard_at, late: logged }| {
+            logged.0 == late
+                && (&last.snapshots, last.from, heard_at / RENEW_MS) == (&pins.snapshots, pins.from, now_ms / RENEW_MS)
         });
         if let Some(Pinned { pins: last, .. }) = last.filter(|_| self.is_shard_away) {
             let snapshots = last.snapshots.iter().copied().filter(|at| pins.snapshots.binary_search(at).is_err());
             let from = last.from.filter(|&from| pins.from != Some(from));
             self.keep(Pins { snapshots: snapshots.collect(), from, ..Pins::default() }, now_ms);
         }
-        let update = Update(id, Some(Pinned { pins, heard_at: now_ms }));
+        let update = Update(id, Some(Pinned { pins, heard_at: now_ms, late: format::Since(late) }));
         self.updates.extend((!is_logged).then(|| update.clone()));
         self.all.apply(update);
         Response::Done
@@ -113,7 +116,9 @@ impl Coordinators {
             let id = (LET_GO, now_ms / RENEW_MS);
             let earlier = self.all.0.get(&id).map(|pinned| &pinned.pins);
             let pins = Pins { owner: LET_GO, ..merge(earlier.into_iter().chain([&let_go])) };
-            let update = Update(id, Some(Pinned { pins, heard_at: now_ms }));
+            let all_late = self.late();
+            let late = pins.snapshots.iter().copied().filter(|at| all_late.contains(at)).collect();
+            let update = Update(id, Some(Pinned { pins, heard_at: now_ms, late: format::Since(late) }));
             self.updates.retain(|update| update.0 != id);
             self.updates.push(update.clone());
             self.all.apply(update);
@@ -134,6 +139,11 @@ impl Coordinators {
         self.updates.extend(lapsed.map(|(coordinator, _)| Update(coordinator, None)));
     }
 
+    /// The snapshots that somebody has pinned too late.
+    pub fn late(&self) -> BTreeSet<Timestamp> {
+        self.all.0.values().flat_map(|pinned| &pinned.late.0).copied().collect()
+    }
+
     /// The pins of those that have been heard from at `since` or later.
     pub fn heard(&self, since: u64) -> impl Iterator<Item = &Pins> {
         self.all.0.values().filter(move |pinned| pinned.heard_at >= since).map(|pinned| &pinned.pins)
@@ -151,7 +161,7 @@ mod tests {
             let mut request = Request::Pin(Pins { coordinator, snapshots: vec![Timestamp(at)], ..Pins::default() });
             permissions.confine(&mut request);
             let Request::Pin(pins) = request else { unreachable!() };
-            coordinators.pin(pins, 0)
+            coordinators.pin(pins, Vec::new(), 0)
         };
         let reader = Permissions::new(true, Vec::new());
         pin(&Permissions::ALL, 0, 7);

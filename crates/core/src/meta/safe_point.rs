@@ -75,12 +75,13 @@ impl SafePoint {
     /// All times are the timeline's.
     pub fn new(pinned: AllPinned, absences: Absences, now_ms: u64) -> SafePoint {
         let ((shards, rounds, summary), coordinators) = (Default::default(), Coordinators::new(pinned));
+        let late = coordinators.late();
         SafePoint {
             leading_since: now_ms,
             listed_at: Vec::new(),
             absences,
             shards,
-            unbroken: merge(coordinators.heard(0)).snapshots,
+            unbroken: merge(coordinators.heard(0)).snapshots.into_iter().filter(|at| !late.contains(at)).collect(),
             coordinators,
             named: Named::default(),
             rounds,
@@ -208,7 +209,7 @@ mod tests {
         let (mut safe_point, mut time) =
             (SafePoint::new(AllPinned::default(), Absences::new(), 0), Timeline::new(Default::default(), 0));
         for sequence in [2, 1] {
-            safe_point.coordinators.pin(pins(sequence, sequence), PIN_MS);
+            safe_point.coordinators.pin(pins(sequence, sequence), Vec::new(), PIN_MS);
             safe_point.report(0, pins(sequence, 10 + sequence), Vec::new(), 0, PIN_MS);
         }
         (1..=PIN_MS).for_each(|ms| time.advance(ms, Timestamp::from_tick(ms * 1000)));
