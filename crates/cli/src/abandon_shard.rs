@@ -69,6 +69,9 @@ fn check(survey: &Survey, shard: GroupId) -> Result<()> {
              its disk is lost"
         );
     }
+    if let Some(node) = survey.reserve(shard) {
+        bail!("{} has rows of shard {shard} from before its split: see `leasehold status`", survey.address(node));
+    }
     Ok(())
 }
 

@@ -116,6 +116,9 @@ pub struct Group {
     pub lost: Vec<Lost>,
     /// It refuses the rows that an operator has given up.
     pub awaits_restore: bool,
+    /// The address of its [`Survey::reserve`].
+    #[serde(skip)]
+    pub reserve: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -311,6 +314,7 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         calls_per_sec: activity.map_or(0, |activity| activity.load.calls_per_sec),
         hot_tags: tags.map(|&(ref tag, calls_per_sec)| HotTag { tag: spell(tag), calls_per_sec }).collect(),
         lost: Lost::in_group(survey, id),
+        reserve: survey.reserve(id).map(|node| spell(survey.address(node))),
         awaits_restore: activity.is_some_and(|activity| activity.loss.0.is_some()),
     }
 }
@@ -342,6 +346,13 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
     let unopened =
         group.replicas.iter().find(|it| it.waiting.as_ref().is_some_and(|why| why.contains("store is damaged")));
     Some(match (&group.leader, recovering) {
+        (None, Some(replica)) if let Some(reserve) = &group.reserve => (
+            format!("not serving, because its replicas are empty. {reserve} has its rows from before its split."),
+            format!(
+                "If its own disks are gone for good, `leasehold accept-risk {}` goes on from those rows.",
+                replica.address
+            ),
+        ),
         (None, _) if let Some(replica) = unopened.or(recovering).filter(|_| has_no_store) => (
             format!("not serving, because no replica has a store that opens: {}.", why(replica)),
             format!(

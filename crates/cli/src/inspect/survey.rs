@@ -101,6 +101,14 @@ impl Survey {
         self.map.replicas(group).iter().find_map(|&node| self.replica(node, group)?.integrity.older_copy)
     }
 
+    /// The node that keeps rows of a shard from before its split, if all the shard's own replicas are empty.
+    pub fn reserve(&self, shard: GroupId) -> Option<NodeId> {
+        let listed = self.map.replicas(shard);
+        let are_empty = listed.iter().all(|&node| self.replica(node, shard).is_some_and(|it| it.last_index == 0));
+        let mut nodes = self.nodes.keys().copied().take_while(|_| are_empty);
+        nodes.find(|&node| self.replica(node, shard).is_some_and(|it| it.applied > 0))
+    }
+
     /// Of the nodes that say they lead the group, the one elected last.
     pub fn leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
         let replicas = self.nodes.keys().filter_map(|&node| Some((node, self.replica(node, group)?)));

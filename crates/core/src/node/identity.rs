@@ -10,6 +10,7 @@
 use super::disk::{Change, Position, StoreId};
 use super::io::Io;
 use super::oracle_client::OracleClient;
+use super::raft::Consensus;
 use super::reactors::{Place, Share, Stored};
 use super::record::{self, NodeRecord, RecoveryState, ReplicaRecord};
 use super::replica::Replica;
@@ -260,13 +261,20 @@ impl Node {
                 // Its split has ended without this node, which has then lost nothing. Its peers say so if it has.
                 let recovery = if unborn.contains(&group) { RecoveryState::Unproven } else { RecoveryState::Bad };
                 self.add_replica(group, ReplicaRecord { recovery, ..ReplicaRecord::empty() }, None);
-            } else if !listed
-                && !self.replicas.get(&group).is_some_and(|replica| replica.raft.is_member_after(&self.io))
-                && let Some(replica) = self.replicas.remove(&group)
-            {
-                self.departed.insert(group, replica);
-                self.tick_departed();
             }
+            self.depart_unless_needed(group);
+        }
+    }
+
+    /// A child's reserve may have its last rows, until the child serves without it.
+    pub(super) fn depart_unless_needed(&mut self, group: GroupId) {
+        let (io, listed) = (&self.io, self.io.map.replicas(group));
+        let is_served = || self.leaders.of(io.now, &io.map, group).is_some_and(|leader| leader != io.id);
+        let is_needed =
+            |raft: &Consensus| raft.is_member_after(io) || raft.is_reserve() && !listed.is_empty() && !is_served();
+        if !listed.contains(&io.id) && self.replicas.get(&group).is_some_and(|replica| !is_needed(&replica.raft)) {
+            self.departed.extend(self.replicas.remove_entry(&group));
+            self.tick_departed();
         }
     }
 

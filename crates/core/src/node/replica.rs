@@ -25,6 +25,8 @@ pub(super) struct Replica {
     receiver: snapshot::Receiver,
     pub mender: Mender,
     pub abandonment: Option<Abandonment>,
+    /// No change of the map will come to remove it.
+    pub was_reserve: bool,
 }
 
 impl Replica {
@@ -32,7 +34,7 @@ impl Replica {
         let mut raft = Consensus::new(io, group, record, last_index);
         let exec = Executor::open(io, &mut raft);
         let (sender, receiver, mender, abandonment) = Default::default();
-        let mut replica = Replica { raft, exec, sender, receiver, mender, abandonment };
+        let mut replica = Replica { was_reserve: raft.is_reserve(), raft, exec, sender, receiver, mender, abandonment };
         replica.react(io);
         replica.raft.start_election_timer(io);
         replica.raft.persist(io);

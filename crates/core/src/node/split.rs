@@ -13,7 +13,7 @@ use super::disk::ClockSetting;
 use super::exec::Fork;
 use super::io::Helpers;
 use super::reactors::Order;
-use super::record::{RecoveryState, ReplicaRecord};
+use super::record::{LogEnd, RecoveryState, ReplicaRecord};
 use super::replica::Replica;
 use super::transport::message::{Part, Work};
 use super::{Event, Node};
@@ -58,6 +58,8 @@ pub(super) type Early = VecDeque<(NodeId, Part)>;
 impl Node {
     /// Called with each Raft heartbeat.
     pub(super) fn tick_split(&mut self) {
+        let reserves = self.replicas.iter().filter(|(_, it)| it.was_reserve).map(|(&group, _)| group);
+        Vec::from_iter(reserves).into_iter().for_each(|group| self.depart_unless_needed(group));
         self.tick_departed();
         let (now, node) = (self.io.now, self.io.id);
         if let Some(child) = self.io.map.planned()
@@ -113,10 +115,15 @@ impl Node {
         }
     }
 
-    pub(super) fn bear(&mut self, Newborn { child, record, leads, is_orphan, clock, fork }: Newborn) {
+    pub(super) fn bear(&mut self, Newborn { child, mut record, leads, is_orphan, clock, fork }: Newborn) {
         let (io, disk) = (&mut self.io, record.recovery);
         // An older map than the plan lists nobody.
-        let is_omitted = !io.map.replicas(child).is_empty() && !io.map.replicas(child).contains(&io.id);
+        let is_unlisted = !io.map.replicas(child).is_empty() && !io.map.replicas(child).contains(&io.id);
+        let is_reserve = is_unlisted && fork.is_some() && record.members.index == LogEnd::FOUNDING.index;
+        let is_omitted = is_unlisted && !is_reserve;
+        if is_reserve {
+            (record.members.voters, record.members.learners) = (io.map.replicas(child).to_vec(), vec![io.id]);
+        }
         // No replica of the child moves until the split has ended, and from then on the map makes one wherever it lists any.
         let is_new = !is_omitted && !self.replicas.contains_key(&child);
         if is_new {

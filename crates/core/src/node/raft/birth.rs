@@ -2,6 +2,8 @@
 //!
 //! A repair may go on from a disk that has missed a whole split. The parent then splits again, and the child is *reborn*. That
 //! log begins in the first term, so it loses to any log of the first birth, and serves only where none is left.
+//!
+//! If the child has moved off that disk's node, it is reborn there as a learner, the *reserve*. In a repair a learner's log can win.
 
 use super::{Consensus, Known, Recovery};
 use crate::node::io::Io;
@@ -113,6 +115,11 @@ impl Consensus {
         if (self.term(), self.raft.vote) == (birth.term, 0) {
             self.raft.vote = birth.vote;
         }
+    }
+
+    /// No other group is founded with a learner.
+    pub fn is_reserve(&self) -> bool {
+        self.members().index == LogEnd::FOUNDING.index && self.members().learners.contains(&self.raft.id)
     }
 
     /// Before it stands. A reborn child has lost commits, even if none of its disks has shown that.

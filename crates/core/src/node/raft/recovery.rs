@@ -511,7 +511,10 @@ impl Consensus {
 
     /// Returns whether the replica lacked proof. One that follows a leader needs no help.
     pub fn accept_risk(&mut self, io: &mut Io, risk: Risk) -> bool {
-        if self.is_outdated() && !risk.intact {
+        if self.is_reserve() && !io.map.replicas(self.group).contains(&io.id) {
+            // The voters may only be away. It follows once one of them has begun a repair.
+            return false;
+        } else if self.is_outdated() && !risk.intact {
             self.overrule_later_repair(io, risk.unix_micros);
             return true;
         }

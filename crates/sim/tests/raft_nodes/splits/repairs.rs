@@ -186,3 +186,72 @@ fn a_child_that_loses_every_store_before_the_split_has_ended_can_be_abandoned() 
     reopen(&mut cluster, CHILD);
     assert_eq!(keys(&mut cluster, CHILD), [sold]);
 }
+
+/// Node 3 misses the whole split, and the child then moves to three new nodes. Those are down while the parent is repaired from node 3.
+fn repair_the_parent_of_a_child_that_has_moved(seed: u64) -> (Cluster, Vec<NodeId>) {
+    let mut cluster = loaded(seed);
+    plan(&mut cluster, 2);
+    cluster.pass(100);
+    cluster.kill(3);
+    await_end(&mut cluster, 1, 2);
+    sell(&mut cluster, 1, CHILD, "sold");
+    let added = [(); 5].map(|()| Command::AddNode { address: cluster.add_host(), zone: String::new() });
+    for command in added.into_iter().chain([1, 2].map(|node| Command::Drain { node })) {
+        assert_eq!(cluster.command(1, command), Some(Response::Done));
+    }
+    let hold_other_moves = |cluster: &mut Cluster| {
+        cluster
+            .in_flight
+            .retain(|it| it.subjects().all(|(group, _)| group == CHILD) || !format!("{it:?}").contains("Chunk"));
+    };
+    cluster.wait_for(40_000, |cluster| {
+        hold_other_moves(cluster);
+        map(cluster, 1).replicas(CHILD).iter().all(|&id| id > 3)
+    });
+    cluster.start(3);
+    cluster.wait_for(5_000, |cluster| {
+        hold_other_moves(cluster);
+        cluster.in_flight.retain(|it| it.to != 3 || it.subjects().next().is_none());
+        map(cluster, 3) == map(cluster, 1)
+    });
+    cluster.in_flight.clear();
+    let homes = map(&mut cluster, 3).replicas(CHILD).to_vec();
+    homes.iter().for_each(|&id| cluster.kill(id));
+    [1, 2].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.pass(2_000);
+    cluster.command(1, Command::AcceptRisk(Risk { group: Some(SHARD), ..Risk::default() }));
+    cluster.wait_for(20_000, |cluster| stored(cluster, 3, SHARD) == first_rows(cluster, SHARD));
+    cluster.kill(3);
+    homes.iter().chain(&[3]).for_each(|&id| cluster.start(id));
+    (cluster, homes)
+}
+
+#[track_caller]
+fn await_end_of_reserves(cluster: &mut Cluster) {
+    cluster.wait_for(10_000, |cluster| {
+        (1..=3).all(|id| cluster.replica(id, CHILD).is_none() || map(cluster, id).replicas(CHILD).contains(&id))
+    });
+}
+
+#[test]
+fn a_repair_keeps_the_rows_of_a_child_that_had_moved_away_and_lost_every_disk() {
+    for seed in 20..26 {
+        let (mut cluster, homes) = repair_the_parent_of_a_child_that_has_moved(seed);
+        homes.into_iter().for_each(|id| cluster.wipe(id));
+        accept_risk(&mut cluster, &Vec::from_iter(1..=8), &[SHARD, CHILD, META]);
+        assert_whole(&mut cluster, 1);
+        await_end_of_reserves(&mut cluster);
+        assert_whole(&mut cluster, 1);
+    }
+}
+
+#[test]
+fn a_childs_reserve_gives_way_to_any_disk_of_its_own() {
+    for (seed, lost) in (26..).zip([0, 1, 2, 2]) {
+        let (mut cluster, homes) = repair_the_parent_of_a_child_that_has_moved(seed);
+        homes[..lost].iter().for_each(|&id| cluster.wipe(id));
+        accept_risk(&mut cluster, &Vec::from_iter(1..=8), &[SHARD, CHILD, META]);
+        assert_eq!(keys(&mut cluster, CHILD).len(), first_rows(&mut cluster, CHILD).len() + 1);
+        await_end_of_reserves(&mut cluster);
+    }
+}
