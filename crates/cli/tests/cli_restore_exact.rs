@@ -308,6 +308,31 @@ fn the_last_sound_base_is_not_deleted_for_a_damaged_one() {
 }
 
 #[test]
+fn an_unfinished_restore_begins_again_whichever_shard_is_given_up() {
+    let source = Site::start(1, 1);
+    let live = &local(&source, "live");
+    import(&source, &lines("seat/", 0..20, Some("sold")));
+    let mut follower = follow(&source, live);
+    kept(&source, live, "gate");
+    follower.process.kill();
+    for shard in ["0", "1"] {
+        let mut target = Site::start(1, 2);
+        interrupt(&target, live, &[]);
+        target.cluster.kill(0);
+        let list = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        let mut stores = list(target.cluster.node(0).dir.join("stores"));
+        let store = stores.find(|it| it.file_name().unwrap().to_str().unwrap().starts_with(&format!("{shard}-")));
+        list(store.unwrap()).for_each(|file| fs::write(file, "garbage").unwrap());
+        target.cluster.restart(0).unwrap();
+        eventually(|| target.run(&["abandon-shard", "--shard", shard, "--yes"]), |ran| ran.code == 0);
+
+        assert!(target.refused(&["restore", live, "--shard", shard]).contains("Finish that first"));
+        target.ok(&["restore", live]);
+        assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
+    }
+}
+
+#[test]
 fn nodes_follow_a_link_to_where_it_points_now() {
     let site = Site::start(1, 1);
     site.ok(&["put", "seat", "ann"]);

@@ -3,12 +3,16 @@
 //! Invariant: it is there from before the first row until after the last, and no task has a deadline beyond its own.
 //!
 //! It is in the cluster, so that any machine can go on with it, and so that it cannot outlast the rows that it describes.
+//! Each shard also has a copy of it as it began, since its own shard may be given up while the others stay half restored.
 
 use super::source::Source;
 use crate::backup::patience::Outage;
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
 use leasehold::{Client, Error, Timestamp};
+use leasehold_proto::SLOTS;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fmt;
 
 pub const KEY: &[u8] = b"\x00leasehold/unfinished-restore";
@@ -50,11 +54,33 @@ impl Marker {
             self.take_over(db, owner).await?
         };
         // Before the first row. Until the marker was there, nothing kept another restore out.
-        if claimed.deadline == Timestamp::NONE && crate::bulk::has_more_rows_than(db, 1).await? {
-            claimed.remove(db).await?;
-            bail!(Error::Invalid(super::HAS_ROWS.into()));
+        if claimed.deadline == Timestamp::NONE {
+            if crate::bulk::has_more_rows_than(db, 1).await? {
+                claimed.remove(db).await?;
+                bail!(Error::Invalid(super::HAS_ROWS.into()));
+            }
+            // A deadline tells a repeat that the rows are this restore's.
+            let begun = serde_json::to_vec(&Marker { deadline: owner, ..claimed.clone() })?;
+            claimed.replace(db, Some(&begun), false, &copies(db)).await?;
         }
         Ok(claimed)
+    }
+
+    /// Puts it back from a copy, if it has been lost. A shard that does not answer is passed over, since it may be lost too.
+    pub async fn recover(db: &Client) -> Result<()> {
+        let snapshot = &Outage::Fail.repeat(|| async { Ok(db.snapshot().await?) }).await?;
+        let find = |key: Vec<u8>| async move { snapshot.get(&key).await.ok().flatten().map(|_| key) };
+        let Some(copy) = join_all(copies(db).into_iter().map(find)).await.into_iter().flatten().next() else {
+            return Ok(());
+        };
+        let put_back = || async {
+            let mut txn = db.begin().await?;
+            if let [None, Some(row)] = &txn.lock([KEY, &copy]).await?[..] {
+                txn.put(KEY, serde_json::to_vec(&Marker { owner: db.timestamp().await?, ..Marker::parse(row)? })?);
+            }
+            commit(txn).await
+        };
+        Outage::Fail.repeat(put_back).await
     }
 
     pub async fn read(db: &Client) -> Result<Option<Marker>> {
@@ -75,22 +101,24 @@ impl Marker {
 
     /// Fails if another command has taken over, or has finished.
     pub async fn save(&self, db: &Client, is_first: bool) -> Result<()> {
-        self.replace(db, Some(&serde_json::to_vec(self)?), is_first).await
+        self.replace(db, Some(&serde_json::to_vec(self)?), is_first, &[]).await
     }
 
     pub async fn remove(&self, db: &Client) -> Result<()> {
-        self.replace(db, None, true).await
+        self.replace(db, None, true, &copies(db)).await
     }
 
-    async fn replace(&self, db: &Client, row: Option<&[u8]>, may_be_absent: bool) -> Result<()> {
+    async fn replace(&self, db: &Client, row: Option<&[u8]>, may_be_absent: bool, copies: &[Vec<u8>]) -> Result<()> {
         let write = || async {
             let mut txn = db.begin().await?;
             let found = txn.lock([KEY]).await?.remove(0).map(|row| Marker::parse(&row)).transpose()?;
             let is_own = found.map_or(may_be_absent, |found| found.owner == self.owner);
             ensure!(is_own, "another restore into this cluster has taken over");
-            match row {
-                Some(row) => txn.put(KEY, row),
-                None => txn.delete(KEY),
+            for key in copies.iter().map(Vec::as_slice).chain([KEY]) {
+                match row {
+                    Some(row) => txn.put(key, row),
+                    None => txn.delete(key),
+                }
             }
             commit(txn).await
         };
@@ -110,6 +138,16 @@ impl Marker {
         };
         Outage::Fail.repeat(take).await
     }
+}
+
+/// The key of each shard's copy: the first that is on that shard. So a split only adds keys.
+fn copies(db: &Client) -> Vec<Vec<u8>> {
+    let (map, mut first) = (db.map(), BTreeMap::new());
+    for number in 0..16 * SLOTS {
+        let key = [KEY, format!("/{number}").as_bytes()].concat();
+        first.entry(map.shard_of(&key)).or_insert(key);
+    }
+    first.into_values().collect()
 }
 
 /// A repeat waits for the row's lock, and so for this one's outcome.

@@ -138,7 +138,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }),
         Mode::Write(scope) => target.with_threads(THREADS, builder, async |db| {
             let losses = Losses::find(db, scope.shard(db)).await?;
-            let changed = args.restore(db, &mut source, scope).await?;
+            let changed = args.restore(db, &mut source, scope, &losses).await?;
             if args.incomplete || matches!(scope, Scope::Prefix(_)) {
                 losses.remind();
             } else {
@@ -199,12 +199,21 @@ impl Args {
         })
     }
 
-    async fn restore(&self, db: &Client, source: &mut Source, scope: Scope<'_>) -> Result<Option<range::Changed>> {
+    async fn restore(
+        &self,
+        db: &Client,
+        source: &mut Source,
+        scope: Scope<'_>,
+        losses: &Losses,
+    ) -> Result<Option<range::Changed>> {
         // The nodes would refuse too, but only once the marker has been written.
         ensure!(db.is_operator(), "a restore needs an operator's certificate");
         let (cluster, shards) = (ReadOnly::new(db), db.map().layout);
         if let Scope::Shard(shard) = scope {
             ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
+        }
+        if !losses.is_empty() {
+            Marker::recover(db).await?;
         }
         let before = self.find_target(cluster, scope).await?;
         if let Target::Unfinished(marker) = &before {
@@ -231,8 +240,8 @@ impl Args {
             match (scope, target, source.plan()) {
                 (Scope::Prefix(prefix), ..) => return range::restore(db, source, prefix, rate).await.map(Some),
                 (Scope::Shard(_), ..) if !self.overwrite => missing::restore(db, source, &wanted, rate).await?,
-                (_, Target::Unfinished(marker), _) => fill(db, source, marker, &wanted, rate).await?,
-                (_, Target::Empty, _) => fill(db, source, Marker::new(db, source), &wanted, rate).await?,
+                (_, Target::Unfinished(marker), _) => fill(db, source, marker, losses, &wanted, rate).await?,
+                (_, Target::Empty, _) => fill(db, source, Marker::new(db, source), losses, &wanted, rate).await?,
                 // With commits to replay, applications would see the versions that those replace.
                 (Scope::Cluster, _, Some((_, plan))) if plan.changes.is_empty() => {
                     parallel::restore(db, source, None, rate).await?
@@ -283,13 +292,22 @@ impl Args {
 }
 
 /// Into a cluster that has no other rows, and has the marker for as long as that takes.
-async fn fill(db: &Client, source: &Source, marker: Marker, wanted: &Wanted, rate: Option<u64>) -> Result<()> {
-    let marker = marker.claim(db).await?;
+async fn fill(
+    db: &Client,
+    source: &Source,
+    marker: Marker,
+    losses: &Losses,
+    wanted: &Wanted,
+    rate: Option<u64>,
+) -> Result<()> {
+    let mut marker = marker.claim(db).await?;
+    // What it counts as done may have been given up since.
+    if !losses.is_empty() {
+        (marker.stage, marker.done) = Default::default();
+    }
     if source.plan().is_some() {
         parallel::restore(db, source, Some(marker.clone()), rate).await?;
     } else {
-        // A deadline tells a repeat that the rows are this restore's.
-        Marker { deadline: marker.owner, ..marker.clone() }.save(db, false).await?;
         merge::restore(db, source, wanted, rate).await?;
     }
     marker.remove(db).await

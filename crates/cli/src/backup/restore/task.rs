@@ -48,7 +48,7 @@ impl Chunk {
     /// Those that are restored. A key's writes are in the order of their commits.
     pub fn rows(&self) -> Result<Vec<PackedRow<'_>>> {
         let mut rows = self.rows_and_markers()?;
-        rows.retain(|row| !marker::KEYS.contains(&row.key));
+        rows.retain(|row| !marker::KEYS.iter().any(|key| row.key.starts_with(key)));
         Ok(rows)
     }
 
