@@ -137,6 +137,22 @@ fn a_restore_of_missing_rows_leaves_what_is_committed_meanwhile_and_waits_for_no
     assert_eq!((exit_code(restore), site.ok(&["scan", "--json"])), (0, expected));
 }
 
+/// An open bug: journal/bugs/shard-restore-undoes-a-delete.md.
+#[test]
+#[should_panic(expected = "the delete is undone")]
+fn a_restore_of_missing_rows_leaves_out_a_row_that_is_deleted_meanwhile() {
+    let site = Site::start(1, 1);
+    site.ok(&["put", "seat", "ann"]);
+    site.ok(&["backup", "night"]);
+    site.ok(&["delete", "seat"]);
+    let mut refunder = hold(&site, "seat");
+    let restore = Talk::start(site.command(&["restore", "night", "--shard=0"]));
+    wait_for_a_waiter(&site);
+    refunder.ok(&["delete seat", "commit"]);
+    assert_eq!(exit_code(restore), 0);
+    assert_eq!(site.ok(&["scan"]), "", "the delete is undone");
+}
+
 #[test]
 fn a_cluster_that_gets_a_row_before_the_first_write_is_no_longer_empty() {
     let site = Site::start(1, 1);
