@@ -41,7 +41,7 @@ Attempts of 192 runs by 24 Python threads, on a busy machine:
 | Is serializable, and reads a row that others write | At most 2 | At most 2 |
 | Is serializable, reads a counter and adds to it | At most 3 | 94 runs fail as `conflict` |
 
-The last is the price of blocking no counter: that work can pass only while nobody else adds.
+The last is the price of blocking no counter: that work can pass only while nobody else adds. It is [an open bug](serializable-buyers-starve.md).
 
 **Why the tests missed it.** The simulator recorded the opening's locks as the application's, never repeated work that detaches, and repeated the same steps each time.
 Now an attempt may have lost any keys, and the checks judge what it passes over, what its hold keeps and whose `take` it stops.

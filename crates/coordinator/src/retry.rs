@@ -96,11 +96,13 @@ impl Retry {
     /// `last` is the latest token that an attempt has had. That one can have failed for another reason before it heard of an
     /// abort, or of the end of its `max_hold`. And while it is open, it could be aborted beside the next.
     pub fn opening(&self, last: Option<Token>, wait: Micros) -> impl Iterator<Item = Op> + use<> {
+        // The weak call takes the firm keys too, since two calls could deadlock.
         let prelock = |strength| {
-            let keys = Vec::from_iter(self.prelocks().filter(|it| it.1 == strength).map(|(key, _)| key.clone()));
-            (!keys.is_empty()).then_some(Op::Prelock { keys, strength, wait })
+            let keys = self.prelocks().filter(|it| strength == Strength::Weak || it.1 == strength);
+            let keys = keys.map(|(key, _)| key.clone()).collect();
+            self.prelocks().any(|it| it.1 == strength).then_some(Op::Prelock { keys, strength, wait })
         };
-        [last.map(Op::Settle), prelock(Strength::Firm), prelock(Strength::Weak)].into_iter().flatten()
+        [last.map(Op::Settle), prelock(Strength::Weak), prelock(Strength::Firm)].into_iter().flatten()
     }
 
     pub fn judge(result: Result<Answer, Error>) -> Result<(), Error> {

@@ -10,6 +10,7 @@ impl TxnRecord {
         let wants = |key: &Key| match op {
             Op::Lock { keys, .. } | Op::SkipLocked { keys, .. } => keys.iter().any(|(it, _)| it == key),
             Op::LockFirst(groups) => groups.keys().any(|it| it == key),
+            Op::Prelock { keys, .. } => keys.contains(key),
             Op::Take { key: counter, .. } => counter == key,
             _ => matches!(op, Op::Commit { .. } | Op::Detach { .. }),
         };
@@ -47,12 +48,12 @@ impl TxnRecord {
                 prelock.passed_over = Some(now);
             }
             prelock.is_intact = match op {
-                Op::Prelock { keys, .. } if keys.contains(&prelock.key) => {
+                Op::Prelock { keys, strength, .. } if *strength == prelock.strength && keys.contains(&prelock.key) => {
                     let is_asked = prelock.strength == Strength::Firm || self.max_hold.is_none();
                     prelock.granted = (is_asked && result.is_some_and(Result::is_ok)).then_some(now);
                     prelock.granted.is_some()
                 }
-                Op::Prelock { .. } | Op::Get(_) | Op::Scan { .. } | Op::Page { .. } | Op::Token => prelock.is_intact,
+                Op::Get(_) | Op::Scan { .. } | Op::Page { .. } | Op::Token => prelock.is_intact,
                 _ => false,
             };
         }

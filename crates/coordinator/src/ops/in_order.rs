@@ -10,7 +10,8 @@
 //! unless it expects values on higher shards: no line would tell it that those have changed, so it listens there.
 //!
 //! A transaction with weak prelocks stands in no line, so those close no cycle. If it meets anybody, it releases them and
-//! starts the call again.
+//! starts the call again. A firm prelock that the call has asked for is given back like any other key, since the search for cycles
+//! relies on that. So the work's calls ask for one only once they have all the lower shards.
 //!
 //! A first call that is likely to be refused by a full wait queue asks only its primary at first. So a refusal costs one
 //! message and no log entry, and does not hold up the queue's own commits.
@@ -18,7 +19,7 @@
 use super::acquire::StartTs;
 use super::{Advance, Progress, by_shard, pending};
 use crate::replan::Splits;
-use crate::txn::Transaction;
+use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
@@ -380,6 +381,7 @@ impl InOrder {
             // Even a request that was refused may be granted, if a copy of it is still on its way.
             if part.is_in_line() || (part.asked > 0 && (part.wanted || self.earlier)) {
                 world.router.stats.yields += 1;
+                part.keys[..part.asked].iter().for_each(|(key, _)| txn.prelocks.remove(key));
                 part.give_back(txn, world);
             } else if self.earlier {
                 part.state = State::Missed;
@@ -401,7 +403,9 @@ impl InOrder {
     fn ask(&mut self, txn: &mut Transaction, world: &mut World, start: &StartTs, index: usize) {
         let earlier_seq = *self.earlier_seq.get_or_insert(txn.last_seq());
         let part = &self.parts[index];
-        if part.is_complete() || txn.is_releasing(part.shard) {
+        let has_firm_prelock = || part.keys.iter().any(|(key, _)| txn.prelocks.firm.contains(key));
+        let is_early = index > self.prefix && txn.phase != Phase::Ending && has_firm_prelock();
+        if part.is_complete() || txn.is_releasing(part.shard) || is_early {
             return;
         }
         let identity = txn.identity();

@@ -23,6 +23,7 @@ pub(crate) struct Prelocks {
 
 impl Prelocks {
     pub fn insert(&mut self, key: Key, strength: Strength) {
+        self.remove(&key);
         match strength {
             Strength::Weak => self.weak.insert(key),
             Strength::Firm => self.firm.insert(key),
