@@ -169,7 +169,7 @@ impl Node {
     /// A peer has dialled this empty node as `id`.
     pub(super) fn join(&mut self, id: NodeId, map: ClusterMap, starts: Vec<u64>) {
         let founding = Founding { map, starts };
-        let is_wanted = self.suitors.accepts(self.io.now, self.started_at, founding.map.cluster);
+        let is_wanted = self.suitors.accepts(self.io.now, self.started_at, id, &founding.map);
         if self.init(founding.clone()).is_err()
             && is_wanted
             && founding.map.is_valid()

@@ -1,10 +1,11 @@
 //! Which cluster an empty node joins, when the machines of an earlier one still dial its address.
 //!
-//! A cluster that serves gets the node at once. One without leaders may need it for a repair, and gets it only if no other
-//! cluster wants it.
+//! A cluster that serves gets the node, unless another serves too. One without leaders may need it for a repair, and gets it only
+//! if no other cluster wants it.
 
 use super::GREETING;
 use super::transport::message::Part;
+use leasehold_proto::{ClusterMap, NodeId};
 use std::collections::BTreeMap;
 
 /// A cluster that has not been heard for this long has gone.
@@ -30,8 +31,12 @@ impl Suitors {
     }
 
     /// Of a cluster that has just been heard. Every other has greeted a node that has been up for longer than a greeting takes.
-    pub fn accepts(&self, now: u64, started_at: u64, cluster: u64) -> bool {
-        let is_alone = self.0.len() == 1 && now > started_at + GREETING;
-        is_alone || self.0.get(&cluster).is_some_and(|suitor| now < suitor.serving_until)
+    ///
+    /// A node that has just been added does not wait for that, or the moves that were meant for it would go elsewhere.
+    pub fn accepts(&self, now: u64, started_at: u64, id: NodeId, map: &ClusterMap) -> bool {
+        let is_new = id == map.last_node && !map.groups().any(|group| map.replicas(group).contains(&id));
+        let serving = self.0.iter().filter(|(_, suitor)| now < suitor.serving_until).map(|(&id, _)| id);
+        let has_heard_all = now > started_at + GREETING;
+        has_heard_all && self.0.len() == 1 || (has_heard_all || is_new) && serving.eq([map.cluster])
     }
 }

@@ -14,6 +14,7 @@ mod given_up;
 mod greetings;
 mod last_store;
 mod lock_memory;
+mod look_alikes;
 mod lost_ranges;
 mod missing_rows;
 mod repairs;

@@ -38,6 +38,11 @@ pub struct BondId {
 }
 
 impl BondId {
+    /// Stands for a start, where the witness is only to log that. Bonds count from one.
+    pub(super) fn of_start(giver: Incarnation) -> BondId {
+        BondId { giver, count: 0 }
+    }
+
     /// A replica's later bonds rank higher.
     pub fn rank(self) -> [u64; 3] {
         let (recoveries, starts) = self.giver.counts();
@@ -219,6 +224,7 @@ impl Consensus {
         self.learn_incarnations(io, 0, &incarnations);
         match outcome {
             Outcome::Cancelled => self.end_bond(io, bond),
+            Outcome::Use { nonce, .. } if bond.count == 0 => self.recovery.hear_logged_starts(nonce, incarnations),
             Outcome::Use { nonce, granted } => self.recovery.hear_witness(nonce, bond, granted),
         }
     }

@@ -64,7 +64,7 @@ impl Incarnation {
     }
 
     /// Whether `other` is neither this one, nor can have followed from it.
-    fn supersedes(self, other: Incarnation) -> bool {
+    pub(super) fn supersedes(self, other: Incarnation) -> bool {
         self.merge(other) != other
     }
 }

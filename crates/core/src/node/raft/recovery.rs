@@ -16,6 +16,9 @@
 //! If one disk is known to be bad and a second lacks proof, a commit may have been on those alone. Both replicas wait,
 //! unless the first had rejoined already, and some log is as new as the best that it heard of then.
 //!
+//! A start that rejoins by a receipt is known to one peer only, whose disk may go back. So the meta group logs it too, and two
+//! replicas that both lack proof ask there whether either has run from another folder. Nobody waits long for that answer.
+//!
 //! An operator can end a wait, which begins a *repair*: the group goes on from the best log that answers, a learner's too.
 //! It leaps past every term that the missing disks can have used. So if one comes back, its log loses every election, and
 //! none of its entries passes for one of the new history. The group's machine then makes up for what may be lost, unless
@@ -33,7 +36,7 @@ use crate::node::io::Io;
 use crate::node::record::{LogEnd, Members, RecoveryState};
 use crate::node::transport::message::{Body, MAX_NUMBER, Report};
 use crate::timing::{HEARTBEAT, MS};
-use leasehold_proto::{NodeId, Risk};
+use leasehold_proto::{META, NodeId, Risk};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,6 +69,9 @@ pub(super) struct Recovery {
     reports: BTreeMap<NodeId, Report>,
     /// Whether the meta group lets this start use the receipts of that bond.
     witnessed: Option<(BondId, bool)>,
+    /// The starts that the meta group knows of, once it has said.
+    logged_starts: Option<Known>,
+    awaits_starts_until: Option<u64>,
     ask_at: u64,
     asked: u64,
     /// How often it has asked since each replica last answered.
@@ -109,6 +115,8 @@ impl Recovery {
             nonce,
             reports,
             witnessed: None,
+            logged_starts: None,
+            awaits_starts_until: None,
             ask_at,
             asked,
             unanswered,
@@ -222,6 +230,22 @@ impl Recovery {
         if nonce == self.nonce {
             self.witnessed = Some((bond, granted));
         }
+    }
+
+    pub fn hear_logged_starts(&mut self, nonce: u64, starts: Known) {
+        if nonce == self.nonce {
+            self.logged_starts = Some(starts);
+        }
+    }
+
+    /// Whether a peer lacks proof too, so that the two may have forgotten a start between them.
+    fn shares_doubt(&self) -> bool {
+        self.state == RecoveryState::Unproven && self.reports.values().any(|it| it.disk == RecoveryState::Unproven)
+    }
+
+    fn wants_start_logged(&self) -> bool {
+        let has_last_receipt = self.reports.values().any(|it| it.receipt.is_some_and(|receipt| receipt.bond.is_none()));
+        self.floor.is_none() && self.logged_starts.is_none() && (has_last_receipt || self.shares_doubt())
     }
 
     /// Whether the reports cover all that it can have acknowledged as a voter.
@@ -478,6 +502,7 @@ impl Consensus {
             let incarnations = self.incarnations_for(io, io.id);
             self.ask_witness(io, bond, epoch, Wish::Use { nonce: self.recovery.nonce, incarnations });
         }
+        self.log_start(io);
         asked.extend(self.others(io));
         for to in asked.into_iter().filter(|&to| to != io.id) {
             self.send(to, Body::AskReport { nonce: self.recovery.nonce });
@@ -489,7 +514,32 @@ impl Consensus {
         Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed }
     }
 
+    fn log_start(&mut self, io: &mut Io) {
+        if self.group != META && self.recovery.wants_start_logged() {
+            let wish = Wish::Use { nonce: self.recovery.nonce, incarnations: self.incarnations_for(io, io.id) };
+            self.ask_witness(io, BondId::of_start(self.incarnations.of(io.id)), io.map.epoch, wish);
+        }
+    }
+
+    /// Whether the meta group may yet show, or has shown, that a peer's report comes from a folder which that has left.
+    fn doubts_a_start(&mut self, io: &mut Io) -> bool {
+        let recovery = &mut self.recovery;
+        if self.group == META || recovery.floor.is_some() || recovery.consent.is_some() || !recovery.shares_doubt() {
+            return false;
+        }
+        let Some(until) = recovery.awaits_starts_until else {
+            recovery.awaits_starts_until = Some(io.now + LAST_CALL);
+            self.log_start(io);
+            return true;
+        };
+        let differs = |starts: &Known| starts.iter().any(|&(id, start)| start.supersedes(self.incarnations.of(id)));
+        io.now < until && recovery.logged_starts.as_ref().is_none_or(differs)
+    }
+
     fn try_to_rejoin(&mut self, io: &mut Io) {
+        if self.doubts_a_start(io) {
+            return;
+        }
         self.recovery.is_splitting = io.map.planned() == Some(self.group);
         let listed = io.map.replicas(self.group);
         let own = Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed };

@@ -1,0 +1,77 @@
+//! Folders and clusters that a node cannot tell from the right ones by itself.
+
+use crate::cluster::{Cluster, SHARD};
+use crate::repairs::{power_off, sell};
+
+/// Node 3 is down. Node 2 rejoins by its receipt, on a copy of its folder, and sells a seat with node 1. Then that one's disk
+/// goes back, and node 2 starts on its original folder.
+fn use_a_receipt_on_a_copy(mut cluster: Cluster) {
+    cluster.pass(500);
+    cluster.kill(3);
+    cluster.pass(500);
+    cluster.node(2).give_receipts();
+    cluster.wait_for(1_000, |cluster| cluster.node(2).receipts_kept());
+    cluster.pass(10);
+    power_off(&mut cluster, 2);
+    let folders = [1, 2].map(|id| (id, cluster.host(id).disk.medium().folder.clone()));
+    cluster.start(2);
+    sell(&mut cluster, "seat");
+    for (id, folder) in folders {
+        power_off(&mut cluster, id);
+        cluster.host(id).disk.medium().folder = folder;
+    }
+    cluster.pass(10);
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.pass(3_000);
+    assert!(cluster.leader(SHARD).is_none() || cluster.has(1, "seat"), "the sold seat is free");
+}
+
+#[test]
+fn a_meta_group_on_other_nodes_remembers_that_a_receipt_was_used_on_a_copy() {
+    (0..8).for_each(|seed| use_a_receipt_on_a_copy(Cluster::with_nodes(seed, 6, 1)));
+}
+
+#[test]
+#[should_panic(expected = "the sold seat is free")]
+fn a_receipt_that_was_used_on_a_copy_loses_nothing_although_every_witness_goes_back() {
+    use_a_receipt_on_a_copy(Cluster::new(1));
+}
+
+fn dial_from_both(old: &mut Cluster, new: &mut Cluster) {
+    for _ in 0..5_000 {
+        old.step();
+        new.in_flight.extend(old.in_flight.iter().filter(|message| message.to == 1).cloned());
+        new.step();
+    }
+}
+
+#[test]
+fn an_empty_node_joins_no_earlier_cluster_that_still_serves() {
+    for delay in (0..1_000).step_by(100) {
+        let (mut old, mut new) = (Cluster::new(41), Cluster::new(42));
+        old.kill(1);
+        old.pass(5_000 + delay);
+        new.kill(1);
+        new.pass(4_500);
+        new.wipe(1);
+        dial_from_both(&mut old, &mut new);
+        assert_ne!(new.node(1).identity(), Some((42, 1)), "it has joined the earlier cluster");
+        new.wait_for(5_000, |new| new.node(1).identity() == Some((43, 1)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has joined the earlier cluster")]
+fn an_empty_node_joins_no_earlier_cluster_while_it_is_cut_off_from_its_own() {
+    let (mut old, mut new) = (Cluster::new(41), Cluster::new(42));
+    old.kill(1);
+    new.cuts = vec![(2, 1), (3, 1)];
+    new.wipe(1);
+    for _ in 0..5_000 {
+        old.step();
+        let (micros, offers) = (new.now_ms * 1_000, old.in_flight.iter().filter(|message| message.to == 1));
+        offers.for_each(|message| new.node(1).peer(micros, message.clone()));
+        new.step();
+    }
+    assert_ne!(new.node(1).identity(), Some((42, 1)), "it has joined the earlier cluster");
+}
