@@ -127,3 +127,22 @@ fn a_later_repair_that_wrong_clocks_put_first_serves_nothing_until_it_has_passed
     await_agreement(&mut cluster, &[1, 2, 3]);
     assert_eq!(["between", "sold"].map(|it| count(&mut cluster, it)), [0, 1]);
 }
+
+#[test]
+#[should_panic(expected = "the earlier repair has won")]
+fn the_later_repair_stands_although_both_clocks_are_wrong_and_nobody_saw_the_first() {
+    let mut cluster = repaired(5, 0, 1, RIGHT);
+    sell(&mut cluster, "between 0");
+    [1, 2].into_iter().for_each(|id| cluster.kill(id));
+    cluster.pass(10);
+    cluster.issued = Issued::default();
+    cluster.wipe(2);
+    cluster.start(3);
+    cluster.pass(3_000);
+    accept_risk(&mut cluster, 2, None);
+    sell(&mut cluster, "sold 0");
+    cluster.start(1);
+    cluster.pass(3_000);
+    (1..=3).for_each(|id| _ = cluster.command(id, Command::AcceptRisk(Risk::default())));
+    assert_eq!(count(&mut cluster, "sold"), 1, "the earlier repair has won");
+}
