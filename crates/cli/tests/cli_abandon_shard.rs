@@ -75,12 +75,17 @@ fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given
     lost.iter().for_each(|key| assert_eq!(site.report(&["get", key])["kind"], "damaged", "{key} was sold"));
     [&["scan"][..], &["backup", "after"]].into_iter().for_each(|it| assert!(site.refused(it).contains("shard 1")));
     assert!(site.ok(&["status"]).contains("restore BACKUP --shard 1"));
-    assert!(site.ok(&["restore", "before", "--prefix", "order/", "--dry-run"]).contains(lost[1]));
+    // Only a restore can scan that shard now. It finds every row of it gone, and no other row that differs.
+    let differing = site.ok(&["restore", "before", "--prefix", "order/", "--dry-run", "--json"]);
+    let key_of = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["key"].as_str().unwrap().to_owned();
+    let expected = keys.iter().filter(|key| *key == sound[0] || lost.contains(&key.as_str()));
+    assert_eq!(Vec::from_iter(differing.lines().map(key_of)), Vec::from_iter(expected.cloned()));
     site.ok(&["restore", "before", "--prefix", lost[2]]);
     site.ok(&["restore", "before", "--shard", "0"]);
     assert_eq!(site.report(&["get", lost[1]])["kind"], "damaged");
 
-    fs::write(site.folder.path().join("newer"), format!(r#"{{"key": "{}", "value": "newer"}}"#, lost[0])).unwrap();
+    fs::write(site.folder.path().join("newer"), format!(r#"{{"key": "{}", "value": "imported"}}"#, lost[3])).unwrap();
+    buyer.ok(&["begin", &format!("put {} newer", lost[0]), &format!("put {} paid", sound[1]), "commit"]);
     site.ok(&["import", "newer", "--overwrite"]);
     site.ok(&["restore", "before", "--shard", "1"]);
     assert_eq!(site.report(&["status"])["shards"][1]["awaits_restore"], false);
@@ -89,5 +94,5 @@ fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given
     site.cluster.restart(0).unwrap();
     let all = Vec::from_iter(keys.iter().map(String::as_str));
     let scanned = eventually(|| site.run(&["scan"]), |ran| ran.code == 0).out;
-    assert_eq!(scanned, rows(&all, &[(sound[0], "refunded"), (lost[0], "newer")]));
+    assert_eq!(scanned, rows(&all, &[(sound[0], "refunded"), (lost[0], "newer"), (lost[3], "imported")]));
 }
