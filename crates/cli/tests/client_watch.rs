@@ -196,3 +196,22 @@ async fn a_part_that_starts_late_has_the_commits_that_followed_the_first_parts_o
         assert_eq!(given, 6);
     }
 }
+
+/// A gateway hears its holders' signs of life on the runtime that its watches use.
+#[tokio::test]
+async fn opening_many_watches_does_not_bury_the_runtimes_other_work() {
+    const WATCHES: usize = 128;
+    const WIDTH: u32 = 128;
+    let store = Store::start(|options| Options { nodes: 1, shards: WIDTH, ..options }).await;
+    let db = store.connect(leasehold::Client::builder().timeout(Duration::from_secs(60))).await;
+    let open = |db: leasehold::Client| async move { db.watch(.., Since::Now).await.unwrap() };
+    let opening = tokio::spawn(tokio::task::JoinSet::from_iter(vec![db; WATCHES].into_iter().map(open)).join_all());
+    let began = std::time::Instant::now();
+    while !opening.is_finished() {
+        // Slow calls are joined by 256 more every 50 ms.
+        let tasks = tokio::runtime::Handle::current().metrics().num_alive_tasks();
+        assert!(tasks < 1_024 + 6 * began.elapsed().as_millis() as usize, "{tasks} tasks stand in line");
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(opening.await.unwrap().len(), WATCHES);
+}

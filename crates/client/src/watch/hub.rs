@@ -6,6 +6,7 @@
 //! and reads by itself until it has caught up. So are they all if the hub falls behind, or a busy range would hold up the
 //! quiet ones.
 
+use super::calls::Line;
 use super::memory::Share;
 use super::reader::Reader;
 use crate::{Client, Committed, Cursor};
@@ -20,7 +21,11 @@ use tokio::time::{Instant, timeout_at};
 const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct Hubs(Mutex<Vec<Door>>);
+pub(crate) struct Hubs {
+    doors: Mutex<Vec<Door>>,
+    /// For the watches that read by themselves.
+    pub(super) line: Line,
+}
 
 struct Door {
     part: (u32, u32),
@@ -60,7 +65,7 @@ impl Member {
     pub fn join(reader: &Reader) -> Arc<Member> {
         let (share, cursor, part) = (reader.share.sibling(), reader.cursor(), reader.part);
         let inbox = Mutex::new(Inbox { commits: Vec::new(), bytes: 0, share, cursor, is_new: None, is_let_go: false });
-        let mut doors = reader.client.hubs().0.lock();
+        let mut doors = reader.client.hubs().doors.lock();
         doors.retain(|door| !door.joining.is_closed());
         let open = doors.iter().position(|door| door.part == part && Arc::strong_count(&door.count) <= MAX_RANGES);
         let new = open.is_none().then(|| {
@@ -166,7 +171,10 @@ impl Hub {
         let cursor = members.iter().map(|member| member.inbox.lock().cursor).min_by_key(|cursor| cursor.place())?;
         let page = members.iter().map(|member| member.page).max()?;
         let ranges = Ranges::union(members.iter().flat_map(|member| member.ranges.0.clone()));
-        Reader::new(self.client.clone(), ranges, self.part, cursor, page, None).ok()
+        let mut reader = Reader::new(self.client.clone(), ranges, self.part, cursor, page, None).ok()?;
+        // Behind the others it would fall back, and add its members to them.
+        reader.line = Line::default();
+        Some(reader)
     }
 }
 

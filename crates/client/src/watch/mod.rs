@@ -1,5 +1,6 @@
 //! The change feed.
 
+mod calls;
 mod consumer;
 mod hub;
 mod memory;

@@ -2,11 +2,12 @@
 //!
 //! Invariant: a call that is cancelled loses nothing. The next goes on with the calls that are under way.
 
+use super::calls::{Calls, Ended, Line};
 use super::memory::Share;
 use super::{Stall, WatchMemory};
 use crate::{Client, Committed, Cursor, Error, Result};
 use leasehold_coordinator::{FEED_IDLE, FEED_PAUSE, Feed, FeedCall};
-use leasehold_proto::{Ranges, Reply, Request};
+use leasehold_proto::{Ranges, Request};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::{JoinError, JoinSet};
@@ -25,8 +26,9 @@ pub(super) struct Reader {
     pub page: usize,
     /// Covers the batches that are being fetched, and the last one until the next is asked for.
     pub share: Share,
+    pub line: Line,
     feed: Feed,
-    calls: JoinSet<(FeedCall, Result<Reply>)>,
+    calls: Calls,
     /// The last round whose calls have been sent.
     sent: u64,
     /// Calls that have ended, and are made again after this pause if they still have a request.
@@ -55,12 +57,13 @@ impl Reader {
         Ok(Reader {
             feed: Feed::new(&client.map(), ranges.clone(), part, cursor)?.with_page(page),
             news: client.pool().feed_news.subscribe(),
+            line: client.hubs().line.clone(),
             client,
             ranges,
             part,
             page,
             share: Share::new(memory),
-            calls: JoinSet::new(),
+            calls: Calls::default(),
             sent: 0,
             repeats: Vec::new(),
             stretch: 0,
@@ -102,7 +105,7 @@ impl Reader {
     /// It may be empty.
     pub async fn next_batch(&mut self) -> Result<Vec<Committed>> {
         loop {
-            while let Some(joined) = self.calls.try_join_next() {
+            while let Some(joined) = self.calls.try_next() {
                 unless_transient(self.receive(joined))?;
             }
             let was_current = self.feed.is_current();
@@ -151,29 +154,31 @@ impl Reader {
         self.asked_at.get_or_insert_with(Instant::now);
         self.make_room().await?;
         self.send_new_calls();
-        let joined = self.calls.join_next().await;
+        let joined = self.calls.next().await;
         self.receive(joined.expect("a feed without a batch has calls"))
     }
 
     fn send_new_calls(&mut self) {
         let new = self.feed.calls(std::mem::replace(&mut self.sent, self.feed.rounds())).map(|call| (call, None));
+        let mut calls = Vec::new();
         for (call, repeated_after) in self.repeats.drain(..).map(|(call, pause)| (call, Some(pause))).chain(new) {
             let Some(request) = self.feed.request(call) else { continue };
             if let (Request::ListCommits(_), None) = (&request, repeated_after) {
                 self.news.mark_unchanged();
             }
             let (client, layout) = (self.client.clone(), self.feed.layout());
-            self.calls.spawn(async move {
+            calls.push(async move {
                 if let Some(pause) = repeated_after.filter(|pause| !pause.is_zero()) {
                     sleep(pause).await;
                 }
                 (call, client.call_planned(call.shard, layout, request).await)
             });
         }
+        self.calls.start(&self.line, &self.client.pool().drivers[0].threads.work, calls);
     }
 
     /// A failure is reported only once the commits before it have been given.
-    fn receive(&mut self, joined: Result<(FeedCall, Result<Reply>), JoinError>) -> Result<()> {
+    fn receive(&mut self, joined: Ended) -> Result<()> {
         let (call, reply) = joined.inspect_err(|_| self.seek(self.cursor())).map_err(shut_down)?;
         let is_awaited = self.feed.waits_for(call);
         let answered = reply.and_then(|reply| self.feed.answer(call, reply.response));
@@ -198,7 +203,7 @@ impl Reader {
             let needed = self.needed();
             if !self.share.try_grow_to(needed) {
                 self.feed.seek(self.feed.cursor());
-                self.calls = JoinSet::new();
+                self.calls = Calls::default();
                 self.wanted_share.spawn(self.share.exchange(2 * needed));
             }
         }
