@@ -10,6 +10,8 @@
 Those that ask nodes ended within 2 s, those that run a transaction or change the map within 13 s, and bulk commands within 72 s, or 112 s for a backup that tries each replica. `watch` and `backup --follow` wait by design, and say so.
 
 `drain-node` waited for ever, in silence. It now fails after 30 s in which no replica has left the node and none is being copied, and names the shards that are left. A copy of 55 MB at 1 MiB a second did not trip that.
+The first version took any replica that was behind for a copy, and another tester (a model) held it up with a node that could not answer its leader. A copy must now be a rebuild that waits for nobody, or its log must grow (`a_drain_to_a_node_that_cannot_answer_ends_its_command`).
+Asking for the words "receiving a snapshot" failed a sound copy, since a new replica does not say them (`a_drain_waits_for_a_slow_copy`). The status has no count of bytes, so a rebuild that stalls while it still hears its leader keeps the command waiting.
 
 **Why the tests missed it.** They took groups down, and then `status` skips the read. None ran it while two serving groups were apart.
 

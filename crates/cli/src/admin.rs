@@ -9,6 +9,7 @@ use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags as flags;
 use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response, Risk, Role};
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -126,7 +127,7 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
     if no_wait {
         return Ok(format!("Draining {address}: see `leasehold status`."));
     }
-    let (mut shown, mut moved_at) = (None, Instant::now());
+    let (mut shown, mut moved_at, mut reached) = (None, Instant::now(), BTreeMap::new());
     loop {
         let survey = Survey::take(dialler)?;
         let left = Vec::from_iter(survey.map.groups().filter(|&group| survey.map.replicas(group).contains(&node)));
@@ -136,7 +137,7 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
         if shown.replace(left.len()) != Some(left.len()) {
             output::note(format_args!("{} left on {address}", count(left.len(), "replica")));
             moved_at = Instant::now();
-        } else if is_copying(&survey) {
+        } else if is_copying(&survey, &mut reached) {
             moved_at = Instant::now();
         }
         ensure!(
@@ -150,10 +151,17 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
     }
 }
 
-/// Any copy counts, since a node's replicas may wait behind it.
-fn is_copying(survey: &Survey) -> bool {
-    let mut replicas = survey.nodes.values().flatten().flat_map(|node| &node.replicas);
-    replicas.any(|replica| replica.leader.is_some() && !replica.is_current && survey.leader(replica.group).is_some())
+/// Any copy counts, since a node's replicas may wait behind it. `reached` has how far each one's log had come.
+fn is_copying(survey: &Survey, reached: &mut BTreeMap<(NodeId, GroupId), u64>) -> bool {
+    let is_rebuilt = |why: &str| !why.contains("waits");
+    let mut is_copying = false;
+    for node in survey.nodes.values().flatten() {
+        for replica in node.replicas.iter().filter(|replica| !replica.is_current) {
+            is_copying |= reached.insert((node.node, replica.group), replica.last_index) < Some(replica.last_index)
+                || replica.leader.is_some() && replica.waiting.as_deref().is_some_and(is_rebuilt);
+        }
+    }
+    is_copying
 }
 
 fn remove(dialler: &Dialler, address: &str) -> Result<String> {

@@ -4,6 +4,7 @@ mod cli_support;
 
 use cli_support::{Site, Talk, eventually};
 use leasehold_check::chaos::machines::take_markers;
+use leasehold_local::{Flow, Options};
 
 #[test]
 fn a_machine_is_replaced_and_the_rows_stay() {
@@ -76,6 +77,28 @@ fn a_drain_that_stands_still_ends_its_command_and_goes_on_later() {
     assert!(refusal.contains("no replica has moved") && refusal.contains("Shard"), "{refusal}");
     shard[..2].iter().for_each(|&node| site.cluster.resume(node));
     eventually(|| site.run(&["remove-node", drained]), |ran| ran.code == 0);
+}
+
+#[test]
+fn a_drain_to_a_node_that_cannot_answer_ends_its_command() {
+    let site = Site::with(|options| Options { nodes: 4, shards: 1, proxied: true, ..options });
+    let (status, addresses) = (site.report(&["status"]), site.cluster.endpoints());
+    let has_shard = |node: &usize| status["shards"][0]["replicas"].to_string().contains(&addresses[*node]);
+    let (drained, spare) = ((0..4).find(has_shard).unwrap(), (0..4).find(|node| !has_shard(node)).unwrap());
+    site.cluster.isolate(spare, Flow::Hold, Flow::Pass);
+    let refusal = site.refused(&["drain-node", &addresses[drained]]);
+    assert!(refusal.contains("no replica has moved"), "{refusal}");
+}
+
+#[test]
+fn a_drain_waits_for_a_slow_copy() {
+    let node_args = vec!["--copy-rate-mib".into(), "1".into()];
+    let site = Site::with(|options| Options { nodes: 4, shards: 1, node_args, ..options });
+    for row in 0..40 {
+        let value = Vec::from_iter(rand::random_iter::<u8>().take(1 << 20));
+        assert_eq!(cli_support::run(site.command(&["put", &row.to_string(), "--file", "-"]), &value).code, 0);
+    }
+    site.ok(&["drain-node", site.report(&["status"])["shards"][0]["replicas"][0]["address"].as_str().unwrap()]);
 }
 
 #[test]

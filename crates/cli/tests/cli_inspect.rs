@@ -2,8 +2,8 @@
 
 mod cli_support;
 
-use cli_support::{BINARY, Site, Talk, eventually};
-use leasehold_local::{Cluster, Flow, Options};
+use cli_support::{Site, Talk, eventually};
+use leasehold_local::{Flow, Options};
 use leasehold_net::Session;
 use serde_json::{Value, json};
 use std::io::{Read, Write};
@@ -101,15 +101,7 @@ fn the_page_finds_the_oldest_holds_behind_any_number_of_others() {
 
 #[test]
 fn status_ends_and_says_what_it_could_not_read_while_a_shard_is_cut_off_from_the_oracle() {
-    let folder = tempfile::tempdir().unwrap();
-    let options = Options {
-        binary: Some(BINARY.into()),
-        nodes: 5,
-        shards: 5,
-        proxied: true,
-        ..Options::new(folder.path().join("cluster"))
-    };
-    let site = Site { cluster: Cluster::start(options).unwrap(), folder };
+    let site = Site::with(|options| Options { nodes: 5, shards: 5, proxied: true, ..options });
     let addresses = site.cluster.endpoints();
     let map = Session::open(&addresses[0], None, std::time::Duration::from_secs(30)).unwrap().map().unwrap().unwrap();
     let mut side = map.replicas(map.shard_of(b"\0leasehold/unfinished-restore")).to_vec();

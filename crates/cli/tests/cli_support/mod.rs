@@ -46,9 +46,12 @@ pub fn run(mut command: Command, input: &[u8]) -> Ran {
 
 impl Site {
     pub fn start(nodes: usize, shards: u32) -> Site {
+        Site::with(|options| Options { nodes, shards, ..options })
+    }
+
+    pub fn with(adjust: impl FnOnce(Options) -> Options) -> Site {
         let folder = tempfile::tempdir().unwrap();
-        let options =
-            Options { binary: Some(BINARY.into()), nodes, shards, ..Options::new(folder.path().join("cluster")) };
+        let options = adjust(Options { binary: Some(BINARY.into()), ..Options::new(folder.path().join("cluster")) });
         Site { cluster: Cluster::start(options).unwrap(), folder }
     }
 
