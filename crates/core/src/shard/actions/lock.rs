@@ -461,7 +461,9 @@ fn granted(s: &Snapshot, ask: Ask, rows: &[(usize, Option<Row>)]) -> Granted {
     let holders = rows.iter().map(|(index, _)| s.state.unwritten.last_commit(&ask.lock.keys[*index].0));
     let holders = follows_holders.then(|| holders.fold(last_unknown_holder(s), Ord::max));
     let versions = rows.iter().map(|(_, row)| version(row)).chain(holders);
-    let start_ts = lasting_start(s, ask, versions.fold(ask.start_ts.max(s.state.header.retention.oldest), Ord::max));
+    let start_ts = versions.fold(ask.start_ts.max(s.state.header.retention.oldest), Ord::max);
+    // A token or a take must not let the transaction's unlocked writes pass another's commit.
+    let start_ts = if rows.is_empty() { start_ts } else { lasting_start(s, ask, start_ts) };
     let mut bytes = 0;
     let rows = rows.iter().map(|(index, row)| {
         let value = match row.as_ref().and_then(Row::value) {

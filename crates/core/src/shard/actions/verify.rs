@@ -46,11 +46,11 @@ fn check(
 ) -> Act<Option<Key>> {
     let (table, mut resume) = (&s.state.table, None);
     let conflict = |key: &[u8]| Err(Outcome::Advice(Response::Conflict { key: Key::copy_from_slice(key) }));
-    let holders = if end.is_some_and(|end| end.split_last() == Some((&0, start))) {
+    let locks = if end.is_some_and(|end| end.split_last() == Some((&0, start))) {
         if s.state.lineage.owns(start) && s.rows.newest(start)?.is_some_and(|row| row.version > verify.start_ts) {
             return conflict(start);
         }
-        Vec::from_iter(table.find(start).filter(|held| held.is_in_doubt()).map(|held| held.holder.txn.id))
+        Vec::from_iter(table.find(start).filter(|held| held.is_in_doubt()).map(|held| (&start[..], held.holder.txn.id)))
     } else {
         let in_doubt = if s.cx.map.shard_of_range(start, end).is_some() { Keys::TaggedIntents } else { Keys::InDoubt };
         if !table.is_in_order(in_doubt) {
@@ -66,7 +66,7 @@ fn check(
         if let Some(key) = changed {
             return conflict(&key);
         }
-        table.holders(in_doubt, bounds(start, resume.as_deref().or(end))).collect()
+        table.locks(in_doubt, bounds(start, resume.as_deref().or(end))).collect()
     };
     let counters = || s.state.counters.range(bounds(start, resume.as_deref().or(end)));
     // The transaction's own prewritten delta keeps later commits from being folded.
@@ -74,13 +74,14 @@ fn check(
         return conflict(key);
     }
     let is_other = |txn: &TxnId| Some(*txn) != verify.txn;
-    let has_prewritten = |&txn: &TxnId| table.get(txn).is_some_and(|holder| holder.locks.size().intents > 0);
+    let others = locks.iter().copied().filter(|(_, txn)| is_other(txn));
+    let intents = others.clone().filter(|&(key, txn)| table.held_by(txn, key).is_some_and(|it| it.lock.has_intent()));
     let shares = counters().flat_map(|(_, counter)| counter.shares());
     let adders = shares.filter(|(_, share)| share.delta.is_some() && share.floor != Share::KEPT).map(|(&txn, _)| txn);
-    if let Some(rival) = holders.iter().copied().filter(has_prewritten).chain(adders).find(is_other) {
+    if let Some(rival) = intents.map(|(_, txn)| txn).chain(adders).find(is_other) {
         fx.in_the_way.push(rival);
         return Err(Outcome::Advice(s.blocked(start, rival)));
     }
-    await_writers(s, holders.into_iter().filter(is_other), std::iter::empty(), at)?;
+    await_writers(s, others.map(|(_, txn)| txn), std::iter::empty(), at)?;
     Ok(resume.filter(|resume| Some(&**resume) != end))
 }

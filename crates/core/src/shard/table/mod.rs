@@ -328,11 +328,15 @@ impl LockTable {
         keys.map(|(key, _)| key).filter(move |&key| last.replace(key) != Some(key) && self.find(key).is_some())
     }
 
-    /// The holders of these keys in the range, if they are kept in order. One may come more than once.
+    /// These keys in the range, each with its holder, if they are kept in order.
+    pub fn locks(&self, keys: Keys, range: (Bound<&[u8]>, Bound<&[u8]>)) -> impl Iterator<Item = (&[u8], TxnId)> {
+        self.index().range(keys, range).filter_map(|(key, at)| Some((key, self.txns.get(at)?.id)))
+    }
+
+    /// Only the holders. One may come more than once.
     pub fn holders(&self, keys: Keys, range: (Bound<&[u8]>, Bound<&[u8]>)) -> impl Iterator<Item = TxnId> {
         let mut last = None;
-        let slots = self.index().range(keys, range).map(|(_, at)| at).filter(move |&at| last.replace(at) != Some(at));
-        slots.filter_map(|at| Some(self.txns.get(at)?.state.txn.id))
+        self.locks(keys, range).map(|(_, txn)| txn).filter(move |&txn| last.replace(txn) != Some(txn))
     }
 }
 
