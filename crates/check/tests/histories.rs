@@ -110,6 +110,11 @@ impl Story {
         self.try_resume(txn, of).step(txn, json!({"type": "resumed"}))
     }
 
+    fn serializable(mut self, txn: &str) -> Self {
+        self.begun.push(txn.into());
+        self.step(txn, json!({"type": "begin", "client": txn, "lease_ms": 5000, "serializable": true}))
+    }
+
     fn fault(self, kind: &str, target: &str, peers: &[&str], ms: std::ops::Range<u64>) -> Self {
         let (from, to) = (ms.start * 1000, ms.end * 1000);
         self.line(json!({"type": "fault", "kind": kind, "target": target, "peers": peers, "from": from, "until": to}))
@@ -337,7 +342,7 @@ fn the_store_does_not_recover() {
 
 #[test]
 fn an_empty_check_says_so() {
-    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 18);
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 19);
     let text = held().at(20_000).commit_is("ann", "expired").text;
     let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
     let report = check_text(&unvouched).unwrap();
@@ -609,13 +614,59 @@ fn a_row_may_go_only_once_its_own_ttl_has_passed() {
 
 #[test]
 fn write_skew_is_a_violation_only_between_serializable_transactions() {
-    let begin = |mut story: Story, txn: &str| {
-        story.begun.push(txn.into());
-        story.step(txn, json!({"type": "begin", "client": txn, "lease_ms": 5000, "serializable": true}))
-    };
+    let begin = Story::serializable;
     let work = |story: Story| story.scan("ann", 5, 9, &[]).scan("bob", 5, 9, &[]).put("ann", "k1").put("bob", "k2");
     let at_once = |story| work(story).step("bob", json!({"type": "commit"})).commit("ann", 10).committed("bob", 11);
     at_once(begin(begin(Story::new(), "ann"), "bob")).shows(&[Kind::WriteSkew]);
     assert_eq!(at_once(begin(Story::new(), "bob")).shows(&[]).judged.serializable, 1);
     work(begin(Story::new(), "bob")).commit("ann", 10).commit("bob", 11).shows(&[Kind::WriteSkew]);
+}
+
+#[test]
+fn two_serializable_buyers_commit_on_one_count() {
+    let buyer = |story: Story, txn, ts, count| {
+        story
+            .serializable(txn)
+            .get(txn, ts, "sold", count)
+            .step(txn, json!({"type": "add", "key": "sold", "amount": 1}))
+    };
+    let both = || buyer(buyer(Story::new(), "ann", 5, ""), "bob", 5, "");
+    both().step("bob", json!({"type": "commit"})).commit("ann", 10).committed("bob", 11).shows(&[Kind::WriteSkew]);
+    both().commit("ann", 10).commit_is("bob", "rolled_back").passes();
+    buyer(buyer(Story::new(), "ann", 5, "").commit("ann", 10), "bob", 10, "1").commit("bob", 11).passes();
+}
+
+#[test]
+fn a_take_is_refused_what_a_webhook_has_given_back() {
+    let add = |amount: i64| json!({"type": "add", "key": "left", "amount": amount});
+    let take = |amount: u64| json!({"type": "take", "key": "left", "amount": amount});
+    let resumed = || {
+        let basket = Story::new().step("dee", add(4)).commit("dee", 5).step("ann", take(4));
+        basket.step("ann", json!({"type": "taken"})).detach("ann", 9_000).resume("bob", "ann").step("bob", add(2))
+    };
+    let refuse = |story: Story, amount| story.step("cat", take(amount)).failed("cat", "insufficient");
+    refuse(resumed().commit("bob", 10), 2).shows(&[Kind::WrongAnswer]);
+    refuse(resumed().commit("bob", 10), 3).passes();
+    refuse(resumed(), 2).commit("bob", 10).passes();
+}
+
+#[test]
+fn a_seat_is_passed_over_although_a_detach_has_freed_it() {
+    let unlocked = || {
+        let resumed = Story::new().lock("ann", 1, "x", "").detach("ann", 9_000).resume("bob", "ann");
+        resumed.step("bob", json!({"type": "unlock", "keys": ["x"]}))
+    };
+    unlocked().detach("bob", 9_000).ask("cat", "x", 0).failed("cat", "busy").shows(&[Kind::WrongAnswer]);
+    unlocked().detach("bob", 9_000).ask("cat", "x", 0).at(1_300).failed("cat", "busy").passes();
+    unlocked().ask("cat", "x", 0).failed("cat", "busy").detach("bob", 9_000).passes();
+}
+
+#[test]
+fn a_lock_conflicts_although_no_read_has_changed() {
+    let conflict = |read| {
+        let reader = sold().get("cat", 10, read, "ann");
+        reader.put("bob", "y").commit("bob", 20).ask("cat", "y", 100).failed("cat", "conflict")
+    };
+    conflict("x").shows(&[Kind::WrongAnswer]);
+    conflict("y").passes();
 }

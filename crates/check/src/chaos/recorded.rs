@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use leasehold::limits::DEFAULT_LEASE_MS;
 use leasehold::proto::{PackedRow, PackedWrites, Request, Response, Txn, Verdict};
+use leasehold::testing::Step;
 use leasehold::{
     AbortReason, At, Bytes, Client, Error, Expect, HoldHandle, Snapshot, Timestamp, Token, Transaction, TxnOptions,
 };
@@ -69,6 +70,8 @@ pub struct Recorded<'a> {
     needs_token: bool,
     /// The start timestamp as the history last showed it.
     shown: Option<Timestamp>,
+    /// No other shard is told of its commit, or of a resumer's detach, as if its coordinator were cut off just then.
+    pub loses_verdict: bool,
 }
 
 impl Session {
@@ -118,6 +121,7 @@ impl Session {
             view: View::Txn(Box::new(txn)),
             needs_token: false,
             shown: None,
+            loses_verdict: false,
         }))
     }
 
@@ -134,6 +138,7 @@ impl Session {
                     view: View::Txn(Box::new(txn)),
                     needs_token: true,
                     shown: Some(Timestamp::NONE),
+                    loses_verdict: false,
                 }))
             }
             Err(error) => {
@@ -211,6 +216,7 @@ impl Session {
             view: View::Snapshot(view),
             needs_token: false,
             shown: None,
+            loses_verdict: false,
         }))
     }
 
@@ -411,20 +417,36 @@ impl Recorded<'_> {
             self.reply(Ok(Vec::new()))?;
         }
         self.record(|t, txn| Event::Commit { t, txn, token: token.map(|token| token.to_string()) })?;
+        let lost = self.verdict_is_lost()?;
         let Self { session, name, view: View::Txn(txn), .. } = self else { anyhow::bail!("a snapshot cannot commit") };
-        let outcome = match timeout(cancel.unwrap_or(Duration::MAX), txn.commit()).await {
-            Ok(result) => {
+        let answer = tokio::select! {
+            answer = timeout(cancel.unwrap_or(Duration::MAX), txn.commit()) => answer.ok(),
+            () = lost => None,
+        };
+        let outcome = match answer {
+            Some(result) => {
                 if let Err(Error::Unknown { token: given }) = &result {
                     token = token.or(Some(*given));
                 }
                 session.told(&name, result)?
             }
-            Err(_) => session.record_outcome(&name, Outcome::Unknown, None, "cancelled".into())?,
+            None => session.record_outcome(&name, Outcome::Unknown, None, "cancelled".into())?,
         };
         if let (Outcome::Unknown, Some(token)) = (outcome, token) {
             session.settle(&name, token, !token.opened).await?;
         }
         Ok((outcome, token))
+    }
+
+    /// Completes once the next call has its verdict, and the coordinator has forgotten the transaction instead of passing that on.
+    fn verdict_is_lost(&mut self) -> Result<impl Future<Output = ()> + use<>> {
+        let control = Some(self.txn()?.control()).filter(|_| self.loses_verdict);
+        control.iter().for_each(|control| control.stop_at(Step::BeforeResolve));
+        Ok(async move {
+            let Some(control) = control else { return std::future::pending().await };
+            control.stopped().await;
+            control.abandon();
+        })
     }
 
     /// Once it holds a lock.
@@ -436,7 +458,13 @@ impl Recorded<'_> {
     /// Drops the transaction if that fails.
     pub async fn detach(mut self, ttl: Duration) -> Result<Option<HoldHandle>> {
         self.record(|t, txn| Event::Detach { t, txn, ttl_ms: ttl.as_millis() as u32 })?;
-        let Ok(handle) = self.txn()?.detach(ttl).await else { return self.rollback(false).await.map(|()| None) };
+        let (lost, txn) = (self.verdict_is_lost()?, self.txn()?);
+        let next_handle = txn.next_handle();
+        let handle = tokio::select! {
+            handle = txn.detach(ttl) => handle.ok(),
+            () = lost => next_handle,
+        };
+        let Some(handle) = handle else { return self.rollback(false).await.map(|()| None) };
         self.record(|t, txn| Event::Detached { t, txn }).map(|()| Some(handle))
     }
 

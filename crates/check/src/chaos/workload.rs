@@ -4,6 +4,8 @@
 //! Many also take rows under `own/` that nobody else wants. Only on such a row can a late handoff be
 //! told from waiting behind somebody else.
 
+mod shows;
+
 use std::time::Duration;
 
 use anyhow::Result;
@@ -84,6 +86,8 @@ impl<'a> Workload<'a> {
 
     /// Runs the cases that chance may leave out of a short run, on rows that nobody else wants.
     pub async fn rare(&mut self) -> Result<()> {
+        self.show().await?;
+
         let Some(mut txn) = self.session.begin(LEASE, Start::Serializable).await? else { return Ok(()) };
         let rows = [self.own(&txn, 0), self.own(&txn, 1)];
         txn.get(&rows).await?;
@@ -111,6 +115,9 @@ impl<'a> Workload<'a> {
     pub async fn short(&mut self) -> Result<()> {
         if self.chance(0.06) {
             self.on_call().await?;
+        }
+        if self.chance(0.01) {
+            self.show().await?;
         }
         if self.chance(0.03) {
             let (table, count) = (self.pick(&BUSY), self.pick(&[1, 2, 5]));

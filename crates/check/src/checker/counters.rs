@@ -3,15 +3,18 @@
 //! A number does not name its writers. So a delta whose outcome nobody learnt may always have gone either way, and a
 //! read is judged against the range that such deltas leave.
 
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+
 use rustc_hash::FxHashMap;
 
-use super::model::{History, Key, Line, Moment, Read, Ts, Txn, Value};
+use super::model::{History, Key, Line, Moment, Read, Ts, Txn, TxnId, Value};
 use super::report::{Findings, Kind};
 
 #[derive(Default)]
 struct Counter {
     /// The acknowledged commits, oldest first, each with the sum up to it.
-    sums: Vec<(Ts, i128, Line)>,
+    sums: Vec<(Ts, i128, Line, TxnId)>,
     /// When each commit of unknown outcome was asked for, and its delta.
     unsettled: Vec<(Moment, i128)>,
 }
@@ -29,16 +32,19 @@ impl Counter {
 }
 
 /// Every key that any transaction adds to or takes from.
-pub struct Counters(FxHashMap<Key, Counter>);
+pub struct Counters {
+    counters: FxHashMap<Key, Counter>,
+    by_name: BTreeMap<Box<str>, Key>,
+}
 
 impl Counters {
     pub fn new(history: &History) -> Counters {
         let mut counters = FxHashMap::<Key, Counter>::default();
-        for txn in &history.txns {
+        for (id, txn) in history.each_txn() {
             for (key, delta) in txn.deltas(txn.writes.len()) {
                 let counter = counters.entry(key).or_default();
                 match (txn.commit, txn.acknowledged()) {
-                    (Some(_), Some(told)) => counter.sums.push((told.commit_ts.unwrap_or(0), delta, told.at.line)),
+                    (Some(_), Some(told)) => counter.sums.push((told.commit_ts.unwrap_or(0), delta, told.at.line, id)),
                     (Some(asked), None) if txn.is_unsettled() => counter.unsettled.push((asked, delta)),
                     _ => {}
                 }
@@ -48,19 +54,27 @@ impl Counters {
             sums.sort_unstable();
             (1..sums.len()).for_each(|index| sums[index].1 += sums[index - 1].1);
         }
-        Counters(counters)
+        Counters { by_name: counters.keys().map(|&key| (history.key(key).into(), key)).collect(), counters }
     }
 
     pub fn has(&self, key: Key) -> bool {
-        self.0.contains_key(&key)
+        self.counters.contains_key(&key)
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = Key> {
-        self.0.keys().copied()
+    pub fn keys_in(&self, Range { start, end }: Range<&str>) -> impl Iterator<Item = Key> {
+        let range = (Bound::Included(start), Bound::Excluded(end.max(start)));
+        self.by_name.range::<str, _>(range).map(|(_, &key)| key)
+    }
+
+    /// The acknowledged commits at or below `ts`, and those above it, each the nearest first.
+    pub fn split(&self, key: Key, ts: Ts) -> (impl Iterator<Item = TxnId>, impl Iterator<Item = TxnId>) {
+        let sums = self.counters.get(&key).map_or(&[][..], |counter| &counter.sums);
+        let (seen, unseen) = sums.split_at(sums.partition_point(|sum| sum.0 <= ts));
+        (seen.iter().rev().map(|sum| sum.3), unseen.iter().map(|sum| sum.3))
     }
 
     pub fn may_have_held(&self, history: &History, key: Key, value: Value, ts: Ts, by: Moment) -> bool {
-        let (least, most, _) = self.0[&key].range(history, ts, by);
+        let (least, most, _) = self.counters[&key].range(history, ts, by);
         value.is_some_and(|value| (least..=most).contains(&i128::from(value as i64)))
     }
 
@@ -75,7 +89,7 @@ impl Counters {
     ) -> Option<(Kind, String, Vec<Line>)> {
         let own = txn.deltas(read.call.writes_before).get(&key).copied().unwrap_or(0);
         let seen = i128::from(value.unwrap_or(0) as i64) - own;
-        let (least, most, last) = self.0[&key].range(history, at.ts, at.answered);
+        let (least, most, last) = self.counters[&key].range(history, at.ts, at.answered);
         let what = || format!("got {seen} beside its own deltas, where the commits add up to {least}..={most}");
         (!(least..=most).contains(&seen)).then(|| (Kind::WrongCount, what(), last.into_iter().collect()))
     }
@@ -90,7 +104,7 @@ pub fn check(history: &History, counters: &Counters, findings: &mut Findings) {
             spans.entry(key).or_default().push((taken, commit));
             findings.judged.takes += 1;
             let of_key = || txn.writes.iter().filter(|write| write.key == key).filter_map(|write| write.delta);
-            let (_, most, _) = counters.0[&key].range(history, told.commit_ts.unwrap_or(0), told.at);
+            let (_, most, _) = counters.counters[&key].range(history, told.commit_ts.unwrap_or(0), told.at);
             if most < 0 && of_key().all(|delta| delta.taken && delta.amount < 0) {
                 let message = format!("{:?} took from {:?}, and left it at {most}", txn.name, history.key(key));
                 findings.violation(Kind::Oversold, message, [taken.line, told.at.line]);

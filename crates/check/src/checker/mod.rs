@@ -16,6 +16,7 @@ mod model;
 mod outcomes;
 mod owners;
 mod reads;
+mod refusals;
 mod report;
 mod serial;
 mod versions;
@@ -43,7 +44,8 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     feed::check(&history, &counters, &mut findings);
     expiry::check(&history, &versions, deletions, &mut findings);
     writes::check(&history, &versions, &mut findings);
-    serial::check(&history, &versions, &mut findings);
+    serial::check(&history, &versions, &counters, &mut findings);
+    refusals::check(&history, &versions, &counters, &mut findings);
     baskets::check(&history, &mut findings);
     guards::check(&history, &versions, &mut findings);
     holders::check(&history, &versions, &conditions, &mut findings);

@@ -123,11 +123,8 @@ impl Judge<'_> {
         let mut left_out = Vec::new();
         if let Some(std::ops::Range { start: from, end: to }) = read.scanned(history) {
             let got: FxHashSet<Key> = read.rows.iter().map(|row| row.0).collect();
-            let written = own
-                .iter()
-                .map(|write| write.key)
-                .chain(self.counters.keys())
-                .filter(|&key| (from..to).contains(&history.key(key)));
+            let written = own.iter().map(|write| write.key).filter(|&key| (from..to).contains(&history.key(key)));
+            let written = written.chain(self.counters.keys_in(from..to));
             left_out.extend(versions.keys_in(history, from, to).iter().copied().chain(written));
             left_out.retain(|key| !got.contains(key));
         }

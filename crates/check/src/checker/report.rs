@@ -53,6 +53,8 @@ pub struct Judged {
     pub grants: u64,
     /// Answers of `lock_first`.
     pub groups: u64,
+    /// Takes and lock calls that nothing could have refused.
+    pub sure_calls: u64,
     /// Spans in which a lock was certainly held.
     pub holds: u64,
     /// Lock calls that needed the lock of a silenced client.
@@ -199,6 +201,7 @@ impl fmt::Display for Report {
             ("No lost update", judged.updates, "rows updated or locked".to_owned()),
             ("Last holder", judged.grants, "grants that had to show its commit".to_owned()),
             ("First group", judged.groups, "calls of lock_first".to_owned()),
+            ("No refusal", judged.sure_calls, "takes and locks that had no cause to fail".to_owned()),
             ("One holder", judged.holds, "locks held".to_owned()),
             ("P4 Freed", judged.p4_handoffs, format!("handoffs, at worst {worst} ms after the lease")),
             (

@@ -1,28 +1,37 @@
 //! Serializable transactions have a serial order, and none commits after a change to what it read has been acknowledged.
 //!
 //! Each must come after the writers of the versions that it read, and before those of the next versions. Writers of one row come
-//! in the order of their versions. A cycle among these is write skew. Counters and unknown outcomes are left out.
+//! in the order of their versions. A cycle among these is write skew. A counter's deltas have no order among themselves, so
+//! its reader is placed against each of the nearest. Unknown outcomes are left out.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::model::{History, Key, Txn, TxnId};
+use super::counters::Counters;
+use super::model::{History, Key, Read, Txn, TxnId};
 use super::report::{Findings, Kind};
 use super::versions::Versions;
 
-pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
+/// On each side of a read. All of a busy counter's would take too long.
+const NEAREST_DELTAS: usize = 16;
+
+pub fn check(history: &History, versions: &Versions, counters: &Counters, findings: &mut Findings) {
     let mut pairs = Vec::new();
     for (id, txn) in history.each_txn().filter(|(_, txn)| txn.serializable) {
         let (Some(asked), Some(told), Some(start)) = (txn.commit, txn.acknowledged(), txn.start_ts()) else { continue };
         findings.judged.serializable += 1;
-        for key in keys_read(history, versions, txn) {
-            let (seen, unseen) = versions.split(key, start);
-            pairs.extend(seen.last().map(|last| (last.txn, id)));
-            let Some(next) = unseen.first().filter(|next| next.txn != id) else { continue };
-            pairs.push((id, next.txn));
-            if history.txn(next.txn).acknowledged().is_some_and(|first| history.before(first.at.t, asked.t)) {
+        let keys = txn.reads().flat_map(|read| keys_read(history, versions, counters, txn, read));
+        for key in FxHashSet::from_iter(keys) {
+            let ((seen, unseen), (counted, uncounted)) = (versions.split(key, start), counters.split(key, start));
+            let earlier = seen.last().map(|last| last.txn).into_iter().chain(counted.take(NEAREST_DELTAS));
+            pairs.extend(earlier.map(|earlier| (earlier, id)));
+            let later = unseen.first().map(|next| next.txn).into_iter().chain(uncounted.take(NEAREST_DELTAS));
+            let later = Vec::from_iter(later.filter(|&later| later != id));
+            pairs.extend(later.iter().map(|&later| (id, later)));
+            let mut changes = later.iter().filter_map(|&later| history.txn(later).acknowledged());
+            if let Some(first) = changes.find(|first| history.before(first.at.t, asked.t)) {
                 let message =
                     format!("{:?} committed, though {:?} had changed since it read that", txn.name, history.key(key));
-                findings.violation(Kind::WriteSkew, message, versions.proof(next).chain([asked.line, told.at.line]));
+                findings.violation(Kind::WriteSkew, message, [first.at.line, asked.line, told.at.line]);
             }
         }
     }
@@ -38,14 +47,15 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
     }
 }
 
-fn keys_read(history: &History, versions: &Versions, txn: &Txn) -> FxHashSet<Key> {
-    let mut keys = FxHashSet::default();
-    for read in txn.reads() {
-        let own = txn.last_writes(read.call.writes_before);
-        let scanned = read.scanned(history).map_or(&[][..], |range| versions.keys_in(history, range.start, range.end));
-        let is_own = |key: &Key| own.binary_search_by_key(key, |it| it.key).is_ok() || read.call.own_rows.contains(key);
-        keys.extend(read.rows.iter().map(|row| &row.0).chain(scanned).filter(|key| !is_own(key)));
+/// Those whose committed rows the read has shown, or shown to be absent.
+pub fn keys_read(history: &History, versions: &Versions, counters: &Counters, txn: &Txn, read: Read) -> Vec<Key> {
+    let mut keys = Vec::from_iter(read.rows.iter().map(|row| row.0));
+    if let Some(range) = read.scanned(history) {
+        keys.extend(versions.keys_in(history, range.start, range.end));
+        keys.extend(counters.keys_in(range));
     }
+    let own = txn.last_writes(read.call.writes_before);
+    keys.retain(|key| own.binary_search_by_key(key, |it| it.key).is_err() && !read.call.own_rows.contains(key));
     keys
 }
 

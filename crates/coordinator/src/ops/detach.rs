@@ -97,6 +97,9 @@ impl Detaching {
         let handed_back =
             |verdict: &Verdict| matches!(verdict, Verdict::RolledBack { reason: AbortReason::Detached, .. });
         if let Some(verdict) = txn.verdict().filter(handed_back) {
+            if txn.stops_at(world, Step::BeforeResolve) {
+                return Ok(Progress::Until(Micros::MAX));
+            }
             txn.resolve(world, verdict);
             return Ok(self.let_go(txn, world));
         }
