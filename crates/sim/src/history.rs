@@ -1,5 +1,6 @@
 //! The record of a run, which the checks judge once it is over.
 
+use crate::claims::Claims;
 use crate::inherited::Inherited;
 use crate::time::{MS, Micros, NEVER};
 use leasehold_coordinator::{Committed, Error, HoldHandle, Strength};
@@ -57,6 +58,7 @@ pub struct History {
     pub terms: BTreeMap<(GroupId, u64), Micros>,
     /// When a call of each coordinator was lost on a connection that had ended without its knowing.
     pub misdirected: Vec<(usize, Micros)>,
+    pub claims: Claims,
     pub inspections: Vec<Inspection>,
     pub listings: Vec<Listing>,
     pub feeds: Vec<FeedRecord>,
@@ -300,6 +302,7 @@ impl History {
     }
 
     pub fn note_request(&mut self, now: Micros, group: GroupId, request: &Request) {
+        self.claims.note(now, request);
         let (txn, keys): (_, Vec<_>) = match request {
             Request::Lock(Lock { txn, keys, .. }) => (txn, keys.iter().map(|(key, _)| key).collect()),
             Request::Prewrite(Prewrite { txn, writes, .. }) => (txn, writes.iter().map(|it| &it.key).collect()),

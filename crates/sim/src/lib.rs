@@ -5,6 +5,7 @@
 //! the same [`check`]s. [`crowd`] overloads one shard.
 
 pub mod check;
+pub mod claims;
 pub mod crowd;
 pub mod disk;
 mod history;

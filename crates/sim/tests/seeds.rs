@@ -81,6 +81,20 @@ fn the_calls_for_lists_keep_every_promise() {
 }
 
 #[test]
+fn sales_in_which_features_meet_are_refused_only_for_a_cause() {
+    let tally = run_all(Shape::Selling, 0..30);
+    for what in [
+        "judged: refused takes",
+        "judged: keys passed over",
+        "judged: conflicts of locks",
+        "judged: serializable commits",
+        "judged: grants after a holder that did not write",
+    ] {
+        assert!(tally.get(what) > 0, "no seed has any of: {what}");
+    }
+}
+
+#[test]
 fn loads_break_no_promise() {
     let tally = run_all(Shape::Loading, 0..12);
     for what in ["judged: loads", "judged: loads that failed"] {

@@ -7,7 +7,7 @@ use crate::time::{At, Micros, SECOND};
 use leasehold_coordinator::{Error, Strength};
 use leasehold_proto::TxnId;
 
-fn is_later(one: &TxnRecord, other: &TxnRecord) -> bool {
+pub fn is_later(one: &TxnRecord, other: &TxnRecord) -> bool {
     one.attempt.zip(other.attempt).is_some_and(|(one, other)| one.random == other.random && one.attempt > other.attempt)
 }
 

@@ -3,6 +3,7 @@
 mod attempts;
 mod counters;
 mod deadlocks;
+mod denials;
 mod expiry;
 mod feed;
 mod freed;
@@ -99,6 +100,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     guards::check(history, findings);
     resumers::check(history, &versions, findings);
     counters::check(history, &versions, findings);
+    denials::check(history, &versions, findings);
     order::check(history, timeline, findings);
     feed::check(history, &versions, findings);
     freed::check(history, timeline, findings);

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 
 impl Planner<'_> {
     pub(super) fn on_call(&mut self) -> Vec<Action> {
-        let rota = &self.mix.keys[..4];
+        let rota = &self.keys[..4];
         let everything = Op::Scan { start: Key::new(), end: None, limit: 1_000, order: Order::Ascending };
         let read = Action::Run(if self.rng.random_ratio(1, 3) { everything } else { Op::Get(rota.to_vec()) });
         let change = match (self.rng.random_range(0..6), pick(self.rng, rota)) {

@@ -7,7 +7,7 @@ use super::{Cue, Run};
 use crate::check::{GIVEN_BACK, HANDOFF};
 use crate::time::{MS, SECOND};
 use crate::world::TxnIndex;
-use leasehold_coordinator::{Answer, Error, Op, Step};
+use leasehold_coordinator::{Answer, Error, HoldHandle, Op, Options, Step};
 use leasehold_proto::{Key, Request, Value};
 use rand::Rng;
 use std::collections::VecDeque;
@@ -19,6 +19,8 @@ pub(super) struct Worker {
     /// The operation under way.
     running: Option<Op>,
     repeated: Option<Repeated>,
+    /// Of its last detach.
+    handle: Option<HoldHandle>,
     /// Only the cue with this number counts.
     turn: u64,
 }
@@ -39,6 +41,7 @@ impl Run {
                 steps: VecDeque::new(),
                 running: None,
                 repeated: None,
+                handle: None,
                 turn: 0,
             });
             let think = self.world.rng.random_range(0..=self.mix.think);
@@ -114,7 +117,19 @@ impl Run {
                     self.workers[index].repeated.iter_mut().for_each(|it| it.lose(&mut self.world.rng, &self.mix.keys));
                     break;
                 }
-                None => break,
+                Some(Action::Resume) => {
+                    let worker = &mut self.workers[index];
+                    let Some(handle) = worker.handle.take() else { break };
+                    worker.steps.push_front(Action::Run(Op::Resume(handle)));
+                    worker.steps.push_front(Action::Begin);
+                    continue;
+                }
+                Some(Action::Begin) if !self.calm => {
+                    self.world.end(txn);
+                    self.workers[index].repeated = None;
+                    return self.open(index, Options { lease_ms: self.mix.lease_ms, ..Options::default() });
+                }
+                Some(Action::Begin) | None => break,
             };
             self.workers[index].running = Some(op.clone());
             patience.into_iter().for_each(|patience| self.cue_worker(index, patience));
@@ -137,12 +152,18 @@ impl Run {
         if self.calm {
             return;
         }
-        let (options, steps) = Planner { rng: &mut self.world.rng, mix: &self.mix, gossip: &self.gossip }.plan();
+        let (mix, keys) = (&self.mix, self.mix.keys_at(self.world.now));
+        let (options, steps) = Planner { rng: &mut self.world.rng, mix, keys, gossip: &self.gossip }.plan();
         let (worker, rng) = (&mut self.workers[index], &mut self.world.rng);
         worker.repeated = worker.repeated.take().or_else(|| Repeated::draw(rng, &options, &steps));
         let (options, steps) = worker.repeated.as_mut().map_or((options, steps), |it| it.attempt(rng));
-        let txn = self.world.begin(worker.app, options);
-        (worker.txn, worker.steps) = (Some(txn), steps);
+        worker.steps = steps;
+        self.open(index, options);
+    }
+
+    fn open(&mut self, index: usize, options: Options) {
+        let worker = &mut self.workers[index];
+        let txn = *worker.txn.insert(self.world.begin(worker.app, options));
         self.owners.insert(txn, index);
         if self.gateways.contains(&worker.app) {
             self.ping(txn);
@@ -204,7 +225,7 @@ impl Run {
             }
             (_, Ok(Answer::Token(token)) | Err(Error::Unknown { token })) => self.gossip.tokens.push(token),
             (Op::Detach { ttl, .. }, Ok(Answer::Detached(handle))) => {
-                self.gossip.handles.push(handle);
+                self.gossip.handles.push(*worker.handle.insert(handle));
                 if !self.world.history.txns[txn].prelocks.is_empty() {
                     self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect);
                 }

@@ -5,6 +5,7 @@
 
 use super::nemesis::{AppFault, NodeFault};
 use super::plan::Kind;
+use super::shows::{self, KEYS_OF_A_SHOW, ON_SALE};
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Setup, Upgrade};
 use leasehold_core::node::Tuning;
@@ -39,6 +40,8 @@ pub enum Shape {
     Listing,
     /// A small, stormy, echoing, counting, splitting or filling run in which many commits have packed rows.
     Loading,
+    /// A listing run with counters and changing baskets, on keys that are new every half second. Shards miss many verdicts.
+    Selling,
     /// A small or stormy run whose nodes spare messages as hundreds would.
     Sparing,
     /// Nodes change between two builds during a small, stormy, echoing or splitting run, and then the cluster is finalized.
@@ -60,6 +63,7 @@ pub struct Mix {
     /// Every other transaction commits its last writes as packed rows.
     pub loads: bool,
     pub listing: bool,
+    pub selling: bool,
     pub lease_ms: u32,
     /// The longest pause between a worker's transactions.
     pub think: Micros,
@@ -194,6 +198,13 @@ impl Mix {
                 let base = Mix::draw(rng, base);
                 Mix { kinds: [&base.kinds[..], &[Kind::Blind; 4], &[Kind::Reader]].concat(), loads: true, ..base }
             }
+            Shape::Selling => {
+                let base = Mix::draw(rng, Shape::Listing);
+                let sales = vec![Kind::Sale; base.kinds.len() * pick(rng, &[1, 3, 9])];
+                let kinds = [&base.kinds[..], &sales, &[Kind::Counting, Kind::Webhook]].concat();
+                let setup = Setup { shards: base.setup.shards.max(2), ..base.setup };
+                Mix { setup, kinds, keys: shows::keys(base.length), counting: true, selling: true, ..base }
+            }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,
@@ -208,6 +219,12 @@ impl Mix {
                 ..small
             },
         }
+    }
+
+    /// Those that a transaction which begins now may use.
+    pub fn keys_at(&self, now: Micros) -> &[Key] {
+        let mut shows = self.keys.chunks(if self.selling { KEYS_OF_A_SHOW } else { usize::MAX });
+        shows.nth((now / ON_SALE) as usize % shows.len()).expect("it is one of them")
     }
 
     /// To one run in four of any shape. This is drawn last, so that it changes nothing else about a seed.
@@ -258,6 +275,7 @@ impl Mix {
             counting: false,
             loads: false,
             listing: false,
+            selling: false,
             lease_ms: pick(rng, &[2_000, 2_000, 2_000, 3_000, 5_000]),
             think: pick(rng, &[15, 60, 150]) * stretch * MS * (apps * workers_per_app) as u64,
             long_hold: pick(rng, &[0.0, 0.02, 0.15]),

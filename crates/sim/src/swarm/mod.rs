@@ -14,6 +14,7 @@ mod plan;
 mod relapse;
 mod retries;
 mod rot;
+mod shows;
 mod splits;
 mod upgrades;
 
@@ -155,7 +156,11 @@ impl Run {
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
             self.cues.push(self.world.now + self.world.rng.random_range(0..2 * SECOND), cue);
         }
+        if shape == Shape::Selling {
+            self.lose_verdicts();
+        }
         self.run_until(self.world.now + self.mix.length);
+        self.world.stop_catching();
         self.finale();
     }
 

@@ -46,6 +46,8 @@ pub enum Kind {
     Archivist,
     /// Reads a few rows and writes one of them or none, at the same moment as others. Only one shape draws it.
     OnCall,
+    /// One of the [sales](super::shows) of a show. Only one shape draws it.
+    Sale,
 }
 
 impl Kind {
@@ -85,6 +87,10 @@ pub enum Action {
     Meet(Micros),
     /// The coordinator forgets the transaction, and tells nobody.
     Lose,
+    /// Drops the transaction, and goes on at once in a new one.
+    Begin,
+    /// The same, in one that resumes what this worker has last detached.
+    Resume,
 }
 
 /// What workers have learned, for later transactions to use.
@@ -100,6 +106,7 @@ pub struct Gossip {
 pub struct Planner<'a> {
     pub rng: &'a mut SmallRng,
     pub mix: &'a Mix,
+    pub keys: &'a [Key],
     pub gossip: &'a Gossip,
 }
 
@@ -146,6 +153,7 @@ impl Planner<'_> {
                 vec![self.read(), self.read()]
             }
             Kind::Archivist => return (options, self.archivist().into()),
+            Kind::Sale => self.sale(&mut options),
             Kind::OnCall => {
                 options.serializable = true;
                 self.on_call()
@@ -255,7 +263,7 @@ impl Planner<'_> {
 
     fn keys(&mut self) -> Vec<Key> {
         let count = pick(self.rng, &[1, 1, 2, 2, 3, 5]);
-        self.mix.keys.choose_multiple(self.rng, count).cloned().collect()
+        self.keys.choose_multiple(self.rng, count).cloned().collect()
     }
 
     /// `choosy` is the chance that a key must have a certain value.
@@ -300,7 +308,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn read(&mut self) -> Action {
-        let (key, limit) = (pick(self.rng, &self.mix.keys), pick(self.rng, &[1, 3, 100]));
+        let (key, limit) = (pick(self.rng, self.keys), pick(self.rng, &[1, 3, 100]));
         let order = Order::reversed_if(self.mix.listing && self.rng.random_ratio(2, 3));
         let op = match (self.rng.random_range(0..4), key.iter().position(|&byte| byte == b'}')) {
             (0, Some(tag)) => {
@@ -316,12 +324,12 @@ impl Planner<'_> {
     }
 
     fn write(&mut self) -> Action {
-        Action::Write(pick(self.rng, &self.mix.keys))
+        Action::Write(pick(self.rng, self.keys))
     }
 
     /// Most go to the first two keys, so that shares meet.
     fn count(&mut self) -> Action {
-        let keys = if self.rng.random_ratio(3, 4) { &self.mix.keys[..2] } else { &self.mix.keys[..] };
+        let keys = if self.rng.random_ratio(3, 4) { &self.keys[..2] } else { self.keys };
         let key = pick(self.rng, keys);
         if self.rng.random() {
             return Action::Add(key, self.rng.random_range(-3..8));

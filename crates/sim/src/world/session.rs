@@ -1,6 +1,7 @@
 //! Runs a driver's operations, and records what the application saw.
 
 use super::{Happening, World};
+use crate::claims::{Denial, Denied};
 use crate::history::{Asked, Grant, Listing, LockWait, Read, Refusal, Seen, Told, TxnRecord};
 use crate::time::{MS, Micros, NEVER};
 use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step};
@@ -271,6 +272,15 @@ impl World {
         self.note_identity(txn);
         self.stops_waiting(txn);
         self.findings.tally.count(result.as_ref().map_or_else(Error::kind, |_| "ok"));
+        let identity = status.identity.map(|it| it.id);
+        let denied = Denied::by(&op, &result, &self.history.txns[txn]).into_iter();
+        self.history.claims.denials.extend(denied.map(|what| Denial {
+            txn,
+            identity,
+            asked: started,
+            answered: self.now,
+            what,
+        }));
         let TxnRecord { writes, deltas, locks, prompt_calls, .. } = &mut self.history.txns[txn];
         let may_wait = match op {
             Op::Lock { wait, .. } | Op::Prelock { wait, .. } | Op::Take { wait, .. } => wait > 0,
