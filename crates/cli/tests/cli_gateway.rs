@@ -194,9 +194,77 @@ async fn a_small_request_for_many_large_values_does_not_fill_the_gateways_memory
     }
     assert_eq!(bytes, MIB << 20);
 
-    let status = std::fs::read_to_string(format!("/proc/{}/status", process.process.child.id())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()).unwrap();
-    assert!(peak.parse::<usize>().unwrap() < (MIB << 10) * 3 / 4, "it took {peak} KiB");
+    let peak = peak_kib(&process);
+    assert!(peak < (MIB << 10) * 3 / 4, "it took {peak} KiB");
+}
+
+#[cfg(target_os = "linux")]
+fn peak_kib(gateway: &Talk) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", gateway.process.child.id())).unwrap();
+    status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()).unwrap().parse().unwrap()
+}
+
+/// An open bug: journal/bugs/gateway-past-calls.md.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "the resumes exceed its memory")]
+async fn resumed_holds_stay_within_a_few_times_the_gateways_memory() {
+    let site = Site::start(1, 1);
+    let start = async |mib| {
+        let args = ["gateway", "--listen", "127.0.0.1:0", "--threads", "1", "--memory-mib", mib];
+        let mut process = Talk::start(site.command(&args));
+        (GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap(), process)
+    };
+    let ((mut ample, _process), (mut small, process)) = (start("1024").await, start("2").await);
+    let (before, mut resumers) = (peak_kib(&process), Vec::new());
+    // Each has a megabyte of keys, and would fit alone.
+    for hold in 0..40 {
+        let keys = (0..256).map(|row| api::LockKey { key: format!("{hold}/{row:04000}").into(), expect: None });
+        let call = Some(Call::Lock(api::Lock { keys: keys.collect(), ..Default::default() }));
+        let options = Some(api::Options { lease_ms: 600_000, ..Default::default() });
+        let mut ann = App::open(&mut ample, Request { options, call, ..Default::default() }).await;
+        while matches!(ann.answer().await, Kind::Rows(page) if page.more) {}
+        let answer = ann.call(Call::Detach(api::Detach { ttl_ms: 600_000 })).await;
+        let Kind::Handle(handle) = answer else { panic!("{answer:?}") };
+        let mut hook = App::open(&mut small, Request { call: Some(Call::Resume(handle)), ..Default::default() }).await;
+        assert!(matches!(hook.answer().await, Kind::Resumed(_)));
+        resumers.push(hook);
+        let grown = peak_kib(&process).saturating_sub(before);
+        assert!(grown < 20 << 10, "the resumes exceed its memory: {} took {grown} KiB", resumers.len());
+    }
+}
+
+/// An open bug: docs/protocol.md, "Cuts that lose packets". The application's own TCP resends the lost echo after about
+/// 6.6 s, and then not before 13 s.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "the cut has ended the lease")]
+async fn a_lease_outlasts_a_shorter_cut_that_loses_its_echoes() {
+    use socket2::SockRef;
+    use tokio::net::{TcpListener, TcpStream};
+
+    let site = Site::start(1, 2);
+    let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
+    let mut far = TcpStream::connect(process.listening_on()).await.unwrap();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let gateway = tokio::spawn(GatewayClient::connect(format!("http://{}", relay.local_addr().unwrap())));
+    let (mut near, _) = relay.accept().await.unwrap();
+    let socket = SockRef::from(&near).try_clone().unwrap();
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+
+    let mut ann = App::lock_for(&mut gateway.await.unwrap().unwrap(), 9_000).await;
+    assert!(matches!(ann.answer().await, Kind::Rows(_)));
+    let Some(Kind::Ping(ping)) = ann.responses.message().await.unwrap().unwrap().kind else { panic!("no ping") };
+    socket.attach_filter(&[server_support::DEAF]).unwrap();
+    ann.requests.send(Request { pong: ping.number, ..Default::default() }).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(7_500)).await;
+    socket.detach_filter().unwrap();
+    let answer = match timeout(Duration::from_secs(10), ann.answer()).await {
+        Ok(answer) => answer,
+        Err(_) => ann.commit("ann").await,
+    };
+    assert!(!matches!(&answer, Kind::Ended(error) if error.kind == "expired"), "the cut has ended the lease");
+    assert!(matches!(answer, Kind::Committed(_)), "{answer:?}");
 }
 
 /// A cluster in which ann has bought the seat, and a connection to its gateway.

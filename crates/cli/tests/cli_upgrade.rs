@@ -1,6 +1,7 @@
 //! Upgrades between two real programs. `.ci/next-format` runs the tests that have `upgrade` in their names.
 
 mod cli_support;
+mod server_support;
 
 use cli_support::{BINARY, Site, Talk, eventually, run};
 use leasehold_local::{Cluster, Options};
@@ -179,4 +180,34 @@ fn the_promises_hold_through_an_upgrade_under_faults() {
     for case in ["p1_durable_writes", "p2_outcomes", "p3_rows", "holds", "resumes", "fed", "restores"] {
         assert!(report["judged"][case].as_u64().unwrap() > 0, "no {case} in {report}");
     }
+}
+
+fn assert_finalize_keeps_refusing(site: &Site) {
+    for _ in 0..60 {
+        assert_ne!(site.run(&["finalize", "--dry-run"]).code, 0, "the old build is overlooked");
+        std::thread::sleep(Duration::from_millis(700));
+    }
+}
+
+/// This and the next are open bugs: journal/bugs/finalize-overlooks-old-builds.md.
+#[test]
+#[should_panic(expected = "the old build is overlooked")]
+fn an_upgrade_waits_for_an_old_dashboard() {
+    let mut site = old_site();
+    (0..3).for_each(|node| change_build(&mut site, node, BINARY));
+    let mut dashboard = Talk::start(old_command(&site, &["dashboard", "--listen", "127.0.0.1:0"]));
+    let address = dashboard.line().split('/').nth(2).unwrap().to_owned();
+    eventually(|| server_support::http_get(&address, "/state.json"), |page| page.contains("\"oldest\""));
+    assert_finalize_keeps_refusing(&site);
+}
+
+#[test]
+#[should_panic(expected = "the old build is overlooked")]
+fn an_upgrade_waits_for_an_old_client_that_has_been_idle_since_the_restarts() {
+    let mut site = old_site();
+    let mut client = Talk::start(old_command(&site, &["shell", "--json"]));
+    client.ok(&["begin", "put seat ann", "commit"]);
+    (0..3).for_each(|node| change_build(&mut site, node, BINARY));
+    assert!(client.process.child.try_wait().unwrap().is_none());
+    assert_finalize_keeps_refusing(&site);
 }

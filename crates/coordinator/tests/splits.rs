@@ -98,3 +98,21 @@ fn a_lost_request_for_the_map_is_repeated() {
     }
     assert_eq!(only_call(&mut coordinator), lost);
 }
+
+/// An open bug: journal/splits-coordinator.md.
+#[test]
+#[should_panic(expected = "it keeps the map that was given up")]
+fn the_map_of_a_repair_that_has_lost_a_plan_is_taken() {
+    let takes_it = |has_heard_of_the_plan| {
+        let (mut coordinator, planned) = before_the_plan();
+        // A repair leaps the epoch.
+        let repaired = ClusterMap { epoch: planned.epoch + (1 << 40), ..ClusterMap::clone(coordinator.map()) };
+        if has_heard_of_the_plan {
+            coordinator.offer_map(0, &planned);
+        }
+        coordinator.offer_map(0, &repaired);
+        coordinator.map().epoch == repaired.epoch
+    };
+    assert!(takes_it(false));
+    assert!(takes_it(true), "it keeps the map that was given up");
+}

@@ -100,3 +100,12 @@ fn a_bond_ends_although_its_holder_has_booted_if_the_meta_group_knows_that() {
     assert_ne!(outcome, CAUGHT, "the lock stays");
     assert_eq!(outcome, FREED);
 }
+
+/// An open bug: journal/cancelling-at-the-holder.md, which shows what a fix would have to give up.
+#[test]
+#[should_panic(expected = "the lock stays")]
+fn a_replica_that_returns_frees_locks_although_the_meta_group_and_a_second_replica_have_failed() {
+    assert_eq!(handoff_after_a_return("pause seat1; heal seat3"), FREED);
+    let (is_freed, _) = handoff_after_a_return("pause meta; pause seat1; heal seat3");
+    assert!(is_freed, "the lock stays");
+}

@@ -163,3 +163,15 @@ fn a_group_does_not_go_back_while_its_other_follower_is_catching_up() {
     assert_eq!(cluster.leader(SHARD), Some(2));
     cluster.wait_for(5_000, |cluster| cluster.leader(SHARD) == Some(1));
 }
+
+/// An open bug: journal/piled-leaders.md.
+#[test]
+#[should_panic(expected = "the leaders stay piled")]
+fn leaders_are_even_again_a_minute_after_a_node_has_paused_twice() {
+    let leaders = |cluster: &Cluster| [0, 1, 2].map(|shard| cluster.leader(shard).unwrap());
+    let [mut well, mut paused] = [returned(Cluster::with_shards(22, 3)), with_lead_lost_twice()];
+    well.pass(6_000);
+    assert!((1..=3).all(|id| leaders(&well).contains(&id)));
+    paused.pass(60_000);
+    assert_eq!(leaders(&paused), leaders(&well), "the leaders stay piled");
+}

@@ -96,24 +96,36 @@ fn a_leader_whose_store_flushes_slowly_stays() {
     assert_eq!(cluster.replica(1, SHARD).unwrap().term, term);
 }
 
+/// The leader dies, and one of the other two takes so long over each sync.
+fn failover_ms(sync_ms: u64) -> u64 {
+    let mut cluster = tuned(5, |_| ());
+    cluster.host(3).log_stalled = true;
+    cluster.kill(1);
+    // A sync covers what was written before it began.
+    let mut syncing = None;
+    cluster.wait_for(60_000, |cluster| {
+        let now = cluster.now_ms;
+        if let Some((sequence, _)) = syncing.take_if(|&mut (_, began)| now >= began + sync_ms) {
+            cluster.host(3).disk.medium().sync(sequence);
+            cluster.node(3).synced(now * 1_000, sequence);
+        }
+        syncing = syncing.or(cluster.host(3).disk.medium().unsynced().map(|sequence| (sequence, now)));
+        cluster.leader(SHARD).is_some()
+    })
+}
+
 #[test]
 fn a_voter_whose_syncs_take_seconds_elects_a_leader() {
-    for sync_ms in [1_800, 4_000] {
-        let mut cluster = tuned(5, |_| ());
-        cluster.host(3).log_stalled = true;
-        cluster.kill(1);
-        // A sync covers what was written before it began.
-        let mut syncing = None;
-        cluster.wait_for(60_000, |cluster| {
-            let now = cluster.now_ms;
-            if let Some((sequence, _)) = syncing.take_if(|&mut (_, began)| now >= began + sync_ms) {
-                cluster.host(3).disk.medium().sync(sequence);
-                cluster.node(3).synced(now * 1_000, sequence);
-            }
-            syncing = syncing.or(cluster.host(3).disk.medium().unsynced().map(|sequence| (sequence, now)));
-            cluster.leader(SHARD).is_some()
-        });
-    }
+    assert!([1_800, 4_000].map(failover_ms).iter().all(|&ms| ms <= 60_000));
+}
+
+/// An open bug: journal/bugs/slow-voter.md. The vote and the first entry need a sync each, and each may wait for one more.
+#[test]
+#[should_panic(expected = "the failover is late")]
+fn a_failover_waits_for_only_a_few_of_a_slow_voters_syncs() {
+    assert!(failover_ms(10) <= 700 + 4 * 10);
+    let took = failover_ms(1_800);
+    assert!(took <= 700 + 4 * 1_800, "the failover is late: {took} ms");
 }
 
 #[test]

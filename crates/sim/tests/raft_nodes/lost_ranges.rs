@@ -741,3 +741,69 @@ fn a_repair_keeps_a_store_that_was_never_flushed_and_whose_log_has_the_last_copy
         matches!(get(&mut cluster, Timestamp::NONE, 0), Some(Response::Values { values, .. }) if values[0].is_some())
     );
 }
+
+/// An open bug: docs/damage.md, "What is beyond any promise".
+#[test]
+#[should_panic(expected = "the sound row is lost")]
+fn an_old_store_gives_an_unchanged_row_however_many_others_have_changed() {
+    let read_after = |changed| {
+        let mut cluster = selling(27, 100);
+        cluster.kill(3);
+        cluster.wait_for(2_000, |cluster| cluster.leader(META).is_some());
+        (1..=changed).for_each(|row| overwrite(&mut cluster, row, Some("sold")));
+        cluster.pass(100);
+        (1..=2).for_each(|id| damage(&mut cluster, id, 0..2_000, 0));
+        cluster.start(3);
+        cluster.pass(5_000);
+        assert!(stores(&mut cluster, 3, 0));
+        reads(&mut cluster, 0)
+    };
+    assert!(read_after(1_000));
+    assert!(read_after(1_100), "the sound row is lost");
+}
+
+/// An open bug, in the same place.
+#[test]
+#[should_panic(expected = "the shard has no majority")]
+fn a_replica_whose_old_store_is_kept_counts_towards_a_majority() {
+    let serves = |history_ms, away_ms| {
+        let mut cluster = with_an_old_store(Cluster::with_history(9, 3, 1, history_ms), away_ms);
+        assert!(reads(&mut cluster, 50));
+        cluster.kill(2);
+        cluster.pass(2_000);
+        assert!(cluster.leader(META).is_some());
+        reads(&mut cluster, 50)
+    };
+    assert!(serves(600_000, 0));
+    assert!(serves(3_000, 30_000), "the shard has no majority");
+}
+
+fn write_with_a_ttl(cluster: &mut Cluster, row: usize, secs: u32) {
+    let start_ts = now(cluster);
+    let Request::Commit(mut commit) = cluster.writing(&key(row)) else { unreachable!() };
+    (commit.start_ts, commit.writes[0].ttl) = (start_ts, Ttl::new(secs));
+    assert!(matches!(ask(cluster, SHARD, Request::Commit(commit)), Some(Response::Decided(Verdict::Committed(_)))));
+    cluster.pass(100);
+}
+
+/// An open bug: journal/rows-with-a-ttl.md.
+#[test]
+#[should_panic(expected = "the row never expires")]
+fn a_row_expires_although_its_part_of_the_expiry_queue_was_given_up() {
+    let expires = |damaged: &[NodeId]| {
+        let mut cluster = selling(28, 1);
+        write_with_a_ttl(&mut cluster, 1, 5);
+        let [start, end] = [u128::MAX - 1, u128::MAX].map(|prefix| prefix.to_be_bytes().to_vec().into());
+        let queue = Rot { range: Hole { part: Part::Verdicts, start, end }, spared: 0, found_at: u64::MAX };
+        damaged.iter().for_each(|&id| cluster.host(id).disk.medium().damage_range(SHARD, queue.clone()));
+        for lost in scrub(&mut cluster, &[1, 2, 3]) {
+            assert_eq!(command(&mut cluster, 1, Command::GiveUp(lost)), Some(Response::Done));
+        }
+        cluster.wait_for(1_000, agree);
+        assert!(cluster.has(1, &key(1)));
+        cluster.pass(70_000);
+        !cluster.has(1, &key(1))
+    };
+    assert!(expires(&[1, 2]));
+    assert!(expires(&[1, 2, 3]), "the row never expires");
+}

@@ -1,6 +1,7 @@
 //! After `accept-risk` there is one history, whichever disk comes back.
 
 use crate::cluster::{Cluster, SHARD};
+use crate::lost_ranges::{get, now};
 use leasehold_proto::*;
 use leasehold_sim::disk::Folder;
 use rand::Rng;
@@ -708,4 +709,26 @@ fn nothing_that_is_acknowledged_after_a_drawn_repair_is_lost() {
         println!("seed {seed}");
         draw_repairs(seed);
     }
+}
+
+/// An open bug: docs/runbooks.md, "After an unsafe recovery".
+#[test]
+#[should_panic(expected = "the dead name is listed as kept")]
+fn a_snapshot_that_a_repair_has_ended_is_not_listed_as_kept() {
+    let mut cluster = Cluster::new(16);
+    sell(&mut cluster, "seat");
+    let at = now(&mut cluster);
+    let ask = |cluster: &mut Cluster, call: SnapshotCall| cluster.call(3, META, Request::Snapshot(0, call.into()));
+    let keep = SnapshotCall::Keep { name: "midnight".into(), at, keep_ms: DEFAULT_KEEP_MS };
+    assert_eq!(ask(&mut cluster, keep), Some(Response::Done));
+    assert!(matches!(get(&mut cluster, at, 0), Some(Response::Values { .. })));
+    cluster.pass(100);
+
+    [1, 2].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, 1, RIGHT);
+    cluster.pass(20_000);
+    assert_eq!(get(&mut cluster, at, 0), Some(Response::TooOld));
+    let Some(Response::Snapshots(names)) = ask(&mut cluster, SnapshotCall::List) else { panic!("no list") };
+    assert!(names.iter().all(|name| name.lost), "the dead name is listed as kept: {names:?}");
 }

@@ -78,4 +78,19 @@ mod tests {
             [[0; 3], [40, 80, 120], [40, 80, 120], [0; 3]]
         );
     }
+
+    /// An open bug: journal/feed-speed.md.
+    #[test]
+    #[should_panic(expected = "they fall further behind")]
+    fn two_consumers_that_are_behind_gain_on_a_reactor_that_is_full() {
+        // Each reads the commits of one second, which takes a sixth of that.
+        let gain = |consumers| {
+            let (start, second) = (Instant::now(), Duration::from_secs(1));
+            let (mut share, now) = (FeedShare::new(start), start + second);
+            (0..10_000).for_each(|_| share.note_commit());
+            (0..consumers).all(|_| share.bill(now).is_none_or(|bill| bill.due(now, second / 6) < now + second))
+        };
+        assert!(gain(1));
+        assert!(gain(2), "they fall further behind");
+    }
 }

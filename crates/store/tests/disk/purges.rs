@@ -3,10 +3,12 @@
 use crate::harness::*;
 use crate::sales::*;
 use leasehold_core::node::disk::{Change, Disk, Entry, Store, StoreId};
+use leasehold_core::node::holes::Batch;
 use leasehold_core::retention::Retention;
-use leasehold_core::rows::{Put, Space};
+use leasehold_core::rows::{NEWEST, Put, Space};
 use leasehold_proto::Timestamp;
 use leasehold_store::Options;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -88,4 +90,47 @@ fn no_segment_keeps_an_entry_from_before_a_pass() {
     let sequence = node.sequence;
     drop(node);
     assert_eq!(purging(root.path()).sequence, sequence);
+}
+
+/// An open bug: journal/bugs/deleted-rows-that-stay.md.
+#[test]
+#[should_panic(expected = "the deleted value stays")]
+fn a_deleted_value_leaves_a_file_in_which_another_has_been_mended() {
+    let is_purged = |is_damaged: bool| {
+        let roots = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (root, mut nodes) = (roots[0].path(), roots.each_ref().map(|root| purging(root.path())));
+        let key = |n| format!("customer/{n:03}");
+        let row = |n| {
+            let value = value(false, 1, format!("passport-{n:03}-{:200}", "").as_bytes());
+            Put { space: Space::Rows, key: key(n).into(), value }
+        };
+        let [mut store, mut peer] = nodes.each_mut().map(|node| {
+            node.write(vec![Change::Node("node".into())]);
+            let (mut store, _) = node.open_store().unwrap();
+            store.fill(Batch { puts: (0..100).map(row).collect(), holes: Vec::new() });
+            checkpoint(&mut *store, 1);
+            store
+        });
+        let file = files_with(root, "passport-042").remove(0);
+        let read = |store: &dyn Store| store.get(Space::Rows, key(41).as_bytes(), NEWEST);
+        if is_damaged {
+            let at = memchr::memmem::find(&std::fs::read(&file).unwrap(), b"passport-041").unwrap();
+            std::fs::File::options().write(true).open(&file).unwrap().write_all_at(b"?", at as u64).unwrap();
+            assert!(read(&*store).is_err());
+            eventually("it has been examined", || !store.is_examining() && !store.holes().is_empty());
+            mend_from(&mut *store, &mut *peer);
+        }
+        assert_eq!((read(&*store).unwrap(), store.holes()), (Some(row(41).value), Vec::new()));
+
+        store.write(2, vec![Put { value: value(true, 2, b""), ..row(42) }]);
+        checkpoint(&mut *store, 2);
+        // The second gives the first's emptied files the time to be removed.
+        (0..2).for_each(|_| await_pass(&mut nodes[0], |_| store.set_retention(&Retention::at(Timestamp(10)))));
+        if !is_damaged {
+            eventually("the emptied file has been removed", || files_with(root, "passport-042").is_empty());
+        }
+        files_with(root, "passport-042").is_empty()
+    };
+    assert!(is_purged(false));
+    assert!(is_purged(true), "the deleted value stays");
 }

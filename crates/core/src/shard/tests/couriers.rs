@@ -534,3 +534,33 @@ fn those_who_wait_for_a_silent_oracle_take_turns_to_ask_it() {
     assert!(told.len() <= 3 * 1_024);
     assert_eq!(std::collections::BTreeSet::from_iter(told.iter().map(|it| it.0)).len(), 3_000);
 }
+
+/// An open bug: journal/batched-errands.md.
+#[test]
+#[should_panic(expected = "the slow courier holds her up")]
+fn a_slow_courier_does_not_hold_up_another_callers_read() {
+    let read_ms = |trip_steps: usize| {
+        let (mut rig, bob, cat) = (with_silent_holders(2), 98, 99);
+        wait_for_row(&mut rig, bob, 1);
+        let mut carried = std::collections::VecDeque::new();
+        // Bob has become the courier by the time that Cat reads. She would run her own errand at once.
+        let answered = (0..400).find(|&step| {
+            if step == 200 {
+                read(&mut rig, cat, vec!["2".into()]);
+            }
+            let (outputs, open) = (rig.advance(10), Fate::CommitsAbove(rig.timestamp()));
+            let is_answered = replies(&outputs).iter().any(|it| matches!(it, (99, Response::Values { .. })));
+            bring(&mut rig, cat, &outputs, usize::MAX, &open);
+            carried.push_back((outputs, open));
+            if carried.len() > trip_steps {
+                let (outputs, open) = carried.pop_front().unwrap();
+                bring(&mut rig, bob, &outputs, usize::MAX, &open);
+            }
+            is_answered
+        });
+        (answered.expect("an answer") - 200) * 10
+    };
+    let [quick, slow] = [0, 45].map(read_ms);
+    assert!(quick < 100, "{quick} ms");
+    assert!(slow < 250, "the slow courier holds her up for {slow} ms");
+}

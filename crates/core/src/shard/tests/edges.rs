@@ -279,3 +279,27 @@ fn a_reading_well_ahead_of_the_clock_opens_no_record_and_turns_nobody_else_away(
         assert!(opens || matches!(lock(2, 0), Response::Granted(_)));
     }
 }
+
+/// An open bug: journal/bugs/deleted-rows-that-stay.md.
+#[test]
+#[should_panic(expected = "the deleted key stays")]
+fn no_lasting_record_has_the_key_of_a_row_that_was_deleted_before_its_ttl_ended() {
+    let stays = |ttl| {
+        let mut rig = Rig::new();
+        for (number, value, ttl) in [(1, Some("ann".into()), ttl), (2, None, None)] {
+            let writes = vec![Mutation { key: SEAT, value, ttl, delta: None, held: false }];
+            rig.send(number, Request::Commit(rig.commit_request(txn(number, 0), writes, true)));
+            assert!(matches!(only_reply(&mut rig), Response::Decided(Verdict::Committed(_))));
+            rig.advance(100);
+        }
+        rig.advance(2 * rig.map.history_ms);
+        // A purge takes only what has been replaced, or is marked to expire.
+        let records = rig.rows.entries.iter().filter(|((space, _), _)| *space == Space::Verdicts);
+        records.filter_map(|(_, versions)| versions.last()).any(|record| {
+            crate::rows::header(record).unwrap().0 & crate::rows::EXPIRES == 0
+                && record.windows(SEAT.len()).any(|bytes| bytes == SEAT)
+        })
+    };
+    assert!(!stays(None) && !stays(Ttl::new(60)));
+    assert!(!stays(Ttl::new(86_400)), "the deleted key stays");
+}

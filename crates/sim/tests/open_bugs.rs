@@ -1,0 +1,115 @@
+//! Some of the README's known issues. Each first shows that all is well without its trigger.
+
+use leasehold_sim::crowd::{Capacity, Crowd};
+
+/// Commands are separated by semicolons.
+fn tell(commands: &str) -> String {
+    leasehold_sim::story::tell(&format!("{}\n---\n", commands.replace("; ", "\n")), false).script
+}
+
+/// Whether Bob can buy a seat soon after `faults`, with no operator.
+fn sells_after(faults: &str) -> bool {
+    let told = tell(&format!("{faults}; advance 10s; bob: put seat/A2 bob; bob: commit; advance 3s; status seat"));
+    let has_sold = told.contains("bob: committed");
+    assert!(has_sold || told.contains("seat2 is not yet a member"), "{told}");
+    has_sold
+}
+
+/// This and the next three: journal/receipts-while-running.md.
+#[test]
+#[should_panic(expected = "the shard waits")]
+fn a_power_cut_just_after_a_peers_death_needs_no_operator() {
+    let sells = |gap| sells_after(&format!("power off seat3; advance {gap}; power off seat2; restart seat2"));
+    assert!(sells("2s"));
+    assert!(sells("500ms"), "the shard waits");
+}
+
+#[test]
+#[should_panic(expected = "the shard waits")]
+fn a_power_cut_while_a_dead_peer_is_being_replaced_needs_no_operator() {
+    let sells = |until| {
+        sells_after(&format!("dead after 3s; add spare; power off seat3; {until}; power off seat2; restart seat2"))
+    };
+    assert!(sells("advance 2s"));
+    assert!(sells("await seat1 learners [13]"), "the shard waits");
+}
+
+#[test]
+#[should_panic(expected = "the shard waits")]
+fn a_power_cut_beside_a_dead_peer_needs_no_operator_although_the_third_restarts() {
+    let sells = |then| sells_after(&format!("power off seat3; advance 2s; power off seat2; {then}; restart seat2"));
+    assert!(sells("advance 1s"));
+    assert!(sells("kill seat1; restart seat1; advance 1s"), "the shard waits");
+}
+
+#[test]
+#[should_panic(expected = "the shard waits")]
+fn two_power_cuts_in_a_row_beside_a_dead_peer_need_no_operator() {
+    let cut = "power off seat2; restart seat2";
+    let sells = |gap| sells_after(&format!("power off seat3; advance 2s; {cut}; advance {gap}; {cut}"));
+    assert!(sells("4s"));
+    assert!(sells("50ms"), "the shard waits");
+}
+
+/// journal/mending-ranges.md. Ann begins after the damage, and dies before her primary has heard of her.
+#[test]
+#[should_panic(expected = "the lock stays")]
+fn a_lost_range_of_verdicts_keeps_no_later_lock_on_a_sound_shard() {
+    let is_freed = |damaged| {
+        let told = tell(&format!(
+            "zed: put seat/B1 zed; zed: commit; damage records of seat on {damaged}; advance 5s; ann: get seat/A1; \
+            hold ann's lock to seat; ann: lock seat/A1 order/7; locks; pause ann; lose; advance 30s; \
+            bob: lock order/7 wait:5s; advance 6s"
+        ));
+        assert!(told.contains("order/7: held by ann"), "{told}");
+        told.contains("bob: holds order/7")
+    };
+    assert!(is_freed("seat1"));
+    assert!(is_freed("seat"), "the lock stays");
+}
+
+/// This and the next: journal/full-disks.md.
+#[test]
+#[should_panic(expected = "the deletion is refused")]
+fn a_row_can_be_deleted_although_the_disks_have_used_up_their_reserve() {
+    let delete = |fill| {
+        tell(&format!("zed: put seat/A1 zed; zed: commit; {fill} seat; advance 2s; hal: delete seat/A1; hal: commit"))
+    };
+    assert!(delete("fill up").contains("hal: committed"));
+    let told = delete("exhaust");
+    assert!(!told.contains("hal: fails (disk full)"), "the deletion is refused");
+    assert!(told.contains("hal: committed"), "{told}");
+}
+
+#[test]
+#[should_panic(expected = "the checkout is refused at its commit")]
+fn a_checkout_that_has_its_seat_commits_although_its_orders_shard_is_full() {
+    let pay = |full| {
+        tell(&format!(
+            "ann: lock seat/A1; fill up {full}; advance 2s; ann: put seat/A1 ann; ann: put order/7 paid; ann: commit"
+        ))
+    };
+    assert!(pay("seat").contains("ann: committed"));
+    let told = pay("order");
+    assert!(told.contains("ann: holds seat/A1"), "{told}");
+    assert!(!told.contains("ann: fails (disk full)"), "the checkout is refused at its commit");
+    assert!(told.contains("ann: committed"), "{told}");
+}
+
+/// journal/backlogs.md. A limit on their packets stands for the clients' processor time.
+#[test]
+#[should_panic(expected = "the refusals outlast the burst")]
+fn nobody_is_refused_once_a_burst_has_been_worked_off() {
+    const AMPLE: Capacity = Capacity { packets: 1_000_000, bytes: 1_000_000_000 };
+    let mut crowd = Crowd::new(1, 4, AMPLE);
+    crowd.limit_coordinators(Capacity { packets: 1_000, ..AMPLE });
+    let usual = crowd.run(1_000, 200, 1);
+    assert!(usual.committed > 150 && usual.refused == 0, "{usual:?}");
+    assert!(crowd.run(4_000, 8_000, 1).refused > 0);
+    assert!((0..100).any(|_| {
+        crowd.run(100, 0, 1);
+        crowd.is_idle()
+    }));
+    let after = crowd.run(1_000, 200, 1);
+    assert_eq!(after.refused, 0, "the refusals outlast the burst: {after:?}");
+}
