@@ -12,11 +12,11 @@ TypeScript sees each certificate that its channel accepts. Python's gRPC shows n
 - Closing every connection when the first list appears would end innocent transactions when an unrelated client is revoked.
 - Always trusting only certificates that were seen would make first calls fail behind a load balancer with many, even where nothing is revoked.
 
-So Python first tries with the certificates that it has seen. If that fails while nothing is revoked, it trusts the authority, and only such a channel is closed by any first list.
+The first fix had Python probe before every connection, list or no list. That [cost calls and leases](python-tls-probe-in-cuts.md), so now it trusts the authority until its first list.
 
 **Why the tests missed it.** Each created its client after the revocation.
 
 **Test.** `a_running_client_leaves_a_gateway_that_is_revoked_and_no_other`.
 
-**Cost.** Under TLS, Python makes one more handshake for each connection, now also without a list. Revoking a certificate that an address showed earlier can end the open transactions there once, although the gateway has a new one by then.
+**Cost.** Revoking a certificate that an address showed earlier can end the open transactions there once, although the gateway has a new one by then.
 The cancelled call of a Python watch keeps its socket, with no call on it, until it is garbage collected.

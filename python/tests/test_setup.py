@@ -1,10 +1,14 @@
 """A client that is set up wrongly says what is wrong, and its environment has no say."""
 
+import asyncio
 import datetime
+import gc
 import shutil
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -12,10 +16,11 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 from harness.proxy import Proxy
-from harness.servers import BINARY, Cluster, Gateway, Spawn, read_line
+from harness.servers import BINARY, Cluster, Gateway, Spawn, eventually, read_line
 
 import leasehold
 from leasehold._endpoint import Endpoint
+from leasehold._tls import Tls
 
 
 def refusal(address: str, tls: Path | None = None) -> str:
@@ -52,8 +57,15 @@ class Theft:
         subprocess.check_call([BINARY, "init", "--nodes", self._node, "--replicas", "1", "--tls", stolen / "operator"])
         self.revoked = Gateway(spawn, self._node, "--tls", f"{stolen}/gateway").address
 
-    def honest(self, name: str) -> Gateway:
-        hosts = ["--host", "127.0.0.1", "--host", "localhost"]
+    def folder(self, has_list: bool) -> Path:
+        return self.client if has_list else self.stolen / "client"
+
+    def revoke(self, name: str, client: Path) -> None:
+        subprocess.check_call([BINARY, "certs", "--dir", self._certs, "--revoke", name])
+        shutil.copy(self._certs / "revoked.pem", client)
+
+    def honest(self, name: str, host: str = "localhost") -> Gateway:
+        hosts = ["--host", "127.0.0.1", "--host", host]
         subprocess.check_call([BINARY, "certs", "--dir", self._certs, "--role", "gateway", "--name", name, *hosts])
         return Gateway(self._spawn, self._node, "--tls", f"{self._certs}/{name}")
 
@@ -84,6 +96,122 @@ def test_a_revoked_gateway_is_refused_though_an_honest_one_was_checked(
         pytest.raises(leasehold.Unavailable),
     ):
         db.get("seat")
+
+
+def open_bug(reason: str, raises: type[BaseException] = leasehold.Error) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, reason=reason, raises=raises)
+
+
+@pytest.mark.parametrize("has_list", [False, pytest.param(True, marks=open_bug("the probe is not dialled again"))])
+def test_a_first_call_under_tls_gets_round_a_stuck_connection(theft: Theft, has_list: bool) -> None:
+    with Proxy(theft.honest("new").address) as way, leasehold.Client(way.address, tls=theft.folder(has_list)) as db:
+        way.cut()
+        answer = ThreadPoolExecutor().submit(db.get, "seat")
+        eventually(lambda: way.bytes_read["requests"])
+        way.stick()
+        assert answer.result() is None
+
+
+@pytest.mark.parametrize("has_list", [False, pytest.param(True, marks=open_bug("the probe uses up a detour's time"))])
+def test_a_detour_under_tls_succeeds_on_a_far_link(
+    theft: Theft, has_list: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def from_afar(endpoint: Endpoint, dials: int) -> leasehold.Unavailable | None:
+        await asyncio.sleep(2)
+        return await check(endpoint, dials)
+
+    check = Endpoint.check_certificates
+    with Proxy(theft.honest("new").address) as way, leasehold.Client(way.address, tls=theft.folder(has_list)) as db:
+        db.put("seat", "ann")
+        monkeypatch.setattr(Endpoint, "check_certificates", from_afar)
+        way.stick()
+        assert db.get("seat") == b"ann"
+
+
+@open_bug("gRPC gives a connection 20 s")
+def test_a_first_call_survives_a_cut_of_over_20_s(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as way, leasehold.Client(way.address, timeout=60) as db:
+        way.cut()
+        answer = ThreadPoolExecutor().submit(db.get, key)
+        wait([answer], timeout=45)
+        way.heal()
+        assert answer.result() is None
+
+
+@pytest.mark.parametrize(
+    "host", ["gw.shop.test.", pytest.param("a_b.shop.test", marks=open_bug("OpenSSL's wildcards take no underscore"))]
+)
+def test_the_check_of_certificates_takes_the_names_that_grpc_takes(
+    theft: Theft, host: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def resolve(_: str) -> set[str]:
+        return {"127.0.0.1"}
+
+    monkeypatch.setattr("leasehold._endpoint._resolve", resolve)
+    address = theft.honest("new", "*.shop.test").address.replace("127.0.0.1", host)
+    if error := asyncio.run(Endpoint(address, Tls(theft.client)).check_certificates(1)):
+        raise error
+
+
+def test_without_a_list_only_grpc_judges_the_name(theft: Theft, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def mismatch(*_: object) -> str:
+        return "its certificate is not accepted: Hostname mismatch"
+
+    monkeypatch.setattr(Endpoint, "_greet", mismatch)
+    with leasehold.Client(theft.honest("new").address, tls=theft.folder(has_list=False)) as db:
+        assert db.get("seat") is None
+
+
+def test_an_unrelated_list_ends_no_transaction_after_a_failed_dial(theft: Theft, closed_port: str) -> None:
+    folder, gateway = theft.folder(has_list=False), theft.honest("new").address
+    with Proxy(gateway) as way, leasehold.Client(way.address, tls=folder, lease=60) as db:
+        # The second dial fails.
+        way.targets = [gateway, gateway, closed_port, *[gateway] * 100]
+        with db.transaction() as txn:
+            txn.lock(["seat"])
+            shutil.copy(theft.client / "revoked.pem", folder)
+            time.sleep(3)
+            txn.put("seat", "ann")
+        assert db.get("seat") == b"ann"
+
+
+@pytest.mark.parametrize("has_list", [False, True])
+def test_revoking_a_replaced_certificate_ends_no_transaction(theft: Theft, has_list: bool) -> None:
+    folder, old, new = theft.folder(has_list), theft.honest("old"), theft.honest("new")
+    with Proxy(old.address) as way, leasehold.Client(way.address, tls=folder, lease=60) as db:
+        db.get("seat")
+        way.targets = [new.address]
+        old.kill()
+        eventually(lambda: way.ended == way.accepted)
+        db.put("seat", "free")
+        with db.transaction() as txn:
+            txn.lock(["seat"])
+            theft.revoke("old", folder)
+            time.sleep(3)
+            txn.put("seat", "ann")
+        assert db.get("seat") == b"ann"
+
+
+@pytest.mark.parametrize(
+    "is_open", [False, pytest.param(True, marks=open_bug("gRPC does not show its peer", AssertionError))]
+)
+def test_a_first_list_ends_a_connection_to_a_revoked_gateway_behind_a_balancer(theft: Theft, is_open: bool) -> None:
+    folder = theft.folder(has_list=False)
+    with (
+        Proxy(theft.revoked) as way,
+        Proxy(way.address) as balancer,
+        leasehold.Client(balancer.address, tls=folder, lease=60) as db,
+        db.watch() as watch,
+    ):
+        (txn := db.transaction()).lock(["other"])
+        if not is_open:
+            txn.rollback()
+        commit = ThreadPoolExecutor().submit(lambda: next(watch))
+        balancer.targets = [theft.honest("new").address]
+        shutil.copy(theft.client / "revoked.pem", folder)
+        eventually(lambda: gc.collect() >= 0 and way.ended == way.accepted)
+        db.put("seat", "ann")
+        assert commit.result().writes == [(b"seat", b"ann")]
 
 
 @pytest.fixture

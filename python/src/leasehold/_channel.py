@@ -1,6 +1,7 @@
 """The connection to one gateway.
 
-Invariant: a second after `revoked.pem` lists a certificate, no call is open on a gRPC channel that would take it.
+Invariant: a second after `revoked.pem` lists a certificate, no call begins on a gRPC channel that would take it, and
+those that are open end. Transactions and questions from before the first list go on if their address is cleared.
 """
 
 import asyncio
@@ -41,6 +42,7 @@ _OPTIONS: list[tuple[str, int | str]] = [
 ]
 _DIAGNOSIS_SECONDS = 3.0
 _REVIEW_SECONDS = 1.0
+_CLEARING_SECONDS = 10.0
 _DIALS = (1, 4, 16)
 """A load balancer may show one gateway's certificate, and then send gRPC to another. So each try dials more often."""
 
@@ -48,8 +50,8 @@ _DIALS = (1, 4, 16)
 class Channel:
     """Connects at its first call. Await `check` before each."""
 
-    def __init__(self, endpoint: Endpoint) -> None:
-        self.endpoint = endpoint
+    def __init__(self, endpoint: Endpoint, is_detour: bool = False) -> None:
+        self.endpoint, self._is_detour = endpoint, is_detour
         self.silent = False
         """A call has timed out on it. After a cut, TCP may wait as long again before it resends."""
         self.asked_at: float | None = None
@@ -65,10 +67,21 @@ class Channel:
         self._trusted: Trusted = None
         self._calls = weakref.WeakKeyDictionary[grpc.aio.Call, Trusted]()
         self._is_reviewed = False
+        self._finite = weakref.WeakSet[grpc.aio.Call]()
+        """The calls that end by themselves. Watches and keep-alives do not, but lose nothing by being opened again."""
+        self._clearing: asyncio.Task[None] | None = None
+
+    def must_check(self) -> bool:
+        if not (tls := self.endpoint.tls):
+            return False
+        if self._channel and self._channel.get_state() is _State.READY:
+            return self._trusted is None and not tls.accepts(None)
+        tls.refresh()
+        return not tls.accepts(None)
 
     async def check(self, seconds: float) -> None:
-        """Under TLS, waits for a connection to a gateway whose certificate is not revoked."""
-        if not self.endpoint.must_check or (self._channel and self._channel.get_state() is _State.READY):
+        """If any certificate is revoked, waits for a connection to a gateway whose own is not."""
+        if not self.must_check():
             return
         if self._checking is None or self._checking.done():
             self._checking = asyncio.create_task(self._connect_checked())
@@ -89,7 +102,8 @@ class Channel:
                 return error
             # gRPC's channel keeps the certificates that it was made with.
             self._retire()
-            channel = self._connect(may_trust_any=dials > 1)
+            # A channel ends with any certificate that it trusts. A detour is brief, and has no time for a second try.
+            channel = self._connect(only_latest=dials == 1 and not self._is_detour)
             while (state := channel.get_state(try_to_connect=True)) in (_State.IDLE, _State.CONNECTING):
                 await channel.wait_for_state_change(state)
             if state is _State.READY:
@@ -134,12 +148,12 @@ class Channel:
     ) -> "grpc.aio.StreamStreamCall[_Sent, Answer]":
         start: grpc.aio.StreamStreamMultiCallable[_Sent, Answer]
         start = self._connect().stream_stream(f"/leasehold.v1.Gateway/{name}", sent.SerializeToString, kind.FromString)
-        return self._track(start(messages))
+        return self._track(start(messages), is_finite=kind is not pb.GroupPing)
 
     def watch(self, request: pb.WatchRequest) -> WatchCall:
         method = "/leasehold.v1.Gateway/Watch"
         watch: _Watch = self._connect().unary_stream(method, pb.WatchRequest.SerializeToString, pb.Commits.FromString)
-        return self._track(watch(request))
+        return self._track(watch(request), is_finite=False)
 
     async def ask(self, name: str, request: Message, kind: type[Answer], seconds: float) -> Answer:
         if isinstance(answer := await self._ask(name, request, kind, seconds), errors.Error):
@@ -159,7 +173,7 @@ class Channel:
         await self.check(seconds)
         ask: grpc.aio.UnaryUnaryMultiCallable[Message, Answer]
         ask = self._connect().unary_unary(method, type(request).SerializeToString, kind.FromString)
-        self._questions.add(call := self._track(ask(request, timeout=deadline - now())))
+        self._questions.add(call := self._track(ask(request, timeout=deadline - now()), is_finite=True))
         try:
             return await call
         except grpc.aio.AioRpcError as error:
@@ -199,7 +213,7 @@ class Channel:
 
     async def close(self) -> None:
         channels = [one for one in (self._channel, *self._retired.values()) if one is not None]
-        tasks = [task for task in (self._checking, *self._retired, *self.session.tasks) if task is not None]
+        tasks = [task for task in (self._checking, self._clearing, *self._retired, *self.session.tasks) if task]
         self._channel = self._checking = None
         for task in tasks:
             task.cancel()
@@ -207,12 +221,11 @@ class Channel:
         for channel in channels:
             await _process.close_channel(channel)
 
-    def _connect(self, may_trust_any: bool = False) -> grpc.aio.Channel:
-        """It can trust any gateway only while nothing is revoked, and then ends at the first revocation."""
+    def _connect(self, only_latest: bool = False) -> grpc.aio.Channel:
         if self._channel is None:
             credentials = None
             if tls := self.endpoint.tls:
-                self._trusted = None if may_trust_any and tls.accepts(None) else self.endpoint.checked()
+                self._trusted = None if tls.accepts(None) else self.endpoint.checked(only_latest)
                 credentials = tls.credentials(self._trusted)
                 self._review_later(tls)
             # Without the scheme, a host called `unix` would be taken for one.
@@ -220,7 +233,9 @@ class Channel:
             self._channel = _process.open_channel(target, credentials, _OPTIONS)
         return self._channel
 
-    def _track(self, call: _Call) -> _Call:
+    def _track(self, call: _Call, is_finite: bool) -> _Call:
+        if is_finite:
+            self._finite.add(call)
         self._calls[call] = self._trusted
         return _process.track(call)
 
@@ -237,11 +252,22 @@ class Channel:
         self._review_later(tls)
         tls.refresh()
         for call, trusted in list(self._calls.items()):
-            if not tls.accepts(trusted):
+            if tls.accepts(trusted) or call.done():
+                continue
+            if trusted is None and call in self._finite:
+                self._clearing = self._clearing or asyncio.create_task(self._clear())
+            else:
                 call.cancel()
         # A check that is under way still needs the channel.
         if not tls.accepts(self._trusted) and (self._checking is None or self._checking.done()):
             self._retire()
+
+    async def _clear(self) -> None:
+        """Judges the calls whose gateway's certificate is not known by what their address shows now."""
+        if not await self.endpoint.is_cleared(_DIALS[-1], _CLEARING_SECONDS):
+            for call, trusted in list(self._calls.items()):
+                if trusted is None:
+                    call.cancel()
 
     async def _diagnose(self, seconds: float) -> str | None:
         """Calls that fail within a second share one diagnosis."""

@@ -1,7 +1,7 @@
 """A gateway's address and certificates, and what is wrong when no connection comes about.
 
-gRPC takes no revocation list, and does not show its peer's certificate. So those are fetched on other connections, and
-gRPC is told to trust only them.
+gRPC takes no revocation list, and does not show its peer's certificate. So once any is revoked, those are
+fetched on other connections, and gRPC is told to trust only them.
 """
 
 import _thread
@@ -27,13 +27,23 @@ class Endpoint:
             raise errors.Invalid(f"{address!r} is not a gateway's address, such as host:7500 or [::1]:7500")
         self.address, self.tls = address, tls
         self._host, self._port = parts[1] or parts[2], int(parts[3])
-        self.must_check = tls is not None
+        self._revoked_seen = 0
         self._checked: set[bytes] = set()
         """Gateways behind one address may differ, and their certificates may be renewed."""
+        self._latest: set[bytes] = set()
 
-    def checked(self) -> frozenset[bytes]:
+    async def is_cleared(self, dials: int, seconds: float) -> bool:
+        """Whether it now shows a certificate that passes, and none that is revoked."""
+        earlier = self._revoked_seen
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                return await self.check_certificates(dials) is None and self._revoked_seen == earlier
+        return False
+
+    def checked(self, only_latest: bool) -> frozenset[bytes]:
         """The certificates that have passed, and have not been revoked since."""
-        return frozenset(one for one in self._checked if self.tls and self.tls.accepts(frozenset([one])))
+        passed = self._latest if only_latest else self._checked
+        return frozenset(one for one in passed if self.tls and self.tls.accepts(frozenset([one])))
 
     async def check_certificates(self, dials: int) -> errors.Unavailable | None:
         """Dials each of its IP addresses so many times, and trusts those that pass. Gives an error if none does."""
@@ -51,6 +61,7 @@ class Endpoint:
                 probe.cancel()
         self._checked |= passed
         if passed:
+            self._latest = passed
             return None
         causes = [probe.result() for probe in probes]
         cause = next(filter(None, causes), "it cannot be reached")
@@ -80,7 +91,7 @@ class Endpoint:
 
     async def _greet(self, host: str, passed: set[bytes]) -> str | None:
         """Adds the certificate to `passed` if it is a gateway's that may be trusted."""
-        context, name = (self.tls.context, self._host) if self.tls else (None, None)
+        context, name = (self.tls.context, self._host.removesuffix(".")) if self.tls else (None, None)
         reader, writer = await asyncio.open_connection(host, self._port, ssl=context, server_hostname=name)
         try:
             certificate = None
@@ -89,6 +100,7 @@ class Endpoint:
                     return None
                 self.tls.refresh()
                 if not self.tls.accepts(frozenset([certificate := session.getpeercert(binary_form=True)])):
+                    self._revoked_seen += 1
                     return "its certificate has been revoked"
             writer.write(_HTTP2_PREFACE)
             answer = await reader.read(64)

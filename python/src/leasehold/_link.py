@@ -108,7 +108,7 @@ class Link:
 
     async def _attempt(self, requests: list[pb.Request], to_accept: float, patience: float) -> list[pb.Response]:
         if self._stream is None:
-            if (channel := self.gateways.current()).endpoint.must_check:
+            if (channel := self.gateways.current()).must_check():
                 to_accept -= await self._check_channel(channel, to_accept)
             self._check_not_closed_meanwhile()
             self._stream = channel.session.open(self.options.lease_ms)

@@ -92,7 +92,7 @@ class Session:
             renewing.cancel()
 
     async def _detour(self) -> None:
-        channel = type(self._own)(self._own.endpoint)
+        channel = type(self._own)(self._own.endpoint, is_detour=True)
         try:
             with contextlib.suppress(errors.Error):
                 await channel.check(_PATIENCE)

@@ -1,0 +1,14 @@
+# A revocation ended Python's transactions at a gateway that was not revoked
+
+**Found by** an independent tester, a model, checking [the fix for revoked gateways](running-client-trusts-revoked-gateway.md) before its release.
+Transactions were rolled back by a first list that named only a client, if a dial had once failed. They were also rolled back when a gateway's earlier certificate was revoked.
+
+**Cause.** A channel ends when any certificate that it trusts is revoked. After a failed dial it trusted all, and otherwise all that its address had ever shown.
+
+**Fix.** A channel from before the first list is [judged by what its address shows then](python-tls-probe-in-cuts.md). That alone left the second case in a client that already had a list. So a checked channel's first try trusts only what the latest probes saw.
+
+**Why the tests missed it.** No dial failed in them, and no address changed its certificate before a revocation.
+
+**Tests.** `test_an_unrelated_list_ends_no_transaction_after_a_failed_dial` and `test_revoking_a_replaced_certificate_ends_no_transaction`.
+
+**Cost.** Behind a balancer with several certificates, the first try fails more often. Later tries trust all that the address has shown, and end with any of them.

@@ -1,0 +1,19 @@
+# Under TLS, Python lost calls and leases in cuts that they should survive
+
+**Found by** an independent tester, a model, checking [the fix for revoked gateways](running-client-trusts-revoked-gateway.md) before its release.
+With no `revoked.pem`, a first `get` failed in a cut of 7.3 or 7.6 s (6 of 6). At a round trip of 400 ms, a lease of 30 s was lost in a cut of 23 s (3 of 6).
+
+**Cause.** That fix made every TLS connection wait for a probe of the gateway's certificate. A probe is dialled once, so it waited for TCP's backoff. It also doubled the round trips that a detour must fit into 2 s.
+
+**Fix.** While nothing is revoked there is no probe, and gRPC trusts the authority, as in 0.4.0. At the first list, new calls, watches and keep-alives move to a checked connection.
+Open transactions cannot move. They go on if, of 16 probes of their address, one passes within 10 s and none has shown a revoked certificate by then.
+
+Rejected unbuilt: making the probe hardier, which leaves a second TLS library in every client's way, and ending all transactions at the first list, whatever it names.
+
+**Why the tests missed it.** The tests of cuts had no TLS.
+
+**Tests.** `test_a_first_call_under_tls_gets_round_a_stuck_connection` and `test_a_detour_under_tls_succeeds_on_a_far_link`. The tester's script passes 12 of 12.
+
+**Cost.** The probes can miss a revoked certificate behind a balancer, or one that has been replaced since the connection was made. A transaction that was open there at the first list then runs to its end.
+
+**Still open,** as in 0.4.0, each with a test that is expected to fail: both faults in a client that has a list, and gRPC's limit of 20 s on making a connection.
