@@ -118,7 +118,8 @@ pub fn is_foreign(owned: &Option<Arc<Slots>>, space: Space, key: &[u8]) -> bool 
 pub fn set_slots(tree: &Tree, slots: Slots) -> Result<()> {
     let owned = Some(Arc::new(slots.clone()));
     if tree.version().slots.as_ref().is_some_and(|present| present.iter().all(|slot| slots.contains(slot))) {
-        tree.amend(|version| version.owned = owned);
+        // From now on no flush looks for new slots, and any of these may get rows.
+        tree.amend(|version| (version.slots, version.owned) = (owned.clone(), owned));
         return Ok(());
     }
     tree.commit(None, |version| {

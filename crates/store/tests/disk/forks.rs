@@ -153,6 +153,29 @@ fn a_store_that_was_copied_while_it_was_empty_drops_foreign_rows_too() {
 }
 
 #[test]
+fn a_store_that_was_copied_between_two_splits_drops_the_rows_of_slots_that_were_empty_then() {
+    for restarts in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let mut node = Node::open(root.path());
+        let (mut store, _) = node.open_store().unwrap();
+        store.fill(Batch::default());
+        checkpoint(&mut *store, 1);
+        store.set_slots(&half(0));
+        store.write(2, (0..80).map(|n| row(n, 2)).filter(|row| half(0).has_key(&row.key)).collect());
+        checkpoint(&mut *store, 2);
+        if restarts {
+            drop(store);
+            store = node.open_store().unwrap().0;
+        }
+        let quarter: Slots = (0..SLOTS).step_by(4).collect();
+        let (own, foreign): (Vec<_>, Vec<_>) = keys(&*store).into_iter().partition(|key| quarter.has_key(key));
+        assert!(!own.is_empty() && !foreign.is_empty());
+        store.set_slots(&quarter);
+        eventually("it has only its own rows", || keys(&*store) == own);
+    }
+}
+
+#[test]
 fn a_fork_inherits_holes_and_its_parent_closes_none_while_it_may_have_to_fork_again() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
