@@ -154,13 +154,21 @@ impl TxnState {
     }
 
     pub fn memory(&self) -> usize {
-        let kept = self.reserved() + self.detached().map_or(0, Detached::bytes);
+        let kept = self.reserved_here() + self.detached().map_or(0, Detached::bytes);
         TXN_BYTES + self.locks.size().memory + self.counters.memory() + kept
     }
 
     /// The memory that is kept for a hold's commit.
     pub fn reserved(&self) -> usize {
         self.prepared.map_or(0, |prepared| prepared.bytes)
+    }
+
+    /// A hold has a lock or a share in every row that it writes. If a split has left it none here, the other half is charged.
+    /// A resumer that has never asked for one writes its hold's rows.
+    fn reserved_here(&self) -> usize {
+        let has_lost_its_rows = self.seq > 0 && self.locks.end() == 0 && self.counters.is_empty();
+        let resumers_record = if self.record.is_some() { TXN_BYTES } else { 0 };
+        if has_lost_its_rows { self.reserved().min(resumers_record) } else { self.reserved() }
     }
 
     /// A demotion costs the commit two more rounds, and saves each later reader one. Short transactions are spared it.

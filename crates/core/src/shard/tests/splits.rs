@@ -143,3 +143,83 @@ fn a_repair_that_has_lost_a_split_logs_it_again_with_a_birth_that_loses_to_the_f
     assert_eq!(founders.start(at).term, LogEnd::FOUNDING.term);
     assert_eq!((rig.shard.applied.lineage.layout, rig.shard.applied.table.totals().locks), (AFTER, 0));
 }
+
+const BASKET: usize = 8_000;
+
+impl Rig {
+    /// With room for a basket in each row.
+    fn prepare_hold(&mut self, txn: Txn, keys: &[Key]) {
+        let locks = keys.iter().map(|key| (key.clone(), Expect::Any)).collect();
+        self.send(1, Request::Lock(self.lock_request(txn, locks, Wait::No)));
+        let (terms, writes, write_bytes) = (Terms::default(), keys.len() as _, (keys.len() * BASKET) as _);
+        self.send(1, Request::Prepare(Prepare { txn, terms, rows: Vec::new(), writes, write_bytes, ttl_ms: 60_000 }));
+    }
+
+    /// The parent, which has restarted since, and the child.
+    fn halves(mut self) -> [Rig; 2] {
+        self.settle();
+        self.begin_split();
+        self.settle();
+        let child = self.child();
+        let charged = self.shard.applied.table.totals().memory.total();
+        self.restart();
+        assert_eq!(self.shard.applied.table.totals().memory.total(), charged);
+        [self, child]
+    }
+}
+
+#[test]
+fn the_memory_for_a_holds_commit_is_charged_only_to_the_halves_that_have_its_keys() {
+    for primary in [0, 1] {
+        for (keys, expected) in [(&[SEAT][..], [false, true]), (&[STAYS], [true, false]), (&[SEAT, STAYS], [true; 2])] {
+            let mut rig = Rig::new();
+            rig.prepare_hold(txn(1, primary), keys);
+            let is_charged = |half: Rig| half.shard.applied.table.totals().memory.total() > BASKET;
+            assert_eq!(rig.halves().map(is_charged), expected, "{keys:?} of shard {primary}'s hold");
+        }
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the child has a hold without keys")]
+fn a_child_gets_only_the_holds_that_have_its_keys() {
+    let (mut rig, ann) = (Rig::new(), txn(1, 1));
+    rig.prepare_hold(ann, &[STAYS]);
+    let [_, child] = rig.halves();
+    assert!(child.shard.applied.table.get(ann.id).is_none(), "the child has a hold without keys");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the table is divided in one step")]
+fn no_step_of_a_split_goes_through_the_whole_table() {
+    const LOCKS: usize = 20_000;
+    let mut rig = Rig::new();
+    for number in 0..20 {
+        let key = |row| Key::from([b"{", &SEAT[..], format!("}}{number}/{row}").as_bytes()].concat());
+        let keys = (0..LOCKS / 20).map(|row| (key(row), Expect::Any)).collect();
+        rig.send(1, Request::Lock(rig.lock_request(txn(number, 1), keys, Wait::No)));
+        rig.settle();
+    }
+    assert_eq!(rig.shard.activity(rig.now).locks as usize, LOCKS);
+    rig.begin_split();
+    assert!(rig.shard.activity(rig.now).locks > 0, "the table is divided in one step");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the child's queue has its parent's key")]
+fn a_child_keeps_only_its_own_part_of_the_expiry_queue() {
+    use crate::shard::mvcc::expiry_queue::{Position, rows_in};
+    let mut rig = Rig::new();
+    let writes = vec![Mutation { held: false, ttl: Ttl::new(86_400), ..write(STAYS, None) }];
+    rig.send(1, Request::Commit(rig.commit_request(txn(1, 0), writes, true)));
+    let [parents, childs] = rig.halves().map(|mut half| {
+        half.advance(30_000);
+        let records = half.rows.entries.iter().filter(|((_, key), _)| Position::of(key).is_some());
+        records.flat_map(|(_, versions)| rows_in(versions.last().unwrap()).unwrap()).count()
+    });
+    assert_eq!(parents, 1);
+    assert!(childs == 0, "the child's queue has its parent's key");
+}
