@@ -23,15 +23,16 @@ pub fn may_pass(error: &anyhow::Error) -> bool {
 
 impl Outage {
     pub async fn repeat<T, F: Future<Output = Result<T>>>(self, mut step: impl FnMut() -> F) -> Result<T> {
-        let (mut first_failure, mut has_said) = (None, false);
+        let (mut first_failure, mut refused_since, mut has_said) = (None, None, false);
         loop {
             let error = match step().await {
                 Err(error) if may_pass(&error) => error,
                 outcome => return outcome,
             };
+            refused_since = error.is::<Refused>().then(|| refused_since.unwrap_or_else(Instant::now));
             if first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
                 // A service that ends may get new credentials when it is restarted.
-                ensure!(self == Outage::Wait && !error.is::<Refused>(), error);
+                ensure!(self == Outage::Wait && refused_since.is_none_or(|it| it.elapsed() < PATIENCE), error);
                 if !std::mem::replace(&mut has_said, true) {
                     output::note(format_args!("Still trying: {}", output::message(&error)));
                 }
@@ -56,5 +57,21 @@ mod tests {
         assert!(!outlasts(Outage::Fail, PATIENCE * 3, Error::Overloaded).await);
         assert!(outlasts(Outage::Wait, PATIENCE * 3, Error::Overloaded).await);
         assert!(!outlasts(Outage::Wait, PATIENCE / 2, Error::TooOld).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_minute_of_refusals_in_a_row_ends_a_follower() {
+        // Each letter lasts for a third of the patience: the storage is down, or it refuses.
+        for (phases, outlasts) in [("ddddr", true), ("rddddr", true), ("rrrr", false), ("ddddrrrr", false)] {
+            let start = Instant::now();
+            let write = || async {
+                match phases.chars().nth(start.elapsed().div_duration_f64(PATIENCE / 3) as usize) {
+                    Some('d') => anyhow::bail!(Unreachable("503".into())),
+                    Some(_) => anyhow::bail!(Refused("403".into())),
+                    None => Ok(()),
+                }
+            };
+            assert_eq!(Outage::Wait.repeat(write).await.is_ok(), outlasts, "{phases}");
+        }
     }
 }
