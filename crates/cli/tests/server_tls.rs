@@ -99,6 +99,22 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
     assert_eq!(Refusal::of(&refused), Some(&Refusal::Role));
 }
 
+/// An open bug: journal/bugs/refusal-has-the-wrong-kind.md.
+#[test]
+#[should_panic(expected = "the refusal has the kind \"invalid\"")]
+fn a_nodes_refusal_of_a_certificate_has_the_kind_forbidden() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let cluster =
+        Cluster::start(Options { certs: Some(certs.clone()), ..options(&dir.path().join("data"), 1) }).unwrap();
+    let (address, client) = (&cluster.node(0).address, certs.join("client"));
+    let ran =
+        run(&["abort", "00000000000000ab-1", "--json", "--endpoints", address, "--tls", client.to_str().unwrap()]);
+    let said: serde_json::Value = serde_json::from_slice(&ran.stdout).unwrap();
+    assert!(said["error"].as_str().unwrap().contains("operator's certificate"), "{said}");
+    assert!(said["kind"] == "forbidden", "the refusal has the kind {}", said["kind"]);
+}
+
 #[test]
 fn a_gateway_certificate_cannot_answer_as_a_node() {
     let dir = tempfile::tempdir().unwrap();
