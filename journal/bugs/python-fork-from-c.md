@@ -8,10 +8,13 @@
 
 Running the other fork tests with libc's `fork` showed a second bug. The hook was also what [kept a child from cancelling its parent's calls](python-fork-under-asyncio.md), so a child that left `asyncio.run` rolled back the parent's transactions. Each cancellation now checks the process id.
 
-A fork from C after every client is closed is still refused, with the cure: only a hook before the fork can wait for gRPC's threads to end.
-
 **Why the tests missed it.** They all forked with `os.fork`.
 
 **Tests.** `test_workers_that_were_forked_from_c_do_not_share_a_hold` and `test_it_works[fork_under_asyncio from C]`.
 
 **Cost.** One seeding for each connection.
+
+## Open
+
+A fork from C after every client is closed is refused, although the manual promises that such a child works. The wait for gRPC's threads to end is in the hook before the fork, which does not run.
+Moving it to the last `close` would cost that call a garbage collection and up to 2 s, and has not been tried. `test_a_child_forked_from_c_after_closing_works` is expected to fail.

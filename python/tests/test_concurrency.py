@@ -41,6 +41,14 @@ def test_it_works(cluster: Cluster, key: str, name: str) -> None:
     assert set(host(name, cluster, key)) == {"works"}
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/python-fork-from-c.md#open")
+def test_a_child_forked_from_c_after_closing_works(cluster: Cluster, key: str) -> None:
+    said = host("fork_after_closing from C", cluster, key)
+    if any("does not survive a fork" in line for line in said):
+        pytest.fail("the child is refused")
+    assert set(said) == {"works"}
+
+
 @pytest.mark.parametrize("name", ["fork_in_a_transaction", "fork_in_a_transaction from C"])
 def test_a_forked_child_is_told_and_costs_its_parent_nothing(
     cluster: Cluster, db: leasehold.Client, key: str, name: str
