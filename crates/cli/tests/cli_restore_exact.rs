@@ -30,6 +30,16 @@ fn interrupt(target: &Site, backup: &str, flags: &[&str]) {
     gate.ok(&["rollback"]);
 }
 
+fn give_up(target: &mut Site, shard: &str) {
+    target.cluster.kill(0);
+    let list = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut stores = list(target.cluster.node(0).dir.join("stores"));
+    let store = stores.find(|it| it.file_name().unwrap().to_str().unwrap().starts_with(&format!("{shard}-")));
+    list(store.unwrap()).for_each(|file| fs::write(file, "garbage").unwrap());
+    target.cluster.restart(0).unwrap();
+    eventually(|| target.run(&["abandon-shard", "--shard", shard, "--yes"]), |ran| ran.code == 0);
+}
+
 fn copy(from: &str, to: &str) {
     assert!(Command::new("cp").args(["-a", from, to]).status().unwrap().success());
 }
@@ -334,18 +344,56 @@ fn an_unfinished_restore_begins_again_whichever_shard_is_given_up() {
     for shard in ["0", "1"] {
         let mut target = Site::start(1, 2);
         interrupt(&target, live, &[]);
-        target.cluster.kill(0);
-        let list = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-        let mut stores = list(target.cluster.node(0).dir.join("stores"));
-        let store = stores.find(|it| it.file_name().unwrap().to_str().unwrap().starts_with(&format!("{shard}-")));
-        list(store.unwrap()).for_each(|file| fs::write(file, "garbage").unwrap());
-        target.cluster.restart(0).unwrap();
-        eventually(|| target.run(&["abandon-shard", "--shard", shard, "--yes"]), |ran| ran.code == 0);
+        give_up(&mut target, shard);
 
         assert!(target.refused(&["restore", live, "--shard", shard]).contains("Finish that first"));
         target.ok(&["restore", live]);
         assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
     }
+}
+
+#[test]
+fn a_restore_fails_if_a_shard_is_given_up_while_it_runs() {
+    let source = Site::start(1, 1);
+    let live = &local(&source, "live");
+    import(&source, &lines("seat/", 0..20, Some("sold")));
+    let mut follower = follow(&source, live);
+    kept(&source, live, "other");
+    kept(&source, live, "gate");
+    follower.process.kill();
+    for shard in ["0", "1"] {
+        let mut target = Site::start(1, 2);
+        let mut gate = hold(&target, "gate");
+        let mut restore = Talk::start(target.command(&["restore", live]));
+        wait_for_a_waiter(&target);
+        restore.process.pause();
+        gate.ok(&["rollback"]);
+        give_up(&mut target, shard);
+        restore.process.resume();
+        assert_eq!(exit_code(restore), 1, "shard {shard}");
+
+        target.ok(&["restore", live]);
+        assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
+    }
+}
+
+/// An open bug: journal/bugs/unfinished-restore-shows-old-versions.md.
+#[test]
+#[should_panic(expected = "a sold seat reads as free")]
+fn an_unfinished_restore_shows_no_superseded_version() {
+    let (source, target) = (Site::start(1, 1), Site::start(1, 1));
+    let live = &local(&source, "live");
+    source.script("put gate 1\nput seat free\n");
+    let mut follower = follow(&source, live);
+    kept(&source, live, "other");
+    source.ok(&["put", "seat", "sold"]);
+    kept(&source, live, "other");
+    follower.process.kill();
+    let _gate = hold(&target, "gate");
+    let _restore = Talk::start(target.command(&["restore", live]));
+    wait_for_a_waiter(&target);
+    let seat = eventually(|| target.run(&["get", "seat"]), |ran| ran.code == 0);
+    assert_ne!(seat.bytes.trim_ascii_end(), b"free", "a sold seat reads as free");
 }
 
 #[test]

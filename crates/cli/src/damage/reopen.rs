@@ -65,6 +65,14 @@ impl Losses {
         self.0.is_empty()
     }
 
+    /// Fails if one of the shards that [`Losses::find`] asked has given up rows since then.
+    pub async fn expect_no_more(&self, db: &Client, shard: Option<GroupId>) -> Result<()> {
+        match Losses::find(db, shard).await?.0.into_iter().find(|loss| !self.0.contains(loss)) {
+            Some((shard, _)) => bail!("shard {shard} has given up rows since this began"),
+            None => Ok(()),
+        }
+    }
+
     /// After a restore that may have brought back only some of their rows.
     pub fn remind(self) {
         for (shard, _) in self.0 {

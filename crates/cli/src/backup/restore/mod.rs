@@ -237,18 +237,27 @@ impl Args {
             output::note(format_args!("If this restore is interrupted, {again}"));
         }
         let load = async {
+            let (mut changed, mut claimed) = (None, None);
             match (scope, target, source.plan()) {
-                (Scope::Prefix(prefix), ..) => return range::restore(db, source, prefix, rate).await.map(Some),
+                (Scope::Prefix(prefix), ..) => changed = Some(range::restore(db, source, prefix, rate).await?),
                 (Scope::Shard(_), ..) if !self.overwrite => missing::restore(db, source, &wanted, rate).await?,
-                (_, Target::Unfinished(marker), _) => fill(db, source, marker, losses, &wanted, rate).await?,
-                (_, Target::Empty, _) => fill(db, source, Marker::new(db, source), losses, &wanted, rate).await?,
+                (_, Target::Unfinished(marker), _) => {
+                    claimed = Some(fill(db, source, marker, losses, &wanted, rate).await?)
+                }
+                (_, Target::Empty, _) => {
+                    claimed = Some(fill(db, source, Marker::new(db, source), losses, &wanted, rate).await?)
+                }
                 // With commits to replay, applications would see the versions that those replace.
                 (Scope::Cluster, _, Some((_, plan))) if plan.changes.is_empty() => {
                     parallel::restore(db, source, None, rate).await?
                 }
                 _ => merge::restore(db, source, &wanted, rate).await?,
             }
-            Ok(None)
+            losses.expect_no_more(db, scope.shard(db)).await?;
+            if let Some(marker) = claimed {
+                marker.remove(db).await?;
+            }
+            Ok(changed)
         };
         let loaded = tokio::select! {
             loaded = load => loaded,
@@ -291,7 +300,7 @@ impl Args {
     }
 }
 
-/// Into a cluster that has no other rows, and has the marker for as long as that takes.
+/// Into a cluster that has no other rows. Gives the marker that it has claimed, which is still there.
 async fn fill(
     db: &Client,
     source: &Source,
@@ -299,7 +308,7 @@ async fn fill(
     losses: &Losses,
     wanted: &Wanted,
     rate: Option<u64>,
-) -> Result<()> {
+) -> Result<Marker> {
     let mut marker = marker.claim(db).await?;
     // What it counts as done may have been given up since.
     if !losses.is_empty() {
@@ -310,7 +319,7 @@ async fn fill(
     } else {
         merge::restore(db, source, wanted, rate).await?;
     }
-    marker.remove(db).await
+    Ok(marker)
 }
 
 async fn skip_past(db: &Client, last: Timestamp) -> Result<()> {
