@@ -12,3 +12,5 @@ Transactions were rolled back by a first list that named only a client, if a dia
 **Tests.** `test_an_unrelated_list_ends_no_transaction_after_a_failed_dial` and `test_revoking_a_replaced_certificate_ends_no_transaction`.
 
 **Cost.** Behind a balancer with several certificates, the first try fails more often. Later tries trust all that the address has shown, and end with any of them.
+
+**Still open** in TypeScript, whose channel does not say which of its connections are open: revoking a replaced certificate ends the transactions at its address once. `typescript/test/tls.test.ts` shows it.

@@ -13,7 +13,7 @@ import { after, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type ClientOptions } from "leasehold";
 
-const BINARY = process.env.LEASEHOLD_BINARY ?? assert.fail("set LEASEHOLD_BINARY, or run typescript/check");
+export const BINARY = process.env.LEASEHOLD_BINARY ?? assert.fail("set LEASEHOLD_BINARY, or run typescript/check");
 
 const folder = mkdtempSync(join(tmpdir(), "leasehold-"));
 
@@ -85,12 +85,14 @@ export async function startCluster(): Promise<{ db: Client; gateway: string; end
 /** A TCP proxy whose connections can be cut without being closed. */
 export class Proxy {
   address = "";
+  target = "";
   readonly #pairs: [near: Socket, far: Socket][] = [];
 
   static async to(t: TestContext, target: string): Promise<Proxy> {
     const proxy = new Proxy();
+    proxy.target = target;
     const server = createServer({ noDelay: true, allowHalfOpen: true }, (near) => {
-      const far = connect({ host: "127.0.0.1", port: Number(target.split(":")[1]), noDelay: true });
+      const far = connect({ host: "127.0.0.1", port: Number(proxy.target.split(":")[1]), noDelay: true });
       for (const socket of [near, far]) socket.on("error", () => near.destroy());
       proxy.#pairs.push([near, far]);
       near.pipe(far).pipe(near);

@@ -1,0 +1,37 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { BINARY, open, Proxy, serve } from "./support.js";
+
+test("expected to fail: revoking a replaced certificate ends no transaction", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "leasehold-"));
+  const certs = (...words: string[]) => execFileSync(BINARY, ["certs", "--dir", join(folder, "certs"), ...words]);
+  const tls = (name: string) => ["--tls", join(folder, "certs", name)];
+  const listen = ["--listen", "127.0.0.1:0"];
+  certs("--host", "127.0.0.1");
+  certs("--role", "gateway", "--name", "renewed", "--host", "127.0.0.1");
+  const node = await serve(t, ["node", "--dir", join(folder, "node"), ...listen, ...tls("node")]);
+  execFileSync(BINARY, ["init", "--nodes", node.address, "--replicas", "1", ...tls("operator")]);
+  const gateway = (name: string) => serve(t, ["gateway", "--endpoints", node.address, ...listen, ...tls(name)]);
+  const way = await Proxy.to(t, (await gateway("gateway")).address);
+  const db = open(t, way.address, { tls: join(folder, "certs", "client"), leaseMs: 60_000, timeoutMs: 60_000 });
+  await db.put("seat", "free");
+
+  way.target = (await gateway("renewed")).address;
+  way.reset();
+  // The idle client must see the close by itself. A call that failed would give it a new channel.
+  for (let turn = 0; turn < 20; turn++) await sleep(25);
+  const sale = db.transaction(async (txn) => {
+    await txn.lock(["seat"]);
+    // This also writes the list into the client's folder.
+    certs("--revoke", "gateway");
+    await sleep(3000);
+    await txn.get("price");
+  });
+  // Once the bug is fixed, the sale succeeds.
+  await assert.rejects(sale, { name: "Unavailable" });
+});
