@@ -165,6 +165,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 
 ## Testing and the manual
 
+- [judging-refusals](judging-refusals.md): The seeds and `check` judge refusals as well as commits.
 - [simulator-findings](simulator-findings.md): The simulator's design, and what its seeds found.
 - [chaos-findings](chaos-findings.md): The design of `chaos` and its checker, and what they found.
 - [sure-cases-in-chaos](sure-cases-in-chaos.md): Tests that failed by chance.
@@ -192,3 +193,4 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [fleet-4](fleet-4.md): Losing a zone at twice the peak, on 26 machines.
 - [fleet-5](fleet-5.md): 500 machines and 2 TB.
 - [fleet-6](fleet-6.md): Twice the peak on the full fleet.
+- [cost-of-0.4.1](cost-of-0.4.1.md): What the fixes after 0.4.0 cost the sale night.
