@@ -343,8 +343,8 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
     };
     let has_no_store = group.replicas.iter().all(|it| it.state == State::Recovering && !it.has_store);
-    let unopened =
-        group.replicas.iter().find(|it| it.waiting.as_ref().is_some_and(|why| why.contains("store is damaged")));
+    let saying = |words| group.replicas.iter().find(|it| it.waiting.as_ref().is_some_and(|why| why.contains(words)));
+    let unopened = saying("store is damaged");
     Some(match (&group.leader, recovering) {
         (None, Some(replica)) if let Some(reserve) = &group.reserve => (
             format!("not serving, because its replicas are empty. {reserve} has its rows from before its split."),
@@ -377,6 +377,13 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         (None, _) if let Some(why) = repair => {
             (format!("not serving yet: {why}."), "If this lasts, see to the group that it waits for.".into())
         }
+        (None, _) if let Some(replica) = saying("far later timestamps") => (
+            format!("not serving, because {}.", why(replica)),
+            "Start the node that the recovery went on from. If its disk is gone for good, stop every client, gateway and \
+             node, and then start them. If this comes back, keep one of this group's disks, move the others aside, and \
+             follow \"One good disk\" in docs/runbooks.md."
+                .into(),
+        ),
         (None, _) if group.having(State::Unknown).next().is_some() => (
             format!("may be serving, but {} would not say.", addresses(State::Unknown)),
             "See what is said of those nodes below.".into(),
@@ -560,6 +567,20 @@ mod tests {
         ];
         let advice = group_problem(&Group { id: Some(0), replicas, ..Group::default() }).unwrap().1;
         assert!(advice.contains("`leasehold accept-risk b --intact --yes`"), "{advice}");
+    }
+
+    #[test]
+    fn an_oracle_that_later_timestamps_have_stopped_is_not_sent_to_accept_risk() {
+        let why =
+            "a client or node has far later timestamps, so a recovery has gone on from another disk; it issues none";
+        let other = |address, state| Replica { state, waiting: None, has_store: true, ..recovering(address, "") };
+        for third in [State::Down, State::Follower] {
+            let stopped = Replica { has_store: true, ..recovering("a", why) };
+            let replicas = vec![stopped, other("b", State::Follower), other("c", third)];
+            let (what, advice) = group_problem(&Group { replicas, ..Group::default() }).unwrap();
+            assert!(what.contains(why), "{what}");
+            assert!(advice.contains("that the recovery went on from") && !advice.contains("accept-risk"), "{advice}");
+        }
     }
 
     #[test]

@@ -123,6 +123,8 @@ struct Leader {
     repaired: u64,
     /// Somebody has a timestamp from after a repair that this log lacks. The oracle is silent then too.
     is_outdated: bool,
+    /// The highest such timestamp in a shard's log. To go on from it would be to go below other shards' commits.
+    leapt_to: Timestamp,
     timeline: Timeline,
     calendar: Calendar,
     wall_clock: Option<WallClock>,
@@ -264,7 +266,7 @@ impl Leader {
         if cx.risked > last || is_leap(last, cx.term) {
             self.repair = Some(Repair::new(cx.term.max(cx.risked), self.map.layout));
         }
-        self.is_outdated = repair::has_leapt(self.oracle.reading(cx.micros), cx.issued);
+        self.is_outdated = repair::has_leapt(self.oracle.reading(cx.micros), cx.issued.max(self.leapt_to));
         // A map from the lost entries, which nodes would prefer to any that this leader makes.
         if cx.map.epoch > self.map.epoch {
             self.map = cx.map.clone();
@@ -342,6 +344,7 @@ impl Machine for Meta {
             moved: Vec::new(),
             repair: None,
             is_outdated: false,
+            leapt_to: Timestamp::NONE,
             repaired: self.applied.repaired,
             safe_point,
             calendar: self.applied.calendar.clone(),
@@ -435,6 +438,11 @@ impl Machine for Meta {
                     };
                     leader.batch.after_commit.push(Output::Group(from, Route::Leader, retain));
                 }
+            }
+            GroupMessage::AdvanceOracle(past)
+                if leader.repair.is_none() && repair::has_leapt(leader.oracle.reading(cx.micros), past) =>
+            {
+                leader.leapt_to = leader.leapt_to.max(past);
             }
             GroupMessage::AdvanceOracle(past) => leader.oracle.advance(past),
             // A newer map is on its way from that shard's leader, who is then asked again.

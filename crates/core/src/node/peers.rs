@@ -89,7 +89,13 @@ impl Node {
                     self.keep_for_birth(from, group, Part::Replica { group, term, gossip, body });
                 }
             }
-            Part::Leaders(leaders) => leaders.into_iter().for_each(|leadership| self.hear_of(leadership)),
+            Part::Leaders(leaders) => {
+                for leadership in leaders {
+                    // After a start, a fence may be applied later than a leader's first greeting.
+                    self.note_fences(leadership.group);
+                    self.hear_of(leadership);
+                }
+            }
             Part::Usage(report) => self.greetings.usage.hear(self.io.now, from, *report),
             Part::GiveWay { group } => self.wake(group).into_iter().for_each(|(it, _)| it.raft.set_crowded(true, true)),
             Part::Referral { group, referral } if from == self.io.id => self.hear_referral(group, *referral),
@@ -175,8 +181,7 @@ impl Node {
         }
         if self.leaders.hear(self.io.now, leadership) {
             self.leader_changed(group);
-            let fenced = self.last_fence_for(group);
-            self.leaders.note_term(group, fenced);
+            self.note_fences(group);
         }
         let highest = self.leaders.note_term(group, term);
         if leader != 0 && is_leap(term, highest) {
@@ -190,10 +195,12 @@ impl Node {
         }
     }
 
-    /// The term of that shard's last repair, which every other shard has logged. So it outlives this node's restart.
-    fn last_fence_for(&mut self, shard: GroupId) -> u64 {
+    /// Notes the term of that shard's last repair, which every other shard has logged. So it outlives this node's restart.
+    fn note_fences(&mut self, shard: GroupId) {
         let shards = self.replicas.values_mut().filter_map(|replica| replica.exec.state()?.machine.shard());
-        shards.map(|own| own.last_fence_for(shard)).max().unwrap_or(0)
+        if let Some(term @ 1..) = shards.map(|own| own.last_fence_for(shard)).max() {
+            self.leaders.note_term(shard, term);
+        }
     }
 
     fn leader_changed(&mut self, group: GroupId) {

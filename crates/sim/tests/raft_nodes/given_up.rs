@@ -42,7 +42,7 @@ fn assert_sells_nothing(cluster: &mut Cluster, via: &[NodeId]) {
         cluster.step();
     }
     let is_served = |it: &&Response| matches!(it, Response::Values { .. } | Response::Decided(Verdict::Committed(_)));
-    assert_eq!(cluster.replies.values().find(is_served), None);
+    assert_eq!(cluster.replies.values().find(is_served), None, "the old disks serve");
 }
 
 /// The good node shows the other two that their disks are old, which takes an operator again.
@@ -65,6 +65,81 @@ fn other_nodes_stop_two_disks_that_were_given_up_even_after_their_own_restart() 
         assert!(why.contains("a recovery has gone on from another disk"), "{why}");
         assert_goes_on_from(&mut cluster, good, lost[0]);
     }
+}
+
+/// The two old disks elect a leader. Only then do the other nodes start.
+fn start_the_others_late(cluster: &mut Cluster) -> [NodeId; 3] {
+    let replicas = bring_back_two_disks(cluster, SHARD, &[]);
+    (4..=9).for_each(|id| cluster.kill(id));
+    cluster.pass(2_000);
+    (4..=9).for_each(|id| cluster.start(id));
+    replicas
+}
+
+#[test]
+fn nodes_that_start_after_two_given_up_disks_have_elected_a_leader_stop_it() {
+    let mut cluster = Cluster::with_nodes(1, 9, 3);
+    let [good, lost @ ..] = start_the_others_late(&mut cluster);
+    // They hear that leader before each other, and so before they have applied their logs.
+    cluster.cuts = (4..=9).flat_map(|from| (4..=9).map(move |to| (from, to))).collect();
+    cluster.pass(1_500);
+    cluster.cuts.clear();
+    cluster.pass(2_000);
+    assert_sells_nothing(&mut cluster, &lost);
+    assert_goes_on_from(&mut cluster, good, lost[0]);
+}
+
+#[test]
+#[should_panic(expected = "the old disks serve")]
+fn nodes_that_start_after_two_given_up_disks_stop_them_at_once() {
+    let mut cluster = Cluster::with_nodes(1, 9, 3);
+    let [_, lost @ ..] = start_the_others_late(&mut cluster);
+    cluster.pass(50);
+    assert_sells_nothing(&mut cluster, &lost);
+}
+
+/// Only the shard's log, on nodes 1 to 3, still shows that the meta group was repaired.
+fn bring_back_two_meta_disks() -> (Cluster, [NodeId; 3]) {
+    let mut cluster = Cluster::with_nodes(6, 6, 1);
+    cluster.tuning.dead_after_ms = 300_000;
+    let replicas = bring_back_two_disks(&mut cluster, META, &[1, 2, 3]);
+    assert!(replicas.iter().all(|&id| id > 3));
+    cluster.issued = Issued::default();
+    (cluster, replicas)
+}
+
+#[track_caller]
+fn assert_issues_nothing(cluster: &mut Cluster, via: &[NodeId]) {
+    cluster.replies.clear();
+    for &id in via.iter().cycle().take(3_000) {
+        cluster.send(id, META, Request::Timestamp);
+        cluster.step();
+    }
+    assert_eq!(cluster.replies.values().find(|it| matches!(it, Response::Timestamp(_))), None, "the old disks serve");
+}
+
+#[test]
+fn a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_repair() {
+    for has_good_disk in [true, false] {
+        let (mut cluster, [good, lost @ ..]) = bring_back_two_meta_disks();
+        cluster.pass(3_000);
+        assert_issues_nothing(&mut cluster, &lost);
+        let why = lost.into_iter().find_map(|id| cluster.replica(id, META)?.waiting).unwrap();
+        assert!(why.contains("far later timestamps"), "{why}");
+        if !has_good_disk {
+            cluster.host(good).disk.medium().folder = Default::default();
+            cluster.wipe(lost[0]);
+        }
+        assert_goes_on_from(&mut cluster, good, lost[0]);
+        sell(&mut cluster, "sold 1");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the old disks serve")]
+fn two_given_up_disks_of_the_meta_group_issue_nothing_before_a_shard_has_told_them() {
+    let (mut cluster, [_, lost @ ..]) = bring_back_two_meta_disks();
+    assert_issues_nothing(&mut cluster, &lost);
 }
 
 #[test]
