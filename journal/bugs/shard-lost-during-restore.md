@@ -11,3 +11,16 @@
 **Why the tests missed it.** None lost a shard during a restore.
 
 **Test.** `an_unfinished_restore_begins_again_whichever_shard_is_given_up`.
+
+## The copies outlived a restore
+
+**Found by** another independent tester, a model, in the fix above. The marker's shard was given up and reopened, and `restore --overwrite` then succeeded without removing the copies. At a later loss they brought the marker back, and the restore that `status` advised undid 30 of 30 sales.
+
+**Fix.** `reopen` puts the marker back, and so does a whole restore with `--overwrite`, which then ends as any unfinished one does. Without that flag it must not, or a stale copy would let it write among a serving cluster's rows.
+
+**Test.** `no_copy_of_a_lost_marker_outlives_the_restore`.
+
+## Open: an unsafe recovery during a restore
+
+The same tester found that `accept-risk` records no loss, so a running or repeated restore trusts its progress. It succeeded with 5,038 of 6,000 rows, as in 0.4.0. No fix has been tried yet.
+The marker could hold each shard's term, and a restore begin again once one has leapt. `an_unfinished_restore_begins_again_after_an_unsafe_recovery` is expected to fail.

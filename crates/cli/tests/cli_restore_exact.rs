@@ -353,6 +353,61 @@ fn an_unfinished_restore_begins_again_whichever_shard_is_given_up() {
 }
 
 #[test]
+fn no_copy_of_a_lost_marker_outlives_the_restore() {
+    let source = Site::start(1, 1);
+    source.script("put gate 1\nput seat ann\n");
+    source.ok(&["backup", "night"]);
+    let night = &local(&source, "night");
+    for reopened in [Some("0"), Some("1"), None] {
+        let mut target = Site::start(1, 2);
+        interrupt(&target, night, &[]);
+        if let Some(shard) = reopened {
+            give_up(&mut target, shard);
+            target.ok(&["reopen", "--shard", shard, "--yes"]);
+            target.ok(&["get", MARKER]);
+        } else {
+            // Before `finalize`, no shard records its loss.
+            target.ok(&["delete", MARKER]);
+        }
+        target.ok(&["restore", night, "--overwrite"]);
+        assert_eq!(target.ok(&["scan", "--prefix", MARKER]), "", "{reopened:?}");
+    }
+}
+
+/// An open bug: journal/bugs/shard-lost-during-restore.md.
+#[test]
+#[should_panic(expected = "the restore has succeeded without some rows")]
+fn an_unfinished_restore_begins_again_after_an_unsafe_recovery() {
+    let (source, mut target) = (Site::start(1, 1), Site::start(4, 4));
+    let live = &local(&source, "live");
+    import(&source, &lines("seat/", 0..60, Some("sold")));
+    let mut follower = follow(&source, live);
+    kept(&source, live, "gate");
+    follower.process.kill();
+
+    // One shard goes on from a disk that has missed the restore, and the marker's from one that has not.
+    let addresses = target.cluster.endpoints();
+    let map =
+        leasehold_net::Session::open(&addresses[0], None, Duration::from_secs(30)).unwrap().map().unwrap().unwrap();
+    let place = |node: &_| addresses.iter().position(|it| *it == map.node(*node).unwrap().address).unwrap();
+    let markers = Vec::from_iter(map.replicas(map.shard_of(b"\0leasehold/unfinished-restore")).iter().map(place));
+    let (behind, lost) = (markers[0], [markers[1], (0..4).find(|node| !markers.contains(node)).unwrap()]);
+    target.cluster.kill(behind);
+    interrupt(&target, live, &[]);
+    lost.iter().for_each(|&node| target.cluster.kill(node));
+    lost.iter().for_each(|&node| fs::remove_dir_all(&target.cluster.node(node).dir).unwrap());
+    lost.iter().chain([&behind]).for_each(|&node| target.cluster.restart(node).unwrap());
+    let recover = || {
+        lost.iter().for_each(|&node| _ = target.run(&["accept-risk", &addresses[node], "--yes"]));
+        target.report(&["status"])
+    };
+    eventually(recover, |status| status["serving"] == true);
+
+    let is_done = target.run(&["restore", live]).code == 0;
+    assert!(!is_done || target.ok(&["scan"]) == source.ok(&["scan"]), "the restore has succeeded without some rows");
+}
+
+#[test]
 fn a_restore_fails_if_a_shard_is_given_up_while_it_runs() {
     let source = Site::start(1, 1);
     let live = &local(&source, "live");

@@ -3,6 +3,7 @@
 //! Invariant: a shard is reopened only if it has lost nothing more since the command began.
 
 use crate::backup::patience::Outage;
+use crate::backup::restore::marker::Marker;
 use crate::output;
 use crate::target::Target;
 use anyhow::{Result, bail, ensure};
@@ -40,6 +41,7 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
              `leasehold restore BACKUP --shard {shard}` brings them back, and reopens it. If no more will come back, repeat \
              this with --yes"
         );
+        Marker::recover(db).await?;
         losses.reopen(db).await?;
         Ok(output::line(format!("Shard {shard} is open. The rows that it lacks read as absent now."))?)
     })?;

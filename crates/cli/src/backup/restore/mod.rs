@@ -212,7 +212,8 @@ impl Args {
         if let Scope::Shard(shard) = scope {
             ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
         }
-        if !losses.is_empty() {
+        // Before `finalize`, no shard records its loss.
+        if !losses.is_empty() || self.overwrite && matches!(scope, Scope::Cluster) {
             Marker::recover(db).await?;
         }
         let before = self.find_target(cluster, scope).await?;
