@@ -12,6 +12,7 @@ use crate::retention::Retention;
 use crate::rows::{Rows, StoreError};
 use crate::timing::{MS, TICK};
 use crate::write_batch::WriteBatch;
+use leasehold_proto::format::New;
 use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
@@ -131,6 +132,8 @@ pub enum GroupMessage {
     Retain(Retention, Vec<TxnId>),
     /// Steps of searches for deadlocks.
     Probes(Vec<crate::shard::Probe>),
+    /// The answer to `Retain`: these snapshots can never be read here again, as after a repair.
+    Unkept(New<7, Vec<Timestamp>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

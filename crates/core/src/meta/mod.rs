@@ -31,6 +31,7 @@ use crate::rows::StoreError;
 use crate::write_batch::WriteBatch;
 use calendar::{Calendar, WallClock};
 use consumers::{Bookmarks, Consumers};
+use leasehold_proto::format::New;
 use leasehold_proto::*;
 use named::Named;
 use oracle::Oracle;
@@ -439,6 +440,7 @@ impl Machine for Meta {
                     leader.batch.after_commit.push(Output::Group(from, Route::Leader, retain));
                 }
             }
+            GroupMessage::Unkept(New(snapshots)) => leader.safe_point.give_up(&snapshots),
             GroupMessage::AdvanceOracle(past)
                 if leader.repair.is_none() && repair::has_leapt(leader.oracle.reading(cx.micros), past) =>
             {

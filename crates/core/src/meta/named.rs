@@ -1,6 +1,6 @@
 //! The snapshots that are kept under a name, with no process to pin them.
 //!
-//! Invariant: one that has been accepted stays readable until its time is up, it is dropped, or a disk is nearly full.
+//! Invariant: one that has been accepted stays readable until its time is up, it is dropped, or it is listed as lost.
 //!
 //! Like a pin, it keeps only the versions that it sees.
 
@@ -125,7 +125,11 @@ impl Named {
         let Some(oldest) = self.timestamps().min().filter(|_| time.now_ms() >= self.next_cut_ms) else { return };
         self.next_cut_ms = time.now_ms() + BETWEEN_CUTS_MS;
         let limit_ms = window_ms.max(time.age_ms(oldest) / 2);
-        for (name, kept) in self.all.iter_mut().filter(|(_, kept)| !kept.lost && time.age_ms(kept.at) > limit_ms) {
+        self.give_up(|at| time.age_ms(at) > limit_ms);
+    }
+
+    pub fn give_up(&mut self, is_lost: impl Fn(Timestamp) -> bool) {
+        for (name, kept) in self.all.iter_mut().filter(|(_, kept)| !kept.lost && is_lost(kept.at)) {
             kept.lost = true;
             self.updates.push(Update(name.clone(), Some(*kept)));
         }

@@ -711,9 +711,7 @@ fn nothing_that_is_acknowledged_after_a_drawn_repair_is_lost() {
     }
 }
 
-/// An open bug: docs/runbooks.md, "After an unsafe recovery".
 #[test]
-#[should_panic(expected = "the dead name is listed as kept")]
 fn a_snapshot_that_a_repair_has_ended_is_not_listed_as_kept() {
     let mut cluster = Cluster::new(16);
     sell(&mut cluster, "seat");
@@ -730,5 +728,14 @@ fn a_snapshot_that_a_repair_has_ended_is_not_listed_as_kept() {
     cluster.pass(20_000);
     assert_eq!(get(&mut cluster, at, 0), Some(Response::TooOld));
     let Some(Response::Snapshots(names)) = ask(&mut cluster, SnapshotCall::List) else { panic!("no list") };
-    assert!(names.iter().all(|name| name.lost), "the dead name is listed as kept: {names:?}");
+    assert!(matches!(&names[..], [name] if name.lost), "the dead name is listed as kept: {names:?}");
+    let keep = |name: &str, at| SnapshotCall::Keep { name: name.into(), at, keep_ms: DEFAULT_KEEP_MS };
+    for call in [SnapshotCall::Find(Past::Name("midnight".into())), keep("midnight", at), keep("again", at)] {
+        assert_eq!(ask(&mut cluster, call), Some(Response::TooOld));
+    }
+
+    let later = now(&mut cluster);
+    assert_eq!(ask(&mut cluster, keep("later", later)), Some(Response::Done));
+    cluster.pass(20_000);
+    assert_eq!(ask(&mut cluster, SnapshotCall::Find(Past::Name("later".into()))), Some(Response::Readable(later)));
 }

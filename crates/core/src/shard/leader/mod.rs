@@ -44,6 +44,7 @@ use super::withdrawn::Withdrawn;
 use crate::machine::*;
 use crate::prefetch::BATCH;
 use crate::retention::Retention;
+use leasehold_proto::format::New;
 use leasehold_proto::*;
 
 /// What a replica keeps from one term that it leads to the next.
@@ -553,6 +554,10 @@ impl Leader {
                 let oldest = history::oldest_verdict(&self.overlay.over(cx.rows), wanted.verdicts, &unresolved);
                 // One that cannot be read may be of any age.
                 let verdicts = self.unless_damaged(oldest)?.unwrap_or(Timestamp::NONE);
+                let unkept = self.state.header.retention.unreadable(&wanted.snapshots);
+                if cx.map.format >= 7 && !unkept.is_empty() {
+                    self.out.send(Output::Group(META, Route::Leader, GroupMessage::Unkept(New(unkept))));
+                }
                 let kept = self.state.header.retention.advanced_to(Retention { verdicts, ..wanted });
                 let max_read_ts = self.timestamps.max_read_ts();
                 kept.into_iter().for_each(|retention| self.emit(Effect::Retain { retention, max_read_ts }));
@@ -576,7 +581,10 @@ impl Leader {
             }
             GroupMessage::Fence { from, repair, at } => self.fence(cx, from, repair, at)?,
             GroupMessage::Fenced { from, repair, layout } => self.fenced(from, repair, layout),
-            GroupMessage::Highest { .. } | GroupMessage::Pins { .. } | GroupMessage::AdvanceOracle(_) => {}
+            GroupMessage::Highest { .. }
+            | GroupMessage::Pins { .. }
+            | GroupMessage::AdvanceOracle(_)
+            | GroupMessage::Unkept(_) => {}
         }
         Ok(())
     }

@@ -1,0 +1,15 @@
+# Named snapshots were listed as kept after an unsafe recovery had ended them
+
+**Found by** the work on [snapshots of the past](../snapshots-of-the-past.md), which left it open.
+
+**How it showed.** After `accept-risk`, `leasehold snapshots` gave a name its full time, and every read on the recovered shard failed as `too_old`. The same timestamp could be given another name.
+
+**Cause.** A recovered shard gives up its history. It left such snapshots out of what the meta group told it to keep, and did not say so.
+
+**Fix.** A shard answers with the snapshots that it can no longer read, whatever the reason. The meta group lists their names as lost, and accepts no new name for them. The answer needs format 7.
+
+**Cost.** The other shards then drop that snapshot too, where its rows used to stay readable. The list learns of it with the shard's next report, and no sooner than 6 s after an election in the meta group.
+
+**Why the tests missed it.** The seeds judge reads, which rightly failed, and not the list.
+
+**Test.** `a_snapshot_that_a_repair_has_ended_is_not_listed_as_kept`, which was expected to fail.
