@@ -20,7 +20,27 @@
 
 **Test.** `no_copy_of_a_lost_marker_outlives_the_restore`.
 
-## Open: an unsafe recovery during a restore
+<a id="open-an-unsafe-recovery-during-a-restore"></a>
 
-The same tester found that `accept-risk` records no loss, so a running or repeated restore trusts its progress. It succeeded with 5,038 of 6,000 rows, as in 0.4.0. No fix has been tried yet.
-The marker could hold each shard's term, and a restore begin again once one has leapt. `an_unfinished_restore_begins_again_after_an_unsafe_recovery` is expected to fail.
+## Every other loss
+
+**Found by** the same tester. After `accept-risk`, a running or repeated restore trusted its progress, and succeeded with 5,038 of 6,000 rows, as in 0.4.0. So it did after `reopen`, and before `finalize`.
+
+**Cause.** The fixes above asked whether a shard is waiting for rows now. The question is whether it has lost any since the restore began.
+
+**Fix.** Every loss ends the shard's history, in format 6 too. So a restore takes a snapshot at its start, and succeeds only if each of its shards can still read that after the last step. A repeat finds it under a name, and otherwise begins again. This replaces both tests for recorded losses.
+
+| Option | Verdict |
+|---|---|
+| Each shard's term in the marker | `abandon-range` changes no term, and a split's child has none to compare with |
+| A count of losses in each shard's status | It needs format 7, so the gap before `finalize` would stay |
+| Compare all rows with the backup at the end | It doubles the work, and cannot be done beside applications |
+| A snapshot | Chosen. In an empty cluster it keeps no version. Among other rows it moves on once in each history window, or the disks would keep every replaced row |
+
+A recovery can also bring a marker back after its restore has ended, and beginning again would then undo later sales. So that needs `--overwrite` if some shard has rows, no copy of the marker, and no recorded loss.
+The same rule now decides whether a copy brings the marker back, for every mode and for `reopen`. `status` also reads the copies.
+
+**Cost.** A restore begins again without need if its name has gone: after 30 days, when a nearly full disk gives it up, or if 0.4.0 began it. Every restore waits up to 10 s for shards that are down.
+It cannot see a loss that the cluster does not see either, as when `--intact` vouches for an old disk.
+
+**Tests.** `cli_restore_losses.rs`.

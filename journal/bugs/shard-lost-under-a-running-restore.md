@@ -5,7 +5,7 @@
 **Cause.** A restore asked the shards for their losses only at its start. A later loss showed only when it reopened a shard, so only on a shard that had one before.
 
 **Fix.** Every restore asks again after its last row, and fails if a shard that it writes to has a new loss. It does so before it removes its marker, so that a repeat [begins again](shard-lost-during-restore.md).
-It cannot see a loss before `finalize`, when a shard records none, or one that an operator has accepted with `leasehold reopen` meanwhile.
+That could not see a loss before `finalize`, or after `reopen`, and [a snapshot](shard-lost-during-restore.md#every-other-loss) has replaced it.
 
 **Cost.** Two calls to each of those shards, which must answer at the restore's end as at its start.
 

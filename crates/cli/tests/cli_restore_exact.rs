@@ -3,42 +3,16 @@
 mod backup_support;
 mod cli_support;
 
-use backup_support::{bases, follow, hold, import, kept, lines, local, shared};
+use backup_support::{
+    MARKER, bases, exit_code, follow, hold, import, interrupt, kept, lines, local, shared, wait_for_a_waiter,
+    wait_out_the_history,
+};
 use cli_support::{Site, Talk, eventually, run, timestamp};
+use leasehold_local::Options;
 use std::fs;
 use std::io::Write;
 use std::process::Command;
 use std::time::Duration;
-
-const MARKER: &str = r"\x00leasehold/unfinished-restore";
-
-fn exit_code(mut command: Talk) -> i32 {
-    command.process.wait(Duration::from_secs(120)).unwrap().code().unwrap()
-}
-
-fn wait_for_a_waiter(site: &Site) {
-    let has_one = |lock: &serde_json::Value| lock["waiters"].as_array().is_some_and(|it| !it.is_empty());
-    eventually(|| site.report(&["locks"]), |it| it["locks"].as_array().unwrap().iter().any(has_one));
-}
-
-/// Leaves an unfinished restore of a backup that has the row `gate`.
-fn interrupt(target: &Site, backup: &str, flags: &[&str]) {
-    let mut gate = hold(target, "gate");
-    let mut restore = Talk::start(target.command(&[&["restore", backup], flags].concat()));
-    wait_for_a_waiter(target);
-    restore.process.kill();
-    gate.ok(&["rollback"]);
-}
-
-fn give_up(target: &mut Site, shard: &str) {
-    target.cluster.kill(0);
-    let list = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    let mut stores = list(target.cluster.node(0).dir.join("stores"));
-    let store = stores.find(|it| it.file_name().unwrap().to_str().unwrap().starts_with(&format!("{shard}-")));
-    list(store.unwrap()).for_each(|file| fs::write(file, "garbage").unwrap());
-    target.cluster.restart(0).unwrap();
-    eventually(|| target.run(&["abandon-shard", "--shard", shard, "--yes"]), |ran| ran.code == 0);
-}
 
 fn copy(from: &str, to: &str) {
     assert!(Command::new("cp").args(["-a", from, to]).status().unwrap().success());
@@ -147,9 +121,7 @@ fn a_restore_of_missing_rows_leaves_what_is_committed_meanwhile_and_waits_for_no
     assert_eq!((exit_code(restore), site.ok(&["scan", "--json"])), (0, expected));
 }
 
-/// An open bug: journal/bugs/shard-restore-undoes-a-delete.md.
 #[test]
-#[should_panic(expected = "the delete is undone")]
 fn a_restore_of_missing_rows_leaves_out_a_row_that_is_deleted_meanwhile() {
     let site = Site::start(1, 1);
     site.ok(&["put", "seat", "ann"]);
@@ -161,6 +133,25 @@ fn a_restore_of_missing_rows_leaves_out_a_row_that_is_deleted_meanwhile() {
     refunder.ok(&["delete seat", "commit"]);
     assert_eq!(exit_code(restore), 0);
     assert_eq!(site.ok(&["scan"]), "", "the delete is undone");
+}
+
+#[test]
+fn nor_does_its_repeat_bring_back_rows_that_were_deleted_long_before_it() {
+    let site = Site::with(|options| Options { nodes: 1, shards: 1, history: Some(Duration::from_secs(1)), ..options });
+    import(&site, &(lines("refunded/", 0..700, Some("ann")) + &lines("sold/", 0..9, Some("ann"))));
+    site.ok(&["put", "gate", "1"]);
+    site.ok(&["backup", "night"]);
+    site.ok(&["delete", "--prefix", "refunded/"]);
+    let expected = site.ok(&["scan"]);
+    site.ok(&["delete", "gate"]);
+    interrupt(&site, "night", &["--shard=0"]);
+    import(&site, &lines("refunded/", 0..700, None));
+    wait_out_the_history(&site);
+    site.ok(&["restore", "night", "--shard=0"]);
+    assert!(site.ok(&["scan"]) == expected, "the deletes are undone");
+    // That restore has ended, so this is a new one.
+    site.ok(&["restore", "night", "--shard=0"]);
+    assert_eq!(site.ok(&["scan"]).lines().count(), 710);
 }
 
 #[test]
@@ -331,105 +322,6 @@ fn the_last_sound_base_is_not_deleted_for_a_damaged_one() {
     assert_eq!(follower.process.wait(Duration::from_secs(30)).and_then(|it| it.code()), Some(1));
     target.ok(&["restore", live, "--until", &until]);
     assert_eq!(target.ok(&["scan"]), site.ok(&["scan"]));
-}
-
-#[test]
-fn an_unfinished_restore_begins_again_whichever_shard_is_given_up() {
-    let source = Site::start(1, 1);
-    let live = &local(&source, "live");
-    import(&source, &lines("seat/", 0..20, Some("sold")));
-    let mut follower = follow(&source, live);
-    kept(&source, live, "gate");
-    follower.process.kill();
-    for shard in ["0", "1"] {
-        let mut target = Site::start(1, 2);
-        interrupt(&target, live, &[]);
-        give_up(&mut target, shard);
-
-        assert!(target.refused(&["restore", live, "--shard", shard]).contains("Finish that first"));
-        target.ok(&["restore", live]);
-        assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
-    }
-}
-
-#[test]
-fn no_copy_of_a_lost_marker_outlives_the_restore() {
-    let source = Site::start(1, 1);
-    source.script("put gate 1\nput seat ann\n");
-    source.ok(&["backup", "night"]);
-    let night = &local(&source, "night");
-    for reopened in [Some("0"), Some("1"), None] {
-        let mut target = Site::start(1, 2);
-        interrupt(&target, night, &[]);
-        if let Some(shard) = reopened {
-            give_up(&mut target, shard);
-            target.ok(&["reopen", "--shard", shard, "--yes"]);
-            target.ok(&["get", MARKER]);
-        } else {
-            // Before `finalize`, no shard records its loss.
-            target.ok(&["delete", MARKER]);
-        }
-        target.ok(&["restore", night, "--overwrite"]);
-        assert_eq!(target.ok(&["scan", "--prefix", MARKER]), "", "{reopened:?}");
-    }
-}
-
-/// An open bug: journal/bugs/shard-lost-during-restore.md.
-#[test]
-#[should_panic(expected = "the restore has succeeded without some rows")]
-fn an_unfinished_restore_begins_again_after_an_unsafe_recovery() {
-    let (source, mut target) = (Site::start(1, 1), Site::start(4, 4));
-    let live = &local(&source, "live");
-    import(&source, &lines("seat/", 0..60, Some("sold")));
-    let mut follower = follow(&source, live);
-    kept(&source, live, "gate");
-    follower.process.kill();
-
-    // One shard goes on from a disk that has missed the restore, and the marker's from one that has not.
-    let addresses = target.cluster.endpoints();
-    let map =
-        leasehold_net::Session::open(&addresses[0], None, Duration::from_secs(30)).unwrap().map().unwrap().unwrap();
-    let place = |node: &_| addresses.iter().position(|it| *it == map.node(*node).unwrap().address).unwrap();
-    let markers = Vec::from_iter(map.replicas(map.shard_of(b"\0leasehold/unfinished-restore")).iter().map(place));
-    let (behind, lost) = (markers[0], [markers[1], (0..4).find(|node| !markers.contains(node)).unwrap()]);
-    target.cluster.kill(behind);
-    interrupt(&target, live, &[]);
-    lost.iter().for_each(|&node| target.cluster.kill(node));
-    lost.iter().for_each(|&node| fs::remove_dir_all(&target.cluster.node(node).dir).unwrap());
-    lost.iter().chain([&behind]).for_each(|&node| target.cluster.restart(node).unwrap());
-    let recover = || {
-        lost.iter().for_each(|&node| _ = target.run(&["accept-risk", &addresses[node], "--yes"]));
-        target.report(&["status"])
-    };
-    eventually(recover, |status| status["serving"] == true);
-
-    let is_done = target.run(&["restore", live]).code == 0;
-    assert!(!is_done || target.ok(&["scan"]) == source.ok(&["scan"]), "the restore has succeeded without some rows");
-}
-
-#[test]
-fn a_restore_fails_if_a_shard_is_given_up_while_it_runs() {
-    let source = Site::start(1, 1);
-    let live = &local(&source, "live");
-    import(&source, &lines("seat/", 0..20, Some("sold")));
-    let mut follower = follow(&source, live);
-    kept(&source, live, "other");
-    kept(&source, live, "gate");
-    follower.process.kill();
-    for shard in ["0", "1"] {
-        let mut target = Site::start(1, 2);
-        let mut gate = hold(&target, "gate");
-        let mut restore = Talk::start(target.command(&["restore", live]));
-        wait_for_a_waiter(&target);
-        restore.process.pause();
-        gate.ok(&["rollback"]);
-        give_up(&mut target, shard);
-        restore.process.resume();
-        assert_eq!(exit_code(restore), 1, "shard {shard}");
-
-        target.ok(&["restore", live]);
-        assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
-    }
 }
 
 /// An open bug: journal/bugs/unfinished-restore-shows-old-versions.md.

@@ -262,8 +262,8 @@ fn restore(rng: &mut SmallRng, source: &Source, mode: Mode) {
 
     // A lock keeps the restore from ending while all the rest happens.
     let mut meanwhile = draw_writes(rng, if mode == Mode::Empty { 0 } else { 20 }, "meanwhile");
-    meanwhile.retain(|key, row| match mode {
-        Mode::Shard => row.is_some(),
+    meanwhile.retain(|key, _| match mode {
+        Mode::Shard => true,
         Mode::Prefix => !key.starts_with("seat/"),
         _ => !writes.contains_key(key),
     });
@@ -271,14 +271,21 @@ fn restore(rng: &mut SmallRng, source: &Source, mode: Mode) {
     let gate = writes.keys().choose(rng).map(|key| (key, hold(&target, key)));
     let mut runs = vec![Talk::start(target.command(&args))];
     if let Some((key, mut gate)) = gate {
-        let is_awaited = |lock: &serde_json::Value| lock["key"] == **key && lock["waiting"] != 0;
-        eventually(|| target.report(&["locks"]), |it| it["locks"].as_array().unwrap().iter().any(is_awaited));
+        let wait_for_runs = |count: usize| {
+            let is_awaited = |lock: &serde_json::Value| lock["key"] == **key && lock["waiting"] == count;
+            eventually(|| target.report(&["locks"]), |it| it["locks"].as_array().unwrap().iter().any(is_awaited));
+        };
+        wait_for_runs(1);
         meanwhile.remove(key);
         commit(&target, &meanwhile);
         if is_killed {
             runs.remove(0).process.kill();
         }
         runs.extend((is_killed || has_rival).then(|| Talk::start(target.command(&args))));
+        // One that began after the other's end would be a new restore, and bring the deleted rows back.
+        if mode == Mode::Shard && runs.len() == 2 {
+            wait_for_runs(2);
+        }
         if mode == Mode::Shard && buys {
             gate.ok(&[&format!("put {key} meanwhile")]);
             meanwhile.insert(key.clone(), Some(("meanwhile".into(), false)));

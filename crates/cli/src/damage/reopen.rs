@@ -41,7 +41,7 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
              `leasehold restore BACKUP --shard {shard}` brings them back, and reopens it. If no more will come back, repeat \
              this with --yes"
         );
-        Marker::recover(db).await?;
+        Marker::recover(db, false).await?;
         losses.reopen(db).await?;
         Ok(output::line(format!("Shard {shard} is open. The rows that it lacks read as absent now."))?)
     })?;
@@ -65,14 +65,6 @@ impl Losses {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    /// Fails if one of the shards that [`Losses::find`] asked has given up rows since then.
-    pub async fn expect_no_more(&self, db: &Client, shard: Option<GroupId>) -> Result<()> {
-        match Losses::find(db, shard).await?.0.into_iter().find(|loss| !self.0.contains(loss)) {
-            Some((shard, _)) => bail!("shard {shard} has given up rows since this began"),
-            None => Ok(()),
-        }
     }
 
     /// After a restore that may have brought back only some of their rows.
@@ -101,7 +93,7 @@ impl Losses {
     }
 }
 
-async fn loss_of(db: &Client, shard: GroupId) -> Result<Option<Loss>> {
+pub async fn loss_of(db: &Client, shard: GroupId) -> Result<Option<Loss>> {
     // The end of a repair changes the loss. This is answered only after that, and the next call at once.
     db.call_leader(shard, Request::Leases { txns: Vec::new() }).await?;
     match db.call_leader(shard, Request::Activity).await?.response {

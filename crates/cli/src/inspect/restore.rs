@@ -2,14 +2,15 @@
 
 use super::health::Problem;
 use super::survey::Survey;
-use crate::backup::restore::marker::{KEY, Marker};
+use crate::backup::restore::marker::{KEY, Marker, copies};
+use crate::backup::restore::start::NAME;
 use crate::spelling::spell;
-use leasehold_proto::{Get, META, Request, Response, Timestamp};
+use leasehold_proto::{Get, META, Request, Response, Timestamp, Value};
 
 /// `None` also if a missing leader, which is a problem of its own, hides the marker, or this certificate may not read it.
 pub fn problem(survey: &mut Survey) -> Option<Problem> {
     // The read would wait for its timestamp.
-    survey.leader(META)?;
+    let has_begun = survey.leader(META)?.1.activity.snapshots.iter().any(|kept| kept.name == NAME);
     let (shard, get) = (survey.map.shard_of(KEY), Get { at: Timestamp::NONE, keys: vec![KEY.into()] });
     let leader = survey.leader(shard)?.0;
     let Some(answer) = survey.ask_leaders([(shard, Request::Get(get))]).remove(&shard) else {
@@ -19,9 +20,20 @@ pub fn problem(survey: &mut Survey) -> Option<Problem> {
         });
     };
     let Response::Values { mut values, .. } = answer else { return None };
-    let Marker { until, .. } = Marker::parse(&values.pop()??).ok()?;
+    let Marker { until, .. } = Marker::parse(&values.pop()?.or_else(|| has_begun.then(|| any_copy(survey))?)?).ok()?;
     Some(Problem {
         what: format!("A restore up to timestamp {until} is unfinished, so rows are missing or old."),
         advice: "Keep applications away. Unless `leasehold restore` is still running, run it again.".into(),
+    })
+}
+
+/// For a marker that its own shard has lost.
+fn any_copy(survey: &mut Survey) -> Option<Value> {
+    let get =
+        |key: Vec<u8>| (survey.map.shard_of(&key), Request::Get(Get { at: Timestamp::NONE, keys: vec![key.into()] }));
+    let gets = Vec::from_iter(copies(&survey.map).into_iter().map(get));
+    survey.ask_leaders(gets).into_values().find_map(|answer| match answer {
+        Response::Values { mut values, .. } => values.pop()?,
+        _ => None,
     })
 }

@@ -4,6 +4,9 @@
 use crate::cli_support::{Site, Talk, eventually, run, timestamp};
 use serde_json::json;
 use std::ops::Range;
+use std::time::Duration;
+
+pub const MARKER: &str = r"\x00leasehold/unfinished-restore";
 
 /// Lines for `import`. Without a value they delete.
 pub fn lines(prefix: &str, rows: Range<u32>, value: Option<&str>) -> String {
@@ -53,4 +56,32 @@ pub fn hold(site: &Site, key: &str) -> Talk {
     let mut holder = site.shell(&["--lease", "5m"]);
     holder.ok(&["begin", &format!("lock {key}")]);
     holder
+}
+
+pub fn exit_code(mut command: Talk) -> i32 {
+    command.process.wait(Duration::from_secs(120)).unwrap().code().unwrap()
+}
+
+pub fn wait_for_a_waiter(site: &Site) {
+    let has_one = |lock: &serde_json::Value| lock["waiters"].as_array().is_some_and(|it| !it.is_empty());
+    eventually(|| site.report(&["locks"]), |it| it["locks"].as_array().unwrap().iter().any(has_one));
+}
+
+/// Leaves an unfinished restore of a backup that has the row `gate`.
+pub fn interrupt(target: &Site, backup: &str, flags: &[&str]) {
+    let mut gate = hold(target, "gate");
+    let mut restore = Talk::start(target.command(&[&["restore", backup], flags].concat()));
+    wait_for_a_waiter(target);
+    restore.process.kill();
+    gate.ok(&["rollback"]);
+}
+
+/// Until every shard has let go of the present, apart from the snapshots that are kept.
+pub fn wait_out_the_history(site: &Site) {
+    use leasehold::proto::{Get, Request, Response};
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let db = runtime.block_on(leasehold::Client::connect(site.cluster.endpoints())).unwrap();
+    let at = leasehold::Timestamp(runtime.block_on(db.timestamp()).unwrap().0 - 1);
+    let read = || runtime.block_on(db.call_portions(db.portions(), Request::Get(Get { at, keys: Vec::new() })));
+    eventually(read, |answers| answers.as_ref().is_ok_and(|all| all.iter().all(|it| *it == Response::TooOld))).unwrap();
 }

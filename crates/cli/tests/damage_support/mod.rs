@@ -67,13 +67,17 @@ pub fn sparing_last_copies(rows: &[Vec<usize>; 3], mended: &[BTreeSet<usize>; 3]
 impl Site {
     /// Three nodes that have all the orders in their files.
     pub fn with_orders() -> Site {
-        let folder = tempfile::tempdir().unwrap();
-        let (binary, node_args) = (Some(BINARY.into()), vec!["--checkpoint-kib=64".into()]);
-        let options = Options { binary, node_args, shards: 1, ..Options::new(folder.path().join("cluster")) };
-        let site = Site { cluster: Cluster::start(options).unwrap(), folder };
+        let site = Site::without_orders();
         site.write((0..ROWS).map(|row| (key(row), value(row))));
         site.flush();
         site
+    }
+
+    pub fn without_orders() -> Site {
+        let folder = tempfile::tempdir().unwrap();
+        let (binary, node_args) = (Some(BINARY.into()), vec!["--checkpoint-kib=64".into()]);
+        let options = Options { binary, node_args, shards: 1, ..Options::new(folder.path().join("cluster")) };
+        Site { cluster: Cluster::start(options).unwrap(), folder }
     }
 
     pub fn write(&self, rows: impl Iterator<Item = (String, String)>) {
@@ -90,7 +94,7 @@ impl Site {
     }
 
     /// The last mark is flushed only after a checkpoint that has the orders, so no replay writes those again.
-    fn flush(&self) {
+    pub fn flush(&self) {
         for mark in ["<one>", "<two>", "<three>"] {
             self.write([("z".into(), mark.repeat(1_000))].into_iter());
             let is_flushed = || {

@@ -3,17 +3,19 @@
 //! Invariant: it is there from before the first row until after the last, and no task has a deadline beyond its own.
 //!
 //! It is in the cluster, so that any machine can go on with it, and so that it cannot outlast the rows that it describes.
-//! Each shard also has a copy of it as it began, since its own shard may be given up while the others stay half restored.
+//! Each shard also has a copy of it as it began, since its own shard may lose it while the others stay half restored.
 
 use super::source::Source;
+use super::start::{NAME, Start};
 use crate::backup::patience::Outage;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use leasehold::{Client, Error, Timestamp};
-use leasehold_proto::SLOTS;
+use leasehold::{Client, Error, Key, Timestamp};
+use leasehold_proto::{ClusterMap, MAX_KEEP_MS, Order, Request, Response, SLOTS, Scan};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 pub const KEY: &[u8] = b"\x00leasehold/unfinished-restore";
 /// What 0.4.0 made of that row when it restored a backup that had it.
@@ -45,13 +47,13 @@ impl Marker {
     }
 
     /// Stores a new one in an empty cluster, or takes over one that was found.
-    pub async fn claim(self, db: &Client) -> Result<Marker> {
-        let owner = Outage::Fail.repeat(|| async { Ok(db.timestamp().await?) }).await?;
+    pub async fn claim(self, db: &Client, start: &Start<'_>) -> Result<Marker> {
+        let owner = start.of_this_run;
         let claimed = if self.owner == Timestamp::NONE {
             let new = Marker { owner, ..self };
             new.save(db, true).await.map(|()| new)?
         } else {
-            self.take_over(db, owner).await?
+            self.take_over(db, start).await?
         };
         // Before the first row. Until the marker was there, nothing kept another restore out.
         if claimed.deadline == Timestamp::NONE {
@@ -59,20 +61,28 @@ impl Marker {
                 claimed.remove(db).await?;
                 bail!(Error::Invalid(super::HAS_ROWS.into()));
             }
-            // A deadline tells a repeat that the rows are this restore's.
-            let begun = serde_json::to_vec(&Marker { deadline: owner, ..claimed.clone() })?;
-            claimed.replace(db, Some(&begun), false, &copies(db)).await?;
+            claimed.write_everywhere(db, false).await?;
         }
-        Ok(claimed)
+        start.keep(NAME, Duration::from_millis(MAX_KEEP_MS)).await.map(|()| claimed)
     }
 
-    /// Puts it back from a copy, if it has been lost. A shard that does not answer is passed over, since it may be lost too.
-    pub async fn recover(db: &Client) -> Result<()> {
-        let snapshot = &Outage::Fail.repeat(|| async { Ok(db.snapshot().await?) }).await?;
-        let find = |key: Vec<u8>| async move { snapshot.get(&key).await.ok().flatten().map(|_| key) };
-        let Some(copy) = join_all(copies(db).into_iter().map(find)).await.into_iter().flatten().next() else {
-            return Ok(());
-        };
+    /// With its copies, and no progress.
+    pub async fn write_everywhere(&self, db: &Client, may_be_absent: bool) -> Result<()> {
+        // A deadline tells a repeat that the rows are this restore's.
+        let begun = serde_json::to_vec(&Marker { deadline: self.owner, stage: 0, done: Vec::new(), ..*self })?;
+        self.replace(db, Some(&begun), may_be_absent, &copies(&db.map())).await
+    }
+
+    /// Whether the cluster has all that it counts. Its owner has made sure of what it took over, and `start` covers the rest.
+    pub fn is_covered_by(&self, start: &Start) -> bool {
+        start.at() <= self.owner || self.deadline == Timestamp::NONE
+    }
+
+    /// Puts it back from a copy, if it has been lost. It takes `overwrite` to do so where the restore [may have
+    /// ended](Copies::may_have_ended).
+    pub async fn recover(db: &Client, overwrite: bool) -> Result<()> {
+        let Copies { any, may_have_ended } = Copies::find(db).await?;
+        let Some(copy) = any.filter(|_| overwrite || !may_have_ended) else { return Ok(()) };
         let put_back = || async {
             let mut txn = db.begin().await?;
             if let [None, Some(row)] = &txn.lock([KEY, &copy]).await?[..] {
@@ -105,7 +115,7 @@ impl Marker {
     }
 
     pub async fn remove(&self, db: &Client) -> Result<()> {
-        self.replace(db, None, true, &copies(db)).await
+        self.replace(db, None, true, &copies(&db.map())).await
     }
 
     async fn replace(&self, db: &Client, row: Option<&[u8]>, may_be_absent: bool, copies: &[Vec<u8>]) -> Result<()> {
@@ -113,7 +123,7 @@ impl Marker {
             let mut txn = db.begin().await?;
             let found = txn.lock([KEY]).await?.remove(0).map(|row| Marker::parse(&row)).transpose()?;
             let is_own = found.map_or(may_be_absent, |found| found.owner == self.owner);
-            ensure!(is_own, "another restore into this cluster has taken over");
+            ensure!(is_own, "another restore into this cluster has taken over, or its marker has been lost");
             for key in copies.iter().map(Vec::as_slice).chain([KEY]) {
                 match row {
                     Some(row) => txn.put(key, row),
@@ -126,13 +136,14 @@ impl Marker {
     }
 
     /// Gives the marker as it is now, since its owner may still have been running.
-    async fn take_over(&self, db: &Client, owner: Timestamp) -> Result<Marker> {
+    async fn take_over(&self, db: &Client, start: &Start<'_>) -> Result<Marker> {
         let take = || async {
             let mut txn = db.begin().await?;
             let found =
                 Marker::parse(&txn.lock([KEY]).await?.remove(0).context("another command has just finished it")?)?;
             ensure!((found.backup, found.until) == (self.backup, self.until), "{found}");
-            let taken = Marker { owner, ..found };
+            let (stage, done) = if found.is_covered_by(start) { (found.stage, found.done) } else { Default::default() };
+            let taken = Marker { owner: start.of_this_run, stage, done, ..found };
             txn.put(KEY, serde_json::to_vec(&taken)?);
             commit(txn).await.map(|()| taken)
         };
@@ -140,9 +151,48 @@ impl Marker {
     }
 }
 
+/// What the shards that answer show. One that does not may be lost too.
+#[derive(Default)]
+pub struct Copies {
+    any: Option<Vec<u8>>,
+    /// A shard has rows and no copy, although it awaits no restore. So the restore may have ended, applications may have written
+    /// since, and the other copies may be on disks that an unsafe recovery has gone back to.
+    pub may_have_ended: bool,
+}
+
+impl Copies {
+    pub async fn find(db: &Client) -> Result<Copies> {
+        let snapshot = &Outage::Fail.repeat(|| async { Ok(db.snapshot().await?) }).await?;
+        let look = |key: Vec<u8>| async move {
+            if snapshot.get(&key).await?.is_some() {
+                return Ok(Copies { any: Some(key), may_have_ended: false });
+            }
+            let may_have_ended = serves_rows(db, &key, snapshot.timestamp()).await.unwrap_or(true);
+            anyhow::Ok(Copies { any: None, may_have_ended })
+        };
+        let found = join_all(copies(&db.map()).into_iter().map(look)).await.into_iter().flatten();
+        Ok(found.fold(Copies::default(), |all, one| Copies {
+            any: all.any.or(one.any),
+            may_have_ended: all.may_have_ended || one.may_have_ended,
+        }))
+    }
+}
+
+/// Of the shard that has this key.
+async fn serves_rows(db: &Client, key: &[u8], at: Timestamp) -> Result<bool> {
+    let (portion, scan) =
+        (db.portion_of(key), Scan { at, start: Key::new(), end: None, limit: 2, order: Order::Ascending });
+    if crate::damage::reopen::loss_of(db, portion.shard).await?.is_some() {
+        return Ok(false);
+    }
+    let is_empty =
+        |page| matches!(page, Response::Rows { rows, resume: None, .. } if rows.iter().all(|row| row.0 == KEY));
+    Ok(!db.call_portions(vec![portion], Request::Scan(scan)).await?.into_iter().all(is_empty))
+}
+
 /// The key of each shard's copy: the first that is on that shard. So a split only adds keys.
-fn copies(db: &Client) -> Vec<Vec<u8>> {
-    let (map, mut first) = (db.map(), BTreeMap::new());
+pub fn copies(map: &ClusterMap) -> Vec<Vec<u8>> {
+    let mut first = BTreeMap::new();
     for number in 0..16 * SLOTS {
         let key = [KEY, format!("/{number}").as_bytes()].concat();
         first.entry(map.shard_of(&key)).or_insert(key);

@@ -1,16 +1,19 @@
 //! `restore --shard` without `--overwrite`.
 //!
-//! Invariant: a row is written only under a lock that found it absent. So it replaces nothing, however late it lands.
+//! Invariant: a row is written only under a lock that found it absent, and unchanged since the first run's [`Start`]. So it
+//! undoes no write and no deletion, however late it lands.
 
 use super::marker::commit;
 use super::merge;
 use super::source::Source;
+use super::start::{NAME, Start};
 use super::wanted::Wanted;
 use crate::backup::patience::{Outage, PATIENCE};
-use anyhow::Result;
-use leasehold::{Client, Expect, Loader, Transaction};
-use leasehold_proto::PackedRow;
-use std::collections::HashSet;
+use crate::output;
+use anyhow::{Result, bail};
+use leasehold::{Called, Client, Error, Expect, Key, Loader, Transaction};
+use leasehold_proto::{GroupId, MAX_RANGES, Order, PackedRow, Ranges, Request, Response, Timestamp, TxnId, Verify};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -18,23 +21,46 @@ use tokio::time::{Instant, sleep_until};
 /// An application may wait for a batch's locks.
 const BATCH_BYTES: usize = 128 << 10;
 const BATCHES_AT_ONCE: usize = 8;
+/// For a repeat. Meanwhile the cluster keeps the rows that applications replace.
+const START_KEPT_FOR: Duration = Duration::from_secs(7 * 86_400);
 
-pub async fn restore(db: &Client, source: &Source, wanted: &Wanted, bytes_per_sec: Option<u64>) -> Result<()> {
-    let (rows, count, writing) = Default::default();
-    let mut batches = Batches { db, bytes_per_sec, due: Instant::now(), rows, count, writing };
+/// A restore of another moment is no repeat.
+pub fn start_name(shard: GroupId, until: impl std::fmt::Display) -> String {
+    format!("{NAME}-shard-{shard}-until-{until}")
+}
+
+pub async fn restore(
+    db: &Client,
+    source: &Source,
+    (shard, wanted): (GroupId, &Wanted),
+    start: &Start<'_>,
+    bytes_per_sec: Option<u64>,
+) -> Result<()> {
+    let name = &start_name(shard, source.until);
+    start.keep(name, START_KEPT_FOR).await?;
+    let (since, (rows, count, writing, deleted)) = (start.at(), Default::default());
+    let mut batches = Batches { db, since, deleted, bytes_per_sec, due: Instant::now(), rows, count, writing };
     merge::each_row(source, wanted, async |row| batches.add(row).await).await?;
-    batches.send(0).await
+    batches.send(0).await?;
+    if batches.deleted > 0 {
+        let rows = output::count(batches.deleted, "row");
+        output::note(format_args!("Left out {rows} that had been deleted since this restore first began."));
+    }
+    start.forget(|name| name.starts_with(&start_name(shard, ""))).await
 }
 
 struct Batches<'a> {
     db: &'a Client,
+    since: Timestamp,
+    /// How many rows were left out, having been deleted since then.
+    deleted: usize,
     bytes_per_sec: Option<u64>,
     /// When the next may go.
     due: Instant,
     /// Of the next, packed.
     rows: Vec<u8>,
     count: usize,
-    writing: JoinSet<Result<()>>,
+    writing: JoinSet<Result<usize>>,
 }
 
 impl Batches<'_> {
@@ -54,49 +80,82 @@ impl Batches<'_> {
         let turn = self.due.max(Instant::now());
         sleep_until(turn).await;
         (self.due, self.count) = (turn + Duration::from_secs_f64(secs), 0);
-        let (db, rows) = (self.db.clone(), std::mem::take(&mut self.rows));
+        let (db, since, rows) = (self.db.clone(), self.since, std::mem::take(&mut self.rows));
         if !rows.is_empty() {
-            self.writing.spawn(async move { write(&db, &Vec::from_iter(PackedRow::all_in(&rows))).await });
+            self.writing.spawn(async move { write(&db, since, &Vec::from_iter(PackedRow::all_in(&rows))).await });
         }
         while self.writing.len() > most_left {
-            self.writing.join_next().await.expect("it is not empty")??;
+            self.deleted += self.writing.join_next().await.expect("it is not empty")??;
         }
         Ok(())
     }
 }
 
 /// A row that is absent and locked waits by itself, so that the others' locks are not kept meanwhile.
-async fn write(db: &Client, rows: &[PackedRow<'_>]) -> Result<()> {
-    let left = Outage::Fail.repeat(|| write_free(db, rows)).await?;
+/// Returns how many had been deleted.
+async fn write(db: &Client, since: Timestamp, rows: &[PackedRow<'_>]) -> Result<usize> {
+    let (mut deleted, left) = Outage::Fail.repeat(|| write_free(db, since, rows)).await?;
     if left.is_empty() {
-        return Ok(());
+        return Ok(deleted);
     }
     let keys = Vec::from_iter(left.iter().map(|row| row.key.to_vec()));
     let found = Outage::Fail.repeat(|| async { Ok(db.snapshot().await?.batch_get(keys.clone()).await?) }).await?;
     for (row, found) in left.into_iter().zip(found) {
         if found.is_none() {
-            Outage::Fail.repeat(|| write_held(db, row)).await?;
+            deleted += Outage::Fail.repeat(|| write_held(db, since, row)).await?;
         }
     }
-    Ok(())
+    Ok(deleted)
 }
 
-/// Returns the rows that are there already, or that somebody holds.
-async fn write_free<'a>(db: &Client, rows: &[PackedRow<'a>]) -> Result<Vec<PackedRow<'a>>> {
+/// Also returns the rows that are there already, or that somebody holds.
+async fn write_free<'a>(db: &Client, since: Timestamp, rows: &[PackedRow<'a>]) -> Result<(usize, Vec<PackedRow<'a>>)> {
     let (mut txn, absent) =
         (db.begin().await?, Vec::from_iter(rows.iter().map(|row| (row.key.to_vec(), Expect::Absent))));
-    let taken: HashSet<_> = txn.skip_locked(absent, rows.len()).await?.into_iter().map(|(key, _)| key).collect();
+    let taken: BTreeSet<_> = txn.skip_locked(absent, rows.len()).await?.into_iter().map(|(key, _)| key).collect();
     let (free, left): (Vec<_>, _) = rows.iter().partition(|row| taken.contains(row.key));
-    free.into_iter().for_each(|row| put(&mut txn, row));
-    commit(txn).await.map(|()| left)
+    Ok((write_locked(db, since, txn, &free).await?, left))
 }
 
-async fn write_held(db: &Client, row: PackedRow<'_>) -> Result<()> {
+async fn write_held(db: &Client, since: Timestamp, row: PackedRow<'_>) -> Result<usize> {
     let mut txn = db.begin().await?;
-    if txn.lock([row.key]).wait(PATIENCE).await?[0].is_none() {
-        put(&mut txn, row);
+    let absent = txn.lock([row.key]).wait(PATIENCE).await?[0].is_none().then_some(row);
+    write_locked(db, since, txn, absent.as_slice()).await
+}
+
+async fn write_locked(db: &Client, since: Timestamp, mut txn: Transaction, absent: &[PackedRow<'_>]) -> Result<usize> {
+    let keys = absent.iter().map(|row| Key::copy_from_slice(row.key)).collect();
+    let deleted = changed(db, since, txn.identity().map(|it| it.id), keys).await?;
+    absent.iter().filter(|row| !deleted.contains(row.key)).for_each(|&row| put(&mut txn, row));
+    commit(txn).await.map(|()| deleted.len())
+}
+
+/// Those of the keys that have had a commit since `start_ts`. `txn` has locked them all.
+async fn changed(
+    db: &Client,
+    start_ts: Timestamp,
+    txn: Option<TxnId>,
+    mut keys: BTreeSet<Key>,
+) -> Result<BTreeSet<Key>> {
+    let (mut changed, after) = (BTreeSet::new(), |key: &Key| Order::Ascending.edge_after(key));
+    while let Some(portion) = keys.first().map(|key| db.portion_of(key)) {
+        let asked = Vec::from_iter(keys.iter().filter(|key| db.portion_of(key) == portion).take(MAX_RANGES).cloned());
+        let ranges = Ranges(asked.iter().map(|key| (key.clone(), Some(after(key)))).collect());
+        let verify = Request::Verify(Box::new(Verify { txn, start_ts, at: Timestamp::NONE, ranges }));
+        let Called::Answered(answer) = db.call_portion(portion, verify).await? else { continue };
+        let rest = match *answer {
+            Response::Verified { resume, .. } => resume,
+            Response::Conflict { key } => {
+                changed.insert(key.clone());
+                Some(after(&key))
+            }
+            refusal => bail!(Error::from(refusal)),
+        };
+        for key in asked.iter().take_while(|&key| rest.as_ref().is_none_or(|rest| key < rest)) {
+            keys.remove(key);
+        }
     }
-    commit(txn).await
+    Ok(changed)
 }
 
 fn put(txn: &mut Transaction, PackedRow { key, value, ttl }: PackedRow) {

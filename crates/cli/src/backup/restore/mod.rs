@@ -1,7 +1,7 @@
 //! `leasehold restore`.
 //!
 //! Invariant: nothing is written until the source has been [vetted](vet). A dry run has only a [`ReadOnly`] cluster, and a
-//! check has none.
+//! check has none. A restore succeeds only if its shards have lost nothing since its [start].
 //!
 //! | Into | How | When it is repeated |
 //! |---|---|---|
@@ -19,6 +19,7 @@ mod range;
 mod read_only;
 mod source;
 mod stages;
+pub mod start;
 pub mod task;
 pub mod until;
 mod vet;
@@ -37,10 +38,11 @@ use leasehold_backup::{Location, Secret};
 use leasehold_flags as flags;
 use leasehold_local::Interrupts;
 use leasehold_proto::{GroupId, META, Request, Response, Timestamp};
-use marker::Marker;
+use marker::{Copies, Marker};
 use read_only::ReadOnly;
 use serde_json::json;
 use source::Source;
+use start::Start;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use until::Until;
@@ -136,16 +138,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Losses::find(db, Scope::Prefix(prefix).shard(db)).await?;
             args.dry_run(ReadOnly::new(db), &mut source, prefix).await.map(Some)
         }),
-        Mode::Write(scope) => target.with_threads(THREADS, builder, async |db| {
-            let losses = Losses::find(db, scope.shard(db)).await?;
-            let changed = args.restore(db, &mut source, scope, &losses).await?;
-            if args.incomplete || matches!(scope, Scope::Prefix(_)) {
-                losses.remind();
-            } else {
-                losses.reopen(db).await?;
-            }
-            Ok(changed)
-        }),
+        Mode::Write(scope) => {
+            target.with_threads(THREADS, builder, async |db| args.restore(db, &mut source, scope).await)
+        }
     };
     args.tell(&source, changed?).map(|()| ExitCode::SUCCESS)
 }
@@ -199,26 +194,22 @@ impl Args {
         })
     }
 
-    async fn restore(
-        &self,
-        db: &Client,
-        source: &mut Source,
-        scope: Scope<'_>,
-        losses: &Losses,
-    ) -> Result<Option<range::Changed>> {
+    async fn restore(&self, db: &Client, source: &mut Source, scope: Scope<'_>) -> Result<Option<range::Changed>> {
         // The nodes would refuse too, but only once the marker has been written.
         ensure!(db.is_operator(), "a restore needs an operator's certificate");
         let (cluster, shards) = (ReadOnly::new(db), db.map().layout);
         if let Scope::Shard(shard) = scope {
             ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
         }
-        // Before `finalize`, no shard records its loss.
-        if !losses.is_empty() || self.overwrite && matches!(scope, Scope::Cluster) {
-            Marker::recover(db).await?;
-        }
+        // It waits for the end of a recovery, which would count as a loss.
+        Losses::find(db, scope.shard(db)).await?;
+        let start = &Start::now(db, scope.shard(db)).await?;
+        Marker::recover(db, self.overwrite && matches!(scope, Scope::Cluster)).await?;
         let before = self.find_target(cluster, scope).await?;
         if let Target::Unfinished(marker) = &before {
-            source.go_on_with(marker).with_context(|| format!("{marker}. Finish that, or use a new cluster"))?;
+            self.go_on_with(db, source, marker, start).await?;
+        } else if let Some(shard) = self.shard.filter(|_| !self.overwrite) {
+            start.go_back_to(&missing::start_name(shard, source.until)).await?;
         }
         let wanted = Wanted::find(db, self.shard, self.overwrite).await?;
         self.vet(source, Needed::Moment(cluster, self.prefix.as_ref())).await?;
@@ -226,6 +217,7 @@ impl Args {
             source.with_oldest_base(async |source| merge::expect_no_leftovers(db, source, &wanted).await).await?;
         }
         // That may have taken hours.
+        start.expect_no_loss().await.context("nothing was written: run it again")?;
         let target = self.find_target(cluster, scope).await?;
         ensure!(target.restore() == before.restore(), "another restore into this cluster has begun or ended meanwhile");
         let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to())).await;
@@ -240,31 +232,69 @@ impl Args {
         let load = async {
             let (mut changed, mut claimed) = (None, None);
             match (scope, target, source.plan()) {
-                (Scope::Prefix(prefix), ..) => changed = Some(range::restore(db, source, prefix, rate).await?),
-                (Scope::Shard(_), ..) if !self.overwrite => missing::restore(db, source, &wanted, rate).await?,
+                (Scope::Prefix(prefix), ..) => {
+                    changed = Some(start.moving_during(range::restore(db, source, prefix, rate)).await?)
+                }
+                (Scope::Shard(shard), ..) if !self.overwrite => {
+                    missing::restore(db, source, (shard, &wanted), start, rate).await?
+                }
                 (_, Target::Unfinished(marker), _) => {
-                    claimed = Some(fill(db, source, marker, losses, &wanted, rate).await?)
+                    claimed = Some(fill(db, source, marker, start, &wanted, rate).await?)
                 }
                 (_, Target::Empty, _) => {
-                    claimed = Some(fill(db, source, Marker::new(db, source), losses, &wanted, rate).await?)
+                    claimed = Some(fill(db, source, Marker::new(db, source), start, &wanted, rate).await?)
                 }
                 // With commits to replay, applications would see the versions that those replace.
                 (Scope::Cluster, _, Some((_, plan))) if plan.changes.is_empty() => {
-                    parallel::restore(db, source, None, rate).await?
+                    start.moving_during(parallel::restore(db, source, None, rate)).await?
                 }
-                _ => merge::restore(db, source, &wanted, rate).await?,
+                _ => start.moving_during(merge::restore(db, source, &wanted, rate)).await?,
             }
-            losses.expect_no_more(db, scope.shard(db)).await?;
-            if let Some(marker) = claimed {
-                marker.remove(db).await?;
-            }
-            Ok(changed)
+            self.finish(db, scope, start, claimed).await.map(|()| changed)
         };
         let loaded = tokio::select! {
             loaded = load => loaded,
             _ = interrupts.next() => Err(anyhow!("interrupted")),
         };
         loaded.map_err(|error| crate::bulk::incomplete(error, "restore", &again))
+    }
+
+    /// Fails unless this is the restore that is unfinished, and it can go on or safely begin again.
+    async fn go_on_with(&self, db: &Client, source: &mut Source, marker: &Marker, start: &Start<'_>) -> Result<()> {
+        source.go_on_with(marker).with_context(|| format!("{marker}. Finish that, or use a new cluster"))?;
+        start.go_back_to(start::NAME).await?;
+        if !marker.is_covered_by(start) {
+            // 0.4.0 named the backup in another way, and made no copies.
+            let has_copies = marker.backup == source.identity();
+            ensure!(
+                self.overwrite || !has_copies || !Copies::find(db).await?.may_have_ended,
+                "{marker}, but a shard may have gone back since, and the restore may have ended. If no application has written, \
+                 add --overwrite to begin again. If it had ended, run `leasehold delete --prefix '{}'`, and restore that \
+                 shard with --shard and --overwrite",
+                spell(marker::KEY)
+            );
+            output::note("The restore begins again, since a shard may have lost rows.");
+        }
+        Ok(())
+    }
+
+    /// After the last row.
+    async fn finish(&self, db: &Client, scope: Scope<'_>, start: &Start<'_>, claimed: Option<Marker>) -> Result<()> {
+        let losses = Losses::find(db, scope.shard(db)).await?;
+        start.expect_no_loss().await?;
+        if self.incomplete || matches!(scope, Scope::Prefix(_)) {
+            losses.remind();
+        } else {
+            losses.reopen(db).await?;
+        }
+        let Some(marker) = claimed else { return start.expect_no_loss().await };
+        marker.remove(db).await?;
+        // That may have waited for a shard's recovery.
+        if let Err(loss) = start.expect_no_loss().await {
+            Losses::find(db, None).await?;
+            return marker.write_everywhere(db, true).await.and(Err(loss));
+        }
+        start.forget(|name| name == start::NAME).await
     }
 
     /// How to finish a restore that has stopped. With `--shard`, `--overwrite` would replace rows that are newer than the backup.
@@ -306,15 +336,11 @@ async fn fill(
     db: &Client,
     source: &Source,
     marker: Marker,
-    losses: &Losses,
+    start: &Start<'_>,
     wanted: &Wanted,
     rate: Option<u64>,
 ) -> Result<Marker> {
-    let mut marker = marker.claim(db).await?;
-    // What it counts as done may have been given up since.
-    if !losses.is_empty() {
-        (marker.stage, marker.done) = Default::default();
-    }
+    let marker = marker.claim(db, start).await?;
     if source.plan().is_some() {
         parallel::restore(db, source, Some(marker.clone()), rate).await?;
     } else {

@@ -1,0 +1,209 @@
+//! A restore that succeeds is exact, whatever its cluster has lost meanwhile.
+
+mod backup_support;
+mod cli_support;
+#[allow(dead_code)]
+mod damage_support;
+
+use backup_support::*;
+use cli_support::{Site, Talk, eventually};
+use leasehold_local::Options;
+use std::fs;
+use std::time::Duration;
+
+fn give_up(target: &mut Site, shard: &str) {
+    target.cluster.kill(0);
+    let list = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut stores = list(target.cluster.node(0).dir.join("stores"));
+    let store = stores.find(|it| it.file_name().unwrap().to_str().unwrap().starts_with(&format!("{shard}-")));
+    list(store.unwrap()).for_each(|file| fs::write(file, "garbage").unwrap());
+    target.cluster.restart(0).unwrap();
+    eventually(|| target.run(&["abandon-shard", "--shard", shard, "--yes"]), |ran| ran.code == 0);
+}
+
+#[test]
+fn an_unfinished_restore_begins_again_whichever_shard_is_given_up() {
+    let source = Site::start(1, 1);
+    let live = &local(&source, "live");
+    import(&source, &lines("seat/", 0..20, Some("sold")));
+    let mut follower = follow(&source, live);
+    kept(&source, live, "gate");
+    follower.process.kill();
+    for (shard, reopens) in [("0", false), ("1", false), ("0", true), ("1", true)] {
+        let mut target = Site::start(1, 2);
+        interrupt(&target, live, &[]);
+        give_up(&mut target, shard);
+        if reopens {
+            target.ok(&["reopen", "--shard", shard, "--yes"]);
+        }
+
+        assert!(target.refused(&["restore", live, "--shard", shard]).contains("Finish that first"));
+        target.ok(&["restore", live]);
+        assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
+    }
+}
+
+#[test]
+fn no_copy_of_a_lost_marker_outlives_the_restore() {
+    let source = Site::start(1, 1);
+    source.script("put gate 1\nput seat ann\n");
+    source.ok(&["backup", "night"]);
+    let night = &local(&source, "night");
+    for reopened in [Some("0"), Some("1"), None] {
+        let mut target = Site::start(1, 2);
+        interrupt(&target, night, &[]);
+        if let Some(shard) = reopened {
+            give_up(&mut target, shard);
+            target.ok(&["reopen", "--shard", shard, "--yes"]);
+            target.ok(&["get", MARKER]);
+        } else {
+            // Before `finalize`, no shard records its loss.
+            target.ok(&["delete", MARKER]);
+            assert!(target.run(&["status"]).out.contains("is unfinished"));
+        }
+        target.ok(&["restore", night, "--overwrite"]);
+        assert_eq!(target.ok(&["scan", "--prefix", MARKER]), "", "{reopened:?}");
+    }
+}
+
+#[test]
+fn an_unfinished_restore_begins_again_after_an_unsafe_recovery() {
+    let (source, mut target) = (Site::start(1, 1), Site::start(4, 4));
+    let live = &local(&source, "live");
+    import(&source, &lines("seat/", 0..60, Some("sold")));
+    let mut follower = follow(&source, live);
+    kept(&source, live, "gate");
+    follower.process.kill();
+
+    // One shard goes on from a disk that has missed the restore, and the marker's from one that has not.
+    let addresses = target.cluster.endpoints();
+    let map =
+        leasehold_net::Session::open(&addresses[0], None, Duration::from_secs(30)).unwrap().map().unwrap().unwrap();
+    let place = |node: &_| addresses.iter().position(|it| *it == map.node(*node).unwrap().address).unwrap();
+    let markers = Vec::from_iter(map.replicas(map.shard_of(b"\0leasehold/unfinished-restore")).iter().map(place));
+    let (behind, lost) = (markers[0], [markers[1], (0..4).find(|node| !markers.contains(node)).unwrap()]);
+    target.cluster.kill(behind);
+    interrupt(&target, live, &[]);
+    lost.iter().for_each(|&node| target.cluster.kill(node));
+    lost.iter().for_each(|&node| fs::remove_dir_all(&target.cluster.node(node).dir).unwrap());
+    lost.iter().chain([&behind]).for_each(|&node| target.cluster.restart(node).unwrap());
+    let recover = || {
+        lost.iter().for_each(|&node| _ = target.run(&["accept-risk", &addresses[node], "--yes"]));
+        target.report(&["status"])
+    };
+    eventually(recover, |status| status["serving"] == true);
+
+    target.ok(&["restore", live]);
+    assert!(target.ok(&["scan"]) == source.ok(&["scan"]), "the restore has succeeded without some rows");
+}
+
+/// Its marker's shard is put back by hand, as an unsafe recovery from a disk that missed the end would leave it.
+#[test]
+fn a_restore_that_has_ended_does_not_begin_again_over_later_sales() {
+    let (source, target) = (Site::start(1, 1), Site::start(1, 2));
+    import(&source, &lines("seat/", 0..20, Some("free")));
+    source.ok(&["put", "gate", "1"]);
+    source.ok(&["backup", "night"]);
+    let night = &local(&source, "night");
+    interrupt(&target, night, &[]);
+    let marks = target.run(&["scan", "--prefix", MARKER, "--json"]).lines();
+    target.ok(&["restore", night]);
+    import(&target, &lines("seat/", 0..20, Some("sold")));
+    assert_eq!(marks.len(), 3);
+    for mark in marks {
+        import(&target, &mark.to_string());
+        assert!(target.refused(&["restore", night]).contains("--overwrite"));
+        assert_eq!(target.report(&["delete", "--prefix", MARKER])["deleted"], 1);
+    }
+    assert_eq!(target.ok(&["scan"]).matches("sold").count(), 20);
+}
+
+#[test]
+fn a_restore_fails_if_a_shard_is_given_up_while_it_runs() {
+    let source = Site::start(1, 1);
+    let live = &local(&source, "live");
+    import(&source, &lines("seat/", 0..20, Some("sold")));
+    let mut follower = follow(&source, live);
+    kept(&source, live, "other");
+    kept(&source, live, "gate");
+    follower.process.kill();
+    for shard in ["0", "1"] {
+        let mut target = Site::start(1, 2);
+        let mut gate = hold(&target, "gate");
+        let mut restore = Talk::start(target.command(&["restore", live]));
+        wait_for_a_waiter(&target);
+        restore.process.pause();
+        gate.ok(&["rollback"]);
+        give_up(&mut target, shard);
+        restore.process.resume();
+        assert_eq!(exit_code(restore), 1, "shard {shard}");
+
+        target.ok(&["restore", live]);
+        assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
+    }
+}
+
+#[test]
+fn so_does_one_among_other_rows_although_the_shard_is_reopened() {
+    for flags in [&["--overwrite"][..], &["--prefix=g"], &["--shard=0"], &["--shard=0", "--overwrite"]] {
+        let mut site = Site::start(1, 1);
+        site.script("put gate 1\nput given-up ann\n");
+        site.ok(&["backup", "night"]);
+        site.script("delete gate\ndelete given-up\nput other 1\n");
+        let (mut gate, command) = (hold(&site, "gate"), &[&["restore", "night"], flags].concat());
+        let mut restore = Talk::start(site.command(command));
+        wait_for_a_waiter(&site);
+        eventually(|| site.run(&["get", "given-up"]), |ran| ran.code == 0);
+        restore.process.pause();
+        gate.ok(&["rollback"]);
+        give_up(&mut site, "0");
+        site.ok(&["reopen", "--shard=0", "--yes"]);
+        restore.process.resume();
+        assert_eq!(exit_code(restore), 1, "{flags:?}");
+
+        site.ok(command);
+        assert_eq!(site.ok(&["scan"]), "gate\t1\ngiven-up\tann\n");
+    }
+}
+
+#[test]
+fn an_unfinished_restore_begins_again_after_a_range_is_given_up_and_reopened() {
+    use damage_support::{LARGE, ROWS, key, value};
+    let (source, mut target) = (Site::start(1, 1), Site::without_orders());
+    let live = &local(&source, "live");
+    source.write((0..ROWS).map(|row| (key(row), value(row))));
+    let mut follower = follow(&source, live);
+    kept(&source, live, "gate");
+    follower.process.kill();
+    interrupt(&target, live, &[]);
+    target.flush();
+    target.damage(&[(); 3].map(|()| vec![LARGE]));
+    assert_eq!(target.report(&["scrub"])["ok"], false);
+    target.ok(&["abandon-range", "--shard=0", "--yes"]);
+    target.ok(&["reopen", "--shard=0", "--yes"]);
+    target.ok(&["restore", live]);
+    assert!(target.ok(&["scan", "a", "z"]) == source.ok(&["scan"]), "the restore has succeeded without some rows");
+}
+
+#[test]
+fn without_a_loss_a_restore_outlasts_the_history_window_and_leaves_no_snapshot() {
+    let source = Site::start(1, 1);
+    let target =
+        Site::with(|options| Options { nodes: 1, shards: 2, history: Some(Duration::from_secs(1)), ..options });
+    source.script("put gate 1\nput seat ann\n");
+    source.ok(&["backup", "night"]);
+    let night = &local(&source, "night");
+    interrupt(&target, night, &[]);
+    target.ok(&["split", "--to", "3"]);
+    wait_out_the_history(&target);
+    let repeat = target.run(&["restore", night]);
+    assert!(repeat.code == 0 && !repeat.err.contains("begins again"), "{repeat:?}");
+
+    let mut gate = hold(&target, "gate");
+    let restore = Talk::start(target.command(&["restore", night, "--overwrite"]));
+    wait_for_a_waiter(&target);
+    wait_out_the_history(&target);
+    gate.ok(&["rollback"]);
+    assert_eq!((exit_code(restore), target.ok(&["scan"])), (0, source.ok(&["scan"])));
+    assert!(!target.ok(&["snapshots"]).contains("leasehold-restore"));
+}
