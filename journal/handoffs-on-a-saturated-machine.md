@@ -48,5 +48,4 @@ Those are too few to give a rate. In the last row the latest handoff came 3.2 s 
 
 ## Open
 
-If syncs begin to take 0.3 s, which counts as a stall, a failover still takes three to five elections and up to 2.9 s. I did not trace why.
-`one_election_is_enough_on_disks_that_have_just_begun_to_stall` is expected to fail.
+If syncs began to take 0.3 s, which counts as a stall, a failover still took three to five elections and up to 2.9 s. [A later fix](bugs/votes-thrown-away.md) ended that, and replaced the third change.

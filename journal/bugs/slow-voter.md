@@ -10,3 +10,5 @@ Having the voter ignore pre-votes meanwhile would not work: a candidate that ask
 **Test.** `a_voter_whose_syncs_take_seconds_elects_a_leader`. In the original case a write now goes through after 36 s.
 
 **Cost.** None unless votes come late.
+
+**Later.** A candidate now [does count them](votes-thrown-away.md), so the failover takes two of the voter's writes.

@@ -35,12 +35,17 @@ fn a_congested_leader_is_replaced_although_its_followers_were_congested_earlier(
 #[test]
 #[should_panic(expected = "the election is late")]
 fn a_childs_congested_leader_is_replaced_on_time_although_a_follower_is_born_late() {
-    let script = "own machines\nplan box\nhold entries to seat3\nawait seat1 born &\nadvance 3ms\n\
-        congest seat1 to 2000 behind 275ms &\nadvance 300ms\ndeliver &\nadvance 400ms\nleaders box\n---\n\n\
-        advance 500ms\nleaders box\n---\n";
-    let told = leasehold_sim::story::tell(script, false).script;
-    let replaced = told.find("then seat").expect("the leader stays");
-    assert!(replaced < told.find("advance 500ms").unwrap(), "the election is late");
+    for born_after in [300, 400, 600] {
+        let script = format!(
+            "own machines\nplan box\nhold entries to seat3\nawait seat1 born &\nadvance 3ms\n\
+            congest seat1 to 2000 behind 275ms &\nadvance {born_after}ms\ndeliver &\nadvance {}ms\nleaders box\n---\n\n\
+            advance 1s\nleaders box\n---\n",
+            700 - born_after
+        );
+        let told = leasehold_sim::story::tell(&script, false).script;
+        let replaced = told.find("then seat").expect("the leader stays");
+        assert!(replaced < told.find("advance 1s").unwrap(), "the election is late");
+    }
 }
 
 /// An open bug: journal/bugs/congested-rebuild.md.

@@ -14,14 +14,31 @@ fn a_handoff_is_on_time_although_the_primarys_leader_fails_on_slow_disks() {
     }
 }
 
-/// An open bug: journal/bugs/handoff-on-slow-disks.md. The story ends at Ann's lease plus 2 s.
+/// The story ends at Ann's lease plus 2 s.
 #[test]
-#[should_panic(expected = "the handoff is late")]
 fn a_handoff_is_on_time_although_both_leaders_fail_on_slow_disks() {
     let script = "sluggish disks\nann: lock order/7\nadvance 2s\nann: lock seat/A1\nadvance 2s\nbob: lock seat/A1\n\
         advance 2s\npower off ann &\nadvance 4800ms\npower off order.leader &\nadvance 1s\npower off seat.leader &\n\
         advance 1200ms\n---\n\nadvance 5s\n---\n";
     let told = leasehold_sim::story::tell(script, false).script;
+    let (on_time, _) = told.split_once("advance 5s").unwrap();
+    assert!(on_time.contains("ann: holds seat/A1") && told.contains("bob: holds"), "{told}");
+    assert!(on_time.contains("bob: holds"), "the handoff is late");
+}
+
+/// An open bug: journal/bugs/handoff-on-slow-disks.md. Each write waits for a sync of others' renewals, and then for its own.
+#[test]
+#[should_panic(expected = "the handoff is late")]
+fn a_handoff_is_on_time_although_both_leaders_fail_on_slow_and_busy_disks() {
+    let others = [("cat", "order"), ("dan", "seat"), ("eve", "order"), ("fay", "seat")]
+        .map(|(who, shard)| format!("{who}: begin lease:2s &\n{who}: lock {shard}/{who} &\nadvance 100ms\n"));
+    let script = format!(
+        "sluggish disks\n{}advance 2s\nann: lock order/7\nadvance 2s\nann: lock seat/A1\nadvance 2s\nbob: lock seat/A1\n\
+        advance 2s\npower off ann &\nadvance 4800ms\npower off order.leader &\nadvance 1400ms\npower off seat.leader &\n\
+        advance 800ms\n---\n\nadvance 5s\n---\n",
+        others.concat()
+    );
+    let told = leasehold_sim::story::tell(&script, false).script;
     let (on_time, _) = told.split_once("advance 5s").unwrap();
     assert!(on_time.contains("ann: holds seat/A1") && told.contains("bob: holds"), "{told}");
     assert!(on_time.contains("bob: holds"), "the handoff is late");

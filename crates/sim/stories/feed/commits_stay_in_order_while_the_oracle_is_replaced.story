@@ -21,7 +21,7 @@ advance 1s
 dan: follow
 advance 1s
 ---
-cat: holds seat/A2=free
 ann: committed
+cat: holds seat/A2=free
 dan: is fed order/7=authorised
 dan: is fed seat/A1=ann

@@ -13,7 +13,7 @@ advance 1800ms
 drain order1 &
 advance 3200ms
 power off order2 &
-advance 1s
+advance 600ms
 leaders order
 ---
 ann: holds order/7=free

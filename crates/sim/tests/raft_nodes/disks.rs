@@ -96,38 +96,6 @@ fn a_leader_whose_store_flushes_slowly_stays() {
     assert_eq!(cluster.replica(1, SHARD).unwrap().term, term);
 }
 
-/// The leader dies, and one of the other two takes so long over each sync.
-fn failover_ms(sync_ms: u64) -> u64 {
-    let mut cluster = tuned(5, |_| ());
-    cluster.host(3).log_stalled = true;
-    cluster.kill(1);
-    // A sync covers what was written before it began.
-    let mut syncing = None;
-    cluster.wait_for(60_000, |cluster| {
-        let now = cluster.now_ms;
-        if let Some((sequence, _)) = syncing.take_if(|&mut (_, began)| now >= began + sync_ms) {
-            cluster.host(3).disk.medium().sync(sequence);
-            cluster.node(3).synced(now * 1_000, sequence);
-        }
-        syncing = syncing.or(cluster.host(3).disk.medium().unsynced().map(|sequence| (sequence, now)));
-        cluster.leader(SHARD).is_some()
-    })
-}
-
-#[test]
-fn a_voter_whose_syncs_take_seconds_elects_a_leader() {
-    assert!([1_800, 4_000].map(failover_ms).iter().all(|&ms| ms <= 60_000));
-}
-
-/// An open bug: journal/bugs/slow-voter.md. The vote and the first entry need a sync each, and each may wait for one more.
-#[test]
-#[should_panic(expected = "the failover is late")]
-fn a_failover_waits_for_only_a_few_of_a_slow_voters_syncs() {
-    assert!(failover_ms(10) <= 700 + 4 * 10);
-    let took = failover_ms(1_800);
-    assert!(took <= 700 + 4 * 1_800, "the failover is late: {took} ms");
-}
-
 #[test]
 fn a_follower_is_current_only_while_it_has_what_its_leader_has_lately_committed() {
     let mut cluster = tuned(6, |tuning| (tuning.retained_bytes, tuning.snapshot_bytes_per_sec) = (1 << 30, 50_000));
@@ -299,44 +267,6 @@ fn a_replica_that_was_away_gets_the_log_unless_that_dwarfs_the_store_or_fills_th
         cluster.wait_for(10_000, |cluster| agree(cluster, &[2, 3]));
         assert_eq!(cluster.said("shard 0: installed a snapshot"), snapshots, "{rows} rows, {free_bytes} free");
     }
-}
-
-/// The leader is cut off just as its followers' syncs begin to take this long.
-fn elections_as_disks_slow_down(sync_ms: [u64; 2]) -> u64 {
-    let mut cluster = Cluster::new(1);
-    for row in 0..200 {
-        assert!(cluster.put(1, &row.to_string()));
-        cluster.pass(10);
-    }
-    let (term, mut syncing) = (cluster.replica(1, SHARD).unwrap().term, [None; 2]);
-    cluster.cuts = vec![(1, 2), (1, 3), (2, 1), (3, 1)];
-    cluster.wait_for(10_000, |cluster| {
-        for (id, (syncing, sync_ms)) in (2..).zip(syncing.iter_mut().zip(sync_ms)) {
-            let now = cluster.now_ms;
-            cluster.host(id).log_stalled = true;
-            if let Some((sequence, _)) = syncing.take_if(|&mut (_, began)| now >= began + sync_ms) {
-                cluster.host(id).disk.medium().sync(sequence);
-                cluster.node(id).synced(now * 1_000, sequence);
-            }
-            *syncing = syncing.or(cluster.host(id).disk.medium().unsynced().zip(Some(now)));
-        }
-        [2, 3].into_iter().any(|id| cluster.replica(id, SHARD).unwrap().leader == Some(id))
-    });
-    cluster.replica(2, SHARD).unwrap().term - term
-}
-
-#[test]
-fn one_election_is_enough_on_disks_that_have_just_become_slow() {
-    for sync_ms in [[100, 100], [100, 200], [200, 200]] {
-        assert_eq!(elections_as_disks_slow_down(sync_ms), 1, "at {sync_ms:?}");
-    }
-}
-
-/// An open bug: journal/handoffs-on-a-saturated-machine.md.
-#[test]
-#[should_panic(expected = "the election is repeated")]
-fn one_election_is_enough_on_disks_that_have_just_begun_to_stall() {
-    assert_eq!(elections_as_disks_slow_down([300, 300]), 1, "the election is repeated");
 }
 
 /// A restart reads all of that log, and each entry takes memory.

@@ -20,6 +20,7 @@ mod missing_rows;
 mod repairs;
 mod restarts;
 mod scale;
+mod slow_votes;
 mod snapshots;
 mod splits;
 mod timestamps;

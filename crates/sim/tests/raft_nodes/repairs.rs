@@ -549,6 +549,10 @@ fn vouch_for_an_old_meta_disk(it_knows: bool) -> (Cluster, Timestamp) {
     cluster.pass(3_000);
     let (leader, hour_later) = (cluster.leader(META).unwrap(), Timestamp::from_tick(3_600_000_000));
     assert_eq!(cluster.call(leader, META, Request::SkipPast(hour_later)), Some(Response::Done));
+    let of_meta = format!("Replica {{ group: {META}");
+    cluster.wait_for(100, |cluster| {
+        cluster.in_flight.iter().any(|it| (it.from, it.to) == (4, 5) && format!("{it:?}").contains(&of_meta))
+    });
     cluster.kill(4);
     power_off(&mut cluster, 5);
     cluster.host(5).disk.medium().folder = old;

@@ -4,12 +4,16 @@
 //!
 //! Followers wait an [`ELECTION_TIMEOUT`], and then stand in turn. A candidate first asks for pre-votes, which change no
 //! term. Whoever has just heard a leader ignores those, so a replica that is cut off deposes nobody.
+//!
+//! No timer has to guess how long a sync takes. A replica also ignores pre-votes while its vote is on its way to the disk, and
+//! a candidate that asks for them again still counts the votes of its term. So no new term throws away a vote that is coming.
 
 use crate::node::record::LogEnd;
-use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, STAGGER, STALL};
+use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, STAGGER};
 use leasehold_proto::NodeId;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use std::collections::BTreeSet;
 
 /// Pre-votes are ignored for this long after a leader was heard. The asker may have missed its last heartbeat.
 const LOYALTY: u64 = ELECTION_TIMEOUT - 2 * STAGGER;
@@ -20,7 +24,7 @@ const LAST_TURN: u64 = 3 * STAGGER;
 /// A pre-vote costs no write, so it is repeated soon.
 const RETRY: u64 = HEARTBEAT;
 
-/// A candidate's patience doubles this often, for voters with slow disks.
+/// A candidate's patience doubles this often, for voters that are slow to hear it.
 const MAX_DOUBLINGS: u32 = 5;
 
 /// And up to this many times more, once for each vote that comes after it has given up.
@@ -43,6 +47,7 @@ pub(super) struct Voter {
     pub id: NodeId,
     pub term: u64,
     pub vote: NodeId,
+    pub is_syncing_vote: bool,
     pub leader: Option<NodeId>,
     pub log: LogEnd,
 }
@@ -87,6 +92,8 @@ pub(super) struct Election {
     attempts: u32,
     /// Votes that it has got for those terms when it no longer stood in them.
     late_votes: u32,
+    /// Who has voted for it, while it can still win this term.
+    votes: Option<BTreeSet<NodeId>>,
 }
 
 impl Election {
@@ -139,7 +146,7 @@ impl Election {
             self.ignored = Some((now, ballot));
             return true;
         }
-        ballot.pre && ![0, ballot.from].contains(&voter.vote) && now < self.voted_at + RETRY
+        ballot.pre && (voter.is_syncing_vote || ![0, ballot.from].contains(&voter.vote) && now < self.voted_at + RETRY)
     }
 
     /// It has answered `ballot`, and would give a candidate `forbearance` to win. Returns whether it should give up
@@ -164,13 +171,23 @@ impl Election {
     }
 
     /// An election has not had its chance while this replica's vote is on its way to the disk, unless it is known to be lost.
-    /// A voter's may take as long, behind one that is under way. A stall says nothing of that, unless it is the `usual_sync`.
-    pub fn await_vote(&mut self, now: u64, usual_sync: u64) {
+    pub fn await_vote(&mut self, now: u64) {
         if !self.invited {
-            let taken = now - self.voted_at;
-            let sync = if taken <= STALL { taken } else { usual_sync.min(taken) };
-            self.campaign_at = self.campaign_at.max(now + self.patience().max(RETRY + 2 * sync));
+            self.campaign_at = self.campaign_at.max(now + self.patience());
         }
+    }
+
+    pub fn hear_vote(&mut self, from: NodeId) {
+        self.votes.iter_mut().for_each(|votes| _ = votes.insert(from));
+    }
+
+    pub fn votes(&self) -> impl Iterator<Item = NodeId> {
+        self.votes.iter().flatten().copied()
+    }
+
+    /// No vote of this term counts any more.
+    pub fn end_candidacy(&mut self) {
+        self.votes = None;
     }
 
     pub fn vote_came_late(&mut self) {
@@ -193,14 +210,14 @@ impl Election {
     /// `lost`: what its node's hold-ups add to an election.
     pub fn became_candidate(&mut self, now: u64, log: LogEnd, lost: u64, rng: &mut SmallRng) {
         self.voted_for_founder = log == LogEnd::FOUNDING;
-        (self.attempts, self.voted_at) = (self.attempts + 1, now);
+        (self.attempts, self.voted_at, self.votes) = (self.attempts + 1, now, Some(BTreeSet::new()));
         self.stand_after(now, self.patience() + lost + rng.random_range(0..2 * RETRY));
     }
 
     /// Returns the old term and leader, if either has changed. No leader is zero.
     pub fn observe(&mut self, term: u64, leader: NodeId) -> Option<(u64, NodeId)> {
         let old = Some(std::mem::replace(&mut self.known, (term, leader))).filter(|&old| old != (term, leader))?;
-        (self.invited, self.in_line) = (false, false);
+        (self.invited, self.in_line, self.votes) = (false, false, None);
         if leader != 0 {
             self.seen = (self.seen.0 + u64::from(self.seen.1 != term), term);
             (self.attempts, self.late_votes) = (0, 0);

@@ -347,7 +347,8 @@ impl Consensus {
                 MessageType::MsgAppendResponse => (last_write, Body::Appended { index }),
                 MessageType::MsgRequestPreVote => (0, Body::AskVote { pre: true, log }),
                 MessageType::MsgRequestPreVoteResponse => (0, Body::Vote { pre: true, granted: !reject }),
-                MessageType::MsgRequestVote => (last_write, Body::AskVote { pre: false, log }),
+                // The log that it names was durable before the replica stood.
+                MessageType::MsgRequestVote => (0, Body::AskVote { pre: false, log }),
                 MessageType::MsgRequestVoteResponse => (last_write, Body::Vote { pre: false, granted: !reject }),
                 other => unreachable!("nothing makes Raft send {other:?}"),
             };

@@ -28,8 +28,12 @@ impl Consensus {
             Body::Superseded => {}
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),
+            Body::Vote { pre: false, granted: true } if term == self.term() => {
+                self.election.hear_vote(from);
+                self.count_votes(io);
+            }
             Body::Vote { pre, granted } => {
-                if !pre && granted && self.leader().is_none() && (term < self.term() || !self.is_candidate()) {
+                if !pre && granted && self.leader().is_none() {
                     self.election.vote_came_late();
                 }
                 let kind =

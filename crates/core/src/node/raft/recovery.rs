@@ -424,9 +424,7 @@ impl Consensus {
         self.recovery.reports.remove(&id);
         self.receipts.restarted(id);
         self.forget_follower(id);
-        if self.leader().is_none() && self.raft.prs().votes().contains_key(&id) {
-            self.become_follower(io, self.term(), 0);
-        }
+        self.forget_vote(io, id);
     }
 
     /// It has run from another disk. Nothing that it has yet to send may pass for the new incarnation's.

@@ -30,12 +30,44 @@ impl Consensus {
     pub(super) fn tick_election(&mut self, io: &Io) {
         if self.is_leader() {
             self.election.reset(io.now, ELECTION_TIMEOUT);
-        } else if self.leader().is_none() && self.raft.vote != 0 && !io.wal.is_synced(self.stable.vote_write()) {
-            self.election.await_vote(io.now, io.health.vitals.sync());
+        } else if self.is_syncing_vote(io) {
+            self.election.await_vote(io.now);
+        }
+    }
+
+    fn is_syncing_vote(&self, io: &Io) -> bool {
+        self.leader().is_none() && self.raft.vote != 0 && !io.wal.is_synced(self.stable.vote_write())
+    }
+
+    /// A candidate asks for votes while it syncs its own. The library gets them once that is durable, and they are enough.
+    pub(super) fn count_votes(&mut self, io: &mut Io) {
+        let has_voted = |&&id: &&NodeId| id == io.id || self.election.votes().any(|from| from == id);
+        if !matches!(self.raft.state, StateRole::Candidate | StateRole::PreCandidate)
+            || self.members().voters.iter().filter(has_voted).count() < self.members().majority()
+            || !self.stable.has_vote(&io.wal, (self.term(), io.id))
+        {
+            return;
+        }
+        let (term, votes) = (self.term(), Vec::from_iter(self.election.votes()));
+        self.election.end_candidacy();
+        // Asking for pre-votes has changed only these.
+        self.raft.state = StateRole::Candidate;
+        self.raft.mut_prs().reset_votes();
+        for from in [io.id].into_iter().chain(votes) {
+            self.step(io, MessageType::MsgRequestVoteResponse, Message { from, term, ..Default::default() });
+        }
+    }
+
+    /// Nothing that the peer has said in this election counts any more.
+    pub(super) fn forget_vote(&mut self, io: &mut Io, id: NodeId) {
+        let has_voted = self.raft.prs().votes().contains_key(&id) || self.election.votes().any(|from| from == id);
+        if self.leader().is_none() && has_voted {
+            self.become_follower(io, self.term(), 0);
         }
     }
 
     pub fn campaign_if_due(&mut self, io: &mut Io) {
+        self.count_votes(io);
         let is_following = self.leader().is_some() && !self.election.is_invited();
         let may_have_missed_it = io.health.vitals.is_waking(io.now)
             || !self.election.is_due(io.now.saturating_sub(io.health.vitals.slack()));
@@ -54,7 +86,7 @@ impl Consensus {
 
     pub(super) fn asked_for_vote(&mut self, io: &mut Io, ballot: Ballot) {
         let Ballot { from, term, pre, log } = ballot;
-        if self.election.ignores(io.now, ballot, &self.voter()) || !self.recovery.allows(log) || !self.takes_part() {
+        if self.election.ignores(io.now, ballot, &self.voter(io)) || !self.recovery.allows(log) || !self.takes_part() {
             return;
         }
         let kind = if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
@@ -66,7 +98,7 @@ impl Consensus {
         if !pre && is_ahead && term == self.term() && self.complaints.are_recent(io.now) && self.is_fit(io) {
             return self.election.invite(io.now, true);
         }
-        let withdraws = self.election.answered(io.now, ballot, &self.voter(), self.forbearance(io));
+        let withdraws = self.election.answered(io.now, ballot, &self.voter(io), self.forbearance(io));
         if withdraws && self.raft.state == StateRole::PreCandidate {
             self.become_follower(io, self.term(), 0);
         }
@@ -126,6 +158,7 @@ impl Consensus {
 
     pub(super) fn become_follower(&mut self, io: &mut Io, term: u64, leader: NodeId) {
         self.raft.become_follower(term, leader);
+        self.election.end_candidacy();
         self.note_role(io);
     }
 
@@ -180,8 +213,9 @@ impl Consensus {
         }
     }
 
-    fn voter(&self) -> Voter {
-        Voter { id: self.raft.id, term: self.term(), vote: self.raft.vote, leader: self.leader(), log: self.log_end() }
+    fn voter(&self, io: &Io) -> Voter {
+        let (vote, is_syncing_vote) = (self.raft.vote, self.is_syncing_vote(io));
+        Voter { id: io.id, term: self.term(), vote, is_syncing_vote, leader: self.leader(), log: self.log_end() }
     }
 
     fn turn(&self, io: &Io) -> Turn {
@@ -204,7 +238,10 @@ impl Consensus {
         let store_limit = if self.execution.starting { STALL / 2 } else { STALL };
         // A write waits for the sync that is under way, and then for its own.
         let (log_limit, slack) = ((3 * io.health.vitals.sync()).clamp(STALL, 2 * STALL), io.health.vitals.slack());
-        self.store_delay(io) > store_limit + slack || io.wal.delay(io.now) > log_limit + slack
+        // Otherwise a successor would wait for this log too, and first for its vote.
+        let is_spare = !self.is_leader()
+            || self.voting_followers().filter(|it| it.is_answering(io.now)).count() >= self.members().majority();
+        self.store_delay(io) > store_limit + slack || is_spare && io.wal.delay(io.now) > log_limit + slack
     }
 
     /// Whether it could serve at once, and well.

@@ -41,6 +41,11 @@ impl Stable {
         self.vote_write
     }
 
+    /// Whether that is what the disk has.
+    pub fn has_vote(&self, wal: &Wal, term_and_vote: (u64, NodeId)) -> bool {
+        self.saved == term_and_vote && wal.is_synced(self.vote_write)
+    }
+
     pub fn is_outdated(&self, term_and_vote: (u64, NodeId)) -> bool {
         self.changed || self.saved != term_and_vote
     }
