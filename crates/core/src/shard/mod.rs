@@ -90,13 +90,19 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(id: GroupId, tuning: TableTuning) -> Shard {
+        Shard::with_state(id, State::new(tuning.step_bytes), tuning.budget)
+    }
+
+    fn with_state(id: GroupId, applied: State, budget: LockBudget) -> Shard {
+        let mut charge = Charge::new(budget);
+        charge.set(&applied.memory());
         Shard {
             id,
-            applied: State::new(tuning.step_bytes),
+            applied,
             leader: None,
             legacy: Legacy::default(),
             meter: Default::default(),
-            charge: Charge::new(tuning.budget),
+            charge,
             puts: Puts::default(),
             has_just_split: false,
             garbage: Vec::new(),
@@ -142,12 +148,26 @@ impl Shard {
         self.has_just_split
     }
 
-    /// After the entry `at`, which has split the shard: the child and its first checkpoint, unless it lives already.
-    pub fn take_child(&mut self, at: LogEnd) -> Option<(GroupId, Checkpoint)> {
+    /// After the entry `at`, which has split the shard: the child, unless it lives already.
+    pub fn take_child(&mut self, at: LogEnd) -> Option<(GroupId, Shard)> {
         let Child { id, founders, mut state } = *self.applied.child.take()?;
         state.header.clock = self.applied.header.clock;
         self.applied.lineage.last_birth = Some(Birth { child: id, founders, at });
-        Some((id, Checkpoint(Box::new(checkpoint::write(&state)))))
+        Some((id, Shard::with_state(id, state, self.charge.budget().clone())))
+    }
+
+    /// On every replica, in each round until it returns false.
+    pub fn divide_step(&mut self) -> bool {
+        if self.applied.is_dividing() {
+            self.applied.divide_step();
+            self.charge.set(&self.applied.memory());
+        }
+        self.leader.as_mut().is_some_and(|leader| leader.divide_step()) || self.applied.is_dividing()
+    }
+
+    /// A child applies no entry until [`Shard::divide_step`] has given it all its transactions.
+    pub fn is_inheriting(&self) -> bool {
+        self.applied.is_inheriting()
     }
 
     pub fn last_birth(&self) -> Option<&Birth> {
@@ -207,7 +227,7 @@ impl Machine for Shard {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        Checkpoint(Box::new(checkpoint::write(&self.applied)))
+        Checkpoint(checkpoint::write(&self.applied))
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
@@ -280,7 +300,10 @@ impl Machine for Shard {
 
     fn tick(&mut self, cx: &Context) -> Result {
         self.meter.tick(cx.micros);
-        self.step_surely(cx, |leader| leader.tick(cx))
+        self.step_surely(cx, |leader| {
+            leader.dismiss_step(cx);
+            leader.tick(cx)
+        })
     }
 
     fn leader_changed(&mut self, group: GroupId) {

@@ -253,6 +253,14 @@ impl Executor {
 
     fn try_apply(&mut self, io: &mut Io, raft: &mut Consensus) -> Result<(), StoreError> {
         let (log, committed, Ok(state)) = (raft.log(), raft.committed(), &mut self.state) else { return Ok(()) };
+        if let Some(shard) = state.machine.shard()
+            && shard.divide_step()
+        {
+            io.wake_at(io.now, raft.group);
+            if shard.is_inheriting() {
+                return Ok(());
+            }
+        }
         let next = state.applied() + 1;
         if next > committed || state.is_full() {
             return Ok(());

@@ -7,6 +7,7 @@
 
 use super::{Executor, State};
 use crate::format;
+use crate::machine::Checkpoint;
 use crate::meta::split::Step;
 use crate::node::disk::{Store, StoreId};
 use crate::node::io::{Helpers, Io};
@@ -15,7 +16,7 @@ use crate::node::record::{self, CheckpointHeader, LogEnd, ReplicaRecord};
 use crate::node::split::Newborn;
 use crate::node::transport::message::Work;
 use crate::rows::StoreError;
-use crate::shard::Birth;
+use crate::shard::{Birth, Shard};
 use leasehold_proto::*;
 use std::sync::{Arc, Weak};
 
@@ -23,7 +24,7 @@ use std::sync::{Arc, Weak};
 pub struct Fork {
     id: StoreId,
     store: Box<dyn Store>,
-    checkpoint: Vec<u8>,
+    shard: Box<Shard>,
     /// The parent's last entry that wrote to the store.
     written: u64,
     need: Arc<()>,
@@ -88,13 +89,10 @@ impl State {
         (self.ties.split, self.ties.knows_slots) = (at.index, false);
         self.hasten_checkpoint();
         let Some(shard) = self.machine.shard() else { return Ok(None) };
-        let Some(((group, state), birth)) = shard.take_child(at).zip(shard.last_birth()) else { return Ok(None) };
-        let start = record::decode::<Founders>(&birth.founders)?.0.start(at);
+        let Some((group, child)) = shard.take_child(at) else { return Ok(None) };
         let (id, need) = (StoreId { group, generation: io.new_generation() }, Arc::new(()));
-        let mut checkpoint = record::encode(&CheckpointHeader { cluster: io.map.cluster, group, at: start });
-        state.0.for_each(|mut piece| checkpoint.append(&mut piece));
         self.ties.children.push((at.index, Arc::downgrade(&need)));
-        Ok(Some(Fork { id, store: self.store.fork(id)?, checkpoint, written: self.written, need }))
+        Ok(Some(Fork { id, store: self.store.fork(id)?, shard: Box::new(child), written: self.written, need }))
     }
 }
 
@@ -149,21 +147,19 @@ impl Executor {
         if self.state.is_ok() || raft.log().base() != at && !is_empty {
             return fork.discard(io);
         }
-        let Fork { id, store, checkpoint, written, need } = fork;
-        match State::restore(io, id.group, store, Some(&checkpoint)) {
-            Ok((mut state, _)) => {
-                state.store.checkpoint(at.index, checkpoint.into());
-                let old = raft.store_id();
-                if is_empty {
-                    raft.enter_term_of_birth(io, birth);
-                }
-                let write = raft.install(io, id, at, birth.members.clone());
-                (state.checkpointed, state.written, state.ties.parent) = (0, written, Some((need, write)));
-                self.state = Ok(state);
-                self.retire(write, old);
-            }
-            Err(error) => self.give_up_store(io, id.group, error),
+        let Fork { id, store, shard, written, need } = fork;
+        let mut state = State::new(io, shard, store, at, 0);
+        let header = record::encode(&CheckpointHeader { cluster: io.map.cluster, group: id.group, at });
+        let pieces = std::iter::once(header).chain(state.machine.checkpoint().0);
+        state.store.checkpoint(at.index, Checkpoint(Box::new(pieces)));
+        let old = raft.store_id();
+        if is_empty {
+            raft.enter_term_of_birth(io, birth);
         }
+        let write = raft.install(io, id, at, birth.members.clone());
+        (state.checkpointed, state.written, state.ties.parent) = (0, written, Some((need, write)));
+        self.state = Ok(state);
+        self.retire(write, old);
     }
 
     pub(super) fn take_step_of_split(&mut self, io: &mut Io, raft: &mut Consensus, step: Step) {

@@ -107,7 +107,7 @@ impl State {
     pub fn restore(
         io: &mut Io,
         group: GroupId,
-        mut store: Box<dyn Store>,
+        store: Box<dyn Store>,
         checkpoint: Option<&[u8]>,
     ) -> Result<(State, LogEnd), StoreError> {
         let mut machine: Box<dyn Replicated> = match group {
@@ -126,6 +126,17 @@ impl State {
             machine.restore(rest)?;
             at = header.at;
         }
+        Ok((State::new(io, machine, store, at, checkpoint.map_or(0, <[u8]>::len)), at))
+    }
+
+    /// `machine` has applied the entry `at`, and its checkpoint there has so many bytes, or zero if that is not known.
+    pub(super) fn new(
+        io: &mut Io,
+        machine: Box<dyn Replicated>,
+        mut store: Box<dyn Store>,
+        at: LogEnd,
+        checkpoint_bytes: usize,
+    ) -> State {
         store.set_logged(at);
         let mut state = State {
             machine,
@@ -144,13 +155,13 @@ impl State {
             checkpointed: at.index,
             checkpoints: VecDeque::from([(at.index, 0)]),
             unwritten: None,
-            checkpoint_bytes: Arc::new(AtomicU64::new(checkpoint.map_or(0, <[u8]>::len) as u64)),
+            checkpoint_bytes: Arc::new(AtomicU64::new(checkpoint_bytes as u64)),
             checkpoint_at: 0,
             due: (0, 0),
             ties: Default::default(),
         };
         state.plan_checkpoint(io);
-        Ok((state, at))
+        state
     }
 
     /// At random, so that the replicas of a group, and those of a node, do not all pause together.

@@ -6,9 +6,9 @@
 //! has reached a leader that is deposed, and would be taken for the whole.
 
 use super::verdict::{self, TxnStatus};
-use super::{Act, Effects, Outcome, Snapshot, commit};
+use super::{Act, Effects, Outcome, Snapshot, commit, validate};
 use crate::machine::Context;
-use crate::shard::waits::Call;
+use crate::shard::waits::{Call, Until};
 use leasehold_proto::*;
 
 /// It comes before each run of an action, so a split also ends the requests that were waiting.
@@ -17,12 +17,21 @@ pub fn check(s: &Snapshot, call: &Call) -> Act<()> {
     let is_ahead =
         || call.layout as usize > map.shards.len() || map.children(s.shard, own..call.layout).next().is_some();
     match call.request {
+        _ if s.state.is_dividing() && may_meet_moved_keys(s, &call.request) => Err(Until::Indexed.into()),
         _ if !call.request.depends_on_layout() => Ok(()),
         _ if is_ahead() => Err(Outcome::Advice(behind(s.cx))),
         Request::Commit(_) => Ok(()),
         _ if call.layout < own => Err(Outcome::AnswerAfter(s.split_entry, Response::Moved { layout: own })),
         _ => Ok(()),
     }
+}
+
+/// While the table is being [divided](crate::shard::table::division). Other requests find holders only by this shard's keys.
+fn may_meet_moved_keys(s: &Snapshot, request: &Request) -> bool {
+    let hold = validate::terms_of(request).and_then(|(_, terms)| terms.resumes).map(|turn| turn.hold);
+    let mut txns = validate::txn_of(request).map(|txn| txn.id).into_iter().chain(hold);
+    matches!(request, Request::Scan(_) | Request::Verify(_) | Request::Held { .. } | Request::Locks { .. })
+        || txns.any(|txn| s.state.is_undivided(txn))
 }
 
 /// Answers a commit from before this shard's last split. An earlier copy of it may have its verdict.

@@ -92,7 +92,7 @@ pub fn resolve<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a [Mut
         let stand_in = Verdict::RolledBack { reason: AbortReason::NeverOpened, floor };
         fx.change(unheard, finish(s, table.get(unheard), stand_in, false, Values::default()));
     }
-    let writes = holder.map(|holder| vote::voted(holder, verdict, carried)).unwrap_or_default();
+    let writes = holder.map(|holder| vote::voted(s, holder, verdict, carried)).unwrap_or_default();
     // The vote and the verdict are durable, so a reader need not wait for this entry.
     fx.certain = if writes.len() == carried.len() { carried } else { &[] };
     fx.change(txn, finish(s, holder, verdict, false, Values { writes, ..Values::default() }));

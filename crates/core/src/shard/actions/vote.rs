@@ -31,12 +31,14 @@ pub(super) fn floor<'a>(
 
 /// Those of a commit's carried values that are for its votes. A late copy of a request can lock a key again after the
 /// commit was applied and overwritten. That lock's floor is above the commit.
-pub(super) fn voted<'a>(holder: &TxnState, verdict: Verdict, carried: &'a [Mutation]) -> List<Write<'a>> {
+pub(super) fn voted<'a>(s: &Snapshot, holder: &TxnState, verdict: Verdict, carried: &'a [Mutation]) -> List<Write<'a>> {
     let Verdict::Committed(at) = verdict else { return List::new() };
     let write = |mutation: &'a Mutation| {
         let (number, lock) = holder.locks.from(0).take(MAX_VOTES).find(|(_, lock)| *lock.key == *mutation.key)?;
         let write = Write { row: Target::Held(number as u32), value: mutation.value.as_deref(), ttl: mutation.ttl };
         (lock.is_vote() && lock.floor <= at && !lock.has_intent()).then_some(write)
     };
-    carried.iter().take(MAX_VOTES).filter_map(write).collect()
+    // Just after a split it may still have the child's votes.
+    let is_own = |mutation: &&Mutation| !s.state.is_dividing() || s.state.lineage.owns(&mutation.key);
+    carried.iter().take(MAX_VOTES).filter(is_own).filter_map(write).collect()
 }

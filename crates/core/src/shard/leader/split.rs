@@ -8,12 +8,16 @@ use crate::machine::Context;
 use crate::node::Founders;
 use crate::shard::Result;
 use crate::shard::table::carried;
-use crate::shard::table::effect::Effect;
+use crate::shard::table::division::DISMISSED;
+use crate::shard::table::effect::{Change, Effect, Values};
 use crate::shard::table::lineage::Split;
+use crate::shard::table::sweep::Sweep;
+use crate::shard::waits::parked::Event;
 use crate::timing::MS;
+use leasehold_proto::format::Since;
 use leasehold_proto::*;
 
-/// Dividing the table is one step, which takes about 15 ms at this size: 4,000 checkouts, or 30,000 locks.
+/// The child serves once the table is divided, which takes about 15 ms at this size: 4,000 checkouts, or 30,000 locks.
 const QUICK_BYTES: usize = 4 << 20;
 
 /// For so long a split waits for a moment at which it makes only a short pause.
@@ -25,12 +29,14 @@ pub struct Splitting {
     told_at: Option<u64>,
     /// The number of this leader's entry that has the last split, or zero.
     pub entry: u64,
+    /// Looks for the holds that the splits up to this layout have left without keys.
+    dismissal: (Layout, Sweep),
 }
 
 impl Leader {
     /// Does nothing if the split is in the log, or had better wait.
     pub fn split(&mut self, cx: &Context, child: GroupId, founders: Bytes) {
-        if self.due_child(cx) != Some(child) || self.state.table.decided().is_some() {
+        if self.due_child(cx) != Some(child) || self.state.table.decided().is_some() || self.state.is_dividing() {
             return;
         }
         let is_small = self.state.table.totals().memory.total() < QUICK_BYTES;
@@ -38,6 +44,35 @@ impl Leader {
         let is_quick = is_small && self.oracle.is_prompt(cx.micros) || self.is_under_repair(cx);
         if is_quick || cx.micros >= *self.splitting.told_at.get_or_insert(cx.micros) + PATIENCE {
             self.log_split(cx, child, Some(founders));
+        }
+    }
+
+    /// Returns whether another step is needed.
+    pub fn divide_step(&mut self) -> bool {
+        if self.state.is_dividing() {
+            self.state.divide_step();
+            if !self.state.is_dividing() {
+                self.parked.wake(Event::TableReady);
+            }
+        }
+        self.state.is_dividing()
+    }
+
+    /// A split of format 6 leaves every hold in both halves. The leader takes those without keys out, by entries that every
+    /// build applies.
+    pub fn dismiss_step(&mut self, cx: &Context) {
+        let ((layout, sweep), state, mut keyless) = (&mut self.splitting.dismissal, &self.state, Vec::new());
+        if cx.map.format < 7 && *layout < state.lineage.layout && !state.is_dividing() {
+            *layout = state.lineage.layout;
+            sweep.begin();
+        }
+        if !self.out.is_behind() {
+            sweep
+                .step(state.table.txns(), |slot| keyless.extend(state.is_keyless_hold(&slot.state).then_some(slot.id)));
+        }
+        for txn in keyless {
+            let values = Values::default();
+            self.change(cx, txn, &Change::Finish { verdict: DISMISSED, store_verdict: false, values, keep: 0 });
         }
     }
 
@@ -64,8 +99,9 @@ impl Leader {
 
     fn log_split(&mut self, cx: &Context, child: GroupId, founders: Option<Bytes>) {
         let [kept, given] = [self.id, child].map(|shard| cx.map.slots_of(shard, child + 1));
-        self.emit(Effect::Split(Box::new(Split { child, kept, given, founders })));
-        self.splitting = Splitting { told_at: None, entry: self.out.entries() };
+        let trims_holds = Since(cx.map.format >= 7);
+        self.emit(Effect::Split(Box::new(Split { child, kept, given, founders, trims_holds })));
+        (self.splitting.told_at, self.splitting.entry) = (None, self.out.entries());
         self.out.end_entry();
         self.parked.wake_if(|call| call.request.depends_on_layout());
         let lineage = &self.state.lineage;

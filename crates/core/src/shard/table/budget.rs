@@ -90,6 +90,10 @@ impl Charge {
         Charge { budget, is_leaders: false, bytes: 0, shares: Vec::new() }
     }
 
+    pub fn budget(&self) -> &LockBudget {
+        &self.budget
+    }
+
     /// For a leader's copy of it.
     pub fn for_leader(&self) -> Charge {
         Charge { budget: self.budget.clone(), is_leaders: true, bytes: 0, shares: Vec::new() }

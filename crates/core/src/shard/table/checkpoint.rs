@@ -36,10 +36,24 @@ enum Item<'a, T, L> {
     Ttl(Ttl),
     ExpiryQueue(ExpiryQueue),
     Missing(New<7, Missing>),
+    KeysElsewhere(New<7, u32>),
+}
+
+/// A state that is being divided is copied, and whoever asks for the first piece divides the rest of that copy.
+pub fn write(state: &State) -> Box<dyn Iterator<Item = Vec<u8>> + Send> {
+    if !state.is_dividing() {
+        return Box::new(pieces(state));
+    }
+    let mut copy = state.with_table(state.table.without_index());
+    let divided = move || {
+        copy.finish_division();
+        pieces(&copy)
+    };
+    Box::new(std::iter::once_with(divided).flatten())
 }
 
 /// Each piece is one step's work.
-pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
+fn pieces(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
     let mut header = vec![format::OLDEST];
     format::append(&state.header, &mut header);
     let (txns, mut next) = (state.table.txns().clone(), Some(START));
@@ -53,6 +67,9 @@ pub fn write(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
                 slot.state.attempt.into_iter().for_each(|nonce| add(Item::Attempt(nonce)));
                 let extended = slot.state.detached().map(|it| it.extended_until).filter(|&until| until > 0);
                 extended.into_iter().for_each(|until| add(Item::ExtendedUntil(until)));
+                if slot.state.keys_elsewhere > 0 {
+                    add(Item::KeysElsewhere(New(slot.state.keys_elsewhere)));
+                }
             }
             for lock in slot.state.locks.range(numbers) {
                 lock.ttl.into_iter().for_each(|ttl| add(Item::Ttl(ttl)));
@@ -112,6 +129,9 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             }
             Item::Attempt(nonce) => {
                 txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.attempt = Some(nonce)));
+            }
+            Item::KeysElsewhere(New(keys)) => {
+                txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.keys_elsewhere = keys));
             }
             Item::ExtendedUntil(until) => {
                 let record = txn.and_then(|txn| state.table.get_mut(txn)?.record.as_mut());

@@ -250,9 +250,13 @@ impl CounterTable {
         self.unfolded
     }
 
-    pub fn retain(&mut self, keep: impl Fn(&[u8]) -> bool) {
-        self.rows = std::mem::take(&mut self.rows).into_iter().filter(|(key, _)| keep(key)).collect();
-        self.unfolded = self.rows.values().map(Counter::unfolded).sum();
+    /// Looks at so many from `start` on, and returns where to go on.
+    pub fn retain_from(&mut self, start: &[u8], most: usize, keep: impl Fn(&[u8]) -> bool) -> Option<Blob> {
+        let mut keys = self.rows.range::<_, [u8]>((Bound::Included(start), Bound::Unbounded)).map(|(key, _)| key);
+        let lost = Vec::from_iter(keys.by_ref().take(most).filter(|key| !keep(key)).cloned());
+        let next = keys.next().cloned();
+        self.unfolded -= lost.iter().filter_map(|key| self.rows.remove(key)).map(|it| it.unfolded()).sum::<usize>();
+        next
     }
 
     /// Gives a transaction a share, or replaces the one that it has. Returns whether it is new.

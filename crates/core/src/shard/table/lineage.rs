@@ -4,14 +4,14 @@
 //!
 //! Ann's record is here, and she holds two seats, one of which moves. The child is a copy of this state, in which Ann is
 //! another primary's transaction with that one seat. Here that lock is released. Both know her sequence number and her hold,
-//! and both get her verdict.
+//! and both get her verdict. The table is [divided in steps](super::division).
 
-use super::counters::Share;
-use super::locks::Locks;
+use super::LockTable;
+use super::division::Division;
 use super::state::State;
-use super::{Kind, LockTable, RowLock, TxnState};
 use crate::node::disk::LogEnd;
 use crate::shard::mvcc::versions::Puts;
+use leasehold_proto::format::Since;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub struct Split {
     pub given: Slots,
     /// What the node needs to know of the child's first replicas. `None` if the child lives already.
     pub founders: Option<Bytes>,
+    /// Each half keeps of a hold only its own keys, and their part of the reserved memory. With none, only a record stays.
+    pub trims_holds: Since<7, bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,56 +65,30 @@ pub struct Child {
 }
 
 impl State {
-    /// It takes time in proportion to the table.
-    pub(super) fn split(&mut self, Split { child, kept, given, founders }: &Split, puts: &mut Puts) {
+    pub(super) fn split(&mut self, split: &Split, puts: &mut Puts) {
+        // A leader waits for this, but a replica that catches up may not have had the time.
+        self.finish_division();
         self.header.change_log.end_record(puts);
         if self.logs_changes {
             self.expiry_queue.add_records(puts);
         }
-        if let Some(founders) = founders.clone().filter(|_| self.logs_changes) {
-            self.child = Some(Box::new(Child { id: *child, founders, state: self.heir(*child, given) }));
+        if let Some(founders) = split.founders.clone().filter(|_| self.logs_changes) {
+            self.child = Some(Box::new(Child { id: split.child, founders, state: self.heir(split) }));
         }
-        self.counters.retain(|key| kept.has_key(key));
-        for txn in Vec::from_iter(holders(&self.table).map(|holder| holder.txn.id)) {
-            self.table.edit(txn, |edit| {
-                let lost = edit.txn.locks.from(0).filter(|(_, lock)| is_among(lock, given));
-                edit.release(&Vec::from_iter(lost.map(|(number, _)| number as u32)));
-                edit.txn.counters.retain(|key| kept.has_key(key));
-            });
-        }
-        (self.lineage.layout, self.lineage.slots) = (child + 1, Some(kept.clone()));
+        (self.lineage.layout, self.lineage.slots) = (split.child + 1, Some(split.kept.clone()));
+        self.division = Some(Division::new(&split.kept, split.trims_holds.0, None));
+        self.divide_step();
     }
 
-    fn heir(&mut self, id: GroupId, slots: &Slots) -> State {
-        let mut heir = self.fork();
+    fn heir(&self, Split { child, given, trims_holds, .. }: &Split) -> State {
+        let mut heir = self.with_table(LockTable::new(self.table.step_bytes()));
         let first_record = self.header.change_log.records;
-        heir.lineage = Lineage { layout: id + 1, slots: Some(slots.clone()), first_record, ..Lineage::default() };
-        (heir.table, heir.carried) = (LockTable::new(self.table.step_bytes()), Default::default());
-        heir.counters.retain(|key| slots.has_key(key));
-        for holder in holders(&self.table) {
-            let (txn, mut guest) =
-                (holder.txn.id, TxnState { record: None, locks: Locks::default(), ..holder.clone() });
-            guest.counters.retain(|key| slots.has_key(key));
-            // Its primary needed no floor for a delta, since it chooses the timestamp.
-            for key in guest.counters.iter() {
-                let share = heir.counters.get(key).and_then(|counter| counter.share(txn)).copied();
-                if let Some(share @ Share { delta: Some(_), floor: Timestamp::NONE, .. }) = share {
-                    heir.counters.share(txn, key, None, Share { floor: holder.min_commit, ..share });
-                }
-            }
-            heir.table.insert(guest, None);
-            let moved = holder.locks.from(0).filter(|(_, lock)| is_among(lock, slots));
-            heir.table.edit(txn, |edit| moved.for_each(|(_, lock)| edit.push(lock.clone())));
-        }
+        heir.lineage = Lineage { layout: child + 1, slots: Some(given.clone()), first_record, ..Lineage::default() };
+        heir.carried = Default::default();
+        // Its leader is to serve as soon as the table is whole.
+        heir.table.index_step();
+        heir.division = Some(Division::new(given, trims_holds.0, Some(self.table.txns().clone())));
+        heir.divide_step();
         heir
     }
-}
-
-/// A resumer's note of a key that it has unlocked goes with that key too.
-fn is_among(lock: &RowLock, slots: &Slots) -> bool {
-    !matches!(lock.kind, Kind::Released) && slots.has_key(&lock.key)
-}
-
-fn holders(table: &LockTable) -> impl Iterator<Item = &TxnState> {
-    (0..table.txns().end()).filter_map(|at| Some(&*table.txns().get(at)?.state))
 }

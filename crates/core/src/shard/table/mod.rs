@@ -12,6 +12,7 @@ pub mod carried;
 pub mod checkpoint;
 mod codec;
 pub mod counters;
+pub mod division;
 pub mod effect;
 pub mod holds;
 mod index;
@@ -251,15 +252,12 @@ impl LockTable {
 
     /// A copy, which takes the index with it.
     pub fn fork(&mut self) -> LockTable {
+        LockTable { index: self.index.take(), ..self.without_index() }
+    }
+
+    fn without_index(&self) -> LockTable {
         let (txns, totals, clearing) = (self.txns.clone(), self.totals.clone(), self.clearing.clone());
-        LockTable {
-            txns,
-            directory: self.directory.clone(),
-            totals,
-            clearing,
-            index: self.index.take(),
-            spare: Vec::new(),
-        }
+        LockTable { txns, directory: self.directory.clone(), totals, clearing, index: None, spare: Vec::new() }
     }
 
     /// Frees a transaction or a key for each item.
@@ -362,6 +360,15 @@ impl Edit<'_> {
             update(lock);
             self.index.iter_mut().for_each(|index| index.update(at, lock));
         });
+    }
+
+    /// Keeps only these locks, and closes the gaps between them.
+    fn renumber(&mut self, keep: impl Fn(&RowLock) -> bool) {
+        let locks = std::mem::take(&mut self.txn.locks);
+        if let Some(index) = &mut self.index {
+            locks.from(0).for_each(|(number, lock)| index.remove(self.at, number, lock));
+        }
+        locks.from(0).filter(|(_, lock)| keep(lock)).for_each(|(_, lock)| self.push(lock.clone()));
     }
 
     pub fn release(&mut self, numbers: &[u32]) {

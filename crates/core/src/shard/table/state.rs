@@ -9,6 +9,7 @@ use super::budget::Shares;
 use super::carried::Carried;
 use super::codec::{self, Field, Reader};
 use super::counters::{CounterTable, Share};
+use super::division::Division;
 use super::effect::{self, Change, Effect, Prepared, Record, Target, Values, Write};
 use super::holds::Detached;
 use super::holds::Holds;
@@ -76,6 +77,7 @@ pub struct State {
     pub holds: Holds,
     pub unwritten: Unwritten,
     pub lineage: Lineage,
+    pub(super) division: Option<Division>,
     /// A speculative state is given the applied one's.
     pub expiry_queue: ExpiryQueue,
     /// From a split until the node takes it.
@@ -99,6 +101,7 @@ impl State {
             holds: Holds::default(),
             unwritten: Unwritten::default(),
             lineage: Lineage::default(),
+            division: None,
             expiry_queue: ExpiryQueue::default(),
             child: None,
             selected: None,
@@ -108,21 +111,28 @@ impl State {
 
     /// A copy for a new leader to run ahead of its log.
     pub fn fork(&mut self) -> State {
+        let table = self.table.fork();
+        State { logs_changes: false, ..self.with_table(table) }
+    }
+
+    /// A copy of all the rest.
+    pub(super) fn with_table(&self, table: LockTable) -> State {
         State {
             header: self.header.clone(),
             repairs: self.repairs.clone(),
             verdicts_erased: self.verdicts_erased,
             missing: self.missing.clone(),
-            table: self.table.fork(),
+            table,
             carried: self.carried.clone(),
             counters: self.counters.clone(),
             holds: self.holds.clone(),
             unwritten: self.unwritten.clone(),
             lineage: self.lineage.clone(),
+            division: self.division.clone(),
             expiry_queue: self.expiry_queue,
             child: None,
             selected: None,
-            logs_changes: false,
+            logs_changes: self.logs_changes,
         }
     }
 
@@ -268,6 +278,10 @@ impl State {
                 }
             }
             edit.txn.prepared = Some(Prepared { bytes: edit.txn.reserved() + prepared.bytes, ..prepared });
+            if prepared.bytes > 0 {
+                // The resumer needs all of it here.
+                edit.txn.keys_elsewhere = 0;
+            }
         });
     }
 
@@ -284,6 +298,10 @@ impl State {
     }
 
     pub fn change(&mut self, id: TxnId, change: &Change, puts: &mut Puts) {
+        if self.is_dividing() {
+            let new_kin = if let Change::Resumes { hold, .. } = *change { Some(hold) } else { None };
+            [Some(id), self.holds.kin(id), new_kin].into_iter().flatten().for_each(|txn| self.divide(txn));
+        }
         if let Change::Finish { verdict, .. } = *change
             && bequeaths(verdict)
             && let Some((hold, prepared)) = self.heir_of(id)

@@ -88,6 +88,9 @@ pub struct TxnState {
     /// Which attempt at its work it is. A checkpoint has it after the rest.
     #[serde(skip)]
     pub attempt: Option<Nonce>,
+    /// How many of a hold's keys splits have given to other shards. A checkpoint has it after the rest.
+    #[serde(skip)]
+    pub keys_elsewhere: u32,
     /// In a leader's copy: the primary has promised to commit above this.
     #[serde(skip)]
     pub commits_above: Timestamp,
@@ -142,6 +145,7 @@ impl TxnState {
             locks: Locks::default(),
             prepared: None,
             attempt: None,
+            keys_elsewhere: 0,
             commits_above: Timestamp::NONE,
             notices: Notices::default(),
         }
@@ -158,17 +162,27 @@ impl TxnState {
         TXN_BYTES + self.locks.size().memory + self.counters.memory() + kept
     }
 
+    /// Its locks and shares.
+    pub fn keys(&self) -> u32 {
+        (self.locks.size().held + self.counters.len()) as u32
+    }
+
     /// The memory that is kept for a hold's commit.
     pub fn reserved(&self) -> usize {
         self.prepared.map_or(0, |prepared| prepared.bytes)
     }
 
-    /// A hold has a lock or a share in every row that it writes. If a split has left it none here, the other half is charged.
+    /// A hold has a lock or a share in every row that it writes. After a split each half is charged for its part of those.
     /// A resumer that has never asked for one writes its hold's rows.
     fn reserved_here(&self) -> usize {
         let has_lost_its_rows = self.seq > 0 && self.locks.end() == 0 && self.counters.is_empty();
         let resumers_record = if self.record.is_some() { TXN_BYTES } else { 0 };
-        if has_lost_its_rows { self.reserved().min(resumers_record) } else { self.reserved() }
+        let for_rows = self.reserved().saturating_sub(TXN_BYTES);
+        match self.keys_elsewhere as usize {
+            _ if has_lost_its_rows => self.reserved().min(resumers_record),
+            0 => self.reserved(),
+            elsewhere => self.reserved() - for_rows * elsewhere / (elsewhere + self.keys() as usize),
+        }
     }
 
     /// A demotion costs the commit two more rounds, and saves each later reader one. Short transactions are spared it.

@@ -19,11 +19,11 @@ impl Rig {
 
     /// Once the split is applied. It leads, and has not heard from the oracle.
     fn child(&mut self) -> Rig {
-        let (_, state) = self.shard.take_child(LogEnd::default()).expect("a child");
+        let (_, newborn) = self.shard.take_child(LogEnd::default()).expect("a child");
         let rows = Memory { entries: self.rows.entries.clone(), index: self.rows.index, ..Memory::default() };
         let shard = Shard::new(CHILD, TableTuning::default());
         let mut child = Rig { shard, rows, map: self.map.clone(), now: self.now, ..Rig::new() };
-        child.shard.restore(&state.into_bytes()).unwrap();
+        child.shard.restore(&newborn.checkpoint().into_bytes()).unwrap();
         child.with(|shard, cx| shard.lead(cx));
         child
     }
@@ -180,9 +180,7 @@ fn the_memory_for_a_holds_commit_is_charged_only_to_the_halves_that_have_its_key
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the child has a hold without keys")]
 fn a_child_gets_only_the_holds_that_have_its_keys() {
     let (mut rig, ann) = (Rig::new(), txn(1, 1));
     rig.prepare_hold(ann, &[STAYS]);
@@ -190,9 +188,7 @@ fn a_child_gets_only_the_holds_that_have_its_keys() {
     assert!(child.shard.applied.table.get(ann.id).is_none(), "the child has a hold without keys");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the table is divided in one step")]
 fn no_step_of_a_split_goes_through_the_whole_table() {
     const LOCKS: usize = 20_000;
     let mut rig = Rig::new();
@@ -205,6 +201,141 @@ fn no_step_of_a_split_goes_through_the_whole_table() {
     assert_eq!(rig.shard.activity(rig.now).locks as usize, LOCKS);
     rig.begin_split();
     assert!(rig.shard.activity(rig.now).locks > 0, "the table is divided in one step");
+
+    rig.settle();
+    let (_, mut child) = rig.shard.take_child(LogEnd::default()).unwrap();
+    let locks = |rig: &Rig, child: &Shard| {
+        let states = [rig.shard.leader.as_ref().unwrap().state(), &rig.shard.applied, &child.applied];
+        states.map(|state| state.table.totals().locks)
+    };
+    let mut before = [LOCKS, LOCKS, 0];
+    while before != [0, 0, LOCKS] {
+        let after = locks(&rig, &child);
+        assert!((0..3).all(|it| (1..LOCKS / 2).contains(&before[it].abs_diff(after[it]))), "{before:?} to {after:?}");
+        before = after;
+        _ = (rig.shard.divide_step(), child.divide_step());
+    }
+}
+
+fn moved(number: u64) -> Key {
+    format!("{{seat}}{number}").into()
+}
+
+impl Rig {
+    /// Its table is divided at one transaction in a step.
+    fn slow() -> Rig {
+        let mut rig = Rig { shard: Shard::new(0, TableTuning { step_bytes: 512, ..Default::default() }), ..Rig::new() };
+        rig.restart();
+        rig.settle();
+        (100..110).for_each(|number| rig.prepare_hold(txn(number, 1), &[moved(number)]));
+        rig
+    }
+
+    fn keys_of(&self, txn: Txn) -> Option<Vec<Key>> {
+        let locks = self.shard.applied.table.get(txn.id)?.locks.from(0);
+        Some(locks.map(|(_, lock)| Key::copy_from_slice(&lock.key)).collect())
+    }
+}
+
+#[test]
+fn a_verdict_that_overtakes_the_division_writes_no_moved_row() {
+    let (mut rig, [ann, bob]) = (Rig::slow(), [txn(1, 1), txn(2, 1)]);
+    rig.send(1, Request::Lock(rig.lock_request(ann, vec![(SEAT, Expect::Any), (STAYS, Expect::Any)], Wait::No)));
+    let blind = |key, delta| Mutation { held: false, ..write(key, delta) };
+    rig.prewrite(bob, vec![blind("bob".into(), None), blind(moved(1), None), blind(moved(2), Some(5))]);
+    rig.settle();
+    rig.begin_split();
+    rig.advance(10);
+    assert!(rig.shard.applied.is_undivided(ann.id) && rig.shard.applied.is_undivided(bob.id));
+    let decided = |values| Status::Decided(Verdict::Committed(rig.timestamp()), values);
+    rig.answer(vec![(ann.id, decided(vec![write(SEAT, None), write(STAYS, None)])), (bob.id, decided(Vec::new()))]);
+    rig.advance(10);
+    let rows = rig.rows.entries.keys().filter(|(space, _)| *space == Space::Rows).map(|(_, key)| key.clone());
+    assert_eq!(Vec::from_iter(rows), ["bob".into(), STAYS]);
+}
+
+#[test]
+fn during_the_division_only_requests_that_may_meet_moved_keys_wait() {
+    let mut rig = Rig::slow();
+    rig.settle();
+    rig.begin_split();
+    rig.send_under(AFTER, 1, Request::Locks { prefix: Key::new(), limit: 100 });
+    rig.send_under(AFTER, 2, Request::Lock(rig.lock_request(txn(1, 0), vec![(STAYS, Expect::Any)], Wait::No)));
+    assert!(matches!(replies(&rig.advance(10))[..], [(2, Response::Granted(_))]));
+    while rig.shard.divide_step() {}
+    assert!(matches!(only_reply(&mut rig), Response::Locks(locks) if locks.len() == 1));
+}
+
+#[test]
+fn a_checkpoint_during_the_division_has_all_of_it() {
+    let (mut rig, ann) = (Rig::slow(), txn(1, 0));
+    rig.prepare_hold(ann, &[SEAT, STAYS]);
+    rig.prewrite(txn(2, 1), vec![write("sum".into(), Some(1)), write(moved(2), Some(1))]);
+    rig.settle();
+    rig.begin_split();
+    rig.settle();
+    let child = rig.child();
+    assert!(rig.shard.applied.is_undivided(ann.id));
+    rig.restart();
+    assert_eq!([&rig, &child].map(|half| half.keys_of(ann)), [Some(vec![STAYS]), Some(vec![SEAT])]);
+    assert_eq!([&rig, &child].map(|half| half.keys_of(txn(109, 1))), [None, Some(vec![moved(109)])]);
+    let counters = |half: &Rig| ["sum".into(), moved(2)].map(|key| half.shard.applied.counters.get(&key).is_some());
+    assert_eq!([&rig, &child].map(counters), [[true, false], [false, true]]);
+}
+
+/// What 1,000 holds of so many baskets are charged on one shard, and on the 16 that it becomes.
+fn memory_across_four_doublings(format: Format, baskets: u64) -> [usize; 2] {
+    let mut first = Rig::new();
+    for number in 0..1_000 {
+        let keys = Vec::from_iter((0..baskets).map(|basket| Key::from(format!("{number}/{basket}"))));
+        first.prepare_hold(Txn { lease_ms: 600_000, ..txn(number, 0) }, &keys);
+    }
+    first.settle();
+    let (mut map, mut rigs) = (ClusterMap { format, ..first.map.clone() }, vec![first]);
+    let memory = |rigs: &[Rig]| rigs.iter().map(|rig| rig.shard.applied.table.totals().memory.total()).sum();
+    let before = memory(&rigs);
+    for parent in [1, 2, 4, 8].into_iter().flat_map(|shards| 0..shards) {
+        let (rig, id) = (&mut rigs[parent], map.layout);
+        map.plan_split(rig.shard.id, Vec::from_iter(map.slots_of(rig.shard.id, id).iter().step_by(2)));
+        rig.map = map.clone();
+        while rig.shard.layout() <= id {
+            rig.with(|shard, cx| shard.split(cx, id, Bytes::new())).unwrap();
+            rig.now += 10_000;
+            rig.settle();
+        }
+        map.layout += 1;
+        let (_, shard) = rig.shard.take_child(LogEnd::default()).unwrap();
+        let mut child = Rig { shard, map: map.clone(), now: rig.now, ..Rig::new() };
+        for half in [rig, &mut child] {
+            half.restart();
+            half.advance(50);
+        }
+        rigs.push(child);
+    }
+    assert_eq!(rigs.iter().map(|rig| rig.shard.applied.table.totals().locks as u64).sum::<u64>(), 1_000 * baskets);
+    [before, memory(&rigs)]
+}
+
+#[test]
+fn after_four_doublings_a_hold_is_charged_only_where_it_has_keys_and_for_those() {
+    for (format, baskets) in [(6, 1), (7, 1), (7, 4)] {
+        let [before, after] = memory_across_four_doublings(format, baskets);
+        // Each shard with a key has an entry for the hold, and keeps room for its resumer's.
+        let entries = 1_000 * baskets as usize * 2 * table::TXN_BYTES;
+        assert!((before..=before + entries).contains(&after), "{before} became {after} in format {format}");
+    }
+}
+
+#[test]
+fn a_leader_dismisses_the_holds_that_an_earlier_release_has_left_without_keys() {
+    let (mut rig, [ann, bob]) = (Rig::new(), [txn(1, 1), txn(2, 1)]);
+    rig.map.format = 6;
+    rig.prepare_hold(ann, &[STAYS]);
+    rig.prepare_hold(bob, &[SEAT]);
+    let [_, mut child] = rig.halves();
+    assert_eq!(child.keys_of(ann), Some(Vec::new()));
+    child.advance(20);
+    assert_eq!([ann, bob].map(|hold| child.keys_of(hold)), [None, Some(vec![SEAT])]);
 }
 
 /// A known issue.
