@@ -65,7 +65,7 @@ impl Ties {
 }
 
 impl State {
-    /// Whether it would survive a crash.
+    /// Whether it is whole, and would survive a crash.
     pub fn is_durable(&self) -> bool {
         self.ties.parent.is_none()
     }
@@ -76,9 +76,10 @@ impl State {
     }
 
     pub(super) fn tick_ties(&mut self, io: &Io) {
+        let is_whole = self.machine.shard().is_none_or(|shard| !shard.is_inheriting());
         let (checkpointed, ties) = (self.checkpointed(), &mut self.ties);
         ties.children.retain(|(_, need)| need.strong_count() > 0);
-        ties.parent.take_if(|(_, write)| checkpointed > 0 && io.wal.is_synced(*write));
+        ties.parent.take_if(|(_, write)| is_whole && checkpointed > 0 && io.wal.is_synced(*write));
         if checkpointed >= ties.split.max(1) && !std::mem::replace(&mut ties.knows_slots, true) {
             self.machine.shard().and_then(|shard| shard.slots()).into_iter().for_each(|it| self.store.set_slots(it));
         }

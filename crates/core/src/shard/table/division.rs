@@ -12,6 +12,9 @@ use super::{Blob, Kind, RowLock, TXN_BYTES, TxnState, Txns};
 use leasehold_proto::*;
 use std::sync::Arc;
 
+/// The child's steps are so many times as long as the parent's, since all calls for its keys wait for them.
+const CHILDS_HASTE: usize = 4;
+
 /// What is left to do.
 #[derive(Clone)]
 pub struct Division {
@@ -73,7 +76,8 @@ impl State {
     /// A step takes at least one whole transaction.
     pub fn divide_step(&mut self) {
         let (mut work, step_bytes) = (0, self.table.step_bytes());
-        while work < step_bytes
+        let most_work = step_bytes * if self.is_inheriting() { CHILDS_HASTE } else { 1 };
+        while work < most_work
             && let Some(division) = &mut self.division
         {
             let (at, txns) = (division.next_txn, division.inherited.as_ref().unwrap_or(self.table.txns()));
