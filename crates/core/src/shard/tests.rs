@@ -13,6 +13,7 @@ mod large;
 mod lines;
 mod many_holds;
 mod splits;
+mod upkeep;
 mod version_1;
 mod votes;
 

@@ -786,9 +786,7 @@ fn write_with_a_ttl(cluster: &mut Cluster, row: usize, secs: u32) {
     cluster.pass(100);
 }
 
-/// An open bug: journal/rows-with-a-ttl.md.
 #[test]
-#[should_panic(expected = "the row never expires")]
 fn a_row_expires_although_its_part_of_the_expiry_queue_was_given_up() {
     let expires = |damaged: &[NodeId]| {
         let mut cluster = selling(28, 1);

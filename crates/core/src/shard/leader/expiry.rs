@@ -5,6 +5,8 @@
 //! The leader sweeps the [queue](crate::shard::mvcc::expiry_queue) a few times a second. Each step is an ordinary commit on this
 //! shard alone, so snapshots, conflicts and the feed need know nothing of ttls. A row that is in use joins the queue again.
 
+mod chores;
+
 use super::Leader;
 use crate::machine::Context;
 use crate::rows::{Space, StoreError};
@@ -12,6 +14,7 @@ use crate::shard::Result;
 use crate::shard::actions::Snapshot;
 use crate::shard::mvcc::expiry_queue::{BEAT_MS, ExpiryQueue, Position, rows_in};
 use crate::shard::mvcc::overlay::LOOKUP_ROWS;
+use crate::shard::mvcc::upkeep::Chore;
 use crate::shard::table::Blob;
 use crate::shard::table::effect::{Change, Effect, Target, Values, Write};
 use leasehold_proto::*;
@@ -36,6 +39,7 @@ pub struct Expiry {
     written_in: u64,
     /// The next step need wait for nothing.
     pub has_more: bool,
+    chores: chores::Chores,
 }
 
 struct Sweep {
@@ -56,6 +60,8 @@ struct Step {
     records: Vec<Position>,
     last: Position,
     expired: Vec<(Timestamp, Blob)>,
+    /// Those of them that a later record may have too.
+    suspects: Vec<Blob>,
     in_use: Vec<(Ttl, Timestamp, Blob)>,
     unreadable_row: Option<StoreError>,
     /// If the sweep is over.
@@ -93,7 +99,13 @@ impl Step {
         match s.rows.newest(&key) {
             Ok(row) if row.as_ref().is_none_or(|row| row.version != version) => {}
             Ok(_) if is_held || s.queues.kept_for(&key).is_some() => self.in_use.push((RETRY, version, key)),
-            Ok(_) => self.expired.push((version, key)),
+            Ok(row) => {
+                let replaces = row.is_some_and(|row| row.may_replace());
+                if s.state.upkeep.as_ref().is_some_and(|upkeep| replaces || upkeep.has_repeats) {
+                    self.suspects.push(key.clone());
+                }
+                self.expired.push((version, key));
+            }
             Err(hole @ StoreError::Hole { .. }) => {
                 self.unreadable_row = Some(hole);
                 self.in_use.push((RETRY, version, key));
@@ -112,16 +124,20 @@ impl Leader {
         }
     }
 
+    /// Whether the store shows what the leader's entries up to this one have done to it.
+    fn shows_queue_after(&self, entry: u64) -> bool {
+        entry <= self.out.applied() && entry.min(self.expiry.written_in) <= self.overlay.shown()
+    }
+
     pub(super) fn expiry_step(&mut self, cx: &Context) -> Result {
         if self.state.expiry_queue.records == 0 {
             return Ok(());
         }
         self.expiry.has_more = false;
         self.keep_time(cx);
+        self.chore_step(cx)?;
         self.begin_sweep_if_due(cx);
-        let is_shown =
-            |entry: u64| entry <= self.out.applied() && entry.min(self.expiry.written_in) <= self.overlay.shown();
-        let Some(sweep) = self.expiry.sweep.as_ref().filter(|sweep| is_shown(sweep.entry)) else {
+        let Some(sweep) = self.expiry.sweep.as_ref().filter(|sweep| self.shows_queue_after(sweep.entry)) else {
             return Ok(());
         };
         // No snapshot from before a row was due may miss it.
@@ -146,6 +162,9 @@ impl Leader {
             Some(_) if sweep.has_skipped => self.expiry.not_before = cx.now + DAMAGED_SWEEP_MS,
             Some(due) => self.expiry.known = (sweep.records, due),
             None => self.expiry.sweep = Some(sweep),
+        }
+        if !step.suspects.is_empty() {
+            self.log_chore(Chore::Suspect(step.suspects));
         }
         if !step.expired.is_empty() {
             // A mend may bring back a record whose rows are in another by now.

@@ -3,7 +3,8 @@
 //! Invariant: the records are a function of the Raft log alone, and each such version is in one until it has been replaced.
 //!
 //! They are in the store beside the verdicts, so they take no memory, and are copied, split and mended with those. A record is
-//! only a reminder: the row may have been written again since, or have gone to the other side of a split.
+//! only a reminder: the row may have been written again since, or have gone to the other side of a split. Its
+//! [upkeep](super::upkeep) takes out the keys that the shard no longer has.
 //!
 //! The queue's time follows the lease clock from entry to entry, but only over short gaps. A long one is an outage, or a leap: that
 //! clock leaps when every machine has booted, or when one replica's clock does. The two look alike, and late is safer than early.
@@ -88,9 +89,23 @@ impl ExpiryQueue {
             record.clear();
             rows.iter().for_each(|(_, version, key)| _ = format::append(&(version, key), &mut record));
             let due = self.clock.1 + u64::from(rows[0].0.get()) * 1_000 + MARGIN_MS;
-            puts.add(Space::Verdicts, &Position { due, number: self.records }.key(), 0, Timestamp::NONE, &record);
-            self.records += 1;
+            self.add_record(due, &record, puts);
         }
+    }
+
+    /// The rest goes under a new number, since a purge looks only for what has been struck out.
+    pub fn rewrite(&mut self, old: Position, rows: &[(Timestamp, Blob)], at: Timestamp, puts: &mut Puts) {
+        self.strike_out(&[old], self.head, at, puts);
+        let mut record = Vec::new();
+        rows.iter().for_each(|row| _ = format::append(row, &mut record));
+        if !record.is_empty() {
+            self.add_record(old.due, &record, puts);
+        }
+    }
+
+    fn add_record(&mut self, due: u64, record: &[u8], puts: &mut Puts) {
+        puts.add(Space::Verdicts, &Position { due, number: self.records }.key(), 0, Timestamp::NONE, record);
+        self.records += 1;
     }
 
     /// The store drops them as it does a verdict of this timestamp.

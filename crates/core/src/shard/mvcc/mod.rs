@@ -4,4 +4,5 @@ pub mod change_log;
 pub mod expiry_queue;
 pub mod overlay;
 pub mod prefetch;
+pub mod upkeep;
 pub mod versions;

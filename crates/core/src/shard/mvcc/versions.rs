@@ -36,6 +36,11 @@ impl Row {
         HEADER_BYTES + if self.flags & HAS_TTL == 0 { 0 } else { size_of::<Ttl>() }
     }
 
+    /// Whether its key may have had an earlier version.
+    pub fn may_replace(&self) -> bool {
+        self.flags & REPLACES != 0
+    }
+
     pub fn ttl(&self) -> Option<Ttl> {
         Ttl::new(u32::from_be_bytes(self.stored[HEADER_BYTES..self.value_start()].try_into().ok()?))
     }

@@ -13,6 +13,7 @@ use super::{Lease, RowLock, START, TxnState};
 use crate::format;
 use crate::shard::Result;
 use crate::shard::mvcc::expiry_queue::ExpiryQueue;
+use crate::shard::mvcc::upkeep::Upkeep;
 use leasehold_proto::format::New;
 use leasehold_proto::{GroupId, LeaseTime, Nonce, Timestamp, Ttl, TxnId};
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,7 @@ enum Item<'a, T, L> {
     ExpiryQueue(ExpiryQueue),
     Missing(New<7, Missing>),
     KeysElsewhere(New<7, u32>),
+    Upkeep(New<7, Box<Upkeep>>),
 }
 
 /// A state that is being divided is copied, and whoever asks for the first piece divides the rest of that copy.
@@ -93,7 +95,8 @@ fn pieces(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         Item::ExpiryQueue(state.expiry_queue),
     ];
     let missing = (state.missing != Missing::default()).then(|| Item::Missing(New(state.missing.clone())));
-    let (mut items, step_bytes) = (holds.chain(last).chain(missing), state.table.txns().step_bytes);
+    let upkeep = state.upkeep.clone().map(|upkeep| Item::Upkeep(New(upkeep.into())));
+    let (mut items, step_bytes) = (holds.chain(last).chain(missing).chain(upkeep), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
         let mut piece = Vec::new();
         while piece.len() < step_bytes
@@ -145,6 +148,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             Item::Lineage(lineage) => state.lineage = *lineage,
             Item::ExpiryQueue(queue) => state.expiry_queue = queue,
             Item::Missing(missing) => state.missing = missing.0,
+            Item::Upkeep(upkeep) => state.upkeep = Some(*upkeep.0),
             Item::Ttl(of_next) => ttl = Some(of_next),
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;

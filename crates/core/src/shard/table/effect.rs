@@ -16,6 +16,7 @@ use crate::retention::Retention;
 use crate::rows::Hole;
 use crate::shard::Result;
 use crate::shard::mvcc::expiry_queue::Position;
+use crate::shard::mvcc::upkeep::Chore;
 use leasehold_proto::format::New;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,8 @@ pub enum Effect<'a> {
     Missing(New<7, Hole>),
     /// None are, for the snapshots from this timestamp on.
     Reopen(New<7, Timestamp>),
+    /// The first makes the state note from then on what the expiry queue is owed.
+    Chore(New<7, Chore>),
     #[cfg(feature = "next-format")]
     Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }

@@ -72,6 +72,7 @@ impl State {
         if self.logs_changes {
             self.expiry_queue.add_records(puts);
         }
+        self.upkeep.iter_mut().for_each(|upkeep| upkeep.owed.has_split = true);
         if let Some(founders) = split.founders.clone().filter(|_| self.logs_changes) {
             self.child = Some(Box::new(Child { id: split.child, founders, state: self.heir(split) }));
         }

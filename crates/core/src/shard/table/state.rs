@@ -23,6 +23,7 @@ use crate::rows::Part;
 use crate::shard::Result;
 use crate::shard::mvcc::change_log::ChangeLog;
 use crate::shard::mvcc::expiry_queue::ExpiryQueue;
+use crate::shard::mvcc::upkeep::Upkeep;
 use crate::shard::mvcc::versions::Puts;
 use crate::{format, migrate};
 use leasehold_proto::*;
@@ -80,6 +81,7 @@ pub struct State {
     pub(super) division: Option<Division>,
     /// A speculative state is given the applied one's.
     pub expiry_queue: ExpiryQueue,
+    pub upkeep: Option<Upkeep>,
     /// From a split until the node takes it.
     pub child: Option<Box<Child>>,
     /// The one that changes are to.
@@ -103,6 +105,7 @@ impl State {
             lineage: Lineage::default(),
             division: None,
             expiry_queue: ExpiryQueue::default(),
+            upkeep: None,
             child: None,
             selected: None,
             logs_changes: true,
@@ -130,6 +133,7 @@ impl State {
             lineage: self.lineage.clone(),
             division: self.division.clone(),
             expiry_queue: self.expiry_queue,
+            upkeep: self.upkeep.clone(),
             child: None,
             selected: None,
             logs_changes: self.logs_changes,
@@ -226,6 +230,7 @@ impl State {
                 if range.part == Part::Verdicts {
                     self.verdicts_erased = header.change_log.since;
                 }
+                self.upkeep.iter_mut().for_each(|upkeep| upkeep.note_erased(range, header.high));
                 puts.erase(range, kept);
             }
             Effect::Missing(ref range) => self.missing.add(&range.0),
@@ -237,6 +242,7 @@ impl State {
                 puts.expiring.extend_from_slice(in_use);
             }
             Effect::Dequeue { .. } => {}
+            Effect::Chore(ref chore) => self.do_chore(&chore.0, puts),
             Effect::Carry { shard, txn, ref values } => {
                 if self.carried.has(shard, txn) {
                     self.carried.remove(shard, &[txn]);
@@ -396,6 +402,13 @@ impl State {
                         committed(holder, writes, keep)
                             .for_each(|(key, old, value, ttl)| puts.row(key, old, value, ttl, at));
                         deltas.iter().for_each(|delta| counters.commit(id, delta, at, puts));
+                        // An expiry strikes out its own record.
+                        if let Some(upkeep) = &mut self.upkeep
+                            && id != TxnId::of_expiry(id.coordinator as GroupId, at)
+                        {
+                            let deleted = committed(holder, writes, keep).filter(|(_, _, value, _)| value.is_none());
+                            deleted.for_each(|(key, ..)| upkeep.owed.add(key));
+                        }
                     }
                     for key in shares {
                         counters.leave(id, key, commit_ts, puts);
@@ -419,6 +432,9 @@ impl State {
                     self.header.change_log.add((at, id), Some(&[]), keys, (true, true), &self.lineage, puts);
                 }
                 PackedRow::all_in(rows).for_each(|row| puts.loaded_row(row, at));
+                if let Some(upkeep) = &mut self.upkeep {
+                    PackedRow::all_in(rows).filter(|row| row.value.is_none()).for_each(|row| upkeep.owed.add(row.key));
+                }
             }
             Change::Save { seq, part, saved } => self.edit_record(id, seq, None, |record| {
                 let earlier = record.detached.take().filter(|_| part > 0);

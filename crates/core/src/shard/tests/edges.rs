@@ -280,9 +280,7 @@ fn a_reading_well_ahead_of_the_clock_opens_no_record_and_turns_nobody_else_away(
     }
 }
 
-/// An open bug: journal/bugs/deleted-rows-that-stay.md.
 #[test]
-#[should_panic(expected = "the deleted key stays")]
 fn no_lasting_record_has_the_key_of_a_row_that_was_deleted_before_its_ttl_ended() {
     let stays = |ttl| {
         let mut rig = Rig::new();

@@ -156,7 +156,7 @@ impl Rig {
     }
 
     /// The parent, which has restarted since, and the child.
-    fn halves(mut self) -> [Rig; 2] {
+    pub(super) fn halves(mut self) -> [Rig; 2] {
         self.settle();
         self.begin_split();
         self.settle();
@@ -201,7 +201,20 @@ fn no_step_of_a_split_goes_through_the_whole_table() {
     assert_eq!(rig.shard.activity(rig.now).locks as usize, LOCKS);
     rig.begin_split();
     assert!(rig.shard.activity(rig.now).locks > 0, "the table is divided in one step");
+}
 
+#[test]
+fn the_leader_its_applied_state_and_the_child_each_take_small_steps() {
+    const LOCKS: usize = 80_000;
+    let mut rig = Rig::new();
+    for number in 0..80 {
+        let keys = (0..1_000).map(|row| (moved(number * 1_000 + row), Expect::Any)).collect();
+        rig.send(1, Request::Lock(rig.lock_request(txn(number, 1), keys, Wait::No)));
+        rig.settle();
+    }
+    rig.begin_split();
+    rig.now += 10_000;
+    rig.with(|shard, cx| shard.split(cx, CHILD, Bytes::new())).unwrap();
     rig.settle();
     let (_, mut child) = rig.shard.take_child(LogEnd::default()).unwrap();
     let locks = |rig: &Rig, child: &Shard| {
@@ -338,9 +351,7 @@ fn a_leader_dismisses_the_holds_that_an_earlier_release_has_left_without_keys() 
     assert_eq!([ann, bob].map(|hold| child.keys_of(hold)), [None, Some(vec![SEAT])]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the child's queue has its parent's key")]
 fn a_child_keeps_only_its_own_part_of_the_expiry_queue() {
     use crate::shard::mvcc::expiry_queue::{Position, rows_in};
     let mut rig = Rig::new();
