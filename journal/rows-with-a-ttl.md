@@ -15,7 +15,7 @@ So a read never looks at a clock. The shard's leader deletes the row by an ordin
 | **A queue beside the verdicts** | Chosen. It is copied, split and mended with those |
 
 A record of the queue is only a reminder. The sweep deletes a row only if its newest version is the one that the record names, and nobody holds it. The version itself has four more bytes, so that a backup can carry the ttl.
-A restore starts the ttl anew. If an operator gives up a damaged part of the queue, its rows never expire.
+A restore starts the ttl anew. So does giving up a damaged part of the queue, whose [upkeep](bugs/expiry-queue-upkeep.md) also takes out deleted and moved keys.
 
 ## The clock
 

@@ -37,6 +37,7 @@ are not copied. Dividing the table is one step. From the order to split until th
 | 25,000 | 1 | 81 ms |
 
 The first limit was 50,000 locks. That was wrong: a transaction costs ten times as much as a lock. The split now waits up to 10 s for a table of under 4 MiB.
+A far larger table deposed its leader, so it is [now divided in steps](bugs/split-never-ends.md), and the child travels as it is.
 
 **The node orders the two stores, and the engine does not.** The child's store must be durable, and named by a durable record, before the parent's checkpoint
 passes the split. The first design chained tasks in the parent's flusher. But a store already keeps writes in memory until it is told that their entries are logged. So the

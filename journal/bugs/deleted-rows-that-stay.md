@@ -1,6 +1,6 @@
 # Parts of a deleted row stay in the files, after a ttl or a mend
 
-Both bugs are open. They break [the promise on deleted rows](../../docs/promises.md#deleted-rows). No read sees what stays.
+The first bug is fixed, and the second is open. They break [the promise on deleted rows](../../docs/promises.md#deleted-rows). No read sees what stays.
 
 **Found by** an independent tester, which is a model. It searched the files of real nodes after `--purge-within` had passed.
 
@@ -10,9 +10,9 @@ A row is written with a ttl of a year, and deleted. Its key stays on every repli
 
 **Cause.** The expiry queue's record has the whole key, and is struck out only when it falls due.
 
-**Fixes to try.** The record could name the row without its key. Or each purge could have the queue rewritten without the versions that have been replaced. Either changes what applying an entry does.
+**Fix.** The leader [rewrites the records that have deleted keys](expiry-queue-upkeep.md).
 
-**Test.** `no_lasting_record_has_the_key_of_a_row_that_was_deleted_before_its_ttl_ended`, which is expected to fail. The store's tests of purges have no shard above them, and so no queue.
+**Test.** `no_lasting_record_has_the_key_of_a_row_that_was_deleted_before_its_ttl_ended`. The store's tests of purges have no shard above them, and so no queue.
 
 ## A value in a file that has been mended
 
