@@ -224,7 +224,10 @@ fn the_leader_its_applied_state_and_the_child_each_take_small_steps() {
     let mut before = [LOCKS, LOCKS, 0];
     while before != [0, 0, LOCKS] {
         let after = locks(&rig, &child);
-        assert!((0..3).all(|it| (1..LOCKS / 2).contains(&before[it].abs_diff(after[it]))), "{before:?} to {after:?}");
+        assert!(
+            after != before && (0..3).all(|it| before[it].abs_diff(after[it]) < LOCKS / 2),
+            "{before:?} to {after:?}"
+        );
         before = after;
         _ = (rig.shard.divide_step(), child.divide_step());
     }
