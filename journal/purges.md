@@ -15,6 +15,23 @@ On an idle cluster, a deleted row was still in every WAL after 40 history window
 | Collect when garbage reaches an age | Needs a durable age for each file's garbage, and misses reused files. |
 | A periodic pass, with a fence | Built. Files from before the pass take no more data, and go if any byte of them is not live. |
 
+## Where a row is copied to
+
+| Place | Has | Goes |
+|---|---|---|
+| Log entries, in the WAL and its spare segments | Keys and values, also of rolled-back writes | With the WAL's next pass |
+| Old versions, in tables, value files and spare value files | Keys and values | With the pass after their history has ended |
+| A row's last deletion | The key | With the pass after every earlier snapshot has ended, which is [too late](bugs/deleted-rows-that-stay.md) for named ones |
+| Manifests | The first and last keys of tables, and the bounds of holes | With those |
+| The change log | Keys | As verdicts do, once no consumer needs them |
+| The expiry queue | Keys | When it is [rewritten](bugs/expiry-queue-upkeep.md) |
+| Checkpoints: locks, intents, carried values and counters | Keys and values | With the first checkpoint after the transaction has ended and been delivered |
+| Checkpoints: saved holds | Locked and written rows, and the keys that were [only read](bugs/deleted-rows-that-stay.md) | The same |
+| Checkpoints: ranges that were given up | Their bounds | A history window after the reopening |
+| The other half of a split | Whole files | With its first compaction or pass |
+| The remains of a hole, an old store that is kept for one, and `log.damaged*` | Whole files | With the mend, or by hand |
+| The node's own log, on standard error | The key of a damaged value | By hand |
+
 ## The period
 
 These are estimates, not measurements. Take a replica of 33 GB, with 5 GB of tables and garbage in every value file. A pass moves 28 GB of values, an eighth at a time, and rewrites the tables nine times: 73 GB.

@@ -7,7 +7,11 @@
 **Fix.** `--follow` refuses a place that has a generation beyond its commits, and names the files. It does not delete them, since they may be all that is left of those moments. A base is never adopted if it is older than the point at which its generation has just begun.
 A reader checks that each base joins its commits, and each generation the one before, and names what does not. Each generation now opens with an empty entry that says where it begins, which 0.4.0 reads too.
 
-**What 0.4.0's files cannot show.** Where a generation begins is known from the one before it, or from its first entry if that has a commit. If `--retain` has deleted the one and the other is empty, only that entry's end is known. A sound one ends within a second of its base, so one that ends more than two seconds later is refused as doubtful, and `--incomplete` overrules that. A shorter gap leaves the same bytes as a sound backup.
+**What 0.4.0's files cannot show.** Where a generation begins is known from the one before it, or from its first entry if that has a commit. If `--retain` has deleted the one and the other is empty, only that entry's end is known. A sound one ends within a second of its base, so one that ends more than two seconds later is refused as doubtful, and `--incomplete` overrules that.
+
+**Open: a shorter gap cannot be told.** Take a base at 1.0 s, and a first entry that ends at 1.4 s with no commit. In a followed copy the commits begin at 1.2 s, and a sale at 1.1 s was in the generation that has been deleted. In a sound backup they begin at 0.9 s, and nothing was sold.
+An entry stores only its parts, its end and some readings of the clock, and a sound backup that was paused for 0.2 s has the same readings. The base and the manifest say nothing of where the commits begin. So both leave the same files, and a check that refused the one would refuse every quiet cluster's backup of 0.4.0.
+Only the moments before the next base are affected. `a_gap_of_under_two_seconds_is_in_doubt_too` is expected to fail.
 
 **Cost.** One more entry for each generation.
 

@@ -175,21 +175,37 @@ async fn a_base_and_commits_that_do_not_join_are_named_and_offer_no_moment_acros
     }
 }
 
+/// As 0.4.0 leaves a backup once `--retain` has deleted the generation before. That one's commits ended with one at `begins`, and
+/// the next entry has none. The times are in milliseconds, and the base is at 1,000. Gives the doubts at the base and at the end.
+async fn doubts_after_retain(begins: u64, first_entry: u64) -> [Option<u64>; 2] {
+    let [(_folder, store), _] = stores();
+    let (archive, generation, start) = (Archive::new(store.clone(), None), Generation(2), Position::default());
+    let [base, begins, first] = [1_000, begins, first_entry].map(|millis| Timestamp::from_tick(millis * 1_000));
+    follow_with(&archive, &[(1, begins.0 - 1, begins.0..=begins.0)]).await.unwrap();
+    let bases = vec![write_base(&archive, generation, base.0).await.unwrap()];
+    let (journal, cursor) = (Journal::open(&archive, "changes.2", start).unwrap(), Cursor::after(1, first));
+    let quiet = journal.entry(start, &Synced { parts: vec![], readings: vec![], cursor, is_last: false });
+    let end = journal.append(start, quiet.unwrap()).await.unwrap();
+    Manifest { bases, followed: Some(Followed { generation, end, cursor }) }.publish(&archive).await.unwrap();
+    for name in ["base", "changes"] {
+        store.remove(name).await.unwrap();
+    }
+    let contents = checked(&store, None).await.unwrap();
+    [base, contents.through()].map(|until| Some(contents.plan(until).unwrap().in_doubt_until?.tick() / 1_000))
+}
+
 #[tokio::test]
 async fn commits_whose_start_is_not_stored_are_in_doubt_if_their_first_entry_is_long_after_the_base() {
-    for (millis, is_in_doubt) in [(900, false), (1_400, false), (5_000, true)] {
-        let [(_folder, store), _] = stores();
-        let (archive, generation, start) = (Archive::new(store.clone(), None), Generation(2), Position::default());
-        let [base, first] = [1_000, millis].map(|millis| Timestamp::from_tick(millis * 1_000));
-        let bases = vec![write_base(&archive, generation, base.0).await.unwrap()];
-        let (journal, cursor) = (Journal::open(&archive, "changes.2", start).unwrap(), Cursor::after(1, first));
-        let quiet = journal.entry(start, &Synced { parts: vec![], readings: vec![], cursor, is_last: false });
-        let end = journal.append(start, quiet.unwrap()).await.unwrap();
-        Manifest { bases, followed: Some(Followed { generation, end, cursor }) }.publish(&archive).await.unwrap();
-        let contents = checked(&store, None).await.unwrap();
-        let doubts = [base, contents.through()].map(|until| contents.plan(until).unwrap().in_doubt_until);
-        assert_eq!(doubts, [None, is_in_doubt.then_some(first)]);
-    }
+    assert_eq!(doubts_after_retain(800, 900).await, [None, None]);
+    assert_eq!(doubts_after_retain(990, 1_400).await, [None, None]);
+    assert_eq!(doubts_after_retain(4_800, 5_000).await, [None, Some(5_000)]);
+}
+
+/// An open bug: journal/bugs/followed-copy-skips-commits.md. What is left is just what the sound backup above leaves.
+#[tokio::test]
+#[should_panic(expected = "the gap has escaped")]
+async fn a_gap_of_under_two_seconds_is_in_doubt_too() {
+    assert_eq!(doubts_after_retain(1_200, 1_400).await, [None, Some(1_400)], "the gap has escaped");
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! `backup` and `restore` between real clusters.
 
+mod backup_support;
 mod cli_support;
 
 use cli_support::{BINARY, Site, Talk, eventually, run, timestamp};
@@ -153,6 +154,25 @@ fn a_file_and_a_followers_base_go_on_where_they_were_killed() {
     assert!(!partial.exists() && restored(file.to_str().unwrap(), &[]) == rows);
     let base = Talk::start(site.command(&["backup", "--follow", "kept", "--json"])).answer();
     assert_eq!((timestamp(&base["timestamp"]), base["rows"].as_u64()), (followed_at, Some(192)));
+}
+
+#[test]
+fn a_copy_that_finishes_its_base_leaves_the_originals_snapshot_pinned() {
+    let site = Site::with(|options| Options { nodes: 1, shards: 1, history: Some(Duration::from_secs(3)), ..options });
+    load_slow(&site, 64);
+    let mut original = Talk::start(site.command(&["backup", "--rate-mib", "1", "--follow", "original"]));
+    let at = begun(|| Some(Store::Folder(site.folder.path().join("original"))));
+    original.process.kill();
+    let copied = std::process::Command::new("cp").current_dir(&site.folder).args(["-a", "original", "copy"]).status();
+    assert!(copied.unwrap().success());
+    let base = Talk::start(site.command(&["backup", "--follow", "copy", "--json"])).answer();
+    assert_eq!(timestamp(&base["timestamp"]), at);
+    for backup in ["original", "copy"] {
+        let name = std::fs::read_to_string(site.folder.path().join(backup).join("consumer")).unwrap();
+        site.ok(&["drop-consumer", name.trim()]);
+    }
+    backup_support::wait_out_the_history(&site);
+    site.ok(&["get", "row/0/0", "--at", &at.to_string()]);
 }
 
 #[test]

@@ -135,12 +135,17 @@ async fn open_partial(path: &Path, secret: Option<&Secret>) -> Result<Archive> {
     let is_private = found.as_ref().is_none_or(|it| it.is_file() && it.mode() & 0o077 == 0);
     ensure!(is_private, "it is not a file that only its owner can read: delete it to begin anew");
     let file = File::options().read(true).write(true).create_new(found.is_none()).mode(0o600).open(path)?;
+    let store = Store::file(locked(file, path)?);
+    let begun = Archive::find(store.clone(), secret).await.context("delete it to begin anew")?;
+    Ok(begun.unwrap_or_else(|| Archive::new(store, secret)))
+}
+
+/// Another run may have renamed the file since it was opened, and beginning anew would cut that run's finished backup.
+fn locked(file: File, path: &Path) -> Result<File> {
     file.try_lock().context("another backup is writing to it")?;
     let is_still_there = path.metadata().ok().map(|named| named.ino()) == Some(file.metadata()?.ino());
     ensure!(is_still_there, "another backup has just finished with it");
-    let store = Store::file(file);
-    let begun = Archive::find(store.clone(), secret).await.context("delete it to begin anew")?;
-    Ok(begun.unwrap_or_else(|| Archive::new(store, secret)))
+    Ok(file)
 }
 
 async fn to_bucket(url: &str, secret: Option<&Secret>, writer: impl FnOnce(Archive) -> Writer) -> Result<Kept> {
@@ -158,4 +163,15 @@ async fn to_bucket(url: &str, secret: Option<&Secret>, writer: impl FnOnce(Archi
     let manifest = Manifest { bases: vec![written.kept], followed: None };
     Outage::Fail.repeat(|| manifest.create(&archive)).await?;
     Ok(written.sweep(&archive).await)
+}
+
+#[test]
+fn a_partial_file_is_not_taken_once_another_run_has_finished_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let partial = &folder.path().join("night.partial");
+    let [second, third] = [(); 2].map(|()| File::create(partial).unwrap());
+    fs::rename(partial, folder.path().join("night")).unwrap();
+    assert!(locked(second, partial).is_err());
+    let next = File::create(partial).unwrap();
+    assert!(locked(third, partial).is_err() && locked(next, partial).is_ok());
 }

@@ -78,8 +78,7 @@ pub fn wish(version: &Version, part: Part, safe_point: Timestamp, is_swept: bool
     let moved_bytes = files.iter().map(|file| file.live).sum::<u64>() / MOVED_SHARE;
     // One that was reused may be longer than what has been written to it since.
     let length = |number| version.values[&number].file.path.metadata().map_or(0, |about| about.len());
-    let is_old = |number| number <= version.passes.purge.fence && !version.values[&number].file.has_damage();
-    files.retain(|file| is_old(file.number) && length(file.number) > file.live);
+    files.retain(|file| file.number <= version.passes.purge.fence && length(file.number) > file.live);
     files.sort_by_key(|file| file.live);
     (!files.is_empty()).then_some(Wish { files, moved_bytes })
 }

@@ -92,11 +92,9 @@ fn no_segment_keeps_an_entry_from_before_a_pass() {
     assert_eq!(purging(root.path()).sequence, sequence);
 }
 
-/// An open bug: journal/bugs/deleted-rows-that-stay.md.
 #[test]
-#[should_panic(expected = "the deleted value stays")]
 fn a_deleted_value_leaves_a_file_in_which_another_has_been_mended() {
-    let is_purged = |is_damaged: bool| {
+    for is_damaged in [false, true] {
         let roots = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let (root, mut nodes) = (roots[0].path(), roots.each_ref().map(|root| purging(root.path())));
         let key = |n| format!("customer/{n:03}");
@@ -124,13 +122,10 @@ fn a_deleted_value_leaves_a_file_in_which_another_has_been_mended() {
 
         store.write(2, vec![Put { value: value(true, 2, b""), ..row(42) }]);
         checkpoint(&mut *store, 2);
-        // The second gives the first's emptied files the time to be removed.
-        (0..2).for_each(|_| await_pass(&mut nodes[0], |_| store.set_retention(&Retention::at(Timestamp(10)))));
-        if !is_damaged {
-            eventually("the emptied file has been removed", || files_with(root, "passport-042").is_empty());
+        await_pass(&mut nodes[0], |_| store.set_retention(&Retention::at(Timestamp(10))));
+        eventually("the emptied file has been removed", || files_with(root, "passport-042").is_empty());
+        for n in (0..100).filter(|&n| n != 42) {
+            assert_eq!(store.get(Space::Rows, key(n).as_bytes(), NEWEST).unwrap(), Some(row(n).value));
         }
-        files_with(root, "passport-042").is_empty()
-    };
-    assert!(is_purged(false));
-    assert!(is_purged(true), "the deleted value stays");
+    }
 }
