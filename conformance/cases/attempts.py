@@ -166,17 +166,20 @@ def a_retry_does_not_wait_for_its_own_lock_on_a_failed_gateway(w: World, fault: 
 @case()
 def after_a_conflict_the_contested_row_is_locked_before_the_work_runs(w: World) -> None:
     def work(txn: Transaction) -> None:
-        held.append(w.db.held(w.key))
+        attempts.append(txn)
+        if len(attempts) > 1:
+            with fails("lock_timeout"):
+                w.db.transaction().lock([w.key], wait_ms=100)
         count = int(txn.get(w.key) or 0)
-        if len(held) == 1:
+        if len(attempts) == 1:
             w.db.put(w.key, "10")
-        elif len(held) == 2:
+        elif len(attempts) == 2:
             raise outage()
         txn.put(w.key, str(count + 1))
 
-    held = list[object]()
+    attempts = list[object]()
     w.db.run(work)
-    assert (held[1:], w.db.get(w.key)) == ([[w.key]] * 2, "11")
+    assert (len(attempts), w.db.get(w.key)) == (3, "11")
 
 
 def lose(w: World, txn: Transaction, key: str) -> None:
@@ -272,14 +275,16 @@ def an_add_to_a_row_that_is_no_number_fails_the_commit_and_no_call_of_the_work(w
 @case()
 def run_does_not_lock_the_row_of_another_transactions_conflict(w: World) -> None:
     def work(txn: Transaction) -> None:
-        held.append(w.db.held(w.key))
-        if len(held) == 1:
+        attempts.append(txn)
+        with w.db.transaction() as rival:
+            rival.lock([w.key], wait_ms=10_000)
+        if len(attempts) == 1:
             with w.db.transaction() as inner:
                 lose(w, inner, w.key)
 
-    held = list[object]()
+    attempts = list[object]()
     w.db.run(work)
-    assert held == [[], []]
+    assert len(attempts) == 2
 
 
 @case()

@@ -11,7 +11,9 @@ that locks a busy guard key along with its row: no conflict names the guard.
 
 The opening also took its firm keys before its weak ones, and those two calls deadlocked: some transfers needed all ten attempts. It now takes all keys weakly in one call, and then makes some firm.
 
-**Cost.** Such a call takes its shards one after another, and can fail as `deadlock`, as it could in 0.4.0. `run` tries again.
+At first such a call could fail as `deadlock`, as in 0.4.0, although two single calls never should. Now it releases its prelocks when it is told of the cycle, and starts again.
+
+**Cost.** Such a call takes its shards one after another.
 
 **Why the tests missed it.** No story had a call wait beside a firm prelock, and the seeds' runs, which make three attempts, seldom lose one row twice.
 

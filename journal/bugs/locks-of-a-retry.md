@@ -18,8 +18,8 @@ had committed before its first read. Work that read nothing could conflict, a si
 would, and a shard has never counted a transaction as being in its own way. So no call needed a case for them, and one can be lost at any time. A refused prelock fails nothing.
 The state of a retry names its run, so the gateway ignores another's. That mends the released clients too.
 
-A prelock is weak at first: it is released before the work waits for any other row. From format 7 on its shard knows that too (`leader/prelocks.rs`). The shard releases it for an `add`, a `take`
-or a call that does not wait, and refuses it behind a reservation or a hold. Only the shard can do that, since nothing else tells a counter from another row.
+A prelock is weak at first: it is released before the work waits for any other row. From format 7 on its shard knows that too (`leader/prelocks.rs`). The shard lets an `add` or a `take` pass it,
+releases it for a call that does not wait, and refuses it behind a hold. Only the shard can do that, since nothing else tells a counter from another row.
 If the work loses a row again that it locks or writes itself, the prelock is firm, which is what gets such a run through.
 
 | Not taken | Why |
@@ -29,11 +29,11 @@ If the work loses a row again that it locks or writes itself, the prelock is fir
 | No prelock for a row that was only read | A serializable reader of a hot row would never get through |
 
 **Cost.** A later attempt holds a hot row for two more round trips, one for its timestamp and one for its read. With `max_hold` it takes only firm prelocks, and so one more attempt.
-Work that still wants a row which stays locked waits for `lock_wait` twice. A new leader takes its predecessor's weak locks for firm ones, until those attempts end.
+Work that still wants a row which stays locked waits for `lock_wait` twice.
 
 Attempts of 192 runs by 24 Python threads, on a busy machine:
 
-| The work | 0.4.0 | Now |
+| The work | 0.4.0 | With prelocks |
 |---|---|---|
 | Reads one row and writes it | At most 2 | At most 2 |
 | The same with five rows | 17 runs fail as `deadlock` | At most 4 |
@@ -41,7 +41,7 @@ Attempts of 192 runs by 24 Python threads, on a busy machine:
 | Is serializable, and reads a row that others write | At most 2 | At most 2 |
 | Is serializable, reads a counter and adds to it | At most 3 | 94 runs fail as `conflict` |
 
-The last is the price of blocking no counter: that work can pass only while nobody else adds. It is [an open bug](serializable-buyers-starve.md).
+The last was [a new bug](serializable-buyers-starve.md), which has been fixed.
 
 **Why the tests missed it.** The simulator recorded the opening's locks as the application's, never repeated work that detaches, and repeated the same steps each time.
 Now an attempt may have lost any keys, and the checks judge what it passes over, what its hold keeps and whose `take` it stops.

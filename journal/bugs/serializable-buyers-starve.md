@@ -1,19 +1,28 @@
-# Serializable runs that read a hot counter use up their attempts (open)
+# Serializable runs that read a hot counter used up their attempts
 
-**Found by** the author of [prelocks](locks-of-a-retry.md), and by an independent tester (a model). 0.4.0 did not have it.
+**Found by** the author of [prelocks](locks-of-a-retry.md), and by an independent tester (a model). No release had it.
 
-**How it shows.** Sixteen serializable buyers each read a counter and add to it. 119 of 400 runs fail as `conflict` after ten attempts. No answer is wrong.
+**How it showed.** Sixteen serializable buyers each read a counter and added to it. 119 of 400 runs failed as `conflict` after ten attempts. No answer was wrong.
 
-**Cause.** Such work passes only if nobody changes the counter meanwhile. 0.4.0 locked the counter for it, which stopped all sales for 30 s behind a basket. Now the run only pauses.
+**Cause.** Such work passes only if nobody changes the counter meanwhile. 0.4.0 locked the counter for it, which stopped all sales for 30 s behind a basket. A weak prelock was still a logged lock, which cannot stand beside a share.
+So every `add` took it away, and the run did not even ask for one. A new leader could not tell it from an ordinary lock either, so sales waited behind it after an election.
+
+**Fix.** A weak prelock is no longer in the log or the lock table. The leader only keeps the row for its holder (`waits/prelocks.rs`), and a new leader forgets that. Reservations pass it, and it passes them.
+A delta that arrives meanwhile is parked until the holder's verdict, for 0.25 s for each attempt that the run has lost and 1 s at most. The next holder is answered once those deltas have their verdicts, so sales and retries take turns.
 
 | Not taken | Why |
 |---|---|
-| A weak prelock | Each rival's first attempt takes it away. The test shows that |
-| A firm one after two conflicts | That is the worse bug again, one conflict later |
-| A firm one that a reservation refuses | Plain buyers would still wait for the whole work |
+| A firm prelock after two conflicts | That is 0.4.0's bug again, one conflict later |
+| Only those who have read the counter wait | Plain buyers would still starve the run, and so would one basket |
+| Putting deltas in the wait queue | A commit with a short `lock_wait` would fail because of a lock that nobody had asked for |
+| Taking the prelock away when a delta has waited in vain | That delta is often about to conflict itself. It goes when one commits |
+| Refusing all prelocks in a queue in which a `take` has waited 0.25 s | Tried. Beside six threads that lock the counter, some runs needed eight attempts |
 
-What should work is for a transaction that has read a counter to say so when it asks for its share, and to wait behind weak prelocks, while plain buyers pass. The prelock's holder would then keep it beside its own share. That was not built.
+**Result.** The tester's 400 runs commit in 805 attempts, against 812 on 0.4.0. With a basket and six plain buyers beside them, 192 runs of 192 took two attempts, and the slowest of 1,076 plain sales took 0.17 s.
 
-**Meanwhile.** Let `take` enforce the limit without a read, or `lock` the counter.
+**Cost.** A commit on a counter may wait a second. Work that takes longer than that cannot pass beside steady sales: it could only if they stopped for as long.
+Before `finalize` a prelock is an ordinary lock, as in 0.4.0. It then waits only 1 s, so behind a basket each attempt stops the sales for that long.
 
-**Test.** `a_serializable_buyers_retry_gets_through_beside_others_who_read_the_counter` is expected to fail.
+**Why the tests missed it.** The seeds' runs make three attempts, and nothing judges that they get through.
+
+**Tests.** The stories `a_serializable_buyers_retry_gets_through_beside_others_who_read_the_counter`, `slow_work_holds_a_counters_commits_up_only_for_a_moment`, `a_take_passes_prelocks_in_line` and `no_sale_waits_for_a_prelock_after_an_election`.

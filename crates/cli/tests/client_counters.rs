@@ -35,6 +35,29 @@ async fn the_example_sells_each_ticket_once() {
 }
 
 #[tokio::test]
+async fn a_serializable_run_prelocks_a_counter_that_it_has_read_and_taken_from() {
+    let store = &Store::small().await;
+    store.put("left", "10").await;
+    let mut attempts = 0;
+    let work = |mut txn: leasehold::Attempt| {
+        attempts += 1;
+        async move {
+            txn.get("left").await?;
+            txn.take("left", 1).await?;
+            let mut rival = begin(store).await;
+            rival.take("left", 1).await?;
+            let began = std::time::Instant::now();
+            rival.commit().await?;
+            if attempts == 1 { Ok(()) } else { Err(Error::Invalid(began.elapsed().as_millis().to_string())) }
+        }
+    };
+    let stopped = store.db.run_with(leasehold::TxnOptions::default().serializable(), work).await;
+    let waited_ms: u64 = stopped.unwrap_err().to_string().parse().unwrap();
+    assert!(waited_ms >= 200, "the rival's commit waited only {waited_ms} ms for the second attempt");
+    assert_eq!(store.get("left").await, some("8"));
+}
+
+#[tokio::test]
 async fn a_transaction_sees_its_own_deltas_and_mixes_them_with_locks_and_writes() {
     let store = Store::small().await;
     store.put("b", "10").await;

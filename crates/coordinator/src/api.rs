@@ -166,7 +166,7 @@ pub enum Op {
 /// Whom an [`Op::Prelock`] keeps from its rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Strength {
-    /// Only those who wait to lock or write them. It is released before the transaction waits for anything else.
+    /// Those who wait to lock or write them, and for a moment the commits of deltas. It is released before the transaction waits for anything else.
     Weak,
     /// Everybody, as any lock does.
     Firm,

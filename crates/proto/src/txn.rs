@@ -125,6 +125,10 @@ impl Lock {
         !self.keys.is_empty() && self.keys.iter().all(|(_, expect)| matches!(expect, Expect::Weak(_)))
     }
 
+    pub fn weak_keys(&self) -> impl Iterator<Item = &Key> {
+        self.keys.iter().filter(|(_, expect)| matches!(expect, Expect::Weak(_))).map(|(key, _)| key)
+    }
+
     /// The place in line that it has had before.
     pub fn place(&self) -> Option<Place> {
         if let Wait::InLine { place, .. } = self.wait { place } else { None }
@@ -154,8 +158,7 @@ pub enum Expect {
         since: Timestamp,
         was_present: bool,
     },
-    /// Asks for a lock that the transaction does not rely on. The shard may release it unasked, until another request is granted
-    /// the row. It refuses a counter that is in use, and a hold's row.
+    /// Asks for no lock, but that the row be kept for the transaction. The shard may forget that unasked. It refuses a hold's row.
     #[doc(hidden)]
     Weak(New<7>),
 }
@@ -283,7 +286,7 @@ pub struct Granted {
     pub fresh: Timestamp,
     /// Unless this is `NONE` the locks are votes: a commit at or above it may carry their values, with no prewrite.
     pub floor: Timestamp,
-    /// One for each key taken, but for shares, in the order of the request.
+    /// One for each key taken, but for shares and weak ones, in the order of the request.
     pub rows: Vec<GrantedRow>,
     /// It waited for another holder.
     pub waited: bool,

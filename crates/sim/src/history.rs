@@ -177,6 +177,8 @@ pub struct Asked {
 pub struct Prelock {
     pub key: Key,
     pub strength: Strength,
+    /// The cluster's, as its coordinator knew it.
+    pub format: leasehold_proto::format::Format,
     pub asked: Micros,
     pub granted: Option<Micros>,
     /// It was granted, and the work has made no call since that could have released it.
@@ -416,10 +418,6 @@ impl TxnRecord {
     pub fn first_grant(&self) -> Option<Micros> {
         let held = self.locks.iter().chain(&self.reservations).map(|&(_, when)| when);
         held.chain(self.unlocked.iter().map(|it| it.since)).min()
-    }
-
-    pub fn first_firm_prelock(&self) -> Option<Micros> {
-        self.prelocks.iter().filter(|it| it.strength == Strength::Firm).find_map(|it| it.granted)
     }
 
     /// Whether its lease rests on this owner alone, for as long as that is silent from this moment on.

@@ -165,15 +165,3 @@ fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
     assert_eq!(crowd.violations(), []);
     assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
 }
-
-/// An open bug: journal/bugs/serializable-buyers-starve.md.
-#[test]
-#[should_panic(expected = "the retry conflicts again")]
-fn a_serializable_buyers_retry_gets_through_beside_others_who_read_the_counter() {
-    let script = "ann: begin attempt:1 serializable\nann: prelock seat/sold\nann: get seat/sold\n\
-        bob: begin serializable\nbob: get seat/sold\nbob: add 1 to seat/sold\nbob: commit\n\
-        ann: add 1 to seat/sold\nann: commit\nadvance 2s\n---\n";
-    let told = leasehold_sim::story::tell(script, false).script;
-    assert!(!told.contains("ann: fails (conflict)"), "the retry conflicts again");
-    assert!(told.contains("ann: committed"), "{told}");
-}

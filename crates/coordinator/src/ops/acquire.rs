@@ -25,6 +25,9 @@ use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use std::collections::BTreeSet;
 
+/// The shard takes it for an ordinary lock, so a counter's sales wait behind it while it waits for a reservation.
+const WEAK_WAIT_BEFORE_FORMAT_7: Micros = 1_000 * MS;
+
 /// Where one call leaves the start timestamp.
 #[derive(Clone, Copy)]
 pub(super) struct StartTs {
@@ -165,8 +168,11 @@ impl Acquire {
         let is_useful = txn.lacks_snapshot && (strength == Strength::Firm || txn.options.max_hold_ms.is_none());
         let keys = BTreeSet::from_iter(keys.into_iter().filter(|_| is_useful));
         txn.prelocks.asked.extend(keys.iter().cloned());
-        let is_weak = strength == Strength::Weak && world.router.map.format >= 7;
-        let expect = if is_weak { Expect::Weak(format::New(())) } else { Expect::Any };
+        let (expect, wait) = match strength {
+            Strength::Weak if world.router.map.format >= 7 => (Expect::Weak(format::New(())), wait),
+            Strength::Weak => (Expect::Any, wait.min(WEAK_WAIT_BEFORE_FORMAT_7)),
+            Strength::Firm => (Expect::Any, wait),
+        };
         let keys = keys.into_iter().map(|key| (key, expect.clone())).collect();
         let plan = InOrder::new(world, keys, wait, txn.holds_any());
         let start = StartTs { prelock: Some(strength), ..StartTs::of(txn, false) };
@@ -299,6 +305,10 @@ impl Acquire {
                 self.reading.failure =
                     self.reading.failure.take().or(plan.missed(world, reply.group, key, holder).err());
             }
+            (Response::Deadlock, Plan::InOrder(plan)) => match plan.start_again_without_prelocks(txn, world) {
+                true => self.reading.give_up_at = give_up_at,
+                false => self.reading.other(txn, world, Response::Deadlock),
+            },
             (response, _) => self.reading.other(txn, world, response),
         }
     }

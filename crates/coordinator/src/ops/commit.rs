@@ -100,9 +100,7 @@ impl Committing {
             commit.reading.failure = Some(Error::RolledBack(AbortReason::Requested));
         } else {
             // Those of rows that it has read stay until the check.
-            txn.release_prelocks(world, |txn, key| {
-                txn.delta(key).is_some() || !(txn.writes.contains_key(key) || txn.options.serializable)
-            });
+            txn.release_prelocks(world, |txn, key| !(txn.writes.contains_key(key) || txn.options.serializable));
         }
         commit
     }
@@ -337,7 +335,7 @@ impl Committing {
                     if let Some(progress) = self.verify(txn, world)? {
                         return Ok(Some(progress));
                     }
-                    txn.release_prelocks(world, |txn, key| !txn.writes.contains_key(key));
+                    txn.release_prelocks(world, |txn, key| !txn.writes.contains_key(key) && txn.delta(key).is_none());
                     if !txn.is_releasing(primary) && self.commit_or_stop(txn, world) {
                         return Ok(FROZEN);
                     }

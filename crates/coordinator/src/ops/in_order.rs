@@ -11,7 +11,8 @@
 //!
 //! A transaction with weak prelocks stands in no line, so those close no cycle. If it meets anybody, it releases them and
 //! starts the call again. A firm prelock that the call has asked for is given back like any other key, since the search for cycles
-//! relies on that. So the work's calls ask for one only once they have all the lower shards.
+//! relies on that. So the work's calls ask for one only once they have all the lower shards. A call that is chosen to break a cycle
+//! releases its firm prelocks and starts again, so none makes it fail.
 //!
 //! A first call that is likely to be refused by a full wait queue asks only its primary at first. So a refusal costs one
 //! message and no log entry, and does not hold up the queue's own commits.
@@ -199,9 +200,10 @@ impl InOrder {
         let Some(part) = self.part(shard) else { return };
         part.bytes += granted.value_bytes();
         let (rest, mut rows) = (&part.keys[part.found.len()..], granted.rows.into_iter().map(|row| row.value));
+        let has_row = |expect: &Expect| expect.share().is_none() && !matches!(expect, Expect::Weak(_));
         let found = chunk::first(rest)
             .iter()
-            .map_while(|(_, expect)| expect.share().map_or_else(|| rows.next(), |_| Some(Found::Absent)));
+            .map_while(|(_, expect)| if has_row(expect) { rows.next() } else { Some(Found::Absent) });
         part.found.extend(found.take(part.asked - part.found.len()));
         (part.state, part.blocked_at, part.place) = (State::Idle, None, None);
         if granted.wanted {
@@ -298,6 +300,19 @@ impl InOrder {
 
     pub fn undo(&mut self, txn: &mut Transaction, world: &mut World) {
         self.parts.iter_mut().for_each(|part| part.give_back(txn, world));
+    }
+
+    /// After it has been told of a cycle. Returns whether prelocks may have closed that, so that the call goes on.
+    pub fn start_again_without_prelocks(&mut self, txn: &mut Transaction, world: &mut World) -> bool {
+        let has_given_them_back = self.earlier && !txn.holds_any();
+        if txn.prelocks.firm.is_empty() && !has_given_them_back {
+            return false;
+        }
+        self.undo(txn, world);
+        self.reset();
+        txn.release_prelocks(world, |_, _| true);
+        self.earlier = txn.holds_any();
+        true
     }
 
     pub fn advance(

@@ -180,7 +180,10 @@ impl Running {
             Op::Unlock(keys) => Running::Unlock(Unlocking::new(txn, world, keys)?.into()),
             Op::Take { key, amount, wait } => {
                 let amount = amount.try_into().map_err(|_| Error::Invalid(counter::overflow(&key)))?;
-                txn.release_prelocks(world, |txn, prelocked| *prelocked == key && !txn.writes.contains_key(&key));
+                let guards_a_read = txn.options.serializable && txn.prelocks.weak.contains(&key);
+                if !guards_a_read && !txn.writes.contains_key(&key) {
+                    txn.release_prelocks(world, |_, prelocked| *prelocked == key);
+                }
                 Running::Take(Acquire::reserve(txn, world, &key, amount, wait)?, key, amount)
             }
             Op::Token => Running::Token(Acquire::open(txn, world)),

@@ -81,8 +81,7 @@ impl Verifying {
             }
             Response::Conflict { key } => {
                 // A key that is named twice is prelocked firmly, and the work has only read this one.
-                let is_named =
-                    txn.identity.is_some() && txn.delta(&key).is_none() && !txn.prelocks.asked.contains(&key);
+                let is_named = txn.identity.is_some() && !txn.prelocks.asked.contains(&key);
                 return Err(Error::Conflict { keys: Vec::from_iter(is_named.then_some(key)) });
             }
             Response::Blocked { holder, .. } => {

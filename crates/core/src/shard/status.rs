@@ -188,6 +188,7 @@ impl Guest {
         let keys = graph.state.table.get(self.txn.id).into_iter().flat_map(|holder| {
             holder.locks.from(0).map(|(_, lock)| &lock.key[..]).chain(holder.counters.iter().map(|key| &key[..]))
         });
+        let keys = keys.chain(graph.queues.prelocks().of(self.txn.id).map(|key| &key[..]));
         keys.filter_map(move |key| graph.queues.queue(key)).flat_map(|queue| queue.waiters())
     }
 

@@ -3,11 +3,11 @@
 
 use super::{Findings, Promise, name};
 use crate::history::{History, Prelock, TxnRecord};
-use crate::time::{At, Micros, SECOND};
+use crate::time::{At, Micros};
 use leasehold_coordinator::{Error, Strength};
 use leasehold_proto::TxnId;
 
-pub fn is_later(one: &TxnRecord, other: &TxnRecord) -> bool {
+fn is_later(one: &TxnRecord, other: &TxnRecord) -> bool {
     one.attempt.zip(other.attempt).is_some_and(|(one, other)| one.random == other.random && one.attempt > other.attempt)
 }
 
@@ -43,9 +43,8 @@ pub fn check(history: &History, findings: &mut Findings) {
         for (_, _, when) in
             history.txns.iter().flat_map(|it| &it.blocked_takes).filter(|it| it.0 == key && is(txn, it.1))
         {
-            // Only the leader that granted it knows that it is weak.
-            let elected = history.terms.values().any(|at| (prelock.asked.saturating_sub(SECOND)..=*when).contains(at));
-            if prelock.strength == Strength::Weak && *when < prelock.wanted && !elected {
+            // Format 6 has no weak request: see `no_take_waits_for_a_prelock_before_finalize`.
+            if prelock.strength == Strength::Weak && prelock.format >= 7 && *when < prelock.wanted {
                 let evidence =
                     format!("a take from {key:?} failed at {} because {} had prelocked it", At(*when), name(txn));
                 findings.broken(Promise::Service, evidence);

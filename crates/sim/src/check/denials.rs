@@ -3,7 +3,6 @@
 //! What was rolled back, or never granted, may stay on a shard for a while, and is always taken for a cause. So these checks
 //! bite on keys that are new, as those of [`crate::swarm::Shape::Selling`] are.
 
-use super::attempts::is_later;
 use super::versions::{Version, Versions};
 use super::{Findings, Promise, name};
 use crate::claims::{Claim, Denial, Denied};
@@ -44,11 +43,7 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
                     || keys.iter().any(|offer| judge.may_be_taken(txn, denial, offer))
                     || judge.may_be_pinned(txn, denial),
             ),
-            Denied::Move => {
-                // An attempt conflicts with a later one of its own run, too.
-                let is_superseded = || history.txns.iter().any(|it| is_later(it, txn) && it.began <= denial.answered);
-                ("judged: conflicts of locks", judge.may_be_pinned(txn, denial) || is_superseded())
-            }
+            Denied::Move => ("judged: conflicts of locks", judge.may_be_pinned(txn, denial)),
         };
         findings.tally.count(kind);
         if !has_cause {

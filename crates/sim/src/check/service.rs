@@ -45,10 +45,8 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                 }
                 // A transaction that lives and reaches the cluster holds its history.
                 Error::TooOld => !txn.historic && history.verdict(txn).is_none_or(|it| it.1 > *when) && undisturbed(),
-                // Calls alone never deadlock: it takes a lock or a firm prelock from an earlier one, or a commit's staged writes.
-                Error::Deadlock => {
-                    [txn.first_grant(), txn.first_firm_prelock(), txn.let_go].iter().flatten().all(|held| held >= when)
-                }
+                // Calls alone never deadlock: it takes a lock from an earlier one, or a commit's staged writes.
+                Error::Deadlock => txn.first_grant().into_iter().chain(txn.let_go).all(|held| held >= *when),
                 _ => false,
             };
             if groundless {

@@ -15,16 +15,16 @@ bob: holds seat/A1=free order/7=free
 ann: committed
 bob: rolled back
 
-# A lock call keeps it, or a busy guard key would cost the work its row in every attempt. So there is a cycle, which is found.
+# A lock call keeps it, or a busy guard key would cost the work its row in every attempt. So there is a cycle, and only then does she let go.
 ann: begin attempt:3
 ann: insist on order/7
 bob: lock seat/A1 order/7
 ann: lock seat/A1 order/7
 advance 1s
-ann: rollback
+bob: rollback
 ---
 ann: prelocked
-ann: fails (deadlock)
-ann: rolled back
 bob: holds seat/A1=ann order/7=ann
+ann: holds seat/A1=ann order/7=ann
+bob: rolled back
 

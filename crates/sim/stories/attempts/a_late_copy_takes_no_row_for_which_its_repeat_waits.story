@@ -7,7 +7,7 @@ cat: lock seat/A2
 bob: commit
 ---
 bob: holds seat/A1=free
-cat: fails (conflict)
+cat: fails (lock timeout)
 ann: holds seat/A1=free seat/A2=free
 bob: committed
 

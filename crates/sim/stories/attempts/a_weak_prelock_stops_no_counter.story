@@ -1,4 +1,4 @@
-# It gives way to a take, and does not wait behind a reservation.
+# It lets a take pass, and does not wait behind a reservation.
 shop: put seat/left 10
 shop: commit
 ann: begin attempt:1
@@ -6,15 +6,17 @@ ann: prelock seat/left
 bob: take 1 from seat/left wait:0s
 ann: begin attempt:2
 ann: prelock seat/left
+ann: rollback
 bob: commit
 ---
 shop: committed
 ann: prelocked
 bob: has 1 from seat/left
-ann: may not prelock seat/left
+ann: prelocked
+ann: rolled back
 bob: committed
 
-# It leaves the line when somebody joins to take, and does not join behind them.
+# A take that has stood in line gets its share, whether the prelock came before it or after.
 shop: lock seat/left
 ann: begin attempt:3
 ann: prelock seat/left
@@ -22,12 +24,14 @@ bob: take 1 from seat/left
 ann: begin attempt:4
 ann: prelock seat/left
 shop: commit
+ann: rollback
 bob: commit
 ---
 shop: holds seat/left=9
-ann: may not prelock seat/left [2 times]
+ann: prelocked
 bob: has 1 from seat/left
 shop: committed
+ann: rolled back
 bob: committed
 
 # Once the work has locked the row itself, the lock is an ordinary one.
@@ -46,6 +50,7 @@ ann: prelock seat/left
 ann: get seat/left
 bob: add 5 to seat/left
 bob: commit
+advance 1100ms
 ann: put seat/left 108
 ann: commit
 ---

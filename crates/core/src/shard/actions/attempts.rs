@@ -52,8 +52,10 @@ pub(super) fn end_earlier(s: &Snapshot, request: &Request, slot: Option<&Slot>, 
 
     let is_later = |it: &&Lock| it.terms.attempt.is_some_and(|it| it.attempt > own.attempt) && is_same_scope(it.txn);
     // A commit's refusal would have to be a verdict.
-    if let Some(key) = waiting().filter(is_later).find_map(common_row).filter(|_| matches!(request, Request::Lock(_))) {
-        return Err(Response::Conflict { key: key.clone() }.into());
+    if let Request::Lock(_) = request
+        && let Some((key, later)) = waiting().filter(is_later).find_map(|it| Some((common_row(it)?, it.txn.id)))
+    {
+        return Err(Outcome::Advice(s.blocked(key, later)));
     } else if own.attempt == 0 {
         return Ok(());
     }

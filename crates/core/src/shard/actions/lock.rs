@@ -17,13 +17,15 @@
 use super::counter::{self, Claim};
 use super::detach::detaching_resumer;
 use super::verdict::{self, TxnStatus};
-use super::{Act, Effects, Given, NO_MEMORY, OVERLOADED, Outcome, Snapshot, holder, invalid, read, validate, vote};
+use super::{
+    Act, Effects, Given, NO_MEMORY, OVERLOADED, Outcome, Snapshot, holder, invalid, prelock, read, validate, vote,
+};
 use crate::shard::mvcc::versions::Row;
 use crate::shard::table::counters::Share;
 use crate::shard::table::effect::{Change, List, Number, Record, Target};
 use crate::shard::table::{Held, LOCK_BYTES, Slot, TXN_BYTES, TxnState};
 use crate::shard::waits::queues::{self, Waiter, objection};
-use crate::shard::waits::{Call, Until};
+use crate::shard::waits::{Call, PATIENCE, Until};
 use crate::shard::{Result, lease};
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_KEYS_BYTES, MAX_LOCKS};
 use leasehold_proto::*;
@@ -68,6 +70,7 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
     if lock.seq < last_seq.max(waiting.map_or(0, |waiting| waiting.seq)) {
         return Ok(Outcome::Ignore);
     } else if lock.seq == last_seq {
+        prelock::await_deltas(s, lock, call.patient_until(), fx)?;
         return grant_again(s, ask);
     }
     let in_line = matches!(lock.wait, Wait::InLine { .. });
@@ -85,9 +88,7 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
         Wait::First(ref groups) => take_group(s, call, ask, groups, fx)?,
         _ => {
             let held: List<_> = lock.keys.iter().map(|(key, _)| s.state.table.find(key)).collect();
-            let blocker = |(key, expect): &(Key, Expect), held| {
-                s.graph().blockers(txn.id, key, expect.share().is_some(), held).next()
-            };
+            let blocker = |wanted, held| s.graph().blockers_with(txn.id, wanted, held).next();
             let mut obstacles = lock.keys.iter().zip(&held).filter_map(|(it, &held)| Some((&it.0, blocker(it, held)?)));
             let first = obstacles.next();
             if first.is_some() || (in_line && s.queues.lets_line_form(lock, s.cx.now)) {
@@ -121,6 +122,7 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
     check_room(s, ask, keys, 0, record.is_some())?;
     let opened = record.map(|(record, deadline)| verdict::open(s, txn, record, deadline, fx));
     let (granted, oldest) = grant(s, ask, opened, taking, None, fx);
+    prelock::await_deltas(s, lock, call.patient_until(), fx)?;
     Ok(if early {
         Until::StartTimestamp { granted, entry: 0, oldest }.into()
     } else {
@@ -140,6 +142,10 @@ pub fn hand_over<'a>(s: &Snapshot, waiter: &'a Waiter, fx: &mut Effects<'a>) -> 
     let taking = take_all(s, ask, lock.keys.iter().map(|(key, _)| s.state.table.find(key)), fx)?;
     let (granted, _) = grant(s, ask, None, taking, Some(waiter.since), fx);
     super::attempts::name(s, lock.txn.id, lock.terms, fx);
+    if lock.is_weak() {
+        // The deltas that have waited for its predecessor go first.
+        return Err(Until::Turn { after: None, until: s.cx.micros + PATIENCE }.into());
+    }
     Ok(Response::Granted(granted).into())
 }
 
@@ -357,6 +363,7 @@ fn take_all<'a, 's>(
     for (index, ((key, expect), held)) in lock.keys.iter().zip(held).enumerate() {
         match Claim::of(expect) {
             Some(claim) => taking.counters.push((index, counter::judge(s, lock.txn.id, key, claim, fx)?)),
+            None if matches!(expect, Expect::Weak(_)) => fx.prelocks = Some(lock),
             None => taking.add(s, lock, index, held)?,
         }
     }
@@ -442,7 +449,8 @@ fn grant<'a>(
         granted.floor = vote::floor(s, holder, granted.start_ts, keys.clone());
     }
     fx.change(txn.id, Change::Grant { seq, start_ts: granted.start_ts, floor: granted.floor, rows: targets });
-    let mut keys = keys.chain(counters.iter().map(|(index, _)| &lock.keys[*index].0));
+    let prelocked = fx.prelocks.into_iter().flat_map(Lock::weak_keys);
+    let mut keys = keys.chain(counters.iter().map(|(index, _)| &lock.keys[*index].0)).chain(prelocked);
     granted.wanted = keys.any(|key| s.queues.queue(key).is_some());
     for (index, stored) in counters {
         let (key, expect) = &lock.keys[index];
@@ -493,6 +501,7 @@ fn grant_again(s: &Snapshot, ask @ Ask { lock, .. }: Ask) -> Act {
     let (mut rows, mut floors, mut wanted) = (List::new(), List::new(), false);
     for (index, (key, expect)) in lock.keys.iter().enumerate() {
         match s.state.table.held_by(lock.txn.id, key) {
+            _ if matches!(expect, Expect::Weak(_)) => {}
             _ if expect.share().is_some() && s.graph().share(lock.txn.id, key).is_some() => {}
             Some(own) if own.lock.seq >= lock.seq || own.lock.has_intent() => {
                 rows.push((index, newest(s, key, Some(own))?));

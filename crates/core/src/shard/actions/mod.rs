@@ -17,6 +17,7 @@ pub mod inspect;
 pub mod layout;
 pub mod lock;
 mod packed;
+mod prelock;
 mod prewrite;
 mod read;
 mod release;
@@ -74,6 +75,9 @@ pub struct Effects<'a> {
     /// It gives up its place in line.
     pub leaves: Option<TxnId>,
     pub given: Option<Given>,
+    /// A weak request that is granted, and a release that may end prelocks.
+    pub prelocks: Option<&'a Lock>,
+    pub releases: Option<&'a Release>,
     /// Its caller is told when one of its rows is written.
     pub listens: Option<&'a Lock>,
     /// Their verdicts are wanted.
@@ -265,6 +269,7 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
         detach::follow_turn(s, txn, turn, fx)?;
     }
     attempts::end_earlier(s, request, slot, fx)?;
+    prelock::hold_deltas_back(s, call, fx)?;
     txn.map_or(Ok(()), |txn| counter::await_credits(s, call, txn.id))?;
     txn.map_or(Ok(()), |txn| counter::await_couriers(s, call, txn.id))?;
     Ok(slot)

@@ -14,6 +14,7 @@ use leasehold_proto::*;
 pub fn release<'a>(s: &Snapshot, release: &'a Release, slot: Option<&Slot>, fx: &mut Effects<'a>) -> Act {
     let &Release { txn, seq, ref keys, ref shares, unlock } = release;
     fx.leaves = s.queues.waiter(txn.id).filter(|waiter| waiter.request.seq < seq).map(|_| txn.id);
+    fx.releases = Some(release);
     let hold = s.state.holds.hold_of(txn.id).filter(|_| unlock.is_some());
     let of_hold = keys.iter().filter(|key| hold.is_some_and(|hold| s.state.table.held_by(hold, key).is_some()));
     let of_hold = Vec::from_iter(of_hold.map(|key| Blob::from(&key[..])));

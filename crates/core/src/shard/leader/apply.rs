@@ -37,6 +37,7 @@ impl Leader {
         });
         let for_the_operator = ended.and_then(|(txn, verdict)| self.count_verdict(txn, verdict));
         effects.changes.iter().for_each(|(txn, change)| self.change(cx, *txn, change));
+        self.apply_to_prelocks(cx, effects);
         for_the_operator.into_iter().for_each(|ended| self.out.send(ended));
         effects.certain.iter().for_each(|write| self.overlay.vouch_for(&write.key));
         if let Some((Given { txn, terms, yields }, caller)) = effects.given.zip(caller)
@@ -160,6 +161,7 @@ impl Leader {
         let was_decided = self.state.table.get(txn).map(|holder| holder.verdict.is_some());
         let mut answers = Vec::new();
         if was_decided != Some(true) {
+            self.end_prelocks_at_verdict(cx, txn, verdict, values);
             if store_verdict {
                 self.answers.decided(txn, verdict)
             } else {

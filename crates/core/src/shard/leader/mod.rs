@@ -65,7 +65,7 @@ pub struct Leader {
     timestamps: Timestamps,
     oracle: Oracle,
     queues: WaitQueues,
-    weak: prelocks::WeakLocks,
+    next_prelock_review: LeaseTime,
     /// Each with what was to be refused when it arrived.
     intake: Vec<(Call, shed::Shed)>,
     parked: Parked,
@@ -110,7 +110,7 @@ impl Leader {
             out: Outbox::default(),
             oracle: Oracle::new(cx),
             queues: WaitQueues::new(cx.term, cx.now),
-            weak: Default::default(),
+            next_prelock_review: 0,
             intake: Vec::new(),
             parked: Parked::default(),
             withdrawn,
@@ -212,7 +212,7 @@ impl Leader {
             _ => {}
         }
         validate::subject(&call.request).into_iter().for_each(|txn| self.expire(cx, txn));
-        self.clear_weak_locks_for(cx, &call.request);
+        self.clear_prelocks_for(&call.request);
         let (outcome, needs, work) = {
             let (waited, snapshot) = (call.waited.take(), self.snapshot(cx));
             let mut effects = Effects::default();
@@ -323,6 +323,7 @@ impl Leader {
                 self.out.send_now([Output::Notice(call.from.caller, Notice::Superseded(txn))]);
                 Some(Event::News(txn.id))
             }
+            Until::Turn { after, .. } => after.map(Event::News),
             Until::GraceEnds => Some(Event::GraceEnds),
             Until::Indexed | Until::Cleared => Some(Event::TableReady),
             Until::Ordered(keys) => {
@@ -640,7 +641,7 @@ impl Leader {
         self.tick_repair(cx);
         self.questions.follow_map(cx);
         self.withdrawn.tick();
-        self.review_weak_locks(cx.now);
+        self.review_prelocks(cx);
         self.expectations.tick();
         self.parked.tick(cx.micros);
         self.oracle.tick(cx.micros);

@@ -1,65 +1,73 @@
-//! Has [weak locks](Expect::Weak) give way.
+//! Grants [prelocks](crate::shard::waits::prelocks), and has them give way.
 //!
-//! Invariant: a row is taken from its holder only if no request but a weak one has been granted it, and it has no intent.
+//! Invariant: a prelock's holder is in the lock table, and undecided.
 //!
-//! Ann's first attempt conflicted on `left`, so her second prelocks it. Her work may never want that row. So if Bob takes from it,
-//! her lock is released first, and nobody tells her. The same goes for a call that would pass over the row or be refused at once,
-//! unless others stand in line for it. Only the leader knows which locks are weak, so its successor takes them for ordinary ones.
+//! Ann's first attempt conflicted on a seat, so her second prelocks it. Her work may never want that row. So if Bob's call would pass
+//! over it or be refused at once, she loses it first, unless others stand in line for it. Nobody tells her.
 
 use super::Leader;
 use crate::machine::Context;
-use crate::shard::actions::validate;
-use crate::shard::table::Held;
-use crate::shard::table::effect::Change;
+use crate::shard::actions::Effects;
+use crate::shard::table::effect::Values;
+use crate::shard::waits::PATIENCE;
+use crate::shard::waits::parked::Event;
+use crate::shard::waits::prelocks::Prelock;
 use leasehold_proto::*;
-use rustc_hash::FxHashMap;
-use std::ops::RangeInclusive;
 
-/// How soon a weak request leaves the line for a row whose holder has detached.
+/// How soon prelocks leave a line that is held up by a hold, or that holds up a counter's sales.
 const REVIEW_MS: u64 = 250;
 
-#[derive(Default)]
-pub(super) struct WeakLocks {
-    /// The sequence numbers of each transaction's weak requests. They are those of one call.
-    requests: FxHashMap<TxnId, RangeInclusive<u32>>,
-    next_review: LeaseTime,
-}
-
 impl Leader {
-    /// Before a request is served.
-    pub(super) fn clear_weak_locks_for(&mut self, cx: &Context, request: &Request) {
-        if let Request::Lock(ref lock @ Lock { txn, seq, .. }) = *request
-            && lock.is_weak()
-        {
-            let seqs = self.weak.requests.entry(txn.id).or_insert(seq..=seq);
-            return *seqs = seq.min(*seqs.start())..=seq.max(*seqs.end());
-        } else if self.weak.requests.is_empty() || !self.state.table.is_indexed() {
-            return;
+    pub(super) fn apply_to_prelocks(&mut self, cx: &Context, effects: &Effects) {
+        if let Some(lock) = effects.prelocks {
+            let prelock = Prelock::new(lock, cx.micros);
+            let free = lock.weak_keys().filter(|key| self.state.table.find(key).is_none());
+            free.for_each(|key| self.queues.prelock(key, prelock));
         }
-        let Some(txn) = validate::txn_of(request) else { return };
-        let never_waits = matches!(
-            request,
-            Request::Lock(Lock { wait: Wait::Never | Wait::Skip { .. } | Wait::First(_) | Wait::Peek, .. })
-        );
-        let (keys, writes) = validate::rows_of(request);
-        let locks = keys.iter().map(|(key, expect)| (key, expect.share().is_some()));
-        for (key, shares) in locks.chain(writes.iter().map(|write| (&write.key, write.delta.is_some()))) {
-            if shares {
-                let waiters = Vec::from_iter(self.queues.queue(key).into_iter().flat_map(|queue| queue.weak_waiters()));
-                waiters.into_iter().for_each(|waiter| self.turn_away(waiter, key.clone()));
-            }
-            if shares || never_waits && self.queues.queue(key).is_none() {
-                self.release_if_weak(cx, key, txn.id);
+        if let Some(Release { txn, seq, keys, .. }) = effects.releases {
+            keys.iter().for_each(|key| self.end_prelock_if(key, |it| it.txn == txn.id && it.seq < *seq));
+        }
+    }
+
+    /// Before a request is served.
+    pub(super) fn clear_prelocks_for(&mut self, request: &Request) {
+        if let Request::Lock(Lock { txn, keys, wait, .. }) = request
+            && matches!(wait, Wait::Never | Wait::Skip { .. } | Wait::First(_) | Wait::Peek)
+            && !self.queues.prelocks().is_empty()
+        {
+            for (key, expect) in keys {
+                if expect.share().is_none() && self.queues.queue(key).is_none() {
+                    self.end_prelock_if(key, |it| it.txn != txn.id);
+                }
             }
         }
     }
 
-    fn release_if_weak(&mut self, cx: &Context, key: &Key, asker: TxnId) {
-        let Some(Held { holder, lock, number }) = self.state.table.find(key) else { return };
-        let (txn, seq) = (holder.txn.id, holder.seq);
-        let is_weak = self.weak.requests.get(&txn).is_some_and(|seqs| seqs.contains(&lock.seq)) && !lock.has_intent();
-        if is_weak && txn != asker && holder.verdict.is_none() {
-            self.act(cx, |_, effects| effects.change(txn, Change::Release { seq, numbers: [number][..].into() }));
+    /// Ends the transaction's own, and those that its deltas have waited for in vain. Their holders will conflict.
+    pub(super) fn end_prelocks_at_verdict(&mut self, cx: &Context, txn: TxnId, verdict: Verdict, values: &Values) {
+        if self.queues.prelocks().is_empty() {
+            return;
+        }
+        for key in Vec::from_iter(self.queues.prelocks().of(txn).cloned()) {
+            self.end_prelock_if(&key, |_| true);
+        }
+        if let Verdict::Committed(_) = verdict {
+            let shares = self.state.table.get(txn).map(|holder| holder.counters.clone()).unwrap_or_default();
+            for key in shares.iter().map(|key| &key[..]).chain(values.deltas.iter().map(|delta| delta.key)) {
+                self.end_prelock_if(key, |it| cx.micros >= it.since + PATIENCE);
+            }
+        }
+    }
+
+    /// After a split. Their releases would go to the child.
+    pub(super) fn end_moved_prelocks(&mut self) {
+        let moved = self.queues.prelocks().keys().filter(|key| !self.state.lineage.owns(key));
+        Vec::from_iter(moved.cloned()).iter().for_each(|key| self.end_prelock_if(key, |_| true));
+    }
+
+    fn end_prelock_if(&mut self, key: &[u8], is_over: impl FnOnce(Prelock) -> bool) {
+        if self.queues.prelocks().get(key).is_some_and(is_over) {
+            self.queues.end_prelock(key).into_iter().for_each(|holder| self.parked.wake(Event::News(holder)));
         }
     }
 
@@ -75,15 +83,21 @@ impl Leader {
         }
     }
 
-    pub(super) fn review_weak_locks(&mut self, now: LeaseTime) {
-        if now < self.weak.next_review {
+    /// A `take` may stand behind somebody who waits to lock the counter, and so behind a prelock.
+    pub(super) fn review_prelocks(&mut self, cx: &Context) {
+        if cx.now < self.next_prelock_review {
             return;
         }
-        self.weak.next_review = now + REVIEW_MS;
-        let (state, queues) = (&self.state, &self.queues);
-        self.weak.requests.retain(|&txn, _| state.table.get(txn).is_some() || queues.waiter(txn).is_some());
-        Vec::from_iter(self.weak.requests.keys().copied())
-            .into_iter()
-            .for_each(|txn| _ = self.turn_away_if_barred(txn));
+        self.next_prelock_review = cx.now + REVIEW_MS;
+        let (graph, mut barred, mut overdue) = (self.graph(), Vec::new(), Vec::new());
+        for (key, queue) in self.queues.queues() {
+            if queue.weak_waiters().next().is_some() && graph.awaits_hold(key) {
+                barred.extend(queue.weak_waiters().map(|txn| (txn, key.clone())));
+            }
+            let prelock = self.queues.prelocks().get(key).filter(|_| queue.has_sharers());
+            overdue.extend(prelock.filter(|it| cx.micros >= it.since + it.patience).map(|_| key.clone()));
+        }
+        barred.into_iter().for_each(|(txn, key)| self.turn_away(txn, key));
+        overdue.iter().for_each(|key| self.end_prelock_if(key, |_| true));
     }
 }

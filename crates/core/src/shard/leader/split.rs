@@ -108,6 +108,7 @@ impl Leader {
         for waiter in self.queues.leave_to_return(cx.now, |key| !lineage.owns(key)) {
             self.out.reply_after(self.splitting.entry, waiter.reply, Response::Moved { layout: child + 1 });
         }
+        self.end_moved_prelocks();
     }
 
     /// Before a commit that was planned under `layout`, so that the feed can tell which shards have its keys later.

@@ -282,7 +282,8 @@ fn blockers(graph: Graph, lock: &Lock, search: &Search) -> Vec<Blocker> {
     for wanted @ (key, expect) in &lock.keys {
         for other in graph.blockers_at(lock.txn.id, wanted).take(most) {
             let held = graph.state.table.held_by(other, key).map(|held| held.lock.seq);
-            let seq = held.into_iter().chain(graph.share(other, key).map(|share| share.seq)).min();
+            let prelocked = graph.queues.prelocks().get(key).filter(|it| it.txn == other).map(|it| it.seq);
+            let seq = held.or(prelocked).into_iter().chain(graph.share(other, key).map(|share| share.seq)).min();
             let (is_kept, seq) = (seq.is_none(), seq.unwrap_or(u32::MAX));
             blockers.push(Blocker { txn: other, is_kept, seq });
             // A hold waits for whatever its resumer does. Only the primary is sure to know the latest.

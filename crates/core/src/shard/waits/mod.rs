@@ -22,6 +22,7 @@ pub mod graph;
 pub mod listeners;
 mod pace;
 pub mod parked;
+pub mod prelocks;
 pub mod queues;
 
 use super::actions::Unfinished;
@@ -68,6 +69,9 @@ pub enum Until {
     /// This earlier attempt of the request's own run has its verdict here, or it is this time on the node's clock. The caller is
     /// told to have it rolled back.
     EarlierAttempt { txn: Txn, until: u64 },
+    /// This transaction has its verdict here or loses a [prelock](super::actions::prelock), or it is this time on the node's
+    /// clock. Without one, the requests that have been woken are served.
+    Turn { after: Option<TxnId>, until: u64 },
     /// A new or stalled leader has [collected heartbeats](super::lease), and knows whether an overdue lease has ended.
     GraceEnds,
     /// A new leader has indexed the locks.

@@ -203,7 +203,9 @@ impl Parked {
 fn alarm(call: &Call) -> Option<u64> {
     match call.waited {
         Some(Until::WordOf(_)) => Some(call.patient_until().next_multiple_of(TICK)),
-        Some(Until::Courier { until, .. } | Until::EarlierAttempt { until, .. }) => Some(until.next_multiple_of(TICK)),
+        Some(Until::Courier { until, .. } | Until::EarlierAttempt { until, .. } | Until::Turn { until, .. }) => {
+            Some(until.next_multiple_of(TICK))
+        }
         _ => None,
     }
 }

@@ -8,10 +8,13 @@
 //! free since the queue formed is not kept: otherwise buyers of overlapping seats would form one long
 //! chain, each waiting for a neighbour who holds nothing.
 //!
+//! A request for a share in a counter passes a prelock, and those who wait for one.
+//!
 //! Arrival is at the first leader that gave the request a [`Place`]. Coordinators all repeat their calls as soon as they hear
 //! of a new one, which hands nothing on for a moment, so that the quickest is not served first.
 
 use super::pace::Pace;
+use super::prelocks::{Prelock, Prelocks};
 use crate::machine::{Caller, ReplyTo};
 use crate::shard::table::Blob;
 use crate::shard::table::budget::Shares;
@@ -109,6 +112,17 @@ impl Queue {
         !self.sharers.is_empty()
     }
 
+    /// Whether anybody waits for an ordinary lock.
+    pub fn has_lockers(&self) -> bool {
+        self.places.len() > self.weak.len() + self.sharers.len()
+    }
+
+    /// The first who waits for more than a prelock.
+    fn first_in_earnest(&self) -> Option<(Turn, TxnId)> {
+        let places = self.places.iter().take_while(|_| self.places.len() > self.weak.len());
+        places.map(|(&place, &txn)| (place, txn)).find(|(place, _)| !self.weak.contains(place))
+    }
+
     /// Whether a newcomer may reach its head in time. One write to the row can turn all the picky away.
     pub fn may_clear(&self, within_ms: u32) -> bool {
         self.pace.may_clear(self.places.len() - self.picky.len(), within_ms)
@@ -121,6 +135,7 @@ pub struct WaitQueues {
     /// Those that are attempts, by their runs.
     attempts: BTreeSet<(u64, TxnId)>,
     queues: FxHashMap<Key, Queue>,
+    prelocks: Prelocks,
     term: u64,
     arrivals: u64,
     /// Nothing is handed on before this, once an earlier leader's waiter has come back.
@@ -213,6 +228,37 @@ impl WaitQueues {
         self.queue(key).filter(|queue| queue.kept)?.waiters().next()
     }
 
+    /// The waiter whom a new share in the counter must not overtake.
+    pub fn kept_from_sharers(&self, key: &[u8]) -> Option<TxnId> {
+        let queue = self.queue(key).filter(|queue| queue.kept || self.prelocks.get(key).is_some())?;
+        queue.first_in_earnest().map(|(_, txn)| txn)
+    }
+
+    pub fn prelocks(&self) -> &Prelocks {
+        &self.prelocks
+    }
+
+    pub fn prelock(&mut self, key: &[u8], prelock: Prelock) {
+        self.taken(key);
+        self.prelocks.insert(key, prelock, &mut self.memory);
+        self.let_sharer_pass(key);
+    }
+
+    /// Returns who had it.
+    pub fn end_prelock(&mut self, key: &[u8]) -> Option<TxnId> {
+        let prelock = self.prelocks.remove(key, &mut self.memory)?;
+        self.released(key);
+        Some(prelock.txn)
+    }
+
+    /// No offer reaches one who has only prelocks ahead.
+    fn let_sharer_pass(&mut self, key: &[u8]) {
+        let Some(queue) = self.queues.get(key).filter(|queue| !queue.sharers.is_empty()) else { return };
+        if !queue.weak.is_empty() || self.prelocks.get(key).is_some() {
+            self.unblocked.extend(queue.first_in_earnest().filter(|(place, _)| queue.sharers.contains(place)));
+        }
+    }
+
     /// The transaction must not be waiting already.
     pub fn join(&mut self, request: Lock, reply: ReplyTo, since: LeaseTime) {
         self.is_forming |= self.is_early_back(&request, since);
@@ -272,6 +318,7 @@ impl WaitQueues {
             } else if queue.kept && was_head {
                 self.offers.push_back(Blob::from(&key[..]));
             }
+            self.let_sharer_pass(key);
         }
         Some(waiter)
     }
@@ -318,6 +365,7 @@ impl WaitQueues {
         if let Some(queue) = self.queues.get_mut(key) {
             queue.kept = true;
             self.offers.push_back(key.into());
+            self.let_sharer_pass(key);
         }
     }
 
@@ -348,7 +396,11 @@ impl WaitQueues {
         in_line
     }
 
+    /// A lock replaces its holder's prelock.
     pub fn taken(&mut self, key: &[u8]) {
+        if !self.prelocks.is_empty() {
+            self.prelocks.remove(key, &mut self.memory);
+        }
         if let Some(queue) = self.queues.get_mut(key) {
             queue.kept = false;
             queue.pace.handed_off();
