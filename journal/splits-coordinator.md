@@ -76,4 +76,4 @@ All operations, the feed and raw calls follow a split. Each rule above has a sto
 
 - A verdict that is on its way to the parent at the split, or is held for the next packet, is refused like any stale call, and is not repeated. Whoever wants those rows waits 50 ms longer, until their shard asks the primary.
 - A commit on one shard that meets the split is rolled back unseen, and goes on with a record. It counts as having met a holder.
-- A coordinator takes no map that lacks a shard which its own lists. If a repair of the meta group lost a plan, clients that had heard of it have to restart.
+- Its layout falls only if [a repair has lost a split](bugs/recovery-loses-a-split.md).

@@ -149,6 +149,5 @@ That run cannot say what the rewrite costs. The median second had a p99 of 10 to
 
 ## What remains
 
-- A node may get the entry of a split a moment before the map that plans it. If both other disks of that shard and of the meta group are lost just then, no map lists the child, and the repair waits for it for ever. This is reasoned, and has not been seen.
 - A mend that spans a split can leave a few rows of the other side in a store. No call sees them.
 - `SIZE` counts shared files in both halves until they are rewritten, so a second `split --to` just after the first asks for more free disk than it needs.

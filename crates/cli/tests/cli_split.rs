@@ -208,3 +208,20 @@ async fn a_watch_that_opens_with_an_old_map_has_every_commit_that_follows() {
         assert_eq!(watched(&mut watch, at).await, [&keys[0]]);
     }
 }
+
+#[test]
+fn status_is_not_healthy_while_new_locks_are_refused() {
+    let site = Site::start(1, 1);
+    let (mut buyer, basket, mut seats) = (site.shell(&[]), "x".repeat(1 << 20), 0..);
+    let mut hold = || {
+        let seat = seats.next().unwrap();
+        let lines = ["begin".into(), format!("lock {seat}"), format!("put {seat} {basket}"), "detach 10m".into()];
+        let refusal = lines.iter().map(|line| buyer.ask(line)).find(|answer| answer["ok"] != true);
+        buyer.ask("rollback");
+        refusal.is_some_and(|refusal| refusal.to_string().contains("memory"))
+    };
+    assert!((0..1_000).any(|_| hold()));
+    let refused = || (hold(), site.report(&["status"])).1;
+    let status = eventually(refused, |status| status["problems"].to_string().contains("Shard 0: refusing new locks"));
+    assert_eq!(status["healthy"], false);
+}

@@ -92,8 +92,28 @@ impl Coordinator {
     /// Takes a map that was learnt elsewhere, if it is newer.
     pub fn offer_map(&mut self, now: Micros, map: &ClusterMap) {
         self.set_time(now);
+        self.forget_lost_splits(now, map);
         self.world.router.adopt_map(map);
         self.replan();
+    }
+
+    /// Before it takes `map`. If a child that was born is lost, its parent has been recovered too, which has ended every
+    /// transaction. Those that began later were planned for shards that do not exist.
+    fn forget_lost_splits(&mut self, now: Micros, map: &ClusterMap) {
+        let Some(layout) = self.world.router.surviving_layout(map) else { return };
+        if layout < self.layout {
+            for handle in BTreeSet::from_iter(self.entries.keys().copied()) {
+                let why = "a recovery of the cluster has undone a split, which ends every open transaction";
+                let is_given_back = self.entries[&handle].ended;
+                self.abandoned.insert(handle, Error::Unavailable(why.into()));
+                self.revoke(now, handle);
+                if is_given_back {
+                    self.abandoned.remove(&handle);
+                }
+            }
+            (self.layout, self.world.heartbeats) = (layout, Heartbeats::new(self.world.config.id));
+        }
+        self.world.router.forget_splits_after(layout);
     }
 
     /// See [`crate::replan`].
@@ -345,6 +365,9 @@ impl Coordinator {
     pub fn receive(&mut self, now: Micros, from: NodeId, notice: Notice) {
         self.set_time(now);
         self.world.router.heard(from);
+        if let Notice::Reply(Reply { response: Response::Map(Some(map)), .. }) = &notice {
+            self.forget_lost_splits(now, map);
+        }
         self.world.router.hear_of_splits(from, &notice);
         if self.layout != self.world.router.map.layout {
             self.replan();

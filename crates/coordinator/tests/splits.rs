@@ -99,9 +99,7 @@ fn a_lost_request_for_the_map_is_repeated() {
     assert_eq!(only_call(&mut coordinator), lost);
 }
 
-/// An open bug: journal/splits-coordinator.md.
 #[test]
-#[should_panic(expected = "it keeps the map that was given up")]
 fn the_map_of_a_repair_that_has_lost_a_plan_is_taken() {
     let takes_it = |has_heard_of_the_plan| {
         let (mut coordinator, planned) = before_the_plan();
@@ -115,4 +113,34 @@ fn the_map_of_a_repair_that_has_lost_a_plan_is_taken() {
     };
     assert!(takes_it(false));
     assert!(takes_it(true), "it keeps the map that was given up");
+}
+
+#[test]
+fn after_a_repair_has_lost_a_birth_its_transactions_fail_and_the_next_go_to_the_parent() {
+    for is_planned_anew in [false, true] {
+        let (mut coordinator, planned) = before_the_plan();
+        let mut repaired = ClusterMap { epoch: planned.epoch + (1 << 40), ..ClusterMap::clone(coordinator.map()) };
+        if is_planned_anew {
+            repaired.plan_split(0, 0..20);
+        }
+        coordinator.offer_map(0, &ClusterMap { layout: 2, ..planned });
+        let key = (0..).map(|it| Key::from(format!("{it}"))).find(|key| slot(key) < 10).unwrap();
+        let all = Ranges(vec![(Key::new(), None)]);
+        let mut feed = Feed::new(coordinator.map(), all, (0, 1), Cursor::after(1, Timestamp(1))).unwrap();
+        let read = |coordinator: &mut Coordinator| {
+            let handle = coordinator.begin(Options::default()).unwrap();
+            coordinator.submit(0, handle, Op::Get(vec![key.clone()]));
+            let call = only_call(coordinator);
+            (call.group, call.layout)
+        };
+        assert_eq!(read(&mut coordinator), (CHILD, 2));
+
+        let fetch = Call::new(1, META, Request::Map);
+        answer(&mut coordinator, &fetch, Response::Map(Some(repaired.clone())));
+        assert!(matches!(outputs(&mut coordinator)[..], [Output::Done { result: Err(Error::Unavailable(_)), .. }]));
+        assert_eq!(**coordinator.map(), repaired);
+        assert_eq!(read(&mut coordinator), (0, 1));
+        feed.follow(coordinator.map());
+        assert_eq!((feed.layout(), Vec::from_iter(feed.calls(0).map(|call| call.shard))), (1, vec![0]));
+    }
 }

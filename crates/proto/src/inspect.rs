@@ -71,6 +71,10 @@ pub struct Activity {
     pub snapshots: Vec<crate::NamedSnapshot>,
     /// From a shard that refuses the rows which it has given up, until it is [reopened](crate::Reopen).
     pub loss: crate::format::Since<7, Option<crate::Loss>>,
+    /// In the last few seconds it has refused a call for lack of memory for locks.
+    pub lacks_lock_memory: crate::format::Since<7, bool>,
+    /// From the meta group: for how long its leader has known of the split that is under way.
+    pub splitting_ms: crate::format::Since<7, u64>,
 }
 
 /// The calls that have read, locked or written a shard's rows, over a few seconds.

@@ -326,6 +326,8 @@ impl Permissions {
             locks: _,
             waiters: _,
             loss: _,
+            lacks_lock_memory: _,
+            splitting_ms: _,
         }: &mut Activity,
     ) {
         oldest_snapshot.take_if(|_| self.scope != 0);

@@ -202,7 +202,7 @@ impl Health {
             });
         }
         problems.extend(nodes.iter().filter_map(|node| node_problem(survey, node)));
-        problems.extend(expiry_problems(survey, &nodes));
+        problems.extend(super::growth::problems(survey).chain(expiry_problems(survey, &nodes)));
         let consumers = consumers::list(survey);
         problems.extend(consumers.iter().filter_map(Consumer::problem).chain(restore));
 

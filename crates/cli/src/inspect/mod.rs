@@ -4,6 +4,7 @@ mod consumers;
 pub mod damage;
 mod disks;
 pub mod formats;
+mod growth;
 pub mod health;
 pub mod locks;
 mod restore;

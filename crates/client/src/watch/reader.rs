@@ -182,7 +182,7 @@ impl Reader {
         let (call, reply) = joined.inspect_err(|_| self.seek(self.cursor())).map_err(shut_down)?;
         let is_awaited = self.feed.waits_for(call);
         let answered = reply.and_then(|reply| self.feed.answer(call, reply.response));
-        if self.feed.is_stale() {
+        if self.feed.is_stale() || answered.is_err() {
             self.feed.follow(&self.client.map());
         }
         let has_advanced = answered.is_ok() && !self.feed.is_stale();

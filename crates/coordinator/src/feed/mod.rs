@@ -152,12 +152,15 @@ impl Feed {
         self.heard_layout > self.layout
     }
 
-    /// Goes on from its cursor under the map's layout, if that is newer.
+    /// Goes on from its cursor under the map's layout. That is lower only if a recovery has lost a split.
     ///
     /// A child lists only the commits after its birth, and its parent promised nothing past that while it had the old layout.
     /// A shard that is born after the parts were drawn belongs to its parent's, so a part need hear only of its own splits.
     pub fn follow(&mut self, map: &ClusterMap) {
         let (index, parts) = self.part;
+        if map.layout < self.layout && index < map.layout {
+            (self.listing, self.layout, self.heard_layout) = Default::default();
+        }
         if map.layout > self.layout {
             let shards = map.born().filter(|&shard| map.ancestor(shard, parts) % parts == index);
             self.listing.set_shards(shards, self.cursor);

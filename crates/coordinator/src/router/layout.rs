@@ -1,6 +1,6 @@
 //! Learns of splits.
 //!
-//! Invariant: the map's layout counts only shards that are known to have been born, and never falls.
+//! Invariant: the map's layout counts only shards that are known to have been born, and falls only if a recovery has lost them.
 //!
 //! A node's map lists a child long before its birth, and calls it born only some time after. So any word from the child, or
 //! a node's about it, raises the layout in this copy of the map, as soon as that lists the child. To raise it early could lose
@@ -71,7 +71,26 @@ impl Router {
     pub(super) fn add_routes(&mut self) {
         let known = self.routes.len() - 2;
         self.routes.splice(known..known, self.map.shards[known..].iter().map(|replicas| Route::new(replicas[0])));
-        self.throttle.grow(self.map.shards.len());
+        self.throttle.resize(self.map.shards.len());
+    }
+
+    /// What is left of its splits, if `map` is newer and lacks some. Only a recovery of the meta group makes such a map.
+    pub fn surviving_layout(&self, map: &ClusterMap) -> Option<Layout> {
+        let is_ours = map.cluster == self.map.cluster && map.founders() == self.map.founders();
+        let layout = (is_ours && map.epoch > self.map.epoch && map.is_valid()).then(|| self.map.common_layout(map))?;
+        ((layout as usize) < self.map.shards.len()).then_some(layout)
+    }
+
+    /// Their numbers may be used again, for other shards.
+    pub fn forget_splits_after(&mut self, layout: Layout) {
+        self.wake_paths(|_, _| true);
+        let lost = layout..self.map.shards.len() as GroupId;
+        let calls = self.calls.iter().filter(|(_, call)| call.layout > layout || lost.contains(&call.target.group()));
+        Vec::from_iter(calls.map(|(&id, _)| id)).into_iter().for_each(|id| self.close(id));
+        self.routes.drain(lost.start as usize..lost.end as usize);
+        self.throttle.resize(layout as usize);
+        Arc::make_mut(&mut self.map).forget_splits_after(layout);
+        self.heard_layout = self.map.layout;
     }
 
     /// An open call's shard and request.

@@ -77,7 +77,7 @@ impl Throttle {
         }
     }
 
-    pub fn grow(&mut self, shards: usize) {
+    pub fn resize(&mut self, shards: usize) {
         self.shards.resize_with(shards, Shard::default);
     }
 

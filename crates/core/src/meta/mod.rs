@@ -319,7 +319,13 @@ impl Machine for Meta {
         let (oldest_snapshot, consumers) =
             (leader.safe_point.oldest.clone(), leader.consumers.list(&leader.timeline, now));
         let snapshots = leader.safe_point.named.list(0, &leader.timeline);
-        Activity { oldest_snapshot, consumers, snapshots, ..Activity::default() }
+        Activity {
+            oldest_snapshot,
+            consumers,
+            snapshots,
+            splitting_ms: leader.splits.under_way_ms,
+            ..Activity::default()
+        }
     }
 
     fn waiting(&self) -> Option<String> {

@@ -50,6 +50,10 @@ pub struct Splits {
     /// The nodes that have the planned child.
     born: Vec<NodeId>,
     first_born_at: u64,
+    /// The planned child, and when this leader first saw it so.
+    planned: Option<(GroupId, u64)>,
+    /// Since then, for the operator.
+    pub under_way_ms: format::Since<7, u64>,
     pub replies: Vec<(ReplyTo, Response)>,
 }
 
@@ -121,6 +125,9 @@ impl Splits {
             let why = silent.unwrap_or("it has no leader".into());
             self.answer(wish, Response::Invalid(format!("shard {parent} cannot split now: {why}")));
         }
+        let since = |child| self.planned.filter(|&(known, _)| known == child).unwrap_or((child, micros));
+        self.planned = applied.planned().filter(|_| applied.format >= 7).map(since);
+        self.under_way_ms.0 = self.planned.map_or(0, |(_, since)| (micros - since) / MS);
         let go =
             applied.planned().filter(|_| is_known).and_then(|child| Some((applied.parent(child)?, Step::Go { child })));
         go.or(self.wish.as_ref().map(|wish| (wish.parent, Step::Ask)))

@@ -15,7 +15,7 @@ use super::io::Helpers;
 use super::reactors::Order;
 use super::record::{LogEnd, RecoveryState, ReplicaRecord};
 use super::replica::Replica;
-use super::transport::message::{Part, Work};
+use super::transport::message::{Body, Chunk, Part, Work};
 use super::{Event, Node};
 use crate::meta::split::Step;
 use crate::timing::MS;
@@ -49,6 +49,19 @@ impl Newborn {
     pub fn empty(child: GroupId) -> Newborn {
         let record = ReplicaRecord { recovery: RecoveryState::Unproven, ..ReplicaRecord::empty() };
         Newborn { child, record, leads: false, is_orphan: false, clock: None, fork: None }
+    }
+}
+
+/// Whether it would give a replica a split that `map` does not list. Such a part is dropped, and is sent again after the map.
+/// So a disk that has a split has its plan too, and a recovery can go on from that disk alone.
+pub(super) fn outruns_map(part: &Part, map: &ClusterMap) -> bool {
+    let shards = map.shards.len() as Layout;
+    match part {
+        Part::Replica { group, body: Body::Append { entries, .. }, .. } if *group != META => {
+            entries.iter().any(|entry| !entry.members && crate::shard::child_in(&entry.data) >= Some(shards))
+        }
+        Part::Replica { body: Body::Chunk { chunk: Chunk::Begin { layout, .. }, .. }, .. } => *layout > shards,
+        _ => false,
     }
 }
 

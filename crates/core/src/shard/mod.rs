@@ -42,6 +42,7 @@ use crate::rows::StoreError;
 use crate::write_batch::WriteBatch;
 pub use damage::WriteMark;
 use leader::{Leader, Legacy};
+use leasehold_proto::format::Since;
 use leasehold_proto::*;
 pub use mvcc::prefetch::{Tables, feed_start, prefetch_feed};
 use mvcc::versions::Puts;
@@ -49,8 +50,8 @@ pub use mvcc::versions::verdict_in;
 pub use status::{Question, Status};
 use table::budget::Charge;
 pub use table::budget::LockBudget;
-pub use table::lineage::Birth;
 use table::lineage::Child;
+pub use table::lineage::{Birth, child_in};
 use table::state::State;
 use table::{checkpoint, effect};
 pub use waits::deadlock::Probe;
@@ -58,6 +59,9 @@ pub use waits::deadlock::Probe;
 type Result<T = ()> = std::result::Result<T, StoreError>;
 
 const GARBAGE_STEP: usize = 8_192;
+
+/// For so long the operator is told of a call that was refused for lack of memory.
+const REFUSAL_SHOWN_MS: u64 = 10_000;
 
 #[derive(Clone, Debug)]
 pub struct TableTuning {
@@ -81,6 +85,7 @@ pub struct Shard {
     meter: load::Meter,
     /// For the applied state.
     charge: Charge,
+    lacks_memory_until: LeaseTime,
     puts: Puts,
     /// The last entry that was applied has changed its slots.
     has_just_split: bool,
@@ -103,6 +108,7 @@ impl Shard {
             legacy: Legacy::default(),
             meter: Default::default(),
             charge,
+            lacks_memory_until: 0,
             puts: Puts::default(),
             has_just_split: false,
             garbage: Vec::new(),
@@ -191,6 +197,15 @@ impl Shard {
         })
     }
 
+    fn flush_by(&mut self, cx: &Context, flush: fn(&mut Leader, &Context) -> Result<Batch>) -> Result<Batch> {
+        let batch = self.leader.as_mut().map_or(Ok(Batch::default()), |leader| flush(leader, cx))?;
+        let is_refusal = |output: &Output| matches!(output, Output::Reply(_, Response::LockMemoryFull));
+        if cx.map.format >= 7 && batch.immediate.iter().any(is_refusal) {
+            self.lacks_memory_until = cx.now + REFUSAL_SHOWN_MS;
+        }
+        Ok(batch)
+    }
+
     fn step_surely(&mut self, cx: &Context, step: impl FnOnce(&mut Leader)) -> Result {
         self.step(cx, |leader| {
             step(leader);
@@ -251,7 +266,11 @@ impl Machine for Shard {
 
     fn activity(&self, now: LeaseTime) -> Activity {
         match &self.leader {
-            Some(leader) => Activity { load: self.load().cloned().unwrap_or_default(), ..leader.activity(now) },
+            Some(leader) => Activity {
+                load: self.load().cloned().unwrap_or_default(),
+                lacks_lock_memory: Since(now < self.lacks_memory_until),
+                ..leader.activity(now)
+            },
             None => Activity { counters: self.legacy.counters, ..Activity::default() },
         }
     }
@@ -315,10 +334,10 @@ impl Machine for Shard {
     }
 
     fn flush(&mut self, cx: &Context) -> Result<Batch> {
-        self.leader.as_mut().map_or(Ok(Batch::default()), |leader| leader.flush(cx))
+        self.flush_by(cx, Leader::flush)
     }
 
     fn flush_immediate(&mut self, cx: &Context) -> Result<Batch> {
-        self.leader.as_mut().map_or(Ok(Batch::default()), |leader| leader.flush_immediate(cx))
+        self.flush_by(cx, Leader::flush_immediate)
     }
 }

@@ -113,6 +113,26 @@ impl ClusterMap {
         self.parents.push(parent);
     }
 
+    /// The last layout, born or planned, that means the same in both maps. They must have the same founders.
+    pub fn common_layout(&self, other: &ClusterMap) -> Layout {
+        let alike = self.parents.iter().zip(&other.parents).take_while(|(own, other)| own == other).count();
+        let mut layout = self.founders() + alike as Layout;
+        for (&own, &others) in self.slots.iter().zip(&other.slots) {
+            while layout > self.founders() && self.ancestor(own, layout) != other.ancestor(others, layout) {
+                layout -= 1;
+            }
+        }
+        layout
+    }
+
+    /// Gives the slots of all later shards back to those that had them under `layout`.
+    pub fn forget_splits_after(&mut self, layout: Layout) {
+        (0..SLOTS).for_each(|slot| self.slots[slot] = self.ancestor(self.slots[slot], layout));
+        self.parents.truncate((layout - self.founders()) as usize);
+        self.shards.truncate(layout as usize);
+        self.layout = self.layout.min(layout);
+    }
+
     pub(super) fn has_valid_layout(&self) -> bool {
         let shards = self.shards.len() as Layout;
         self.parents.len() < self.shards.len()

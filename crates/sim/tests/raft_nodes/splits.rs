@@ -335,3 +335,19 @@ fn a_child_that_is_born_again_on_an_old_disk_is_not_trusted() {
     });
     assert_eq!(value, Some(Some(key.into())));
 }
+
+#[test]
+fn the_meta_leader_says_for_how_long_a_split_has_been_under_way() {
+    let mut cluster = repairs::patient(5);
+    let splitting_ms = |cluster: &mut Cluster| {
+        let leader = cluster.leader(META).unwrap();
+        cluster.replica(leader, META).unwrap().activity.splitting_ms.0
+    };
+    plan(&mut cluster, 2);
+    cluster.kill(3);
+    cluster.pass(5_000);
+    assert!((4_000..5_100).contains(&splitting_ms(&mut cluster)));
+    cluster.start(3);
+    await_end(&mut cluster, 1, 2);
+    cluster.wait_for(100, |cluster| splitting_ms(cluster) == 0);
+}

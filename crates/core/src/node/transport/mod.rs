@@ -245,15 +245,18 @@ impl Channel {
     }
 
     fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage) -> Option<Delivery> {
-        let PeerMessage { from, to, stamps, relay, mut parts, .. } = message;
+        let PeerMessage { from, to, epoch, stamps, relay, mut parts, .. } = message;
         let lane = parts.first().map_or(Lane::Pulse, Part::lane);
         self.links.received(now, from, lane, stamps, parts.iter().any(Part::wants_echo));
         let Some(envelope) = relay else {
             parts.iter_mut().for_each(|part| self.take_piece(now, from, part));
+            parts.retain(|part| epoch <= map.epoch || !super::split::outruns_map(part, map));
             return Some(Delivery { from, stamps: Some(stamps), helper: None, parts });
         };
         if envelope.to == to && envelope.from != to && map.node(envelope.from).is_some() {
             let helper = envelope.doubted.then_some(from);
+            // The epoch is only the helper's.
+            parts.retain(|part| !super::split::outruns_map(part, map));
             return Some(Delivery { from: envelope.from, stamps: Some(envelope.stamps), helper, parts });
         }
         if envelope.from == from && map.node(envelope.to).is_some() {

@@ -7,8 +7,11 @@
 //! and both get her verdict. The table is [divided in steps](super::division).
 
 use super::LockTable;
+use super::codec::{self, Reader};
 use super::division::Division;
+use super::effect::{self, Effect};
 use super::state::State;
+use crate::format::{self, Stored};
 use crate::node::disk::LogEnd;
 use crate::shard::mvcc::versions::Puts;
 use leasehold_proto::format::Since;
@@ -62,6 +65,22 @@ pub struct Child {
     pub id: GroupId,
     pub founders: Bytes,
     pub state: State,
+}
+
+/// The child that a shard's log entry splits off. It reads the whole entry.
+pub fn child_in(entry: &[u8]) -> Option<GroupId> {
+    let Ok(Stored::Current(body)) = format::stored(entry) else { return None };
+    let mut reader = Reader::new(effect::split_txns(body.rest).ok()?.0.get(size_of::<LeaseTime>()..)?);
+    while let [first, rest @ ..] = reader.rest {
+        if *first == codec::NEXT_TXN {
+            reader.rest = rest;
+        } else if codec::take(&mut reader).is_some() {
+            reader.check().ok()?;
+        } else if let Effect::Split(split) = format::take(&mut reader.rest).ok()? {
+            return Some(split.child);
+        }
+    }
+    None
 }
 
 impl State {

@@ -156,6 +156,7 @@ fn a_client_that_takes_all_the_lock_memory_it_can_leaves_room_for_others() {
     assert!(why.ends_with(&format!("bytes of locked keys is over the limit of {MAX_KEYS_BYTES}")), "{why}");
     let refusals: Vec<_> = (2..6).map(|number| lock(&mut rig, txn(number, 1), long_keys(number))).collect();
     assert_eq!(refusals[3], Some(Response::LockMemoryFull));
+    assert_eq!([0, 10_000].map(|later| rig.shard.activity(rig.now + later).lacks_lock_memory.0), [true, false]);
     assert!(rig.shard.applied.table.totals().memory.total() < 220 << 20);
 
     let stranger = Txn { id: TxnId { coordinator: 2, number: 1 }, ..txn(0, 0) };

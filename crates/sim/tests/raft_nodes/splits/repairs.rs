@@ -255,3 +255,44 @@ fn a_childs_reserve_gives_way_to_any_disk_of_its_own() {
         await_end_of_reserves(&mut cluster);
     }
 }
+
+#[test]
+fn a_repair_ends_although_its_disk_was_sent_a_splits_entry_and_not_its_map() {
+    let serves = |misses_the_map: bool| {
+        let mut cluster = patient(5);
+        let leaders = [SHARD, META].map(|group| cluster.leader(group).unwrap());
+        let kept = (1..=3).find(|id| !leaders.contains(id)).unwrap();
+        cluster.send(2, META, Request::Command(Command::Split(Cut::To(2)).into()));
+        cluster.wait_for(1_000, |cluster| {
+            cluster.in_flight.iter().any(|it| it.from == kept && format!("{it:?}").contains("Fit {"))
+        });
+        let paused = cluster.host(kept).node.take();
+        await_birth(&mut cluster);
+        let entry = cluster.replica(leaders[0], SHARD).unwrap().last_index;
+        cluster.host(kept).node = paused;
+        let refused_by = cluster.now_ms + 4_000;
+        cluster.wait_for(5_000, |cluster| {
+            let has_the_map = |text: String| text.contains("Map") || text.contains(&META.to_string());
+            cluster.in_flight.retain(|it| !(misses_the_map && it.to == kept && has_the_map(format!("{it:?}"))));
+            cluster.replica(kept, SHARD).unwrap().last_index >= entry || misses_the_map && cluster.now_ms >= refused_by
+        });
+        assert_eq!(map(&mut cluster, kept).shards.len(), if misses_the_map { 1 } else { 2 });
+
+        let lost = Vec::from_iter((1..=3).filter(|&id| id != kept));
+        lost.iter().for_each(|&id| cluster.wipe(id));
+        cluster.in_flight.clear();
+        (0..30).any(|_| {
+            cluster.pass(2_000);
+            let risk = Risk { unix_micros: 1_800_000_000_000_000 + cluster.now_ms * 1_000, ..Risk::default() };
+            lost.iter().for_each(|&id| _ = cluster.command(id, Command::AcceptRisk(risk)));
+            cluster.layout = map(&mut cluster, kept).layout;
+            let count = |shard| match cluster.call(kept, shard, scan_all()) {
+                Some(Response::Rows { rows, .. }) => rows.len(),
+                _ => 0,
+            };
+            [SHARD, CHILD].map(count).iter().sum::<usize>() == ROWS
+        })
+    };
+    assert!(serves(false));
+    assert!(serves(true), "the repair never ends");
+}
