@@ -15,7 +15,7 @@ fn sells_after(faults: &str) -> bool {
     has_sold
 }
 
-/// This and the next three: journal/receipts-while-running.md.
+/// This and the next four: journal/receipts-while-running.md.
 #[test]
 #[should_panic(expected = "the shard waits")]
 fn a_power_cut_just_after_a_peers_death_needs_no_operator() {
@@ -40,6 +40,18 @@ fn a_power_cut_beside_a_dead_peer_needs_no_operator_although_the_third_restarts(
     let sells = |then| sells_after(&format!("power off seat3; advance 2s; power off seat2; {then}; restart seat2"));
     assert!(sells("advance 1s"));
     assert!(sells("kill seat1; restart seat1; advance 1s"), "the shard waits");
+}
+
+#[test]
+#[should_panic(expected = "the shard waits")]
+fn a_power_cut_beside_a_dead_peer_needs_no_operator_although_the_meta_group_was_down() {
+    let sells = |gap| {
+        sells_after(&format!(
+            "power off seat3; advance 2s; pause meta; advance {gap}; power off seat2; restart seat2; resume meta"
+        ))
+    };
+    assert!(sells("500ms"));
+    assert!(sells("3s"), "the shard waits");
 }
 
 #[test]

@@ -90,15 +90,31 @@ fn the_replica_that_returns_relays_a_cancellation() {
     assert_eq!(handoff_after_a_return("pause meta; cut seat1 from seat2; advance 1s; heal seat3"), FREED);
 }
 
-/// An open bug: journal/cancelling-at-the-holder.md.
 #[test]
-#[should_panic(expected = "the lock stays")]
 fn a_bond_ends_although_its_holder_has_booted_if_the_meta_group_knows_that() {
     let faults = "cut seat2; heal seat3; advance 3s; power off seat1; restart seat1; advance 4s; \
         pause meta; heal seat2; advance 1s; pause seat3; advance 800ms; resume seat3; advance 3s; pause seat1";
     let outcome = handoff_after_a_return(faults);
     assert_ne!(outcome, CAUGHT, "the lock stays");
     assert_eq!(outcome, FREED);
+}
+
+#[test]
+fn a_holder_keeps_the_meta_groups_word_of_its_boot() {
+    for (fault, later) in [("power off", "kill seat1; restart seat1"), ("wipe", "advance 100ms")] {
+        let faults = format!(
+            "cut seat2; heal seat3; advance 3s; {fault} seat1; restart seat1; advance 4s; pause meta; {later}; \
+            heal seat2; advance 4s; pause seat1"
+        );
+        assert_eq!(handoff_after_a_return(&faults), FREED, "{fault}");
+    }
+}
+
+#[test]
+fn a_replica_that_returns_frees_locks_if_the_meta_group_failed_well_before_a_second_replica() {
+    for outage in ["pause meta", "kill meta2; kill meta3", "cut meta"] {
+        assert_eq!(handoff_after_a_return(&format!("{outage}; advance 2600ms; pause seat1; heal seat3")), FREED);
+    }
 }
 
 /// An open bug: journal/cancelling-at-the-holder.md, which shows what a fix would have to give up.

@@ -81,7 +81,7 @@ impl Witness {
             }
             Wish::Use { nonce, incarnations } => {
                 let is_cancelled = self.replicas.get(&(group, giver)).is_some_and(|it| it.cancelled >= bond.rank());
-                let granted = !is_cancelled && !is_in_repair && epoch >= self.void_before;
+                let granted = (bond.is_start() || !is_cancelled) && !is_in_repair && epoch >= self.void_before;
                 for (node, heard) in incarnations.into_iter().filter(|_| granted) {
                     updates.extend(self.change(group, node, |it| it.incarnation = it.incarnation.merge(heard)));
                 }

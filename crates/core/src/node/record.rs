@@ -1,10 +1,11 @@
 //! The bytes that a node keeps on its disk. Each kind starts with its format.
 
-use super::raft::{Bond, Known};
+use super::raft::{Bond, Known, LoggedBoot};
 use super::transport::message::MAX_NUMBER;
 use crate::format::{self, Stored};
 use crate::migrate::NodeRecordV2;
 use crate::rows::StoreError;
+use leasehold_proto::format::Since;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -107,6 +108,7 @@ pub(super) struct ReplicaRecord {
     pub members: Members,
     /// Later ones in the log.
     pub proposed: Vec<Members>,
+    pub logged_boot: Since<7, Option<LoggedBoot>>,
     /// It follows the fields above, since version 3.
     #[serde(skip)]
     pub bond: Option<Bond>,
@@ -153,6 +155,7 @@ impl ReplicaRecord {
             terms: vec![LogEnd::default()],
             members: Members::default(),
             proposed: Vec::new(),
+            logged_boot: Since(None),
             bond: None,
             incarnations: Vec::new(),
         }

@@ -151,15 +151,29 @@ fn a_receipt_at_a_folder_that_was_left_is_of_no_use() {
 
 /// The meta group hears none.
 fn pass_without_cancellations(cluster: &mut Cluster) {
+    pass_without(cluster, "wish: Cancel");
+}
+
+fn pass_without(cluster: &mut Cluster, lost: &str) {
     for _ in 0..1_500 {
-        cluster.in_flight.retain(|it| !format!("{it:?}").contains("wish: Cancel"));
         cluster.step();
+        cluster.in_flight.retain(|it| !format!("{it:?}").contains(lost));
     }
 }
 
 /// The folder that it left still holds the receipt.
 #[test]
 fn a_holder_that_has_started_elsewhere_ends_no_bond() {
+    assert!(!goes_on_after_the_holders_move(false));
+}
+
+#[test]
+fn a_holder_that_has_started_elsewhere_ends_a_bond_once_the_meta_group_knows_of_that() {
+    assert!(goes_on_after_the_holders_move(true));
+}
+
+/// Whether the giver goes on with the third. If so, the old disks must not serve.
+fn goes_on_after_the_holders_move(reaches_meta: bool) -> bool {
     let mut cluster = Cluster::with_nodes(1, 6, 1);
     let &[giver, holder, third] = cluster.node(1).map().unwrap().replicas(SHARD) else { unreachable!() };
     cluster.pass(500);
@@ -168,7 +182,7 @@ fn a_holder_that_has_started_elsewhere_ends_no_bond() {
     let earlier = cluster.host(giver).disk.medium().folder.clone();
     let left = start_elsewhere(&mut cluster, holder);
     cluster.start(third);
-    pass_without_cancellations(&mut cluster);
+    pass_without(&mut cluster, if reaches_meta { "wish: Cancel" } else { "wish: " });
     cluster.kill(holder);
     pass_without_cancellations(&mut cluster);
     let went_on = cluster.leader(SHARD).is_some();
@@ -181,6 +195,7 @@ fn a_holder_that_has_started_elsewhere_ends_no_bond() {
     reboot(&mut cluster, giver);
     pass_without_cancellations(&mut cluster);
     assert!(!went_on || cluster.leader(SHARD).is_none(), "neither disk has the last term");
+    went_on
 }
 
 /// On a copy of its folder. Returns the host that it has left, whose process is only paused.

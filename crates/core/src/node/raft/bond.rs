@@ -10,14 +10,17 @@
 //! The leader enters a bond once a voter has been silent for a second, and the follower answers each of its receipts with one
 //! of its own. Either cancels when the third voter speaks, or when it has stopped giving receipts. It asks both the meta group and
 //! the holder, since a receipt's use needs both. So it can go on with the third while either is there.
+//!
+//! No receipts are given while the meta group is down. The bond so ends at the holder, before that can fail too.
 
-use super::incarnation::Incarnation;
-use super::{Consensus, Outgoing};
+use super::incarnation::{Incarnation, Known};
+use super::{Consensus, LoggedBoot, Outgoing};
 use crate::meta::receipts::{Answer, Outcome, Question, Wish};
 use crate::node::Event;
 use crate::node::io::{Helpers, Io};
 use crate::node::transport::message::{Body, Work};
 use crate::timing::{HEARTBEAT, MS, TICK};
+use leasehold_proto::format::New;
 use leasehold_proto::{META, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -41,6 +44,10 @@ impl BondId {
     /// Stands for a start, where the witness is only to log that. Bonds count from one.
     pub(super) fn of_start(giver: Incarnation) -> BondId {
         BondId { giver, count: 0 }
+    }
+
+    pub fn is_start(self) -> bool {
+        self.count == 0
     }
 
     /// A replica's later bonds rank higher.
@@ -112,7 +119,7 @@ impl Consensus {
         if let Some(bond) = self.bonds.current.filter(|_| io.now >= self.bonds.cancel_at) {
             (self.bonds.is_open, self.bonds.cancel_at) = (false, io.now + HEARTBEAT);
             self.ask_witness(io, bond.id, io.map.epoch, Wish::Cancel);
-            if let Some(holder) = self.holder_of(bond) {
+            if let Some((holder, _)) = bond.holder {
                 self.send(holder, Body::CancelBond(bond.id));
             }
         }
@@ -129,6 +136,9 @@ impl Consensus {
             self.receipts.cancel(giver, bond);
             self.send(giver, Body::BondCancelled(bond));
         }
+        if let Some(boot) = self.logged_boot.clone() {
+            self.send(giver, Body::Booted(New(Box::new(boot))));
+        }
         if self.leader() == Some(giver) {
             self.close_bond(io);
         }
@@ -137,6 +147,14 @@ impl Consensus {
     pub(super) fn hear_bond_cancelled(&mut self, io: &mut Io, from: NodeId, bond: BondId) {
         if self.bonds.current.is_some_and(|it| self.holder_of(it) == Some(from)) {
             self.end_bond(io, bond);
+        }
+    }
+
+    pub(super) fn hear_logged_boot(&mut self, io: &mut Io, boot: LoggedBoot) {
+        self.learn_logged_starts(io, boot.starts.clone());
+        let is_void = |bond: &Bond| bond.holder.is_some_and(|holder| boot.voids(holder, io.map.epoch));
+        if let Some(bond) = self.bonds.current.filter(|bond| !self.bonds.is_open && is_void(bond)) {
+            self.end_bond(io, bond.id);
         }
     }
 
@@ -168,7 +186,7 @@ impl Consensus {
     }
 
     pub(super) fn give_running_receipt(&mut self, io: &mut Io, holder: NodeId) {
-        if self.group == META || !self.takes_part() || !self.is_settled_with(holder) {
+        if self.group == META || !io.hears_meta_leader || !self.takes_part() || !self.is_settled_with(holder) {
             return;
         }
         let third = self.members().voters.iter().copied().find(|&id| id != io.id && id != holder);
@@ -218,13 +236,22 @@ impl Consensus {
         }
     }
 
-    pub fn hear_witness(&mut self, io: &mut Io, Answer { bond, outcome, mut incarnations, .. }: Answer) {
+    /// Returns those that matter.
+    fn learn_logged_starts(&mut self, io: &mut Io, mut starts: Known) -> Known {
+        starts.retain(|&(id, _)| id == io.id || self.members.names(id));
+        self.learn_incarnations(io, 0, &starts);
+        starts
+    }
+
+    pub fn hear_witness(&mut self, io: &mut Io, Answer { bond, outcome, incarnations, .. }: Answer) {
         self.bonds.unanswered = [0; 2];
-        incarnations.retain(|&(id, _)| id == io.id || self.members.names(id));
-        self.learn_incarnations(io, 0, &incarnations);
+        if bond == BondId::of_start(self.incarnations.of(io.id)) {
+            self.note_logged_boot(io, &incarnations);
+        }
+        let incarnations = self.learn_logged_starts(io, incarnations);
         match outcome {
             Outcome::Cancelled => self.end_bond(io, bond),
-            Outcome::Use { nonce, .. } if bond.count == 0 => self.recovery.hear_logged_starts(nonce, incarnations),
+            Outcome::Use { nonce, .. } if bond.is_start() => self.recovery.hear_logged_starts(nonce, incarnations),
             Outcome::Use { nonce, granted } => self.recovery.hear_witness(nonce, bond, granted),
         }
     }

@@ -59,6 +59,11 @@ impl Incarnation {
         self.recovery == other.recovery
     }
 
+    /// Whether `other` gives way to it, whichever is heard of first.
+    pub(super) fn is_later_boot(self, other: Incarnation) -> bool {
+        self.recovery.count > other.recovery.count
+    }
+
     pub fn merge(self, other: Incarnation) -> Incarnation {
         Incarnation { recovery: self.recovery.merge(other.recovery), start: self.start.merge(other.start) }
     }
@@ -72,7 +77,7 @@ impl Incarnation {
 /// The latest that are known of some replicas.
 pub type Known = Vec<(NodeId, Incarnation)>;
 
-fn find(known: &Known, id: NodeId) -> Incarnation {
+pub(super) fn find(known: &Known, id: NodeId) -> Incarnation {
     known.iter().find(|(of, _)| *of == id).map(|(_, it)| *it).unwrap_or_default()
 }
 

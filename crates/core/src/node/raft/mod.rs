@@ -19,6 +19,7 @@ mod followers;
 mod incarnation;
 mod lag;
 mod log;
+mod logged_boot;
 mod members;
 mod outdated;
 mod read_index;
@@ -37,6 +38,7 @@ pub(crate) use bond::BondId;
 pub(super) use catch_up::{MESSAGE_BYTES, Reader};
 pub(crate) use incarnation::{Incarnation, Known};
 pub(super) use log::{Log, size};
+pub(super) use logged_boot::LoggedBoot;
 pub(super) use receipt::Receipt;
 
 use super::disk::{Change, Entry, StoreId};
@@ -49,6 +51,7 @@ use election::Election;
 pub use followers::Follower;
 use incarnation::Incarnations;
 use lag::Lag;
+use leasehold_proto::format::Since;
 use leasehold_proto::{GroupId, NodeId, Role};
 use members::Membership;
 use raft::eraftpb::{ConfState, HardState, Message, MessageType};
@@ -121,6 +124,7 @@ pub(super) struct Consensus {
     recovery: Recovery,
     receipts: Receipts,
     bonds: Bonds,
+    logged_boot: Option<LoggedBoot>,
     incarnations: Incarnations,
     /// The other members, while it leads.
     followers: Vec<Follower>,
@@ -141,8 +145,19 @@ pub(super) struct Consensus {
 
 impl Consensus {
     pub fn new(io: &mut Io, group: GroupId, record: ReplicaRecord, last_index: Option<u64>) -> Consensus {
-        let ReplicaRecord { term, vote, recovery, risked, generation, terms, members, proposed, bond, incarnations } =
-            record;
+        let ReplicaRecord {
+            term,
+            vote,
+            recovery,
+            risked,
+            generation,
+            terms,
+            members,
+            proposed,
+            logged_boot,
+            bond,
+            incarnations,
+        } = record;
         let base = terms[0].index;
         let log = Log::new(terms, last_index.map_or(base, |last| last.max(base)));
         let mut consensus = Consensus {
@@ -160,6 +175,7 @@ impl Consensus {
             recovery: Recovery::new(recovery, risked, &mut io.rng),
             receipts: Receipts::default(),
             bonds: Bonds::new(io.now, bond.filter(|_| recovery == RecoveryState::Proven)),
+            logged_boot: logged_boot.0,
             incarnations: Incarnations::new(io.id, incarnations),
             followers: Vec::new(),
             leader_since: 0,
@@ -281,6 +297,9 @@ impl Consensus {
         self.tick_recovery(io);
         self.tick_receipt(io);
         self.tick_bond(io);
+        if heartbeat {
+            self.log_boot(io);
+        }
         self.tick_election(io);
         if self.is_leader() {
             self.tick_leader(io, heartbeat);
@@ -321,6 +340,7 @@ impl Consensus {
                 terms: self.log().terms().to_vec(),
                 members: self.members.current.clone(),
                 proposed: self.members.proposed.clone(),
+                logged_boot: Since(self.logged_boot.clone()),
                 bond: self.bonds.current,
                 incarnations: self.incarnations.record(),
             };

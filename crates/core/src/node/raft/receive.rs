@@ -25,6 +25,7 @@ impl Consensus {
             Body::Receipt(receipt) => self.hear_receipt(io, from, *receipt),
             Body::ReceiptKept => self.hear_receipt_kept(),
             Body::BondCancelled(bond) => self.hear_bond_cancelled(io, from, bond),
+            Body::Booted(boot) => self.hear_logged_boot(io, *boot.0),
             Body::Superseded => {}
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),

@@ -243,7 +243,13 @@ impl Recovery {
         self.state == RecoveryState::Unproven && self.reports.values().any(|it| it.disk == RecoveryState::Unproven)
     }
 
-    fn wants_start_logged(&self) -> bool {
+    /// A new replica looks like a lost disk, but is not kept waiting. A disk that no peer has heard may be a mistake.
+    pub fn may_have_held_receipts(&self, log: LogEnd) -> bool {
+        let is_kept_waiting = self.floor.is_none() && !self.reports.is_empty() && self.asked > LAST_CALL / HEARTBEAT;
+        self.state == RecoveryState::Unproven && log != LogEnd::default() || is_kept_waiting
+    }
+
+    pub fn wants_start_logged(&self) -> bool {
         let has_last_receipt = self.reports.values().any(|it| it.receipt.is_some_and(|receipt| receipt.bond.is_none()));
         self.floor.is_none() && self.logged_starts.is_none() && (has_last_receipt || self.shares_doubt())
     }
@@ -391,6 +397,7 @@ impl Consensus {
 
     pub(super) fn begin_incarnation(&mut self, io: &mut Io) {
         self.incarnations.begin(self.recovery.state, io.map.epoch, &io.wal, &mut io.rng);
+        self.note_boot(io);
         self.stable.changed = true;
         self.persist(io);
     }

@@ -307,6 +307,8 @@ pub(in crate::node) enum Body {
         ack: ChunkAck,
     },
     Mend(Box<mend::Message>),
+    /// Answers `CancelBond`.
+    Booted(format::New<7, Box<crate::node::raft::LoggedBoot>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
