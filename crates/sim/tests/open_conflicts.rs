@@ -17,3 +17,32 @@ fn no_take_waits_for_a_prelock_before_finalize() {
     assert!(takes(""));
     assert!(takes("old builds; upgrade seat account order meta; "), "the take waits");
 }
+
+/// This and the next: journal/bugs/conflict-without-a-change.md.
+#[test]
+#[should_panic(expected = "she conflicts")]
+fn a_serializable_commit_passes_a_rival_that_never_commits() {
+    let commits = |step| {
+        tell(&format!(
+            "ann: begin serializable; ann: get seat/A1; ann: put account/ann 1; bob: begin serializable lease:5s; \
+            bob: get account/bob; bob: put seat/A1 bob; bob: stop at {step}; bob: commit; pause bob; ann: commit; advance 8s"
+        ))
+        .contains("ann: committed")
+    };
+    assert!(commits("BeforePrewrite"));
+    assert!(commits("BeforeCommit"), "she conflicts");
+}
+
+#[test]
+#[should_panic(expected = "she conflicts")]
+fn a_key_whose_release_was_lost_is_no_guard_key() {
+    let locks = |fault| {
+        tell(&format!(
+            "ann: begin pinned; ann: get seat/A1; bob: lock account/bob; cat: lock order/7; bob: lock seat/A1 order/7; \
+            {fault}bob: cancel; bob: put account/bob 1; bob: commit; ann: lock seat/A1; advance 8s"
+        ))
+        .contains("ann: holds seat/A1")
+    };
+    assert!(locks(""));
+    assert!(locks("cut bob from seat; "), "she conflicts");
+}
