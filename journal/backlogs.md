@@ -61,6 +61,6 @@ The old build ran beside the second, and refused 3,373 at the isolation, 3,847 a
 
 A real overload starts worse, since it cannot at first be told from a backlog. With three nodes on one core and `scripts/overload` at 50,000, the refusals' p99 was 1.5-3.5 s for the first 6 s and then 0.2 s, with a median of 1 ms in most seconds.
 The old build's was mostly 0.3-0.6 s. It stayed at 2 s throughout until the gates of one node's shards shared what each had found. Goodput was 6,700-11,900 in runs of the last builds, against 5,600 and 7,700, and no lease was lost.
-One pair of runs of `scripts/saturate` each gave 2,868 commits a second against 2,654 for `nodes 40 200 13000`, and 1,257 against 1,269 for `clients 20 200 8000`. In the latter both builds were still refusing 10 s after the burst, and I did not find out why.
+One pair of runs of `scripts/saturate` each gave 2,868 commits a second against 2,654 for `nodes 40 200 13000`, and 1,257 against 1,269 for `clients 20 200 8000`. In the latter both builds were still refusing 10 s after the burst, which was [traced later](bugs/refusals-after-a-burst.md) in the simulator.
 
 A plain checkout pays three bytes in each of a leader's replies, and no message, log entry or allocation. The functions of overload that are not inlined take about 0.3% of a plain night's processor time.

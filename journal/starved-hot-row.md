@@ -116,5 +116,7 @@ With only the client at a lower priority, the old build's row fell below 10 comm
 
 The simulator shows a like collapse in `a_hot_row_goes_on_through_a_burst_that_saturates_its_client`, which is expected to fail. A client that can handle 4,000 packets a second is given 4,000 payments a second.
 In the burst's first three seconds the row made 21, 1 and 0 commits, against 300 a second with no limit. That client has one queue for all its messages, and the real one lets heartbeats pass, so the causes may differ.
+There, each handoff takes one trip through that queue, which grows by the newcomers' refusals. The coordinator begins to refuse only after 2.4 s, when its answers take over a second. The row is back at 240 commits a second
+from 4.5 s, and falls again at 6.5 s, once the admitted share has grown to all. Any queue that this throttle tolerates is too long for a hot row, so the cure would be a bound on each key's unanswered first calls. That was not built.
 
 The same burst, once each on later builds: at ordinary priority and a load near 400 the row fell to 120 commits a second, and 7,300 still waited at the end. At high priority, with the rule for a crawling queue, it kept 781 and worked its queue off.

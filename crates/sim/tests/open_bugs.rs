@@ -108,9 +108,8 @@ fn a_checkout_that_has_its_seat_commits_although_its_orders_shard_is_full() {
     assert!(told.contains("ann: committed"), "{told}");
 }
 
-/// journal/backlogs.md. A limit on their packets stands for the clients' processor time.
+/// journal/bugs/refusals-after-a-burst.md. A limit on their packets stands for the clients' processor time.
 #[test]
-#[should_panic(expected = "the refusals outlast the burst")]
 fn nobody_is_refused_once_a_burst_has_been_worked_off() {
     const AMPLE: Capacity = Capacity { packets: 1_000_000, bytes: 1_000_000_000 };
     let mut crowd = Crowd::new(1, 4, AMPLE);

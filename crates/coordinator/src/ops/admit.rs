@@ -22,6 +22,7 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         within("a range's bound", request.longest_bound(), limits::MAX_BOUND_BYTES)?;
     }
     let shards = shards_to_enter(op, txn, world);
+    shards.iter().for_each(|&shard| world.router.count_newcomer(shard));
     if shards.is_empty() || !is_refused(op, &shards, txn, world) {
         return Ok(());
     }

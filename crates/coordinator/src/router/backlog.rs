@@ -7,8 +7,9 @@
 //! and a fixed number of tasks, however many, which cannot have more calls open than there are of them.
 //!
 //! Nobody can refuse at the head of such a queue, and most of a transaction's bytes follow its admission by as long as it
-//! holds its locks. So the admitted share changes slowly, and in proportion to itself.
+//! holds its locks. So the admitted share changes slowly, and in proportion to itself. It rises at once only when the [`Demand`] falls.
 
+use super::demand::Demand;
 use crate::{MS, Micros};
 use leasehold_proto::shed::Shed;
 
@@ -79,6 +80,7 @@ pub(super) struct Backlog {
 struct Throttled {
     /// The share that is admitted while the wait is no longer than the aim.
     admits: f64,
+    demand: Demand,
     shed: Shed,
     refused_at: Micros,
 }
@@ -93,7 +95,9 @@ impl Throttled {
         let error = (aim - wait as f64) / (aim + wait as f64) - 2.0 * (1.0 - room);
         let step = room * error * (elapsed as f64 / PACE as f64).min(0.5);
         self.admits = (self.admits * (1.0 + step)).clamp(LEAST_ADMITTED, 1.0);
-        self.shed = Shed::of(1.0 - self.admits * room);
+        self.demand.tick(now);
+        let slack = if room < 1.0 { 1.0 } else { self.demand.slack() };
+        self.shed = Shed::of(1.0 - (self.admits * slack).min(1.0) * room);
         if self.shed != Shed::NONE {
             self.refused_at = now;
         }
@@ -133,8 +137,14 @@ impl Backlog {
             }
         } else if crowded && growing && took >= streak.usual + if swamped { SLOW } else { GROWTH } {
             streak.since = now;
-            self.throttled = Some(Throttled { admits: FIRST_ADMITTED, shed: Shed::NONE, refused_at: now });
+            self.throttled =
+                Some(Throttled { admits: FIRST_ADMITTED, demand: Demand::new(now), shed: Shed::NONE, refused_at: now });
         }
+    }
+
+    /// A new transaction wants the node, whether or not it is admitted.
+    pub fn wanted(&mut self) {
+        self.throttled.iter_mut().for_each(|it| it.demand.add());
     }
 
     pub fn is_throttling(&self) -> bool {

@@ -122,6 +122,10 @@ impl Router {
             && self.throttle.backlogs.is_empty()
     }
 
+    pub fn count_newcomer(&mut self, shard: GroupId) {
+        self.throttle.backlogs.get_mut(&self.routes[shard as usize].leader).into_iter().for_each(Backlog::wanted);
+    }
+
     /// The share of the new transactions for this shard that should not be sent.
     pub fn shed(&self, shard: GroupId) -> Shed {
         let Shard { told: (told, at), gate, .. } = &self.throttle.shards[shard as usize];
