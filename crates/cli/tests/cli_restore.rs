@@ -4,7 +4,7 @@ mod backup_support;
 mod cli_support;
 mod client_support;
 
-use backup_support::{follow, hold, import, kept, lines, shared};
+use backup_support::{follow, hold, import, kept, lines, shared, wait_for_a_waiter};
 use cli_support::{Site, Talk, eventually, run};
 use client_support::Store;
 use leasehold::{Client, Key, Value};
@@ -71,7 +71,7 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     // A lock holds the restore up in the base, and another in the commits.
     let mut gates = ["gate/0", "gate/1"].map(|gate| hold(&target, gate));
     let mut restore = Talk::start(target.command(&["restore", url]));
-    eventually(|| target.ok(&["scan", "--prefix", "row/", "--limit", "1"]), |rows| !rows.is_empty());
+    wait_for_a_waiter(&target);
     target.ok(&["split", "--to", "3"]);
     let leader = eventually(|| target.cluster.leader(0), Option::is_some).unwrap();
     target.cluster.kill(leader);
@@ -86,11 +86,11 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     let other = source.folder.path().join("other");
     assert!(target.refused(&["restore", other.to_str().unwrap(), "--overwrite"]).contains("unfinished restore"));
     assert!(target.refused(&["restore", url, "--before", &until]).contains("unfinished restore"));
-    target.ok(&["backup", &shared(&target, "half")]);
-    assert!(Site::start(1, 1).refused(&["restore", &shared(&target, "half")]).contains("still being restored"));
+    assert!(target.refused(&["backup", &shared(&target, "half")]).contains("awaits a restore"));
+    (0..20).for_each(|row| assert_eq!(target.report(&["get", &format!("row/{row}")])["kind"], "damaged"));
     // It keeps to its moment, and does not load the base again.
     kept(&source, url, "later");
-    target.ok(&["delete", "row/0"]);
+    import(&target, &lines("row/", 0..1, None));
     target.ok(&["restore", url]);
     eventually(|| target.run(&["status"]).out, |it| it.contains("is healthy"));
     assert_eq!(target.run(&["get", "row/0"]).code, 3);

@@ -324,9 +324,7 @@ fn the_last_sound_base_is_not_deleted_for_a_damaged_one() {
     assert_eq!(target.ok(&["scan"]), site.ok(&["scan"]));
 }
 
-/// An open bug: journal/bugs/unfinished-restore-shows-old-versions.md.
 #[test]
-#[should_panic(expected = "a sold seat reads as free")]
 fn an_unfinished_restore_shows_no_superseded_version() {
     let (source, target) = (Site::start(1, 1), Site::start(1, 1));
     let live = &local(&source, "live");
@@ -336,11 +334,26 @@ fn an_unfinished_restore_shows_no_superseded_version() {
     source.ok(&["put", "seat", "sold"]);
     kept(&source, live, "other");
     follower.process.kill();
-    let _gate = hold(&target, "gate");
-    let _restore = Talk::start(target.command(&["restore", live]));
-    wait_for_a_waiter(&target);
-    let seat = eventually(|| target.run(&["get", "seat"]), |ran| ran.code == 0);
-    assert_ne!(seat.bytes.trim_ascii_end(), b"free", "a sold seat reads as free");
+    for is_finished in [true, false] {
+        interrupt(&target, live, &[]);
+        let during = &timestamp(&target.report(&["snapshot", &format!("during-{is_finished}")])["at"]).to_string();
+        for read in [&["get", "seat"][..], &["scan"], &["put", "seat", "bob"], &["get", "not-yet-there"]] {
+            assert_eq!(target.report(read)["kind"], "damaged", "{read:?}");
+        }
+        if is_finished {
+            target.ok(&["restore", live]);
+            assert_eq!(target.ok(&["get", "seat"]), "sold\n");
+        } else {
+            target.ok(&["delete", "--prefix", MARKER]);
+            assert!(target.run(&["status"]).out.contains("reopen --shard 0"));
+            assert!(target.refused(&["reopen", "--shard=0"]).contains("has not finished"));
+            target.ok(&["reopen", "--shard=0", "--yes"]);
+        }
+        assert_eq!(target.report(&["get", "seat", "--at", during])["kind"], "too_old");
+        for prefix in ["g", "o", "s"] {
+            target.ok(&["delete", "--prefix", prefix]);
+        }
+    }
 }
 
 #[test]

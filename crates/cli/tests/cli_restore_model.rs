@@ -5,7 +5,7 @@
 mod backup_support;
 mod cli_support;
 
-use backup_support::{bases, hold, local, shared};
+use backup_support::{MARKER, bases, hold, local, shared};
 use cli_support::{Site, Talk, eventually, timestamp};
 use rand::prelude::*;
 use std::collections::BTreeMap;
@@ -277,7 +277,15 @@ fn restore(rng: &mut SmallRng, source: &Source, mode: Mode) {
         };
         wait_for_runs(1);
         meanwhile.remove(key);
-        commit(&target, &meanwhile);
+        if mode == Mode::Empty {
+            for seen in target.run(&["scan", "--json"]).lines().iter().filter(|it| it["value"].is_string()) {
+                let key = seen["key"].as_str().unwrap();
+                let is_final = rows.get(key).is_some_and(|row| seen["value"] == row.0);
+                assert!(is_final || key.starts_with(MARKER), "{what}: {seen} shows on the way");
+            }
+        } else {
+            commit(&target, &meanwhile);
+        }
         if is_killed {
             runs.remove(0).process.kill();
         }
@@ -296,7 +304,7 @@ fn restore(rng: &mut SmallRng, source: &Source, mode: Mode) {
     assert!(Vec::from_iter(runs.into_iter().map(succeeds)).contains(&true), "{what}: no run has succeeded");
     assert_rows(&target, &rows, &what);
 
-    // Only a cluster whose marker says so may show other versions on the way.
+    // Only the feed of a cluster whose marker says so may show other versions on the way.
     let ended = commit(&target, &Writes::new());
     let from = leasehold::Cursor::after(db.map().cluster, leasehold::Timestamp(began));
     let mut feed = runtime.block_on(db.watch_with(.., leasehold::WatchOptions::default().since(from))).unwrap();

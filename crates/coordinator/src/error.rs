@@ -60,9 +60,9 @@ pub enum Error {
     Unavailable(String),
     #[error("the timestamp or outcome is older than the history that the store keeps")]
     TooOld,
-    /// The row is damaged on every replica that answers, or was given up and awaits a restore.
+    /// The row is damaged on every replica that answers, or awaits a restore.
     /// With no key, that is a verdict or a record of the change feed.
-    #[error("{} is damaged on every replica of shard {shard} that answers, or was given up and awaits a restore; see `leasehold status`", lost(.key))]
+    #[error("{} is damaged on every replica of shard {shard} that answers, or awaits a restore; see `leasehold status`", lost(.key))]
     Damaged { shard: GroupId, key: Option<Key> },
     /// The commit may or may not have happened. Ask for the token's outcome before doing the work again.
     #[error("the commit's outcome is unknown; ask for the outcome of {token}")]

@@ -151,6 +151,8 @@ pub enum Request {
     Restoring(format::New<7, Box<Lookup>>),
     /// To a shard with an [`Activity::loss`]: [`Response::Done`], or [`Response::Stale`] if that has changed.
     Reopen(format::New<7, Reopen>),
+    /// To a shard: [`Response::Done`].
+    Replay(format::New<7, Replay>),
     /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
     #[cfg(feature = "next-format")]
     Mark(format::New<{ format::NEXT }, u64>),
@@ -165,7 +167,7 @@ impl Request {
     pub fn needs_operator(&self) -> bool {
         matches!(self, Request::Commit(Commit { packed: Some(_), .. }))
             || matches!(self, Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_))
-            || matches!(self, Request::Restoring(_) | Request::Reopen(_))
+            || matches!(self, Request::Restoring(_) | Request::Reopen(_) | Request::Replay(_))
     }
 
     /// Whether it is about a shard's rows or its feed, so that a split changes what it means. Records never move.
@@ -173,7 +175,7 @@ impl Request {
         use Request::*;
         match self {
             Lock(lock) => !lock.keys.is_empty(),
-            Release(_) | Prewrite(_) | Commit(_) | Resolve { .. } | Prepare(_) => true,
+            Release(_) | Prewrite(_) | Commit(_) | Resolve { .. } | Prepare(_) | Replay(_) => true,
             Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Locks { .. } | Held { .. } => true,
             _ => false,
         }

@@ -76,6 +76,20 @@ pub struct Reopen {
     pub at: Timestamp,
 }
 
+/// The rows that say that a restore is unfinished begin with this.
+pub const RESTORE_MARKER: &[u8] = b"\x00leasehold/unfinished-restore";
+
+/// A restore writes versions that it will replace. Until it has ended, nobody else may read or lock the shard's rows.
+///
+/// Of two the greater counts, so a late copy does nothing, and neither does a command that has been taken over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Replay {
+    /// When the command began.
+    pub owner: Timestamp,
+    /// Issued after its last commit.
+    pub ended_at: Option<Timestamp>,
+}
+
 /// The requests by which a restore finds out what a shard lacks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Lookup {

@@ -71,6 +71,8 @@ pub struct Activity {
     pub snapshots: Vec<crate::NamedSnapshot>,
     /// From a shard that refuses the rows which it has given up, until it is [reopened](crate::Reopen).
     pub loss: crate::format::Since<7, Option<crate::Loss>>,
+    /// A [replay](crate::Replay) has not ended.
+    pub is_replaying: crate::format::Since<7, bool>,
     /// In the last few seconds it has refused a call for lack of memory for locks.
     pub lacks_lock_memory: crate::format::Since<7, bool>,
     /// From the meta group: for how long its leader has known of the split that is under way.

@@ -202,7 +202,9 @@ impl Permissions {
                 Err(Forbidden("may carry a shard's timestamp only in an envelope".to_owned()))
             }
             Request::Outcome { txn, unopened: _ } => self.observe(*txn),
-            Request::Restoring(_) | Request::Reopen(_) => Err(Forbidden("may not restore a shard".to_owned())),
+            Request::Restoring(_) | Request::Reopen(_) | Request::Replay(_) => {
+                Err(Forbidden("may not restore a shard".to_owned()))
+            }
             Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_) => {
                 Err(Forbidden("may not change the whole cluster".to_owned()))
             }
@@ -328,6 +330,7 @@ impl Permissions {
             loss: _,
             lacks_lock_memory: _,
             splitting_ms: _,
+            is_replaying: _,
         }: &mut Activity,
     ) {
         oldest_snapshot.take_if(|_| self.scope != 0);

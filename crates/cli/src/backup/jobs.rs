@@ -89,7 +89,8 @@ async fn until_silent(db: &Client, node: NodeId) -> Error {
 /// The node's side.
 pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, Bytes> {
     let run = async move {
-        let ((cluster, job), db) = (format::decode::<(u64, Job)>(&job.0)?, client(&home).await?);
+        let (cluster, job) = format::decode::<(u64, Job)>(&job.0)?;
+        let db = client(&home, matches!(job, Job::Load { .. })).await?;
         ensure!(cluster == db.map().cluster, Error::Unavailable("its address leads to another cluster".into()));
         job.run(&db, &home).await
     };
@@ -101,9 +102,10 @@ pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, By
     outcome.map(|outcome| format::encode(&outcome).into()).boxed()
 }
 
-async fn client(home: &Home) -> Result<Arc<Client>> {
-    static SHARED: Mutex<Weak<Client>> = Mutex::const_new(Weak::new());
-    let mut shared = SHARED.lock().await;
+/// A restore has its own, since it may lock the rows that a backup must be refused.
+async fn client(home: &Home, restores: bool) -> Result<Arc<Client>> {
+    static SHARED: [Mutex<Weak<Client>>; 2] = [const { Mutex::const_new(Weak::new()) }; 2];
+    let mut shared = SHARED[usize::from(restores)].lock().await;
     let db = match shared.upgrade() {
         Some(db) => db,
         None => {
@@ -113,6 +115,9 @@ async fn client(home: &Home) -> Result<Arc<Client>> {
             Arc::new(builder.tls(home.tls.clone().unwrap_or_default()).connect([&home.advertised]).await?)
         }
     };
+    if restores && db.map().format >= 7 {
+        db.see_missing_rows_as_absent();
+    }
     *shared = Arc::downgrade(&db);
     let kept = db.clone();
     tokio::spawn(sleep(LINGER).map(|()| drop(kept)));

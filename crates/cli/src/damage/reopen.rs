@@ -3,14 +3,14 @@
 //! Invariant: a shard is reopened only if it has lost nothing more since the command began.
 
 use crate::backup::patience::Outage;
-use crate::backup::restore::marker::Marker;
+use crate::backup::restore::{marker::Marker, replay};
 use crate::output;
 use crate::target::Target;
 use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
-use leasehold::{Client, Error};
+use leasehold::{Client, Error, Portion};
 use leasehold_proto::format::New;
-use leasehold_proto::{GroupId, Loss, Reopen, Request, Response};
+use leasehold_proto::{Activity, GroupId, Loss, Reopen, Request, Response};
 use std::process::ExitCode;
 
 /// Let the rows that a shard has given up read as absent, if no restore will bring them back
@@ -36,12 +36,18 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
             return Ok(output::line(format!("Shard {shard} is open: it waits for no restore."))?);
         }
         ensure!(
+            yes || losses.replaying.is_empty(),
+            "a restore has not finished shard {shard}, so its rows would be missing or old: a sold seat would look free. \
+             Run that restore again. If it cannot be finished, repeat this with --yes"
+        );
+        ensure!(
             yes,
             "every row that shard {shard} has given up and not got back would read as absent: a sold seat would look free. \
              `leasehold restore BACKUP --shard {shard}` brings them back, and reopens it. If no more will come back, repeat \
              this with --yes"
         );
         Marker::recover(db, false).await?;
+        replay::end(db, &losses.replaying, db.timestamp().await?).await?;
         losses.reopen(db).await?;
         Ok(output::line(format!("Shard {shard} is open. The rows that it lacks read as absent now."))?)
     })?;
@@ -49,14 +55,22 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
 }
 
 /// The shards that refuse the rows which they have given up.
-pub struct Losses(Vec<(GroupId, Loss)>);
+pub struct Losses {
+    given_up: Vec<(GroupId, Loss)>,
+    /// And those that refuse all, until a [`replay`] ends.
+    pub replaying: Vec<Portion>,
+}
 
 impl Losses {
     /// Of one shard, or of all. If there are any, `db` sees those rows as absent from now on.
     pub async fn find(db: &Client, shard: Option<GroupId>) -> Result<Losses> {
-        let shards = db.map().born().filter(|&it| shard.is_none_or(|shard| it == shard));
-        let ask = |it| async move { anyhow::Ok(Some(it).zip(Outage::Fail.repeat(|| loss_of(db, it)).await?)) };
-        let losses = Losses(try_join_all(shards.map(ask)).await?.into_iter().flatten().collect());
+        let portions = db.portions().into_iter().filter(|it| shard.is_none_or(|shard| it.shard == shard));
+        let ask = |it: Portion| async move { anyhow::Ok((it, Outage::Fail.repeat(|| activity(db, it.shard)).await?)) };
+        let found = try_join_all(portions.map(ask)).await?;
+        let losses = Losses {
+            given_up: found.iter().filter_map(|(portion, it)| Some((portion.shard, it.loss.0?))).collect(),
+            replaying: found.iter().filter_map(|(portion, it)| it.is_replaying.0.then_some(*portion)).collect(),
+        };
         if !losses.is_empty() {
             db.see_missing_rows_as_absent();
         }
@@ -64,12 +78,12 @@ impl Losses {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.given_up.is_empty() && self.replaying.is_empty()
     }
 
     /// After a restore that may have brought back only some of their rows.
-    pub fn remind(self) {
-        for (shard, _) in self.0 {
+    pub fn remind(&self) {
+        for (shard, _) in &self.given_up {
             output::note(format_args!(
                 "Shard {shard} still refuses the other rows that it has given up: see `leasehold status`."
             ));
@@ -77,8 +91,8 @@ impl Losses {
     }
 
     /// A shard that has been split off meanwhile may lack its rows still, and needs a restore of its own.
-    pub async fn reopen(self, db: &Client) -> Result<()> {
-        for (shard, loss) in self.0 {
+    pub async fn reopen(&self, db: &Client) -> Result<()> {
+        for &(shard, loss) in &self.given_up {
             let reopen = || async {
                 let at = db.timestamp().await?;
                 Ok(db.call_leader(shard, Request::Reopen(New(Reopen { loss, at }))).await?)
@@ -93,11 +107,11 @@ impl Losses {
     }
 }
 
-pub async fn loss_of(db: &Client, shard: GroupId) -> Result<Option<Loss>> {
+pub async fn activity(db: &Client, shard: GroupId) -> Result<Box<Activity>> {
     // The end of a repair changes the loss. This is answered only after that, and the next call at once.
     db.call_leader(shard, Request::Leases { txns: Vec::new() }).await?;
     match db.call_leader(shard, Request::Activity).await?.response {
-        Response::Activity(activity) => Ok(activity.loss.0),
+        Response::Activity(activity) => Ok(activity),
         refusal => bail!(Error::from(refusal)),
     }
 }

@@ -7,8 +7,19 @@ use crate::backup::restore::start::NAME;
 use crate::spelling::spell;
 use leasehold_proto::{Get, META, Request, Response, Timestamp, Value};
 
-/// `None` also if a missing leader, which is a problem of its own, hides the marker, or this certificate may not read it.
 pub fn problem(survey: &mut Survey) -> Option<Problem> {
+    of_marker(survey).or_else(|| {
+        let replays = |&shard: &_| survey.leader(shard).is_some_and(|(_, it)| it.activity.is_replaying.0);
+        let shard = survey.map.born().find(replays)?;
+        Some(Problem {
+            what: format!("A restore has not finished shard {shard}, which refuses reads and locks."),
+            advice: format!("Run it again. If it cannot be finished, run `leasehold reopen --shard {shard}`."),
+        })
+    })
+}
+
+/// `None` also if a missing leader, which is a problem of its own, hides the marker, or this certificate may not read it.
+fn of_marker(survey: &mut Survey) -> Option<Problem> {
     // The read would wait for its timestamp.
     let has_begun = survey.leader(META)?.1.activity.snapshots.iter().any(|kept| kept.name == NAME);
     let (shard, get) = (survey.map.shard_of(KEY), Get { at: Timestamp::NONE, keys: vec![KEY.into()] });

@@ -162,3 +162,31 @@ fn both_halves_of_a_split_wait_for_the_restore() {
         assert!(matches!(ask(&mut cluster, shard, all), Some(Response::Rows { .. })));
     }
 }
+
+#[test]
+fn a_replay_hides_every_row_until_its_last_owner_ends_it() {
+    let cluster = &mut selling(6, 30);
+    let [before, first, second] = [(); 3].map(|()| now(cluster));
+    let replay = |cluster: &mut Cluster, owner, ends: bool| {
+        let ended_at = ends.then(|| now(cluster));
+        assert_eq!(ask(cluster, SHARD, Request::Replay(New(Replay { owner, ended_at }))), Some(Response::Done));
+    };
+    replay(cluster, first, false);
+    replay(cluster, second, false);
+    replay(cluster, first, true);
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.wait_for(5_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
+    let during = now(cluster);
+    let locks = [Expect::Any, Expect::Share(1)].map(|expect| lock(cluster, &key(1), expect, Wait::No));
+    for request in locks.into_iter().chain([read(&key(1)), scan("", "z", 1, Order::Descending)]) {
+        assert!(matches!(ask(cluster, SHARD, request), Some(Response::Damaged { .. })));
+    }
+    assert!(matches!(ask(cluster, SHARD, read(&key(1)).for_a_restore()), Some(Response::Values { .. })));
+
+    replay(cluster, second, true);
+    replay(cluster, second, false);
+    assert!(cluster.has(1, &key(1)));
+    assert_eq!(get(cluster, during, 1), Some(Response::TooOld));
+    assert!(matches!(get(cluster, before, 1), Some(Response::Values { .. })));
+}

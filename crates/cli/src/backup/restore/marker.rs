@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-pub const KEY: &[u8] = b"\x00leasehold/unfinished-restore";
+pub const KEY: &[u8] = leasehold_proto::RESTORE_MARKER;
 /// What 0.4.0 made of that row when it restored a backup that had it.
 const SOURCES_KEY: &[u8] = b"\x00leasehold/unfinished-source";
 /// A backup that has either lacks rows.
@@ -182,7 +182,7 @@ impl Copies {
 async fn serves_rows(db: &Client, key: &[u8], at: Timestamp) -> Result<bool> {
     let (portion, scan) =
         (db.portion_of(key), Scan { at, start: Key::new(), end: None, limit: 2, order: Order::Ascending });
-    if crate::damage::reopen::loss_of(db, portion.shard).await?.is_some() {
+    if crate::damage::reopen::activity(db, portion.shard).await?.loss.0.is_some() {
         return Ok(false);
     }
     let is_empty =

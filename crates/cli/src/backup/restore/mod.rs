@@ -17,6 +17,7 @@ mod missing;
 pub mod parallel;
 mod range;
 mod read_only;
+pub mod replay;
 mod source;
 mod stages;
 pub mod start;
@@ -33,7 +34,7 @@ use crate::output;
 use crate::spelling::{self, spell};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use leasehold::{Client, Error, Key};
+use leasehold::{Client, Error, Key, Portion};
 use leasehold_backup::{Location, Secret};
 use leasehold_flags as flags;
 use leasehold_local::Interrupts;
@@ -202,11 +203,16 @@ impl Args {
             ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
         }
         // It waits for the end of a recovery, which would count as a loss.
-        Losses::find(db, scope.shard(db)).await?;
+        let losses = Losses::find(db, scope.shard(db)).await?;
         let start = &Start::now(db, scope.shard(db)).await?;
         Marker::recover(db, self.overwrite && matches!(scope, Scope::Cluster)).await?;
         let before = self.find_target(cluster, scope).await?;
-        if let Target::Unfinished(marker) = &before {
+        if let (Target::Serving, Some(Portion { shard, .. })) = (&before, losses.replaying.first()) {
+            bail!(
+                "shard {shard} has rows of a restore whose marker has gone. Restore into a new cluster, or first run \
+                 `leasehold reopen --shard {shard}`"
+            );
+        } else if let Target::Unfinished(marker) = &before {
             self.go_on_with(db, source, marker, start).await?;
         } else if let Some(shard) = self.shard.filter(|_| !self.overwrite) {
             start.go_back_to(&missing::start_name(shard, source.until)).await?;
@@ -269,8 +275,8 @@ impl Args {
             ensure!(
                 self.overwrite || !has_copies || !Copies::find(db).await?.may_have_ended,
                 "{marker}, but a shard may have gone back since, and the restore may have ended. If no application has written, \
-                 add --overwrite to begin again. If it had ended, run `leasehold delete --prefix '{}'`, and restore that \
-                 shard with --shard and --overwrite",
+                 add --overwrite to begin again. If it had ended, run `leasehold delete --prefix '{}'`, `reopen` that \
+                 shard, and restore it with --shard and --overwrite",
                 spell(marker::KEY)
             );
             output::note("The restore begins again, since a shard may have lost rows.");
@@ -288,6 +294,7 @@ impl Args {
             losses.reopen(db).await?;
         }
         let Some(marker) = claimed else { return start.expect_no_loss().await };
+        replay::end(db, &losses.replaying, marker.owner).await?;
         marker.remove(db).await?;
         // That may have waited for a shard's recovery.
         if let Err(loss) = start.expect_no_loss().await {
@@ -341,7 +348,10 @@ async fn fill(
     rate: Option<u64>,
 ) -> Result<Marker> {
     let marker = marker.claim(db, start).await?;
-    if source.plan().is_some() {
+    if let Some((_, plan)) = source.plan() {
+        if !plan.changes.is_empty() && db.map().format >= 7 {
+            replay::begin(db, marker.owner).await?;
+        }
         parallel::restore(db, source, Some(marker.clone()), rate).await?;
     } else {
         merge::restore(db, source, wanted, rate).await?;

@@ -21,6 +21,7 @@ mod prelock;
 mod prewrite;
 mod read;
 mod release;
+mod replay;
 pub mod resolve;
 pub mod validate;
 pub mod verdict;
@@ -93,6 +94,7 @@ pub struct Effects<'a> {
     pub promised: Option<(TxnId, Timestamp)>,
     /// The oracle has answered this ticket.
     pub stamped: Option<(u64, Timestamp)>,
+    pub replay: Option<Replay>,
 }
 
 /// A transaction that has been given rows or shares.
@@ -176,6 +178,7 @@ fn invalid(problem: impl Into<String>) -> Outcome {
 pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Effects<'a>) -> Act {
     layout::check(s, call)?;
     let slot = admit(s, call, fx)?;
+    replay::admit(s, call)?;
     let outcome = match &call.request {
         Request::Lock(lock) => match waited {
             Some(Until::StartTimestamp { granted, entry, oldest }) => {
@@ -188,6 +191,10 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::Commit(commit) if call.layout < s.state.lineage.layout => layout::stale_commit(s, commit, fx),
         Request::Commit(commit) => commit::commit(s, call, commit, waited, slot, fx),
         Request::Resolve { txn, verdict, carried } => resolve::request(s, *txn, *verdict, carried.as_deref(), fx),
+        Request::Replay(replay) => {
+            fx.replay = Some(replay.0);
+            Ok(Response::Done.into())
+        }
         &Request::Stamped(ticket, at) => {
             fx.stamped = s.oracle.awaits(ticket).then_some((ticket.number, at));
             Ok(Outcome::Advice(Response::Done))

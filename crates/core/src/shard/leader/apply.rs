@@ -26,6 +26,7 @@ impl Leader {
             self.confirm_before_reading();
         }
         effects.promised.into_iter().for_each(|(txn, at)| self.take_promise(cx, txn, at, false));
+        effects.replay.into_iter().for_each(|replay| self.emit(Effect::Replay(format::New(replay))));
         if let Some((ticket, at)) = effects.stamped {
             self.oracle_answered(cx, ticket, at, caller);
         }

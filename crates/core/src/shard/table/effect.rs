@@ -83,6 +83,7 @@ pub enum Effect<'a> {
     Reopen(New<7, Timestamp>),
     /// The first makes the state note from then on what the expiry queue is owed.
     Chore(New<7, Chore>),
+    Replay(New<7, leasehold_proto::Replay>),
     #[cfg(feature = "next-format")]
     Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }

@@ -6,6 +6,7 @@
 //! it. A row that is there is served, since it is a survivor, is restored, or has been written since. Once the shard is
 //! *reopened*, only the snapshots from before that are still refused there: they would never see the restored rows.
 
+use super::superseded::Superseded;
 use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part};
 use leasehold_proto::limits::MAX_BOUND_BYTES;
@@ -20,6 +21,8 @@ pub struct Missing {
     /// These were missing for the snapshots before `reopened_at`.
     reopened: RangeSet,
     reopened_at: Timestamp,
+    /// Where a row may lack only its later versions.
+    pub superseded: Superseded,
 }
 
 impl Missing {
@@ -40,6 +43,7 @@ impl Missing {
 
     /// Once no snapshot before `oldest` can be read.
     pub fn forget_before(&mut self, oldest: Timestamp) {
+        self.superseded.forget_before(oldest);
         if oldest >= self.reopened_at {
             self.reopened = RangeSet::default();
         }
@@ -60,6 +64,6 @@ impl Missing {
     }
 
     pub fn affects(&self, at: Timestamp) -> bool {
-        !self.ranges.is_empty() || at < self.reopened_at
+        !self.ranges.is_empty() || at < self.reopened_at || self.superseded.affects(at)
     }
 }

@@ -21,6 +21,7 @@ mod locks;
 pub mod missing;
 mod ordered;
 pub mod state;
+pub mod superseded;
 pub mod sweep;
 mod txn;
 mod txns;

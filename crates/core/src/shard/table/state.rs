@@ -234,6 +234,7 @@ impl State {
                 puts.erase(range, kept);
             }
             Effect::Missing(ref range) => self.missing.add(&range.0),
+            Effect::Replay(replay) => self.missing.superseded.apply(replay.0),
             Effect::Reopen(at) => self.missing.reopen(at.0),
             Effect::Split(ref split) => self.split(split, puts),
             Effect::CommitLayout(layout) => self.lineage.commit_layout = layout,

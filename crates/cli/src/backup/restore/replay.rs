@@ -1,0 +1,26 @@
+//! Has the shards refuse applications while a restore writes versions that it will replace.
+
+use crate::backup::patience::Outage;
+use anyhow::{Result, bail};
+use leasehold::{Client, Error, Portion, Timestamp};
+use leasehold_proto::format::New;
+use leasehold_proto::{Replay, Request, Response};
+
+/// `owner` is when this command began.
+pub async fn begin(db: &Client, owner: Timestamp) -> Result<()> {
+    db.see_missing_rows_as_absent();
+    Outage::Fail.repeat(|| tell(db, db.portions(), Replay { owner, ended_at: None })).await
+}
+
+/// Unless a later command has taken over.
+pub async fn end(db: &Client, portions: &[Portion], owner: Timestamp) -> Result<()> {
+    let end = || async { tell(db, portions.into(), Replay { owner, ended_at: Some(db.timestamp().await?) }).await };
+    Outage::Fail.repeat(end).await
+}
+
+async fn tell(db: &Client, portions: Vec<Portion>, replay: Replay) -> Result<()> {
+    match db.call_portions(portions, Request::Replay(New(replay))).await?.into_iter().find(|it| *it != Response::Done) {
+        Some(refusal) => bail!(Error::from(refusal)),
+        None => Ok(()),
+    }
+}
