@@ -14,4 +14,4 @@ On three shared cores, 20 of 20 leases expired before the fix and none after it 
 
 **Cost.** Each reply passes through the client's own thread. Where calls take over 50 ms, a client's lagging watches begin about 5,000 a second in all.
 
-**Left.** Scans, large commits, resumes and handshakes share that runtime too, and have not been tried in this way.
+Scans, large lock calls, resumes and handshakes [did the same](work-buries-signs-of-life.md).

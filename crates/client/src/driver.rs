@@ -198,10 +198,15 @@ impl Driver {
         self.update(|state, now| state.coordinator.status(now, handle))
     }
 
-    /// The sign of life ages while it waits behind the inbox.
+    /// As it is now, whatever waits in the inbox.
+    pub fn present_status(self: &Arc<Self>, handle: Handle) -> Option<Status> {
+        self.update_urgently(|state, now| state.coordinator.status(now, handle))
+    }
+
+    /// For a transaction that the coordinator has begun. The sign of life ages while another thread ends its slice.
     pub fn vouch(self: &Arc<Self>, handle: Handle, ago: Duration) {
         let called = BootInstant::now();
-        self.update(|state, _| {
+        self.update_urgently(|state, _| {
             state.coordinator.vouch(state.clock.now(), handle, micros(ago.saturating_add(called.elapsed())))
         })
     }
@@ -269,6 +274,11 @@ impl Driver {
         }
     }
 
+    /// Like [`Driver::update`], for what a lease waits for. It passes the inbox.
+    fn update_urgently<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
+        self.slice(&mut Some(0), &mut Some(input)).expect("nothing has a place before it")
+    }
+
     /// Works for one [`SLICE`] at most. The first gives `input` its `place` behind the inbox, and the last runs it.
     fn slice<T>(
         self: &Arc<Self>,
@@ -298,7 +308,10 @@ impl Driver {
                 break;
             }
         }
-        let value = input.take_if(|_| state.served >= place).map(|input| input(state, now));
+        let value = input.take_if(|_| state.served >= place).map(|input| {
+            let now = state.clock.now();
+            input(state, now)
+        });
         // The timer's task may wait long for its turn.
         let now = state.advance();
         state.coordinator.renew(now);
@@ -564,6 +577,17 @@ mod tests {
             state.coordinator.stats().messages
         });
         assert_eq!(messages, 0, "it begins a lease for an owner that has been silent");
+    }
+
+    #[test]
+    fn a_sign_of_life_and_a_look_at_the_lease_pass_a_backlog() {
+        let idle = Builder::new_current_thread().build().unwrap();
+        let (driver, (served, backlog)) = (unserved(&idle), mpsc::channel());
+        let handle = driver.update(|state, _| state.coordinator.begin(Options::default()).unwrap());
+        driver.post(move |_, _| served.send(()).unwrap());
+        driver.vouch(handle, Duration::ZERO);
+        assert!(driver.present_status(handle).is_some());
+        assert!(backlog.try_recv().is_err(), "they have waited for it");
     }
 
     /// The client has one thread, and `load` gives it a minute of [`work`].

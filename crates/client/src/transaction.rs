@@ -381,7 +381,7 @@ impl Transaction {
     #[doc(hidden)]
     pub fn lease_probe(&self) -> impl Fn() -> Option<Duration> + Send + Sync + use<> {
         let (client, handle) = (self.session.client.clone(), self.session.handle);
-        move || match client.driver(handle).status(handle).map(|status| (status.lease, status.lease_left)) {
+        move || match client.driver(handle).present_status(handle).map(|status| (status.lease, status.lease_left)) {
             Some((Lease::None, _)) => None,
             Some((Lease::Held, left)) => Some(Duration::from_micros(left)),
             Some((Lease::InDoubt | Lease::Lost, _)) | None => Some(Duration::ZERO),
@@ -399,6 +399,8 @@ impl Transaction {
     /// the age of each such sign, at least five times a lease. This call is the first.
     pub fn on_behalf(&self) -> impl Fn(Duration) + Send + Sync + use<> {
         let (client, handle) = (self.session.client.clone(), self.session.handle);
+        // Signs pass the inbox, where the transaction's beginning may still be.
+        client.driver(handle).update(|_, _| {});
         let vouch = move |ago| client.driver(handle).vouch(handle, ago);
         vouch(Duration::ZERO);
         vouch

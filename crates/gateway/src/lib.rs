@@ -23,6 +23,7 @@ mod service;
 mod snapshot;
 mod traces;
 mod transact;
+mod turns;
 mod watch;
 mod worker;
 

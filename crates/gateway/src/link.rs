@@ -14,6 +14,8 @@ use crate::api::{Ping, Request, Response};
 use crate::backlog::{Backlog, Full, Received};
 use crate::lease::{Lease, Pings};
 use crate::traces::Trace;
+use crate::turns::Turns;
+use std::pin::pin;
 use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -58,11 +60,12 @@ pub struct Link<S> {
     pings: Pings,
     lease: Arc<Lease>,
     trace: Trace,
+    turns: Turns,
 }
 
 impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
-    pub fn new(inbox: S, outbox: Outbox, backlog: Backlog, lease: Arc<Lease>, trace: Trace) -> Self {
-        Link { inbox: Some(inbox), outbox, backlog, pings: Pings::new(), lease, trace }
+    pub fn new(inbox: S, outbox: Outbox, backlog: Backlog, lease: Arc<Lease>, trace: Trace, turns: Turns) -> Self {
+        Link { inbox: Some(inbox), outbox, backlog, pings: Pings::new(), lease, trace, turns }
     }
 
     /// The next request that has a call or writes.
@@ -80,9 +83,14 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
         }
     }
 
-    /// Runs `work` for as long as the application is alive.
+    /// Runs `work` in its [turns](crate::turns), for as long as the application is alive.
     pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Gone> {
-        let mut work = std::pin::pin!(work);
+        let turns = self.turns.clone();
+        self.while_alive(turns.take(pin!(work))).await
+    }
+
+    async fn while_alive<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Gone> {
+        let mut work = pin!(work);
         loop {
             tokio::select! {
                 biased;
@@ -96,7 +104,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     pub async fn send(&mut self, answer: Response) -> Result<(), Gone> {
         self.trace.answer(&answer);
         let outbox = self.outbox.sender.clone();
-        let room = self.during(outbox.reserve()).await?.map_err(|_| Gone::Closed)?;
+        let room = self.while_alive(outbox.reserve()).await?.map_err(|_| Gone::Closed)?;
         room.send(Ok(self.with_lease(answer)));
         Ok(())
     }
@@ -106,7 +114,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     pub async fn send_behind_ping(&mut self, answer: Response) -> Result<u64, Gone> {
         self.trace.answer(&answer);
         let outbox = self.outbox.sender.clone();
-        let room = self.during(outbox.reserve_many(2)).await?.map_err(|_| Gone::Closed)?;
+        let room = self.while_alive(outbox.reserve_many(2)).await?.map_err(|_| Gone::Closed)?;
         let (number, ping) = self.ping();
         room.zip([ping, self.with_lease(answer)]).for_each(|(room, response)| room.send(Ok(response)));
         Ok(number)
@@ -176,23 +184,45 @@ impl From<Kind> for Response {
 mod tests {
     use super::*;
     use crate::api::Options;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::time::Duration;
     use tokio::time::Instant;
     use tokio_stream::wrappers::ReceiverStream;
 
+    type Ends = (mpsc::Sender<Result<Request, Status>>, mpsc::Receiver<Result<Response, Status>>);
+
+    fn link(lease_ms: u32, turns: Turns) -> (Link<ReceiverStream<Result<Request, Status>>>, Ends) {
+        let ((requests, inbox), (sender, responses)) = (mpsc::channel(1), mpsc::channel(1));
+        let backlog = Backlog::new(tokio::sync::Semaphore::new(0).into());
+        let (outbox, lease) = (Outbox { sender, stream: 0 }, Lease::new(&Options { lease_ms, ..Options::default() }));
+        (Link::new(inbox.into(), outbox, backlog, lease.into(), Trace::default(), turns), (requests, responses))
+    }
+
+    /// A message passes five tasks, as a ping does on its way to the socket.
+    #[tokio::test]
+    async fn a_ping_does_not_wait_for_all_the_calls_that_are_ready() {
+        let (turns, steps) = (Turns::default(), Arc::new(AtomicUsize::new(0)));
+        for _ in 0..40 {
+            let ((mut link, ends), steps) = (link(600_000, turns.clone()), steps.clone());
+            let scan = async move {
+                loop {
+                    steps.fetch_add(1, Relaxed);
+                    std::thread::sleep(Duration::from_millis(10));
+                    tokio::task::yield_now().await;
+                }
+            };
+            tokio::spawn(async move { (link.during::<()>(scan).await, ends) });
+        }
+        for _ in 0..5 {
+            tokio::spawn(async {}).await.unwrap();
+        }
+        assert!((1..5).contains(&steps.load(Relaxed)), "it has waited for {steps:?} steps");
+    }
+
     /// How long a 5 s lease lasts, up to a minute, when the pings of the first `answered` seconds are
     /// echoed one by one, each taking `delay`.
     async fn survives(answered: u64, delay: Duration) -> Duration {
-        let ((requests, inbox), (outbox, mut responses)) = (mpsc::channel(1), mpsc::channel(1));
-        let backlog = Backlog::new(tokio::sync::Semaphore::new(0).into());
-        let options = Options { lease_ms: 5_000, ..Options::default() };
-        let mut link = Link::new(
-            ReceiverStream::new(inbox),
-            Outbox { sender: outbox, stream: 0 },
-            backlog,
-            Lease::new(&options).into(),
-            Trace::default(),
-        );
+        let (mut link, (requests, mut responses)) = link(5_000, Turns::default());
         tokio::spawn(async move {
             while let Some(Ok(Response { kind: Some(Kind::Ping(ping)), .. })) = responses.recv().await {
                 sleep(delay).await;

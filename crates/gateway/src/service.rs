@@ -10,11 +10,13 @@ use crate::metrics::Metrics;
 use crate::multiplex::{Batches, multiplex};
 use crate::server::gateway_server::{Gateway, GatewayServer};
 use crate::transact::{read_to_end, transact};
+use crate::turns::Turns;
 use crate::watch::{acknowledge, watch};
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome, Token, WatchMemory};
 use leasehold_net::Role;
 use opentelemetry_sdk::trace::SdkTracer;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -37,6 +39,7 @@ pub struct Service {
     /// The highest that any worker has answered. The process's later commits land above it by themselves.
     pub last_commit: Arc<AtomicU64>,
     pub tracer: Option<Arc<SdkTracer>>,
+    pub turns: Turns,
 }
 
 impl Service {
@@ -88,7 +91,7 @@ impl Gateway for Methods {
         }
         service.metrics.watches.inc();
         tokio::spawn(async move {
-            watch(&service, request.into_inner(), outbox).await;
+            service.turns.take(pin!(watch(&service, request.into_inner(), outbox))).await;
             service.metrics.watches.dec();
         });
         Ok(tonic::Response::new(ReceiverStream::new(messages)))

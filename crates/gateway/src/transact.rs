@@ -86,7 +86,7 @@ async fn run(
     outbox: &Outbox,
     trace: &Trace,
 ) -> Option<Response> {
-    let Service { db, metrics, write_room, .. } = service;
+    let Service { db, metrics, write_room, turns, .. } = service;
     let ended = |error: api::Error| Some(Kind::Ended(metrics.failure(error)).into());
     let mut asked = first.options.take().unwrap_or_default();
     if asked.lease_ms == 0 {
@@ -116,7 +116,8 @@ async fn run(
         Ok(membership) => membership,
         Err(error) => return ended(error.into()),
     };
-    let mut link = Link::new(inbox, outbox.clone(), Backlog::new(write_room.clone()), lease.clone(), trace.clone());
+    let backlog = Backlog::new(write_room.clone());
+    let mut link = Link::new(inbox, outbox.clone(), backlog, lease.clone(), trace.clone(), turns.clone());
     let opened = async {
         link.receive(first)?;
         link.during(open(db, caller, &asked, handle)).await
@@ -153,10 +154,12 @@ async fn run(
             return ended(api::Error { message, ..error });
         }
         let (after, is_first) = (request.after, std::mem::take(&mut is_fresh) && request.writes.is_empty());
-        let call = match apply_writes(&mut txn, request, &mut kept).and_then(|call| long_lock.join(call)) {
-            Ok(Some(call)) => call,
-            Ok(None) => continue,
-            Err(error) => return ended(error.into()),
+        let applied = async { apply_writes(&mut txn, request, &mut kept).and_then(|call| long_lock.join(call)) };
+        let call = match link.during(applied).await {
+            Ok(Ok(Some(call))) => call,
+            Ok(Ok(None)) => continue,
+            Ok(Err(error)) => return ended(error.into()),
+            Err(why) => return gone(why),
         };
         let answer = |result: leasehold::Result<Response>| {
             result.unwrap_or_else(|error| {

@@ -7,6 +7,7 @@ use crate::group::Members;
 use crate::metrics::Metrics;
 use crate::pieces;
 use crate::service::{Methods, Service};
+use crate::turns::Turns;
 use anyhow::Result;
 use leasehold::{ClientBuilder, WatchMemory};
 use leasehold_net::Tls;
@@ -14,6 +15,7 @@ use opentelemetry_sdk::trace::SdkTracer;
 use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -40,6 +42,7 @@ pub struct Worker {
     members: Arc<Members>,
     runtime: Handle,
     door: Door,
+    turns: Turns,
 }
 
 #[derive(Clone)]
@@ -86,7 +89,7 @@ impl Worker {
             None => Door::Plain(serve(&runtime, routes, shared)),
             Some(tls) => Door::Tls(tls.clone(), serve(&runtime, routes, shared)),
         };
-        Ok(Worker { methods, members: shared.members.clone(), runtime, door })
+        Ok(Worker { methods, members: shared.members.clone(), runtime, door, turns: Turns::default() })
     }
 
     /// Waits for as long as the nodes are down.
@@ -110,12 +113,13 @@ impl Worker {
             watch_memory: shared.watch_memory.clone(),
             last_commit: shared.last_commit.clone(),
             tracer: shared.tracer.clone(),
+            turns: self.turns.clone(),
         });
         Ok(())
     }
 
     pub fn admit(&self, socket: std::net::TcpStream, place: OwnedSemaphorePermit) {
-        let (door, members) = (self.door.clone(), self.members.clone());
+        let (door, members, turns) = (self.door.clone(), self.members.clone(), self.turns.clone());
         self.runtime.spawn(async move {
             socket.set_nodelay(true)?;
             #[cfg(target_os = "linux")]
@@ -126,8 +130,8 @@ impl Worker {
                 Door::Tls(tls, server) => {
                     let mut config = (*tls.server_config()).clone();
                     config.alpn_protocols = vec![b"h2".to_vec()];
-                    let handshake = TlsAcceptor::from(Arc::new(config)).accept(socket);
-                    let stream = tokio::time::timeout(HANDSHAKE, handshake).await??;
+                    let handshake = pin!(TlsAcceptor::from(Arc::new(config)).accept(socket));
+                    let stream = tokio::time::timeout(HANDSHAKE, turns.take(handshake)).await??;
                     let credential = tls.credential(stream.get_ref().1).ok_or(ErrorKind::PermissionDenied)?;
                     _ = server.send(Connection::new(stream, address, Some(credential), members, place)).await;
                 }
