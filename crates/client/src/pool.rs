@@ -69,7 +69,7 @@ impl Pool {
             application.iter().for_each(|application| drop(application.spawn(driver.engine.clone().attend())));
         }
         let watched = Vec::from_iter(drivers.iter().map(Arc::downgrade));
-        let watchdog = Watchdog::new(hang_timeout, &threads.pulse, move |hangs| {
+        let watchdog = Watchdog::new(hang_timeout, &threads, move |hangs| {
             for driver in watched.iter().filter_map(Weak::upgrade) {
                 driver.post_urgent(move |state, _| state.application_hangs = hangs);
             }
@@ -79,7 +79,7 @@ impl Pool {
         Ok(Pool { drivers, feed_news, in_use, begun, sampled_at, watchdog })
     }
 
-    /// Has leases depend on the caller's runtime, unless they do on one that has not shut down.
+    /// Has leases depend on the caller's runtime too, once the first has shut down.
     pub fn before_call(&self) -> Result<()> {
         if self.drivers[0].threads.process.is_ancestor() {
             return Err(Error::Invalid(
