@@ -73,12 +73,28 @@ struct Member {
 }
 
 impl Member {
-    /// A replica has noted a heartbeat at `arrived`.
-    fn note(&mut self, beat: Beat, cap: LeaseTime, arrived: LeaseTime) {
-        let from = counts_from(self.lease_ms, beat.reading.clock, arrived).min(cap);
-        let earlier = self.noted.filter(|(noted, _)| arrived <= noted.from.saturating_add(self.lease_ms.into()));
+    /// A replica has noted a heartbeat at `arrived`, which renews the lease up to `alive_at`.
+    fn note(&mut self, beat: Beat, alive_at: Option<Micros>, arrived: LeaseTime) {
+        let in_full = counts_from(self.lease_ms, beat.reading.clock, arrived);
+        let from = alive_at.map_or(in_full, |at| in_full.min(cap(beat.reading, at)));
+        let earlier = self.noted_by_now(beat.reading);
+        let earlier = earlier.filter(|(noted, _)| arrived <= noted.from.saturating_add(self.lease_ms.into()));
         let (noted, sent_at) = earlier.unwrap_or((Noted { since: arrived, from }, beat.sent_at));
         self.noted = Some((Noted { from: from.max(noted.from), ..noted }, sent_at.max(beat.sent_at)));
+        if let Some(owner) = self.steady_owner(beat, alive_at) {
+            owner.noted_in_full = owner.noted_in_full.max(in_full);
+        }
+    }
+
+    /// What has been noted, with what its owner's later signs of life add to that.
+    fn noted_by_now(&self, reading: Reading) -> Option<(Noted, Micros)> {
+        let in_full = self.owner.map_or(0, |owner| owner.noted_in_full.min(cap(reading, owner.alive_at)));
+        self.noted.map(|(noted, sent_at)| (Noted { from: noted.from.max(in_full), ..noted }, sent_at))
+    }
+
+    /// Its owner, if that one's signs have had no gap since `alive_at`, which the heartbeat had.
+    fn steady_owner(&mut self, beat: Beat, alive_at: Option<Micros>) -> Option<&mut Owner> {
+        self.owner.as_mut().filter(|owner| beat.application_ran && alive_at >= Some(owner.steady_since))
     }
 
     /// Whether a lease that counts from `from` is about to end, or may just have.
@@ -89,7 +105,7 @@ impl Member {
     /// What has been noted, and what its owner's later signs of life add to the last renewal, once the lease may need that.
     fn proof(&self, now: Micros, reading: Reading) -> Option<Noted> {
         let end = self.since.max(self.renewed_from) + Micros::from(self.lease_ms) * MS;
-        let noted = self.noted.map(|(noted, _)| noted);
+        let noted = self.noted_by_now(reading).map(|(noted, _)| noted);
         let in_full = self.owner.and_then(|owner| Some(owner.in_full?.min(cap(reading, owner.alive_at))));
         let leads_on = |from: &LeaseTime| noted.is_none_or(|it| it.since <= from.saturating_add(self.lease_ms.into()));
         let joined = |from: LeaseTime| Noted { since: from, from: noted.map_or(from, |it| it.from.max(from)) };
@@ -107,6 +123,14 @@ struct Owner {
     steady_since: Micros,
     /// From where a heartbeat that has been answered since then would have renewed the lease, but for the age of its sign.
     in_full: Option<LeaseTime>,
+    /// Likewise for one that was only noted, or zero.
+    noted_in_full: LeaseTime,
+}
+
+impl Owner {
+    fn new(alive_at: Micros, told: Micros) -> Owner {
+        Owner { alive_at, told, steady_since: alive_at, in_full: None, noted_in_full: 0 }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -148,6 +172,9 @@ struct Shard {
     renewed: Beat,
     /// When to repeat a piggybacked heartbeat that has brought no renewal.
     repeat_at: Option<Micros>,
+    /// The messages of the last heartbeat, and when to send them again to each replica whose connection has broken.
+    last_calls: Vec<Call>,
+    resends: Vec<(Micros, NodeId)>,
     /// When its members were last listed, and when the first of those that were too young then is an interval old.
     listed_at: Micros,
     young_due: Option<Micros>,
@@ -172,6 +199,16 @@ impl Shard {
         members.collect()
     }
 
+    fn resend(&mut self, router: &mut Router) {
+        let now = router.now;
+        for (_, node) in self.resends.extract_if(.., |(at, _)| *at <= now) {
+            let Some(latest) = self.unanswered.back_mut() else { continue };
+            latest.nodes.push(node);
+            router.stats.heartbeats += self.last_calls.len() as u64;
+            self.last_calls.iter().for_each(|call| router.send(node, Lane::Pulse, call.clone()));
+        }
+    }
+
     /// `clock` is the shard's, as it answered.
     fn note_renewal(&mut self, beat: Beat, members: Vec<(TxnId, Option<Micros>)>, clock: LeaseTime) {
         // A reading that was delayed has made each sign of life look older. Half an interval of that is allowed for anyway.
@@ -183,9 +220,9 @@ impl Shard {
             let from = alive_at.map_or(latest, |at| at.saturating_sub(delay).min(latest));
             if let Some(member) = self.members.get_mut(&txn) {
                 member.renewed_from = member.renewed_from.max(from);
-                let is_steady = |owner: &&mut Owner| beat.application_ran && alive_at >= Some(owner.steady_since);
-                if let Some(owner) = member.owner.as_mut().filter(is_steady) {
-                    owner.in_full = Some(counts_from(member.lease_ms, beat.reading.clock, beat.clock.min(clock)));
+                let in_full = counts_from(member.lease_ms, beat.reading.clock, beat.clock.min(clock));
+                if let Some(owner) = member.steady_owner(beat, alive_at) {
+                    owner.in_full = Some(in_full);
                 }
                 member.noted.take_if(|(_, sent_at)| late == 0 && *sent_at <= beat.sent_at);
             }
@@ -272,7 +309,7 @@ impl Heartbeats {
         let interval = interval(txn.lease_ms);
         let shard = self.shards.entry(txn.primary);
         let listed_from = now.max(since + interval / 2);
-        let owner = alive_at.map(|alive_at| Owner { alive_at, told: since, steady_since: alive_at, in_full: None });
+        let owner = alive_at.map(|alive_at| Owner::new(alive_at, since));
         // Its shards ask a second before the lease ends, and naming begins with the next heartbeat but one.
         let named_from = since + (Micros::from(txn.lease_ms) * MS).saturating_sub(1_000 * MS + interval * 5 / 2);
         let unnamed_at = Shards::new();
@@ -342,8 +379,7 @@ impl Heartbeats {
         let Some(Member { interval, since, owner, .. }) = shard.members.get_mut(&txn.id) else { return };
         let told = owner.map_or(*since, |owner| owner.told);
         let steady = owner.filter(|owner| alive_at <= owner.alive_at + 2 * *interval);
-        let (steady_since, in_full) = steady.map_or((alive_at, None), |owner| (owner.steady_since, owner.in_full));
-        *owner = Some(Owner { alive_at, told, steady_since, in_full });
+        *owner = Some(Owner { alive_at, ..steady.unwrap_or(Owner::new(alive_at, told)) });
         if alive_at > told && now + *interval * 5 / 2 > told + Micros::from(txn.lease_ms) * MS {
             let rested = shard.unanswered.back().map_or(shard.renewed, |latest| latest.beat).sent_at + *interval / 4;
             shard.own_lane_until = now + OWN_LANE;
@@ -365,17 +401,22 @@ impl Heartbeats {
         }
     }
 
-    /// A heartbeat that no replica can have got waits in no socket. For a lease that is running out it is soon repeated, so
-    /// that one comes as soon as a replica is back.
+    /// A heartbeat waits in no socket for a replica that is down. For a lease that is running out it is soon sent there again,
+    /// so that it comes as soon as that is back. The others may be silent for longer, or only slow, and get no more.
     pub fn disconnected(&mut self, now: Micros, node: NodeId) {
         for group in self.shards.groups() {
-            let Shard { unanswered, members, interval, .. } = self.shards.entry(group);
+            let Shard { unanswered, members, interval, resends, .. } = self.shards.entry(group);
             let Some(Unanswered { beat, nodes, .. }) = unanswered.back_mut() else { continue };
-            let is_lost = nodes.extract_if(.., |it| *it == node).count() > 0 && nodes.is_empty();
+            let is_lost = nodes.extract_if(.., |it| *it == node).count() > 0;
             let is_running_out = |member: &Member| member.is_running_out(beat.reading.heard_at, now, *interval);
             if is_lost && members.values().any(is_running_out) {
                 let soon = now + *interval / 20;
-                self.beat_by(group, soon);
+                if beat.to_all {
+                    resends.push((soon, node));
+                    self.due = Some(self.due.map_or(soon, |due| due.min(soon)));
+                } else {
+                    self.beat_by(group, soon);
+                }
             }
         }
     }
@@ -433,6 +474,7 @@ impl Heartbeats {
         let any_due = self.shards.0.iter().any(|shard| shard.due.is_some_and(|due| due <= now));
         for group in self.shards.groups() {
             let shard = self.shards.entry(group);
+            shard.resend(router);
             // Most have ended by now.
             if shard.young_due.is_some_and(|due| due <= now) {
                 shard.plan_for_the_young();
@@ -452,7 +494,8 @@ impl Heartbeats {
     }
 
     fn plan(&mut self) {
-        self.due = self.shards.0.iter().flat_map(|shard| [shard.due, shard.repeat_at, shard.young_due]).flatten().min();
+        let times = |shard: &Shard| [shard.due, shard.repeat_at, shard.young_due, shard.resends.first().map(|it| it.0)];
+        self.due = self.shards.0.iter().flat_map(times).flatten().min();
     }
 
     /// `way`: the node through which the leader has just answered.
@@ -500,9 +543,11 @@ impl Heartbeats {
         ids.reverse();
         let piggybacked = nodes.len() == 1 && beats.len() == 1 && now >= shard.own_lane_until && router.flows(group);
         shard.repeat_at = piggybacked.then_some(now + interval / 2);
+        shard.last_calls =
+            ids.iter().zip(beats).map(|(&id, it)| Call::new(id, group, Request::Heartbeat(it))).collect();
+        shard.resends.clear();
         for &node in &nodes {
-            for (&id, beat) in ids.iter().zip(&beats) {
-                let call = Call::new(id, group, Request::Heartbeat(beat.clone()));
+            for call in shard.last_calls.iter().cloned() {
                 router.stats.heartbeats += 1;
                 if piggybacked { router.hold(call) } else { router.send(node, Lane::Pulse, call) }
             }
@@ -545,10 +590,9 @@ impl Heartbeats {
                 router.check_map(reply.group);
             }
         } else {
-            // A replica that has no reading cannot say when it came.
+            // A replica that has no reading cannot say when it came. Any part shows that the coordinator was in touch then.
             for &(txn, alive_at) in members.iter().filter(|_| reply.clock != 0) {
-                let cap = alive_at.map_or(LeaseTime::MAX, |at| cap(beat.reading, at));
-                shard.members.get_mut(&txn).into_iter().for_each(|member| member.note(beat, cap, reply.clock));
+                shard.members.get_mut(&txn).into_iter().for_each(|member| member.note(beat, alive_at, reply.clock));
             }
             if !beat.to_all {
                 router.search(Target::Leader(reply.group));

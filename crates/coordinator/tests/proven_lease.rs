@@ -18,7 +18,12 @@ struct Rig {
 
 impl Rig {
     fn new(options: Options) -> Rig {
-        let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 60_000).unwrap();
+        Rig::with_replicas(1, options)
+    }
+
+    fn with_replicas(replicas: usize, options: Options) -> Rig {
+        let nodes = (1..=replicas).map(|node| (format!("n:{node}"), String::new())).collect();
+        let map = ClusterMap::new(1, nodes, 1, replicas as _, 60_000).unwrap();
         let mut coordinator = Coordinator::new(Config::new(1), Arc::new(map), 0);
         let handle = coordinator.begin(options).unwrap();
         coordinator.submit(0, handle, Op::Lock { keys: vec![("seat".into(), Expect::Any)], wait: 60 * SECOND });
@@ -245,6 +250,44 @@ fn a_lease_that_is_run_for_another_outlasts_a_standstill_of_all_but_one_interval
                 "{phase} {stops_at}"
             );
         }
+    }
+}
+
+#[test]
+fn later_signs_of_life_add_to_a_noted_heartbeat_only_up_to_a_silence() {
+    let proven = |is_alive: fn(Micros) -> bool| {
+        let mut rig = Rig::holding(Options::default());
+        rig.run_until(8 * SECOND, |rig| {
+            if rig.now % SECOND == SECOND / 10 && is_alive(rig.now / SECOND) {
+                rig.coordinator.vouch(rig.now, rig.handle, 0);
+            }
+            if rig.now < SECOND * 45 / 10 {
+                let beats = rig.take(|request| matches!(request, Request::Heartbeat(_)));
+                beats.iter().for_each(|(node, call)| rig.answer(*node, call, Response::Noted));
+            }
+        });
+        let proofs = rig.asked.iter().filter_map(|(_, call)| match &call.request {
+            Request::Heartbeat(beat) => beat.noted().map(|(noted, _)| noted.from).max(),
+            _ => None,
+        });
+        proofs.max().unwrap()
+    };
+    assert!((3_500..=4_500).contains(&proven(|_| true)));
+    assert_eq!(proven(|second| second <= 3), 3_150);
+    assert_eq!(proven(|second| second <= 3 || second >= 6), 3_150);
+}
+
+#[test]
+fn a_replica_that_is_down_is_soon_sent_the_heartbeat_again_and_the_silent_ones_are_not() {
+    let mut rig = Rig::with_replicas(3, Options::default());
+    rig.grant();
+    rig.run_until(SECOND * 32 / 10, |_| {});
+    for _ in 0..3 {
+        rig.asked.clear();
+        rig.coordinator.disconnected(rig.now, 2, wire::Lane::Pulse);
+        rig.run_until(rig.now + SECOND / 10, |_| {});
+        let beats = rig.take(|request| matches!(request, Request::Heartbeat(_)));
+        assert_eq!(Vec::from_iter(beats.iter().map(|(node, _)| *node)), [2]);
     }
 }
 

@@ -3,7 +3,7 @@
 use super::{Findings, HANDOFF, Promise, lease, name};
 use crate::history::{History, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
-use crate::trouble::{Spell, Timeline, Trouble};
+use crate::trouble::{Spell, Timeline, Trouble, longest_standstill};
 use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::{AbortReason, GroupId, Verdict};
 
@@ -50,10 +50,9 @@ impl Run<'_> {
         let is_noisy = !self.timeline.never(Trouble::Noise, from, decided);
         let from = if is_noisy { began } else { from };
         let has_way = self.timeline.had_way(txn.app, primary, from, decided)
-            || self.timeline.reached_one(txn.app, primary, began, decided);
-        // A resumer has no heartbeats before its answer, so that is its first round trip.
-        let heard_late = is_noisy && txn.resumed.is_some_and(|at| at > txn.began + lease(txn) / 5);
-        let reached = has_way && !heard_late && !self.missed_two_fifths(txn, primary, from, decided);
+            || self.timeline.reached_one(txn.app, primary, began, decided)
+            || self.timeline.reached_one_but_for(longest_standstill(txn.lease_ms), txn.app, primary, began, decided);
+        let reached = has_way && !self.missed_two_fifths(txn, primary, from, decided);
         // P6 demands this expiry, however long leaders that follow an outage have put it off.
         let owned = txn.resumed.unwrap_or(txn.began).max(txn.first_grant().unwrap_or(decided));
         let mut silences = self.timeline.spells(Trouble::Silent(txn.app)).iter();

@@ -4,6 +4,7 @@
 //! | Command | Does |
 //! |---|---|
 //! | `begin [pinned] [serializable] [lease:2s] [hold:9s] [attempt:1] [run:8] [as of bob]` | Drops the last transaction, and begins another. Attempts are of one run unless they name another |
+//! | `begin remotely` | Likewise, behind a gateway that hears a sign of life in each interval |
 //! | `lock KEY[=VALUE\|=free].. [wait:3s]` | Waits a minute unless told otherwise |
 //! | `prelock KEY..`, `insist on KEY..` | Take weak prelocks, or firm ones, as a later attempt does |
 //! | `take N of KEY..` | Skips locked rows |
@@ -24,11 +25,13 @@
 
 use super::Story;
 use super::words::{self, Words, key, plain};
+use crate::history::TxnRecord;
 use crate::time::{MS, SECOND};
 use crate::world::{Habits, TxnIndex, World};
 use leasehold_coordinator::{
     Answer, Committed, Error, FEED_PAUSE, HoldHandle, Op, Options, Outcome, Step, Strength, Token,
 };
+use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::{
     AbortReason, Expect, Key, META, Nonce, Order, Past, Request, Response, SnapshotCall, Timestamp, TxnId, Value,
     Verdict,
@@ -214,7 +217,18 @@ impl Story {
         }
         let txn = self.world.begin(app, options);
         self.cast[app].txn.replace(txn).into_iter().for_each(|last| self.world.end(last));
+        if words.plain.contains(&"remotely") {
+            self.give_sign(txn);
+        }
         txn
+    }
+
+    pub(super) fn give_sign(&mut self, txn: TxnIndex) {
+        let &TxnRecord { app, lease_ms, ended: None, .. } = &self.world.history.txns[txn] else { return };
+        if self.world.is_alive(app) && !self.world.is_paused(app) {
+            self.world.vouch(txn, 0);
+        }
+        self.signs.insert((self.world.now + heartbeat_interval_ms(lease_ms) * MS, txn));
     }
 
     fn follow(&mut self, app: usize, words: &[&str]) {

@@ -19,9 +19,10 @@ mod words;
 
 use crate::check::Violation;
 use crate::time::{MS, Micros, SECOND};
-use crate::world::{Fault, Happening, Setup, Upgrade, World};
+use crate::world::{Fault, Happening, Setup, TxnIndex, Upgrade, World};
 use leasehold_core::node::{Event, Tuning};
 use leasehold_proto::{DEFAULT_HISTORY_MS, GroupId, NodeId, slot};
+use std::collections::BTreeSet;
 use words::Words;
 
 pub struct Telling {
@@ -36,6 +37,8 @@ struct Story {
     cast: Vec<cast::Character>,
     /// Those in force, each with the name of whom it struck.
     faults: Vec<(String, Fault)>,
+    /// When each remote application gives its next sign of life.
+    signs: BTreeSet<(Micros, TxnIndex)>,
     counted: stage::Counts,
     /// What the nodes have logged.
     log: Vec<(NodeId, Event)>,
@@ -100,7 +103,8 @@ impl Story {
         }
         words::first_words().for_each(|(tag, shard)| map.slots[slot(tag.as_bytes())] = shard);
         let world = World::new(0, setup, map, trace);
-        Story { world, cast: vec![], faults: vec![], counted: Default::default(), log: vec![], output: vec![] }
+        let (cast, faults, signs, counted, log, output) = Default::default();
+        Story { world, cast, faults, signs, counted, log, output }
     }
 
     fn group(&self, name: &str) -> Option<GroupId> {
@@ -132,6 +136,15 @@ impl Story {
 
     fn advance(&mut self, by: Micros) {
         let until = self.world.now + by;
+        while let Some(&(at, txn)) = self.signs.first().filter(|(at, _)| *at <= until) {
+            self.signs.pop_first();
+            self.run_until(at);
+            self.give_sign(txn);
+        }
+        self.run_until(until);
+    }
+
+    fn run_until(&mut self, until: Micros) {
         while let Some(happening) = self.world.next(until) {
             match happening {
                 Happening::Done(txn, result) => self.hear(txn, result),

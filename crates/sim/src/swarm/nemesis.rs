@@ -5,7 +5,7 @@ use super::{Cue, Run};
 use crate::check::HANDOFF;
 use crate::net::{Cut, Host, Noise};
 use crate::time::{MS, Micros, SECOND};
-use crate::trouble::Trouble;
+use crate::trouble::{Trouble, longest_standstill};
 use crate::world::{Damage, Fault, Sickness, TxnIndex, Way};
 use leasehold_proto::{GroupId, META, NodeId};
 use rand::Rng;
@@ -241,11 +241,20 @@ impl Run {
 
     fn blackout(&mut self, replicas: &[NodeId], longest: Micros) {
         let (power, spared) = (self.world.rng.random(), self.world.rng.random_range(0..2 * replicas.len()));
+        let mut outage = longest;
         for (place, &node) in replicas.iter().enumerate() {
             if place != spared && self.world.status(node).is_some() {
                 let lasting = self.within(longest);
                 self.strike(Fault::Crash { node, power, damage: None }, lasting);
+                outage = outage.min(lasting);
             }
+        }
+        // Before either is back, the one that keeps the leases stops too.
+        if let Some(&node) = replicas.get(spared).filter(|_| !outage.is_multiple_of(3)) {
+            let pause = Fault::Pause { host: Host::Node(node), suspend: false };
+            let fault = if outage % 3 == 1 { pause } else { Fault::Crash { node, power: false, damage: None } };
+            self.pending += 1;
+            self.cues.push(self.world.now + outage / 2, Cue::Strike(fault, longest_standstill(self.mix.lease_ms)));
         }
     }
 

@@ -3,6 +3,7 @@
 mod bonds;
 
 use crate::time::{MS, Micros, NEVER};
+use leasehold_proto::limits::heartbeat_interval_ms;
 use leasehold_proto::{ClusterMap, GroupId, NodeId};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,8 +14,10 @@ pub enum Trouble {
     Node(NodeId),
     /// A peer is cut off from the node, which may itself be well.
     Shunned(NodeId),
-    /// The node is down or paused. Unlike [`Trouble::Node`], this and the next end with their fault.
+    /// The node is down or paused. Unlike [`Trouble::Node`], this and the next two end with their fault.
     Stopped(NodeId),
+    /// The same, and it keeps its disk and its clock.
+    Interrupted(NodeId),
     /// No message of the first node reaches the second.
     Severed(NodeId, NodeId),
     /// A link of the node that loses large packets first loses work of the reactor that has this group.
@@ -57,6 +60,11 @@ pub struct Spell {
 
 /// How long a node is given to find its peers and catch up after a fault has ended.
 pub const RECOVERY: Micros = 1_000 * MS;
+
+/// For how long all of a shard's replicas may stop, so that it reads heartbeats again within the lease less one interval.
+pub fn longest_standstill(lease_ms: u32) -> Micros {
+    Micros::from(lease_ms).saturating_sub(heartbeat_interval_ms(lease_ms) + 100) * MS
+}
 
 #[derive(Default)]
 pub struct Timeline {
@@ -154,6 +162,23 @@ impl Timeline {
         let never = |troubles: &[Trouble]| troubles.iter().all(|&trouble| self.never(trouble, from, until));
         let is_open = |node| never(&[Trouble::Node(node), Trouble::Shunned(node), Trouble::Link(app, node)]);
         never(&[Trouble::Silent(app), Trouble::Leap]) && self.hosts[&group].len() <= 3 && self.hosts(group).any(is_open)
+    }
+
+    /// Likewise, if that replica was interrupted once for no longer than `gap`, and no way of the coordinator's was cut.
+    pub fn reached_one_but_for(&self, gap: Micros, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
+        let during = |trouble| self.spells(trouble).iter().filter(|it| from < it.until && it.from <= until);
+        let is_open = |node| {
+            let is_brief = |it: &Spell| {
+                let mut interruptions = self.spells(Trouble::Interrupted(node)).iter();
+                interruptions.any(|same| same.from == it.from && same.until - same.from <= gap)
+            };
+            matches!(Vec::from_iter(during(Trouble::Node(node)))[..], [only] if is_brief(only))
+                && self.never(Trouble::Shunned(node), from, until)
+        };
+        let cuts = self.hosts(group).map(|node| Trouble::Link(app, node));
+        cuts.chain([Trouble::Silent(app), Trouble::Leap, Trouble::Noise]).all(|it| self.never(it, from, until))
+            && self.hosts[&group].len() <= 3
+            && self.hosts(group).any(is_open)
     }
 
     /// Whether the coordinator had a round trip with a member of that majority all the while.

@@ -80,6 +80,11 @@ impl Fault {
         if let Fault::Crash { node, .. } | Fault::Pause { host: Host::Node(node), .. } = *self {
             troubles.push(Trouble::Stopped(node));
         }
+        if let Fault::Crash { node, power: false, damage: None }
+        | Fault::Pause { host: Host::Node(node), suspend: false } = *self
+        {
+            troubles.push(Trouble::Interrupted(node));
+        }
         troubles.extend(self.links().into_iter().filter_map(|link| match link {
             (Host::Node(from), Host::Node(to)) => Some(Trouble::Severed(from, to)),
             _ => None,
