@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::task::Poll;
 
-/// Each becomes a hole of its own, so an old store is of no use where more rows than this have changed.
+/// One fetch from an old store goes past no more changed rows than this. The next goes on from there.
 const MAX_WRITTEN: usize = 1_024;
 
 /// A place in the change log. Every later write in some range is to one of `keys`, or is in a later record.
@@ -48,23 +48,23 @@ impl Shard {
         self.applied.header.change_log.records
     }
 
-    /// As of the last applied entry.
-    pub fn write_mark(&self, range: &Hole) -> Option<WriteMark> {
+    /// As of the last applied entry. With one key too many, it tells nothing of the rows from that one on.
+    pub fn write_mark(&self, range: &Hole) -> WriteMark {
         // A counter's version may be written after its commit's record.
         let counters = self.applied.counters.range(bounds(&range.start, Some(&range.end)));
         let keys = counters.map(|(key, _)| Key::copy_from_slice(key)).filter(|key| is_in(range, key));
-        let (keys, log) = (BTreeSet::from_iter(keys), self.applied.header.change_log);
-        (keys.len() <= MAX_WRITTEN).then_some(WriteMark { records: log.records, since: log.since, keys })
+        let (keys, log) = (BTreeSet::from_iter(keys.take(MAX_WRITTEN + 1)), self.applied.header.change_log);
+        WriteMark { records: log.records, since: log.since, keys }
     }
 
     /// One step towards what may have been written in `range` between `mark` and the record `until`, which the store shows.
-    /// `None` if the change log cannot tell.
+    /// `None` if the change log cannot tell. Where many rows have changed, it moves the end of `range` back.
     pub fn written_since(
         &self,
         rows: &dyn Rows,
         mark: &mut WriteMark,
         until: u64,
-        range: &Hole,
+        range: &mut Hole,
     ) -> Poll<Result<Option<RangeSet>>> {
         if range.part == Part::Verdicts && mark.since == self.applied.header.change_log.since {
             // Any transaction may have got its verdict.
@@ -75,7 +75,10 @@ impl Shard {
         }
         let overlay = Overlay::default();
         let (view, log) = (overlay.over(rows), self.applied.header.change_log);
-        while mark.since == log.since && mark.records <= until && mark.keys.len() <= MAX_WRITTEN {
+        while mark.since == log.since && mark.records <= until {
+            while mark.keys.len() > MAX_WRITTEN {
+                range.end = mark.keys.pop_last().expect("there are many");
+            }
             if mark.records == until {
                 return Poll::Ready(Ok(Some(mark.keys.iter().map(|key| Hole::of_key(Space::Rows, key)).collect())));
             } else if view.work() >= ROWS_PER_STEP / 4 {

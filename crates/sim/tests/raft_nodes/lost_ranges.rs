@@ -742,27 +742,30 @@ fn a_repair_keeps_a_store_that_was_never_flushed_and_whose_log_has_the_last_copy
     );
 }
 
-/// An open bug: docs/damage.md, "What is beyond any promise".
 #[test]
-#[should_panic(expected = "the sound row is lost")]
 fn an_old_store_gives_an_unchanged_row_however_many_others_have_changed() {
-    let read_after = |changed| {
-        let mut cluster = selling(27, 100);
-        cluster.kill(3);
-        cluster.wait_for(2_000, |cluster| cluster.leader(META).is_some());
-        (1..=changed).for_each(|row| overwrite(&mut cluster, row, Some("sold")));
-        cluster.pass(100);
-        (1..=2).for_each(|id| damage(&mut cluster, id, 0..2_000, 0));
-        cluster.start(3);
-        cluster.pass(5_000);
-        assert!(stores(&mut cluster, 3, 0));
-        reads(&mut cluster, 0)
-    };
-    assert!(read_after(1_000));
-    assert!(read_after(1_100), "the sound row is lost");
+    const ROWS: usize = 3_300;
+    let is_changed = |row: &usize| !row.is_multiple_of(3);
+    let mut cluster = selling(27, ROWS);
+    cluster.kill(3);
+    cluster.wait_for(2_000, |cluster| cluster.leader(META).is_some());
+    (0..ROWS).filter(is_changed).for_each(|row| overwrite(&mut cluster, row, Some("sold")));
+    cluster.pass(100);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 0..ROWS, 0));
+    cluster.start(3);
+    cluster.pass(5_000);
+    assert!(reads(&mut cluster, 0), "the sound row is lost");
+    // The first fetch ends at row 1,537.
+    for row in (0..ROWS).step_by(101).chain(1_533..1_543) {
+        match get(&mut cluster, Timestamp::NONE, row) {
+            Some(Response::Values { values, .. }) if values[0].is_some() && !is_changed(&row) => {}
+            Some(Response::Damaged { .. }) if is_changed(&row) => {}
+            answer => panic!("row {row}: {answer:?}"),
+        }
+    }
 }
 
-/// An open bug, in the same place.
+/// An open bug: docs/damage.md, "What is beyond any promise".
 #[test]
 #[should_panic(expected = "the shard has no majority")]
 fn a_replica_whose_old_store_is_kept_counts_towards_a_majority() {

@@ -175,13 +175,16 @@ impl Fetch {
             let Some(shard) = state.machine.shard().filter(|_| state.store.visible() >= self.written) else {
                 return Poll::Pending;
             };
-            match ready!(shard.written_since(&*state.store, mark, self.records, &self.span)?) {
+            match ready!(shard.written_since(&*state.store, mark, self.records, &mut self.span)?) {
                 Some(changed) => {
                     self.add(Batch { puts: Vec::new(), holes: changed.to_vec() });
                     self.changed = changed;
                 }
                 None => self.survey = Some(Survey::default()),
             }
+            let rest = self.ranges.without(&RangeSet::of(self.span.clone()));
+            self.ranges = self.ranges.without(&rest);
+            self.add(Batch { puts: Vec::new(), holes: rest.to_vec() });
             if let Stage::Proving(piece, _) = std::mem::replace(&mut self.stage, Stage::Fetched) {
                 self.take(io.now, piece, wanted);
             }
@@ -223,6 +226,8 @@ impl Fetch {
         let part = self.span.part;
         // No store is kept for its verdicts.
         let Some(mut batch) = batch.filter(|_| self.survey.is_none() || part != Part::Verdicts) else { return };
+        let is_past_span = batch.puts.last().is_some_and(|put| put.key >= self.span.end);
+        batch.puts.retain(|put| put.key < self.span.end);
         // A verdict or a change record is written once.
         batch.puts.retain(|put| part == Part::Verdicts || self.changed.find(part, &put.key).is_none());
         let holds_up_a_call = |next: &Key| {
@@ -231,6 +236,7 @@ impl Fetch {
         };
         // Only at a key that no earlier piece has had.
         self.cut = match &batch.puts[..] {
+            _ if is_past_span => Some(self.span.end.clone()),
             [first, .., last] if first.key != last.key && (number >= MAX_PIECES || holds_up_a_call(&last.key)) => {
                 Some(last.key.clone())
             }

@@ -93,7 +93,7 @@ impl Giving {
             None => {
                 let ranges = RangeSet::from_iter(ranges.iter().cloned());
                 let shard = state.machine.shard().filter(|_| since.is_none());
-                let mark = shard.and_then(|shard| shard.write_mark(&ranges.span()?));
+                let mark = shard.zip(ranges.span()).map(|(shard, span)| shard.write_mark(&span));
                 let (at, reading) = (state.applied_entry(raft), io.rng.random());
                 let piece = Piece { id: *id, reading, number: 0, at, mark, batch: None };
                 let batches = state.store.read_out(Some(ranges), io.tuning.snapshot_chunk_bytes);
