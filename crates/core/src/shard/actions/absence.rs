@@ -21,10 +21,14 @@ pub(super) fn of_range(s: &Snapshot, (start, end): (&[u8], Option<&[u8]>), at: T
     })
 }
 
-/// A grant tells each row's value, and so does a refusal. Only a commit's lock of a row that it replaces tells nothing.
 pub(super) fn of_lock(s: &Snapshot, call: &Call, lock: &Lock) -> Act<()> {
+    of_grant(s, lock, call.restores)
+}
+
+/// A grant tells each row's value, and so does a refusal. Only a commit's lock of a row that it replaces tells nothing.
+pub(super) fn of_grant(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
     let ranges = s.state.missing.ranges();
-    for (key, expect) in lock.keys.iter().take_while(|_| !ranges.is_empty() && !call.restores) {
+    for (key, expect) in lock.keys.iter().take_while(|_| !ranges.is_empty() && !restores) {
         let is_blind = lock.pinned == Pinned::ForCommit && *expect == Expect::Any;
         if !is_blind && has(ranges, key) && s.rows.newest(key)?.is_none_or(|row| row.bytes().is_none()) {
             return of_keys(s, [key].into_iter(), NEWEST);

@@ -296,8 +296,10 @@ impl Leader {
     fn wait(&mut self, cx: &Context, call: &mut Call, mut until: Until) {
         let event = match &mut until {
             &mut Until::FirstInLine { start_ts } => {
-                let Request::Lock(lock) = call.take().request else { unreachable!("only locks stand in line") };
-                return self.stand_in_line(cx, call.from, Lock { start_ts, ..lock });
+                let Call { from, request: Request::Lock(lock), restores, .. } = call.take() else {
+                    unreachable!("only locks stand in line")
+                };
+                return self.stand_in_line(cx, from, Lock { start_ts, ..lock }, restores);
             }
             Until::Timestamp => Some(Event::Ticket(self.oracle.ask())),
             Until::StartTimestamp { granted, entry, .. } => {
@@ -352,7 +354,7 @@ impl Leader {
         writers.last().map(|writer| Event::News(writer.id))
     }
 
-    fn stand_in_line(&mut self, cx: &Context, from: ReplyTo, lock: Lock) {
+    fn stand_in_line(&mut self, cx: &Context, from: ReplyTo, lock: Lock, restores: bool) {
         let blocker = |wanted| self.graph().blockers_at(lock.txn.id, wanted).next().map(|it| self.graph().describe(it));
         let (behind, holder) =
             (0..).zip(&lock.keys).find_map(|(index, wanted)| Some((index, blocker(wanted)?))).unzip();
@@ -375,7 +377,7 @@ impl Leader {
         let keys = lock.keys.iter().map(|(key, _)| key);
         let counters: Vec<_> = keys.filter(|key| self.state.counters.get(key).is_some()).cloned().collect();
         let txn = lock.txn.id;
-        self.queues.join(lock, from, cx.now);
+        self.queues.join(lock, from, restores, cx.now);
         counters.iter().for_each(|key| self.queues.keep(key));
         if behind.is_none() {
             self.queues.try_in_turn(txn);
@@ -443,7 +445,8 @@ impl Leader {
             self.apply_unless_failed(cx, &outcome, &mut effects, waiter.reply);
             if let Outcome::Wait(until) = outcome {
                 let request = Request::Lock(waiter.request.clone());
-                self.wait(cx, &mut Call::new(waiter.reply, request, self.state.lineage.layout, cx.micros), until);
+                let call = Call::new(waiter.reply, request, self.state.lineage.layout, cx.micros);
+                self.wait(cx, &mut Call { restores: waiter.restores, ..call }, until);
             } else {
                 self.answer(cx, waiter.reply, outcome, 0)?;
             }

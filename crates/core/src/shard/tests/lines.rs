@@ -123,10 +123,34 @@ fn a_wide_request_is_tried_and_searched_from_once_however_many_of_its_rows_come_
     let keys = Vec::from_iter((0..900).map(|seat| Key::from(format!("seat/{seat:03}"))));
     let (buyer, wanted) = (txn(1, 0), keys.iter().map(|key| (key.clone(), Expect::Any)).collect());
     let mut queues = waits::queues::WaitQueues::default();
-    queues.join(Rig::new().lock_request(buyer, wanted, in_line(Holding::Nothing)), reply_to(1), 1);
+    queues.join(Rig::new().lock_request(buyer, wanted, in_line(Holding::Nothing)), reply_to(1), false, 1);
     for freed in [&keys[..899], &keys[899..]] {
         freed.iter().for_each(|key| queues.released(key));
         assert_eq!(std::iter::from_fn(|| queues.next_candidate(1)).count(), 1);
         assert_eq!(std::iter::from_fn(|| queues.next_changed(1)).count(), 1);
+    }
+}
+
+#[test]
+fn only_a_restore_is_granted_a_row_that_was_given_up_while_it_waited() {
+    for restores in [false, true] {
+        let mut rig = Rig::new();
+        rig.map.format = 7;
+        rig.lock(txn(1, 0), Expect::Any);
+        rig.advance(10);
+        let lock = rig.lock_request(txn(2, 1), vec![(SEAT, Expect::Any)], in_line(Holding::Nothing));
+        let restoring = Request::Restoring(leasehold_proto::format::New(Lookup::Lock(lock.clone()).into()));
+        rig.send(2, if restores { restoring } else { Request::Lock(lock) });
+        assert!(matches!(replies(&rig.settle())[..], [(_, Response::Queued { .. })]));
+
+        let lost = crate::rows::Hole::of_key(Space::Rows, &SEAT);
+        rig.with(|shard, cx| shard.give_up(cx, reply_to(3), lost, Vec::new())).unwrap();
+        rig.settle();
+        rig.send(0, Request::Rollback { txn: txn(1, 0).id, start_ts: Timestamp::NONE });
+        match replies(&rig.advance(10))[..] {
+            [(2, Response::Granted(_))] if restores => {}
+            [(2, Response::Damaged { .. })] if !restores => {}
+            ref other => panic!("{other:?}"),
+        }
     }
 }

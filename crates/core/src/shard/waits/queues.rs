@@ -67,6 +67,8 @@ pub struct Waiter {
     /// With its start timestamp filled in, at the primary.
     pub request: Lock,
     pub reply: ReplyTo,
+    /// As in its [call](super::Call).
+    pub restores: bool,
     pub since: LeaseTime,
     /// The length of its longest queue when it joined.
     pub ahead: u32,
@@ -260,12 +262,12 @@ impl WaitQueues {
     }
 
     /// The transaction must not be waiting already.
-    pub fn join(&mut self, request: Lock, reply: ReplyTo, since: LeaseTime) {
+    pub fn join(&mut self, request: Lock, reply: ReplyTo, restores: bool, since: LeaseTime) {
         self.is_forming |= self.is_early_back(&request, since);
-        self.join_at(self.place_of(&request), request, reply, since);
+        self.join_at(self.place_of(&request), request, reply, restores, since);
     }
 
-    fn join_at(&mut self, place: Place, request: Lock, reply: ReplyTo, since: LeaseTime) {
+    fn join_at(&mut self, place: Place, request: Lock, reply: ReplyTo, restores: bool, since: LeaseTime) {
         self.arrivals += 1;
         let (place, txn) = ((place, self.arrivals), request.txn.id);
         let (mut ahead, is_weak) = (0, request.is_weak());
@@ -285,7 +287,8 @@ impl WaitQueues {
         self.memory.change(txn, 0, memory(&request));
         self.attempts.extend(request.terms.attempt.map(|attempt| (attempt.random, txn)));
         let (changed, is_search_due, tried_after, passes) = (since, false, 0, 0);
-        let waiter = Waiter { request, reply, since, ahead, changed, is_search_due, tried_after, passes, place };
+        let waiter =
+            Waiter { request, reply, restores, since, ahead, changed, is_search_due, tried_after, passes, place };
         self.waiters.insert(txn, waiter);
         self.note_change(txn);
     }
@@ -336,8 +339,8 @@ impl WaitQueues {
     }
 
     pub fn send_to_back(&mut self, txn: TxnId) {
-        if let Some(Waiter { request, reply, since, .. }) = self.leave(txn) {
-            self.join_at(self.last_place(), request, reply, since);
+        if let Some(Waiter { request, reply, restores, since, .. }) = self.leave(txn) {
+            self.join_at(self.last_place(), request, reply, restores, since);
         }
     }
 
