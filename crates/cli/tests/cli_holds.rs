@@ -151,3 +151,18 @@ fn abort_does_not_call_locks_free_that_a_resumer_has_left_to_its_hold() {
     site.ok(&["abort", "a"]);
     eventually(|| site.report(&["locks"]), |report| report["locks"] == json!([]));
 }
+
+#[test]
+fn a_scripts_rollback_ends_no_hold_that_it_was_not_meant_for() {
+    let site = Site::start(1, 1);
+    site.ok(&["put", "sold", "cat"]);
+    let [ann, bob] = ["lock ann", "lock bob"]
+        .map(|lock| site.shell(&[]).ok(&["begin", lock, "detach 5m"])["handle"].as_str().unwrap().to_owned());
+    for (end, next) in [("lock-first sold\ndetach 5m", "resume"), ("detach soon", "resume"), ("detach", "continue")] {
+        let ran = site.script(format!("resume {ann}\n{end}\n{next} {bob}\nrollback\n"));
+        assert_eq!(ran.lines().last().unwrap()["ok"], false, "{ran:?}");
+    }
+    let mut shell = site.shell(&[]);
+    shell.ok(&[&format!("resume {ann}"), "lock-first sold", "rollback"]);
+    assert_eq!(shell.ask(&format!("resume {ann}"))["kind"], "rolled_back");
+}

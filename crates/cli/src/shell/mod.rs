@@ -96,6 +96,13 @@ async fn converse(session: &mut Session, json: bool, despite_errors: bool) -> Re
         };
         if !terminal && let Err(error) = &answer {
             failed = true;
+            let may_begin = match &statement {
+                Some(statement) => matches!(statement, Statement::Begin { .. } | Statement::Resume(_)),
+                None => syntax::resembles_begin(&text) || !syntax::is_other_than_begin(&text),
+            };
+            if may_begin && !despite_errors {
+                session.mark_outlived();
+            }
             // A script that locks takes itself to be in a transaction.
             if !despite_errors && matches!(statement, Some(Statement::Lock(_) | Statement::LockFirst(_))) {
                 session.fail_begin();

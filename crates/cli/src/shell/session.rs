@@ -48,6 +48,8 @@ pub struct Session {
     resumed: bool,
     /// It has begun a detach, which may have given such a hold another handle.
     detaching: bool,
+    /// A script has gone on to another transaction, so its `rollback` is not meant for this one.
+    outlived: bool,
 }
 
 impl Session {
@@ -60,6 +62,7 @@ impl Session {
             unlocked: BTreeSet::new(),
             resumed: false,
             detaching: false,
+            outlived: false,
         }
     }
 
@@ -96,7 +99,11 @@ impl Session {
         self.incomplete = self.in_transaction();
     }
 
-    /// The same, until it has locked these keys after all.
+    pub fn mark_outlived(&mut self) {
+        self.outlived = true;
+    }
+
+    /// Keeps it from committing until it has locked these keys after all.
     pub fn mark_unlocked(&mut self, keys: Vec<Key>) {
         self.unlocked.extend(keys);
     }
@@ -116,6 +123,10 @@ impl Session {
                 bail!("no transaction is open: begin one first")
             }
             (Statement::Commit, _) => self.commit().await,
+            (Statement::Rollback, State::Open(_)) if self.resumed && self.outlived => {
+                self.take().expect("it is open").give_back().await?;
+                bail!("an earlier hold was still open, and was {}", self.fate_if_dropped())
+            }
             (Statement::Rollback, _) => {
                 if let Some(txn) = self.take() {
                     txn.rollback().await?;
