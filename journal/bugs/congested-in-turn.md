@@ -20,3 +20,18 @@ In the others, the first arrived only at the deadline or after it. These are [th
 
 **A transfer on a link that loses large packets.** In one later `sick` seed a slow leader's link began to lose them. The leader stepped down 0.6 s later, as its transferee had not taken over, and the next served after 0.85 s in all.
 I did not trace it further, and it has no test.
+
+## Later fixes
+
+I traced two more `sick` seeds, and swept a story over 90 rates, queues and moments.
+
+| Cause | Fix | Effect |
+|---|---|---|
+| A child's leader waited to hear that both followers would vote | It presumes so, since they have just said that they could bear the child | With a follower born 0.4 s late, 0.54 s instead of 0.81 s |
+| In seed 51003505 a new voter said that it would not vote, since it had yet to hear that it was one | Any replica that is known current says that it would | Not timed alone |
+| The first complaint waited for the next heartbeat | It leaves at once | With the next row, the sweep's worst fell from 0.71 to 0.69 s |
+| In seed 52001705 the follower's trial had passed, and it waited for a second complaint | While its own round trips with the leader stay late, it weighs the last one at each tick | |
+
+**Tests.** `a_childs_congested_leader_is_replaced_on_time_although_a_follower_is_born_late` and `a_congested_leader_is_replaced_on_time_whenever_its_queue_begins`.
+
+**Cost.** One complaint can now depose a leader, if the follower's round trips with it are still 150 ms late 25 ms afterwards, and its own link passes the trial.

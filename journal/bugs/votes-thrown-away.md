@@ -10,6 +10,7 @@
 |---|---|
 | A candidate guessed how long its voter's sync would take. If it guessed short, it asked for pre-votes, the voter granted one at once, and the new term voided the vote. Three earlier fixes had each changed the guess | A replica ignores pre-votes while it syncs a vote. A candidate that asks for pre-votes still counts the votes of its term. The guess is gone |
 | A candidate asked for votes only after its own was durable, so the two syncs came in a row | It asks at once, and wins only when its own is durable |
+| The library counts a pre-vote that was granted for the term in which the candidate has stood since. Over a slow link, each such late answer began a new term | Only a pre-vote for the next term counts |
 | A new leader whose log was slow gave the group to its only follower. That needed the same disk for another vote, and for every commit | A stalled log is a reason to transfer only if the followers that answer are a majority |
 
 ## Why asking early is safe

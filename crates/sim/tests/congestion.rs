@@ -31,9 +31,19 @@ fn a_congested_leader_is_replaced_although_its_followers_were_congested_earlier(
     assert_eq!(changes(8), 8, "the congested leader stays");
 }
 
-/// An open bug: journal/bugs/congested-in-turn.md. The split's entry reaches `seat3` as late as all that follows it.
 #[test]
-#[should_panic(expected = "the election is late")]
+fn a_congested_leader_is_replaced_on_time_whenever_its_queue_begins() {
+    for (bytes, begins_at) in [4_000, 64_000].into_iter().flat_map(|bytes| [1, 11, 31].map(|ms| (bytes, ms))) {
+        let script = format!(
+            "own machines\nadvance {begins_at}ms\ncongest seat1 to {bytes} behind 300ms &\nadvance 695ms\nleaders seat\n---\n"
+        );
+        let told = leasehold_sim::story::tell(&script, false).script;
+        assert!(told.contains("then seat"), "{told}");
+    }
+}
+
+/// The split's entry reaches `seat3` as late as all that follows it.
+#[test]
 fn a_childs_congested_leader_is_replaced_on_time_although_a_follower_is_born_late() {
     for born_after in [300, 400, 600] {
         let script = format!(

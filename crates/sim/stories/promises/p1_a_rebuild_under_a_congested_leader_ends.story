@@ -30,5 +30,6 @@ advance 25s
 status seat
 ---
 ann: committed
-bob: fails (unknown)
+verdict: bob rolled back (it had no record)
+bob: fails (unavailable)
 seat1 is a member, seat2 is a member, seat3 is a member

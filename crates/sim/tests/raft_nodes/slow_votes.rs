@@ -113,3 +113,20 @@ fn a_candidate_asks_for_votes_at_once_but_wins_only_when_its_own_is_durable() {
     cluster.host(2).log_stalled = false;
     cluster.wait_for(2, |cluster| has_won(cluster, 2));
 }
+
+/// Node 2 has asked for several before the first comes.
+#[test]
+fn late_pre_votes_begin_no_further_election() {
+    let (mut cluster, mut on_the_way) = (warm(), std::collections::VecDeque::new());
+    let before = term(&cluster, 1);
+    cluster.cuts = vec![(1, 3)];
+    assert!(cluster.put(1, "only node 2 can win"));
+    cluster.kill(1);
+    cluster.wait_for(10_000, |cluster| {
+        let now = cluster.now_ms;
+        on_the_way.extend(cluster.in_flight.extract_if(.., |it| it.from == 2).map(|it| (now + 400, it)));
+        cluster.in_flight.extend(std::iter::from_fn(|| Some(on_the_way.pop_front_if(|it| it.0 <= now)?.1)));
+        has_won(cluster, 2)
+    });
+    assert_eq!(term(&cluster, 2), before + 1);
+}

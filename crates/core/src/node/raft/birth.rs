@@ -138,5 +138,7 @@ impl Consensus {
         self.raft.become_leader();
         self.raft.bcast_append();
         self.note_role(io);
+        // They have just said so of the parent. One that is born late would otherwise keep a congested leader in office.
+        self.followers.iter_mut().for_each(|it| it.last_ack.votes = true);
     }
 }

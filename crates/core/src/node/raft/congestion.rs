@@ -44,6 +44,8 @@ pub(super) struct Complaints {
     bar: Option<u64>,
     /// When its leader's present run of them began, and when it made the last.
     run: Option<(u64, u64)>,
+    /// That last one.
+    heard: Option<Congestion>,
     /// Until then it does not stand. Its log is the longest, so it would win again before the others have chosen.
     yields_until: u64,
 }
@@ -74,7 +76,7 @@ impl Complaints {
     }
 
     pub fn new_leader(&mut self) {
-        self.run = None;
+        (self.run, self.heard) = (None, None);
     }
 }
 
@@ -96,9 +98,10 @@ impl Consensus {
         self.complaints.bar = has_unfit.then_some(self.complaints.bar.unwrap_or(self.log_end().index));
     }
 
-    /// True of every fit replica, and of one whose disk has just recovered. Never of one that is being rebuilt.
+    /// True of every fit replica, of one whose disk has just recovered, and of one that has yet to hear that it is a voter.
+    /// Never of one that is being rebuilt.
     pub(super) fn is_ready_to_vote(&self, io: &Io) -> bool {
-        self.may_lead(io) && io.wal.delay(io.now) < STALL / 2
+        self.recovery.is_proven() && !self.is_outdated() && !io.leaving && io.wal.delay(io.now) < STALL / 2
     }
 
     /// A follower that a [bond](super::bond) makes it ignore can still elect the other. The bond ends only across the congested link.
@@ -124,6 +127,9 @@ impl Consensus {
 
     /// Has its messages name this successor, or none.
     pub(super) fn complain(&mut self, io: &Io, successor: Option<NodeId>) {
+        if successor.is_some() && self.complaints.made_at.is_none_or(|at| io.now >= at + AFTERMATH) {
+            self.send_heartbeats(io.now);
+        }
         self.complaints.own = successor.map(|successor| {
             let lag = self.lag(io);
             let load = (io.transport.meter.rate(lag, PROMPT) + io.reservations.held_bytes() * PROMPT / lag)
@@ -135,10 +141,29 @@ impl Consensus {
     }
 
     /// In a message of this term.
-    pub fn hear_congestion(&mut self, io: &mut Io, from: NodeId, Congestion { successor, lag, load }: Congestion) {
-        let other = self.members().voters.iter().copied().find(|id| ![io.id, from].contains(id));
-        let Some(other) = other.filter(|_| self.leader() == Some(from)) else { return };
-        let (lasted, turn) = (self.complaints.note(io.now), if successor == io.id { 0 } else { SECOND_TURN });
+    pub fn hear_congestion(&mut self, io: &mut Io, from: NodeId, complaint: Congestion) {
+        if self.leader() == Some(from) {
+            self.complaints.heard = Some(complaint);
+            let lasted = self.complaints.note(io.now);
+            self.weigh_complaint(io, from, complaint, lasted);
+        }
+    }
+
+    /// A queue that grows spreads the complaints out. So one stands while the follower's own round trips stay late.
+    pub(super) fn tick_complaint(&mut self, io: &mut Io) {
+        if let (Some(leader), Some(complaint), Some((first, last))) =
+            (self.leader(), self.complaints.heard, self.complaints.run)
+            && io.now < last + LINK_TIMEOUT
+            && io.transport.lag_of(io.now, leader) >= LINK_TIMEOUT
+        {
+            self.weigh_complaint(io, leader, complaint, io.now - first);
+        }
+    }
+
+    fn weigh_complaint(&mut self, io: &mut Io, from: NodeId, complaint: Congestion, lasted: u64) {
+        let Congestion { successor, lag, load } = complaint;
+        let Some(other) = self.members().voters.iter().copied().find(|id| ![io.id, from].contains(id)) else { return };
+        let turn = if successor == io.id { 0 } else { SECOND_TURN };
         let has_served = self.log_end().term == self.term();
         let is_reluctant = has_served && io.now < self.leader_since + io.health.penalty(io.now).reluctance();
         if is_reluctant && load > WIDE_TRIAL / 16 {

@@ -303,6 +303,8 @@ impl Consensus {
         self.tick_election(io);
         if self.is_leader() {
             self.tick_leader(io, heartbeat);
+        } else {
+            self.tick_complaint(io);
         }
     }
 

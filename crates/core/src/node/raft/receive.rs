@@ -33,6 +33,8 @@ impl Consensus {
                 self.election.hear_vote(from);
                 self.count_votes(io);
             }
+            // The library would count one that was given for the term in which it has stood since.
+            Body::Vote { pre: true, granted: true } if term != self.term() + 1 => {}
             Body::Vote { pre, granted } => {
                 if !pre && granted && self.leader().is_none() {
                     self.election.vote_came_late();
