@@ -50,6 +50,7 @@ impl Node {
         let mut replicas = Vec::new();
         for replica in recovered.replicas {
             let mut record = ReplicaRecord::decode(&replica.record)?;
+            record.was_rejoining = record.recovery == RecoveryState::Unproven;
             record.recovery = record.recovery.max(recovery);
             orphans.retain(|store| (store.group, Some(store.generation)) != (replica.group, record.generation));
             replicas.push((replica.group, record, replica.last_index));

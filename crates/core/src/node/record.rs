@@ -115,6 +115,9 @@ pub(super) struct ReplicaRecord {
     /// Its own and its peers'. They follow the rest, to the end of the bytes.
     #[serde(skip)]
     pub incarnations: Known,
+    /// As the node has found it, it already said that the disk is unproven.
+    #[serde(skip)]
+    pub was_rejoining: bool,
 }
 
 impl ReplicaRecord {
@@ -158,6 +161,7 @@ impl ReplicaRecord {
             logged_boot: Since(None),
             bond: None,
             incarnations: Vec::new(),
+            was_rejoining: false,
         }
     }
 }

@@ -4,8 +4,8 @@ use crate::cluster::{Cluster, SHARD};
 use crate::repairs::{power_off, sell};
 
 /// Node 3 is down. Node 2 rejoins by its receipt, on a copy of its folder, and sells a seat with node 1. Then that one's disk
-/// goes back, and node 2 starts on its original folder.
-fn use_a_receipt_on_a_copy(mut cluster: Cluster) {
+/// goes back, and node 2 starts on its original folder, at first so many times alone.
+fn use_a_receipt_on_a_copy(mut cluster: Cluster, lone_starts: usize) {
     cluster.pass(500);
     cluster.kill(3);
     cluster.pass(500);
@@ -21,20 +21,75 @@ fn use_a_receipt_on_a_copy(mut cluster: Cluster) {
         cluster.host(id).disk.medium().folder = folder;
     }
     cluster.pass(10);
+    (0..lone_starts).for_each(|_| start_in_vain(&mut cluster, 2));
     (1..=3).for_each(|id| cluster.start(id));
     cluster.pass(3_000);
     assert!(cluster.leader(SHARD).is_none() || cluster.has(1, "seat"), "the sold seat is free");
 }
 
+fn start_in_vain(cluster: &mut Cluster, id: leasehold_proto::NodeId) {
+    cluster.cuts = Vec::from_iter((4..=6).map(|meta| (id, meta)));
+    cluster.start(id);
+    cluster.pass(700);
+    cluster.kill(id);
+    cluster.pass(10);
+    cluster.cuts.clear();
+}
+
+/// Node 3 has seen a later start of node 2, with proof or without. Node 1 has forgotten that, and may hear the vain starts.
+#[test]
+fn an_old_folder_is_known_however_often_it_has_been_started() {
+    for (starts, boots, is_heard) in
+        [1, 2, 5].into_iter().flat_map(|n| [(n, true, false), (n, false, false), (n, true, true)])
+    {
+        let mut cluster = Cluster::new(1);
+        cluster.pass(500);
+        if boots {
+            power_off(&mut cluster, 2)
+        } else {
+            cluster.kill(2)
+        }
+        let folders = [1, 2].map(|id| (id, cluster.host(id).disk.medium().folder.clone()));
+        cluster.start(2);
+        cluster.pass(1_000);
+        cluster.kill(3);
+        sell(&mut cluster, "seat");
+        for (id, folder) in folders {
+            power_off(&mut cluster, id);
+            cluster.host(id).disk.medium().folder = folder;
+        }
+        cluster.pass(10);
+        is_heard.then(|| cluster.start(1));
+        (0..starts).for_each(|_| start_in_vain(&mut cluster, 2));
+        (1 + u64::from(is_heard)..=3).for_each(|id| cluster.start(id));
+        cluster.pass(3_000);
+        assert_eq!(cluster.leader(SHARD), None, "neither disk has the sale, after {starts} starts");
+        assert!(cluster.replica(2, SHARD).unwrap().waiting.unwrap().contains("empty or old"));
+    }
+}
+
+#[test]
+fn true_folders_rejoin_however_often_they_have_been_started() {
+    let mut cluster = Cluster::new(1);
+    sell(&mut cluster, "seat");
+    (1..=3).for_each(|id| power_off(&mut cluster, id));
+    [1, 2, 2, 3].into_iter().for_each(|id| start_in_vain(&mut cluster, id));
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.wait_for(2_000, |cluster| cluster.leader(SHARD).is_some());
+    assert!(cluster.has(1, "seat"));
+}
+
 #[test]
 fn a_meta_group_on_other_nodes_remembers_that_a_receipt_was_used_on_a_copy() {
-    (0..8).for_each(|seed| use_a_receipt_on_a_copy(Cluster::with_nodes(seed, 6, 1)));
+    for lone_starts in [0, 2] {
+        (0..8).for_each(|seed| use_a_receipt_on_a_copy(Cluster::with_nodes(seed, 6, 1), lone_starts));
+    }
 }
 
 #[test]
 #[should_panic(expected = "the sold seat is free")]
 fn a_receipt_that_was_used_on_a_copy_loses_nothing_although_every_witness_goes_back() {
-    use_a_receipt_on_a_copy(Cluster::new(1));
+    use_a_receipt_on_a_copy(Cluster::new(1), 0);
 }
 
 fn dial_from_both(old: &mut Cluster, new: &mut Cluster) {

@@ -86,6 +86,8 @@ pub(super) fn find(known: &Known, id: NodeId) -> Incarnation {
 pub(super) struct News {
     /// The peers that have started since this replica last knew.
     pub restarted: Vec<NodeId>,
+    /// Those of which the sender knows another start with the same count. One of the two is on an old disk.
+    pub disputed: Vec<NodeId>,
     /// This replica has run from another disk.
     pub superseded: bool,
     /// The sender has.
@@ -104,7 +106,7 @@ pub(super) struct Incarnations {
 }
 
 impl Incarnations {
-    /// As recorded. [`Incarnations::begin`] must follow.
+    /// As recorded. [`Incarnations::begin`] must follow before the replica takes part.
     pub fn new(id: NodeId, mut peers: Known) -> Incarnations {
         let own = find(&peers, id);
         peers.retain(|(of, _)| *of != id);
@@ -179,6 +181,9 @@ impl Incarnations {
                 self.peers.retain(|(of, _)| *of != id);
                 self.peers.push((id, known.merge(heard)));
                 news.restarted.push(id);
+            }
+            if id != from && known.merge(heard) != heard.merge(known) {
+                news.disputed.push(id);
             }
         }
         news.fenced = find(&self.peers, from).supersedes(find(gossip, from));

@@ -157,6 +157,7 @@ impl Consensus {
             logged_boot,
             bond,
             incarnations,
+            was_rejoining,
         } = record;
         let base = terms[0].index;
         let log = Log::new(terms, last_index.map_or(base, |last| last.max(base)));
@@ -186,7 +187,11 @@ impl Consensus {
             aside_until: 0,
             later_term: 0,
         };
-        consensus.begin_incarnation(io);
+        if was_rejoining && recovery == RecoveryState::Unproven {
+            consensus.recovery.is_checking_last_start = true;
+        } else {
+            consensus.begin_incarnation(io);
+        }
         consensus
     }
 
@@ -345,6 +350,7 @@ impl Consensus {
                 logged_boot: Since(self.logged_boot.clone()),
                 bond: self.bonds.current,
                 incarnations: self.incarnations.record(),
+                was_rejoining: false,
             };
             self.stable.recorded(io.wal.add(Change::Replica(self.group, record.encode())), (term, vote));
         }

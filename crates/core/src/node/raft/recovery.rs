@@ -19,6 +19,9 @@
 //! A start that rejoins by a receipt is known to one peer only, whose disk may go back. So the meta group logs it too, and two
 //! replicas that both lack proof ask there whether either has run from another folder. Nobody waits long for that answer.
 //!
+//! An old copy must not count its way past the start that has replaced it. So a replica that restarts before it has caught up
+//! first asks under the incarnation that it had. It begins a new one, and asks again, only once no voter has refused that.
+//!
 //! An operator can end a wait, which begins a *repair*: the group goes on from the best log that answers, a learner's too.
 //! It leaps past every term that the missing disks can have used. So if one comes back, its log loses every election, and
 //! none of its entries passes for one of the new history. The group's machine then makes up for what may be lost, unless
@@ -61,12 +64,16 @@ pub(super) fn leap(term: u64, unix_micros: u64, rng: &mut SmallRng) -> u64 {
 
 pub(super) struct Recovery {
     state: RecoveryState,
+    /// It still has the incarnation of its last start, under which it only asks and reports.
+    pub is_checking_last_start: bool,
     risked: u64,
     /// Once it has rejoined, it votes only for a log at least this new. When it has caught up, its own log sees to that.
     floor: Option<LogEnd>,
     /// Reports must echo it, so they were made after the replica started.
     nonce: u64,
     reports: BTreeMap<NodeId, Report>,
+    /// The peers that are about to hear that their disks are old.
+    disputed: BTreeSet<NodeId>,
     /// Whether the meta group lets this start use the receipts of that bond.
     witnessed: Option<(BondId, bool)>,
     /// The starts that the meta group knows of, once it has said.
@@ -110,10 +117,12 @@ impl Recovery {
         let (reports, ask_at, asked, unanswered, consent, give_up_at, gave_up, recorded_in) = Default::default();
         Recovery {
             state,
+            is_checking_last_start: false,
             risked,
             floor,
             nonce,
             reports,
+            disputed: BTreeSet::new(),
             witnessed: None,
             logged_starts: None,
             awaits_starts_until: None,
@@ -213,6 +222,8 @@ impl Recovery {
             }
         };
         let receipt = self.reports.values().find_map(|report| report.receipt.filter(|it| fits(it, report)));
+        // The last start may have used it, from another copy of this folder.
+        let receipt = receipt.filter(|_| !self.is_checking_last_start);
         receipt.filter(|_| self.state == RecoveryState::Unproven && self.asked > LAST_CALL / HEARTBEAT)
     }
 
@@ -266,7 +277,13 @@ impl Recovery {
         let logs = newest.voters.iter().filter_map(|id| Some(reports.get(id)?.log));
         let best = logs.fold(own.log, LogEnd::max);
         let lacks_nothing = |it: &Report| it.gave_up || it.floor.is_some_and(|floor| best >= floor);
-        let reported = |id| reports.get(&id).map(|it| if lacks_nothing(it) { RecoveryState::Proven } else { it.disk });
+        let reported = |id| {
+            reports.get(&id).map(|it| match it {
+                _ if self.disputed.contains(&id) => RecoveryState::Bad,
+                _ if lacks_nothing(it) => RecoveryState::Proven,
+                _ => it.disk,
+            })
+        };
         // Any change that made it a voter would be in the log of one of a majority.
         let sound = |id: &&NodeId| reported(**id).is_some_and(|disk| disk != RecoveryState::Bad);
         if !voters.contains(&own.id) && newest.voters.iter().filter(sound).count() >= newest.majority() {
@@ -397,6 +414,7 @@ impl Consensus {
 
     pub(super) fn begin_incarnation(&mut self, io: &mut Io) {
         self.incarnations.begin(self.recovery.state, io.map.epoch, &io.wal, &mut io.rng);
+        self.recovery.is_checking_last_start = false;
         self.note_boot(io);
         self.stable.changed = true;
         self.persist(io);
@@ -417,8 +435,9 @@ impl Consensus {
 
     /// Returns whether they come from a disk that is superseded. `from` is zero for the meta group, which is no replica.
     pub(super) fn learn_incarnations(&mut self, io: &mut Io, from: NodeId, gossip: &Known) -> bool {
-        let News { restarted, superseded, fenced } = self.incarnations.hear(&io.wal, from, gossip);
+        let News { restarted, disputed, superseded, fenced } = self.incarnations.hear(&io.wal, from, gossip);
         restarted.into_iter().for_each(|id| self.forget_peer(io, id));
+        self.recovery.disputed.extend(disputed);
         if superseded {
             self.start_over(io);
         }
@@ -429,6 +448,7 @@ impl Consensus {
     fn forget_peer(&mut self, io: &mut Io, id: NodeId) {
         self.stable.changed = true;
         self.recovery.reports.remove(&id);
+        self.recovery.disputed.remove(&id);
         self.receipts.restarted(id);
         self.forget_follower(id);
         self.forget_vote(io, id);
@@ -545,6 +565,13 @@ impl Consensus {
         if self.doubts_a_start(io) {
             return;
         }
+        if self.recovery.is_checking_last_start {
+            if self.recovery.weigh(&self.own(io)).is_ok() {
+                self.recovery = Recovery::new(self.recovery.state, self.recovery.risked, &mut io.rng);
+                self.begin_incarnation(io);
+            }
+            return;
+        }
         self.recovery.is_splitting = io.map.planned() == Some(self.group);
         let listed = io.map.replicas(self.group);
         let own = Own { id: io.id, term: self.raft.term, log: self.log_end(), members: &self.members, listed };
@@ -576,6 +603,12 @@ impl Consensus {
         if !self.recovery.is_proven() && self.leader().is_none() {
             io.tell(self.group, "an operator has accepted that commits may be lost");
             self.recovery.accept_risk(risk);
+            if self.recovery.is_checking_last_start {
+                // The reports stay, so that no replica is given up that has only stalled. Later ones must know the new start.
+                self.recovery.nonce = io.rng.random();
+                self.recovery.reports.values_mut().for_each(|report| report.receipt = None);
+                self.begin_incarnation(io);
+            }
         }
         !self.recovery.is_proven()
     }
