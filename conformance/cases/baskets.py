@@ -48,3 +48,17 @@ def a_seat_that_is_taken_out_of_a_basket_is_free_and_unsold(w: World) -> None:
         assert rival.lock(seats[:2]) == [None, None]
     w.db.resume(handle).leave()
     assert [w.db.get(seat) for seat in seats] == [None, None, "ann"]
+
+
+@case(key_bytes=[1, 4000])
+def a_resumers_read_that_fails_partway_does_not_count(w: World, key_bytes: int) -> None:
+    with w.db.transaction() as basket:
+        basket.lock([w.key + "seat"])
+        basket.get(order := w.key + "order")
+        handle = basket.detach()
+    w.db.put(order, "cancelled")
+    with fails("conflict", "invalid"), w.db.resume(handle) as webhook:
+        with fails("invalid"):
+            webhook.batch_get([order, *(f"{w.key}{n}".ljust(key_bytes) for n in range(300)), "x" * 5000])
+        webhook.put(order, "paid")
+    assert w.db.get(order) == "cancelled"

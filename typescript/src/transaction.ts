@@ -344,8 +344,14 @@ export class Transaction {
   #callInParts(keys: Keys, callOf: (keys: Buffer[]) => Call): Promise<Answer[]> {
     const parts = inParts(values.keysOf(keys), (key) => key.length);
     return this.#alone(async () => {
-      const answers = [];
-      for (const part of parts) answers.push(await this.#call(callOf(part)));
+      const answers: Answer[] = [];
+      try {
+        for (const part of parts) answers.push(await this.#call(callOf(part)));
+      } catch (error) {
+        // The store takes the earlier parts for read, and would let a resumer write those rows unseen.
+        if (answers[0]?.rows && this.#link.resumed) this.#fail(error);
+        throw error;
+      }
       return answers;
     });
   }

@@ -92,6 +92,21 @@ impl Session {
     }
 }
 
+impl crate::Transaction {
+    /// For a gateway, which makes several reads of one call. If a later part fails, the earlier ones count as unread too.
+    #[doc(hidden)]
+    pub fn continue_read(&mut self) {
+        let handle = self.session.handle;
+        self.session.client.driver(handle).post(move |state, _| state.coordinator.continue_read(handle));
+    }
+
+    /// After such a failure.
+    #[doc(hidden)]
+    pub fn cancel_read(&mut self) {
+        drop(Running(&self.session));
+    }
+}
+
 /// Cancels the operation unless its result was taken.
 struct Running<'a>(&'a Session);
 

@@ -301,7 +301,7 @@ impl Coordinator {
     }
 
     /// Gives up the running operation. A lock call gives back what it got, and a commit that has not
-    /// been sent is rolled back. A lock call, a take or a first detach is undone even if it has just ended.
+    /// been sent is rolled back. A lock call, a take, a first detach or a resumer's read is undone even if it has just ended.
     pub fn cancel(&mut self, now: Micros, handle: Handle) {
         self.set_time(now);
         if let Some(entry) = self.entries.get_mut(&handle) {
@@ -310,10 +310,16 @@ impl Coordinator {
         self.stop_running(now, handle);
     }
 
+    /// Makes the next read a part of the last, so that a [cancel](Coordinator::cancel) undoes both.
+    pub fn continue_read(&mut self, handle: Handle) {
+        self.entries.get_mut(&handle).into_iter().for_each(|entry| entry.txn.footprint.read_goes_on = true);
+    }
+
     fn stop_running(&mut self, now: Micros, handle: Handle) {
         self.set_time(now);
         let Some(entry) = self.entries.get_mut(&handle) else { return };
         (entry.deferred, entry.txn.unheard) = Default::default();
+        entry.txn.footprint.keep_last_read();
         if let Some(running) = entry.running.take() {
             running.give_up(&mut entry.txn, &mut self.world);
             self.advance(handle);

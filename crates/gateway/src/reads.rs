@@ -20,12 +20,13 @@ pub enum Reader<'a> {
 impl Reader<'_> {
     pub async fn get(mut self, call: api::Get, outbox: &Outbox) -> Result<Response> {
         let mut rows = Answer::new(outbox);
-        for keys in call.keys.chunks(GET_KEYS).take_while(|_| !outbox.is_closed()) {
+        for (part, keys) in call.keys.chunks(GET_KEYS).take_while(|_| !outbox.is_closed()).enumerate() {
+            self.begin_part(part == 0);
             let values = match &mut self {
-                Reader::Transaction(txn) => txn.batch_get(keys).await?,
-                Reader::Snapshot(snapshot) => snapshot.batch_get(keys).await?,
+                Reader::Transaction(txn) => txn.batch_get(keys).await,
+                Reader::Snapshot(snapshot) => snapshot.batch_get(keys).await,
             };
-            rows.extend(keys.iter().cloned().zip(values)).await;
+            rows.extend(keys.iter().cloned().zip(self.end_part(part == 0, values)?)).await;
         }
         Ok(rows.finish())
     }
@@ -33,14 +34,17 @@ impl Reader<'_> {
     pub async fn scan(mut self, call: api::Scan, outbox: &Outbox) -> Result<Response> {
         let (api::Scan { start, end, limit, one_page, reverse }, mut rows) = (call, Answer::new(outbox));
         let (mut rest, mut left) = (Some(Range { start, end }), limit.unwrap_or(u64::MAX));
+        let mut is_first = true;
         while let Some(range) = rest.filter(|_| left > 0 && !outbox.is_closed()) {
+            self.begin_part(is_first);
             let most = left.min(PAGE_ROWS) as usize;
             let page = match &mut self {
-                Reader::Transaction(txn) if reverse => txn.scan_page_reverse(range, most).await?,
-                Reader::Transaction(txn) => txn.scan_page(range, most).await?,
-                Reader::Snapshot(snapshot) if reverse => snapshot.scan_page_reverse(range, most).await?,
-                Reader::Snapshot(snapshot) => snapshot.scan_page(range, most).await?,
+                Reader::Transaction(txn) if reverse => txn.scan_page_reverse(range, most).await,
+                Reader::Transaction(txn) => txn.scan_page(range, most).await,
+                Reader::Snapshot(snapshot) if reverse => snapshot.scan_page_reverse(range, most).await,
+                Reader::Snapshot(snapshot) => snapshot.scan_page(range, most).await,
             };
+            let page = self.end_part(std::mem::take(&mut is_first), page)?;
             (rest, left) = (page.rest, left - page.rows.len() as u64);
             rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
             if one_page {
@@ -49,6 +53,20 @@ impl Reader<'_> {
             }
         }
         Ok(rows.finish())
+    }
+
+    fn begin_part(&mut self, is_first: bool) {
+        if let (Reader::Transaction(txn), false) = (self, is_first) {
+            txn.continue_read();
+        }
+    }
+
+    /// The application gets no row of a call that fails.
+    fn end_part<T>(&mut self, is_first: bool, result: Result<T>) -> Result<T> {
+        if let (Reader::Transaction(txn), false, Err(_)) = (self, is_first, &result) {
+            txn.cancel_read();
+        }
+        result
     }
 }
 

@@ -115,8 +115,16 @@ class Transaction:
 
     async def batch_get(self, keys: Iterable[Data]) -> list[bytes | None]:
         """One value for each key, in the order asked."""
-        parts = [await self._rows(pb.Request(get=pb.Get(keys=part))) for part in _in_parts(encode_keys(keys), len)]
-        return [value for rows in parts for _, value in rows]
+        rows: list[Row] = []
+        try:
+            for part in _in_parts(encode_keys(keys), len):
+                rows += await self._rows(pb.Request(get=pb.Get(keys=part)))
+        except errors.Error as error:
+            # The store takes the earlier parts for read, and would let a resumer write those rows unseen.
+            if rows and self._link.resumed:
+                self._fail(error)
+            raise
+        return [value for _, value in rows]
 
     async def scan(
         self,

@@ -58,6 +58,19 @@ pub(crate) struct Footprint {
     /// And one of those has been left out.
     #[serde(skip)]
     is_incomplete: bool,
+    /// What a resumer's last read has changed, in case the application never gets its rows.
+    #[serde(skip)]
+    unheard: Vec<Undo>,
+    /// The next operation is another part of that read.
+    #[serde(skip)]
+    pub read_goes_on: bool,
+}
+
+#[derive(Clone)]
+enum Undo {
+    Key(Key, Option<(Timestamp, bool)>),
+    RemovedRange(usize, Range),
+    AddedRange,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -114,7 +127,36 @@ impl Footprint {
 
     pub fn add_key(&mut self, key: &Key, is_present: bool) {
         if self.keys.contains_key(key) || self.has_room(key.len() + ITEM_BYTES, 0) {
-            self.keys.insert(key.clone(), (OWN, is_present));
+            let before = self.keys.insert(key.clone(), (OWN, is_present));
+            self.note(|| Undo::Key(key.clone(), before));
+        }
+    }
+
+    /// A first owner's reads lift no guard.
+    fn note(&mut self, undo: impl FnOnce() -> Undo) {
+        if self.inherited_bytes > 0 || self.forgotten.is_some_and(|at| at != OWN) {
+            self.unheard.push(undo());
+        }
+    }
+
+    /// Before each operation.
+    pub fn keep_last_read(&mut self) {
+        if !std::mem::take(&mut self.read_goes_on) {
+            self.unheard = Vec::new();
+        }
+    }
+
+    pub(super) fn undo_last_read(&mut self) {
+        while let Some(undo) = self.unheard.pop() {
+            match undo {
+                Undo::Key(key, Some(before)) => _ = self.keys.insert(key, before),
+                Undo::Key(key, None) => self.bytes -= self.keys.remove(&key).map_or(0, |_| key.len() + ITEM_BYTES),
+                Undo::AddedRange => self.bytes -= self.ranges.pop().map_or(0, |range| range.bytes()),
+                Undo::RemovedRange(index, range) => {
+                    self.bytes += range.bytes();
+                    self.ranges.insert(index, range);
+                }
+            }
         }
     }
 
@@ -133,10 +175,13 @@ impl Footprint {
         // A basket that is resumed again and again reads the same seat map each time.
         let is_same = |it: &Range| (&it.start, &it.end) == (start, end) && written.iter().all(|key| !it.covers(key));
         if let Some(same) = self.ranges.iter().position(is_same) {
-            self.bytes -= self.ranges.remove(same).bytes();
+            let removed = self.ranges.remove(same);
+            self.bytes -= removed.bytes();
+            self.note(|| Undo::RemovedRange(same, removed));
         }
         if self.has_room(range.bytes(), 1) {
             self.ranges.push(range);
+            self.note(|| Undo::AddedRange);
         }
     }
 

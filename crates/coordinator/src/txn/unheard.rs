@@ -1,8 +1,10 @@
 //! Undoes an operation whose answer was on the way to an application that has cancelled it.
 //!
-//! Invariant: the transaction then has the locks, reservations and writes that it had before. After a detach it is rolled back.
+//! Invariant: the transaction then has the locks, reservations and writes that it had before, and no row has lost its guard.
+//! After a detach it is rolled back.
 
 use super::counters::Counter;
+use super::footprint::Footprint;
 use super::identity::Identity;
 use super::{Phase, Transaction};
 use crate::world::World;
@@ -32,6 +34,7 @@ impl Transaction {
     }
 
     pub fn undo_unheard(&mut self, world: &mut World) {
+        self.edit_footprint(world, Footprint::undo_last_read);
         let Unheard { rows, detached } = std::mem::take(&mut self.unheard);
         if let Some(identity) = detached {
             (self.identity, self.phase) = (Some(*identity), Phase::Established);
