@@ -39,6 +39,7 @@
 
 A recovery can also bring a marker back after its restore has ended, and beginning again would then undo later sales. So that needs `--overwrite` if some shard has rows, no copy of the marker, and no recorded loss.
 The same rule now decides whether a copy brings the marker back, for every mode and for `reopen`. `status` also reads the copies.
+Another independent tester, a model, showed that such a copy still kept a newer backup out, since any `--overwrite` put the marker back. Now only the same backup's does, and any other removes the copies.
 
 **Cost.** A restore begins again without need if its name has gone: after 30 days, when a nearly full disk gives it up, or if 0.4.0 began it. Every restore waits up to 10 s for shards that are down.
 It cannot see a loss that the cluster does not see either, as when `--intact` vouches for an old disk.

@@ -198,8 +198,7 @@ fn a_backup_whose_snapshot_has_gone_begins_anew() {
         }
     });
     site.ok(&["put", "seat", "bob"]);
-    let watch = || Talk::start(site.command(&["watch", "--from", &old.to_string()]));
-    eventually(|| watch().process.wait(Duration::from_millis(500)), Option::is_some);
+    backup_support::wait_out_the_history(&site);
     for url in urls {
         assert!(site.run(&["backup", &url]).err.contains("begins anew"));
         assert_eq!(restored(&url, &[]), "seat\tbob\n");

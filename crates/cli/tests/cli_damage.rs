@@ -38,7 +38,7 @@ fn scrub_succeeds_only_once_it_has_seen_every_replica() {
 #[test]
 fn three_replicas_that_are_damaged_in_different_places_mend_each_other() {
     let (mut site, mut rows) = (Site::with_orders(), scattered(1));
-    let mut mended = [const { BTreeSet::new() }; 3];
+    let (mut mended, mut by_scrubs) = ([const { BTreeSet::new() }; 3], 0);
     for reads_first in [false, true, false] {
         let harmed = sparing_last_copies(&rows, &mended);
         let mut spared = rows.clone();
@@ -49,11 +49,13 @@ fn three_replicas_that_are_damaged_in_different_places_mend_each_other() {
             if reads_first {
                 site.assert_has_all_orders();
             }
-            assert!(site.scrub() > 0 || reads_first);
+            by_scrubs += site.scrub();
+            assert!(site.mended() > 0);
             site.assert_has_all_orders();
         }
         rows.rotate_left(1);
     }
+    assert!(by_scrubs > 0);
     eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
 }
 
@@ -112,7 +114,8 @@ fn sectors_that_cannot_be_read_are_mended_and_end_no_node() {
         (Process::spawn(command).unwrap(), places)
     }));
     eventually(|| site.run(&["status"]), |ran| ran.code == 0);
-    assert!(site.scrub() > 0);
+    site.scrub();
+    assert!(site.mended() > 0);
     site.assert_has_all_orders();
     assert_eq!(site.scrub(), 0);
     nodes.iter_mut().for_each(|(process, _)| assert_eq!(process.exit_status(), None));

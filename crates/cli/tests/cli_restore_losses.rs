@@ -110,12 +110,21 @@ fn a_restore_that_has_ended_does_not_begin_again_over_later_sales() {
     target.ok(&["restore", night]);
     import(&target, &lines("seat/", 0..20, Some("sold")));
     assert_eq!(marks.len(), 3);
-    for mark in marks {
+    for mark in &marks {
         import(&target, &mark.to_string());
         assert!(target.refused(&["restore", night]).contains("--overwrite"));
         assert_eq!(target.report(&["delete", "--prefix", MARKER])["deleted"], 1);
     }
     assert_eq!(target.ok(&["scan"]).matches("sold").count(), 20);
+
+    let today = target.ok(&["scan"]);
+    target.ok(&["backup", "today"]);
+    for copy in &marks[1..] {
+        import(&target, &copy.to_string());
+        target.ok(&["restore", "today", "--overwrite", "--shard=0"]);
+        target.ok(&["restore", "today", "--overwrite"]);
+        assert_eq!(target.ok(&["scan"]), today);
+    }
 }
 
 #[test]

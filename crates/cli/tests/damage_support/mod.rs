@@ -155,6 +155,13 @@ impl Site {
         assert!(found == listing(0..ROWS), "of {} rows, these are missing or wrong: {wrong:?}", found.lines().count());
     }
 
+    /// How many ranges the nodes have mended since they started. A compaction can meet damage before any `scrub` does.
+    pub fn mended(&self) -> u64 {
+        let open = |address: &String| leasehold_net::Session::open(address, None, Duration::from_secs(30)).unwrap();
+        let nodes = self.cluster.endpoints();
+        nodes.iter().flat_map(|node| open(node).status().unwrap().replicas).map(|it| it.integrity.mended).sum()
+    }
+
     /// Runs a `scrub` that must succeed, and says how many ranges it has mended.
     #[track_caller]
     pub fn scrub(&self) -> u64 {

@@ -440,6 +440,10 @@ impl Store for TableStore {
         self.visible = self.visible.max(index);
         for put in puts.iter() {
             let part = Part::of(put.space, put.key);
+            // A freeze has settled only the range that was to be read.
+            if put.space == Space::Rows && put.space.version(put.value) <= self.frozen.1 {
+                self.frozen.1 = Timestamp::NONE;
+            }
             if let Some((flags, at)) = header(put.value).filter(|(flags, _)| flags & REPLACES != 0) {
                 self.first_garbage = self.first_garbage.min(at);
                 if flags & EXPIRES != 0 {

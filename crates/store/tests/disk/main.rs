@@ -6,6 +6,7 @@ mod export;
 mod feed;
 mod folder;
 mod forks;
+mod frozen;
 mod harness;
 mod holes;
 mod model;

@@ -78,11 +78,11 @@ impl Marker {
         start.at() <= self.owner || self.deadline == Timestamp::NONE
     }
 
-    /// Puts it back from a copy, if it has been lost. It takes `overwrite` to do so where the restore [may have
-    /// ended](Copies::may_have_ended).
-    pub async fn recover(db: &Client, overwrite: bool) -> Result<()> {
+    /// Puts it back from a copy, if it has been lost. Where the restore [may have ended](Copies::may_have_ended), that is only
+    /// for a command that `repeats` it anyway.
+    pub async fn recover(db: &Client, repeats: impl Fn(&Marker) -> bool) -> Result<()> {
         let Copies { any, may_have_ended } = Copies::find(db).await?;
-        let Some(copy) = any.filter(|_| overwrite || !may_have_ended) else { return Ok(()) };
+        let Some((copy, _)) = any.filter(|(_, marker)| !may_have_ended || repeats(marker)) else { return Ok(()) };
         let put_back = || async {
             let mut txn = db.begin().await?;
             if let [None, Some(row)] = &txn.lock([KEY, &copy]).await?[..] {
@@ -154,18 +154,26 @@ impl Marker {
 /// What the shards that answer show. One that does not may be lost too.
 #[derive(Default)]
 pub struct Copies {
-    any: Option<Vec<u8>>,
+    any: Option<(Vec<u8>, Marker)>,
     /// A shard has rows and no copy, although it awaits no restore. So the restore may have ended, applications may have written
     /// since, and the other copies may be on disks that an unsafe recovery has gone back to.
     pub may_have_ended: bool,
 }
 
 impl Copies {
+    /// Those that are left without their marker, once another backup has been written over every shard.
+    pub async fn remove_stale(db: &Client) -> Result<()> {
+        match Copies::find(db).await?.any {
+            Some((_, stale)) => Marker { owner: Timestamp::NONE, ..stale }.remove(db).await,
+            None => Ok(()),
+        }
+    }
+
     pub async fn find(db: &Client) -> Result<Copies> {
         let snapshot = &Outage::Fail.repeat(|| async { Ok(db.snapshot().await?) }).await?;
         let look = |key: Vec<u8>| async move {
-            if snapshot.get(&key).await?.is_some() {
-                return Ok(Copies { any: Some(key), may_have_ended: false });
+            if let Some(row) = snapshot.get(&key).await? {
+                return Ok(Copies { any: Some((key, Marker::parse(&row)?)), may_have_ended: false });
             }
             let may_have_ended = serves_rows(db, &key, snapshot.timestamp()).await.unwrap_or(true);
             anyhow::Ok(Copies { any: None, may_have_ended })

@@ -205,7 +205,7 @@ impl Args {
         // It waits for the end of a recovery, which would count as a loss.
         let losses = Losses::find(db, scope.shard(db)).await?;
         let start = &Start::now(db, scope.shard(db)).await?;
-        Marker::recover(db, self.overwrite && matches!(scope, Scope::Cluster)).await?;
+        Marker::recover(db, |it| self.overwrite && matches!(scope, Scope::Cluster) && source.is_that_of(it)).await?;
         let before = self.find_target(cluster, scope).await?;
         if let (Target::Serving, Some(Portion { shard, .. })) = (&before, losses.replaying.first()) {
             bail!(
@@ -293,7 +293,12 @@ impl Args {
         } else {
             losses.reopen(db).await?;
         }
-        let Some(marker) = claimed else { return start.expect_no_loss().await };
+        let Some(marker) = claimed else {
+            if let Scope::Cluster = scope {
+                Copies::remove_stale(db).await?;
+            }
+            return start.expect_no_loss().await;
+        };
         replay::end(db, &losses.replaying, marker.owner).await?;
         marker.remove(db).await?;
         // That may have waited for a shard's recovery.

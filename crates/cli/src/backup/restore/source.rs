@@ -86,17 +86,20 @@ impl Source {
         Ok(())
     }
 
-    /// Takes the moment and the base of a restore that was interrupted, unless that was of something else.
-    pub fn go_on_with(&mut self, marker: &Marker) -> Result<()> {
-        let is_the_same = match &self.kept {
+    pub fn is_that_of(&self, marker: &Marker) -> bool {
+        match &self.kept {
             Kept::Parts(contents @ Contents { archive, .. }) => contents.plans(marker.until).any(|plan| {
                 // 0.4.0 noted only the id.
                 plan.base.summary.timestamp == marker.base
                     && [identity(archive, &plan), archive.id()].contains(&marker.backup)
             }),
             _ => self.identity() == marker.backup && marker.until <= self.until,
-        };
-        ensure!(is_the_same, "this is another backup, or no longer has the parts that it began with");
+        }
+    }
+
+    /// Takes the moment and the base of a restore that was interrupted, unless that was of something else.
+    pub fn go_on_with(&mut self, marker: &Marker) -> Result<()> {
+        ensure!(self.is_that_of(marker), "this is another backup, or no longer has the parts that it began with");
         ensure!(self.asked.is_none() || self.until == marker.until, "this one is up to timestamp {}", self.until);
         (self.asked, self.until, self.base) = (Some(Until::Timestamp(marker.until)), marker.until, Some(marker.base));
         Ok(())
