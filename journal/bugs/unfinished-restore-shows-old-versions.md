@@ -17,7 +17,7 @@
 
 **Cost.** It needs format 7, which a new cluster has. Two log entries for each shard. No backup can be taken meanwhile, where before one could be taken and not restored.
 
-**What is left.** A restore with no commits to replay writes only final versions, and hides nothing. A row that it has yet to write reads as absent, as it did before the restore began. Hiding those too would end the backups and progress checks that 0.4.0 allows during such a restore.
+**What is left.** A restore with no commits to replay writes only final versions, and hides nothing. A row that it has yet to write reads as absent, as it did before the restore began. Hiding those too would end the backups and progress checks that 0.4.0 allows during such a restore. `an_unfinished_restore_calls_no_row_absent_that_it_has_yet_to_write` is expected to fail.
 
 **Why the tests missed it.** They read such a cluster only after the restore. The model now reads it on the way.
 

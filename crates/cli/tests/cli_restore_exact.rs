@@ -356,6 +356,17 @@ fn an_unfinished_restore_shows_no_superseded_version() {
     }
 }
 
+/// An open bug: journal/bugs/unfinished-restore-shows-old-versions.md.
+#[test]
+#[should_panic(expected = "a sold seat reads as absent")]
+fn an_unfinished_restore_calls_no_row_absent_that_it_has_yet_to_write() {
+    let (source, target) = (Site::start(1, 1), Site::start(1, 1));
+    source.ok(&["put", "gate", "sold"]);
+    source.ok(&["backup", "night"]);
+    interrupt(&target, &local(&source, "night"), &[]);
+    assert_ne!(target.run(&["get", "gate"]).code, 3, "a sold seat reads as absent");
+}
+
 #[test]
 fn nodes_follow_a_link_to_where_it_points_now() {
     let site = Site::start(1, 1);
