@@ -57,5 +57,5 @@ Only that story shows the gain. On seven real nodes, a client that was 0.8 or 1.
 
 ## Still open
 
-**A limited client can slow a relay down.** As the courier it can keep each errand for just under 0.5 s. It can also send an envelope back with another node's card, so that the next one takes three trips.
+**A limited client can slow a relay down.** As the courier it is [replaced once it is slow](bugs/slow-courier.md). But it can send an envelope back with another node's card, so that the next one takes three trips.
 A node remembers the keys for each connection too, so that costs another client only its first envelope to each group.

@@ -7,7 +7,8 @@
 //! few that have called last: nobody asks for a seat that is listed as held, so a dead holder may be in nobody's way.
 //!
 //! The first to bring an answer becomes the group's *courier*. It alone is given the questions from then on, in batches, as
-//! they fall due. If it takes longer than a round over one, the rounds begin again.
+//! they fall due. If it takes longer than a round over one, the rounds begin again. While it is slow the waiters are
+//! tried too, and one that is much quicker takes its place.
 
 use super::status::REPEAT_MS;
 use crate::machine::{Caller, Output};
@@ -22,6 +23,9 @@ const TRIAL_TXNS: usize = 64;
 const IN_FLIGHT: usize = 4;
 const FEWEST_TXNS: usize = 128;
 const TXNS_PER_MS: usize = 6;
+/// A courier is slow if a trip takes this long. Each round then tries so many waiters beside it.
+const SLOW_MS: u64 = 100;
+const RIVALS: usize = 8;
 /// A round tries so many waiters for each question, or so many for all primaries together if that is more.
 const WAITERS_EACH: usize = 3;
 const WAITERS_IN_ALL: usize = 256;
@@ -106,9 +110,9 @@ impl Destination {
         self.count_due() > 0
     }
 
-    fn take(&mut self, is_needed: &impl Fn(TxnId) -> bool) -> Batch {
+    fn take(&mut self, is_courier: bool, is_needed: &impl Fn(TxnId) -> bool) -> Batch {
         let earned = (self.trip_ms as usize * TXNS_PER_MS).clamp(FEWEST_TXNS, MAX_ASKED);
-        let most = if self.courier.is_some() { earned } else { TRIAL_TXNS };
+        let most = if is_courier { earned } else { TRIAL_TXNS };
         let mut batch = Batch::new();
         for reason in [Reason::Read, Reason::Wanted, Reason::Unwanted].into_iter().cycle() {
             if batch.len() == most || self.due.iter().all(|queue| queue.members.is_empty()) {
@@ -126,6 +130,18 @@ impl Destination {
     fn drop_courier(&mut self) {
         self.was_late = self.courier.take();
         std::mem::take(&mut self.in_flight).into_iter().for_each(|(.., batch)| self.put_back(batch));
+    }
+
+    fn is_courier_slow(&self, now: LeaseTime) -> bool {
+        self.trip_ms >= SLOW_MS || self.in_flight.first().is_some_and(|&(_, given_at, _)| now >= given_at + SLOW_MS)
+    }
+
+    /// Who gets the next errand.
+    fn next_caller(&mut self, now: LeaseTime, places: (usize, usize), recent: &[Option<Caller>]) -> Option<Caller> {
+        let Some(courier) = self.courier else { return self.next_to_try(now, places, recent) };
+        let waiters = if self.is_courier_slow(now) { places.0.min(RIVALS) } else { 0 };
+        let rival = std::iter::from_fn(|| self.next_to_try(now, (waiters, 0), recent)).find(|&it| it != courier);
+        rival.or((self.in_flight.len() < IN_FLIGHT).then_some(courier))
     }
 
     /// The next caller to try, if the round has places left for waiters or for others.
@@ -182,11 +198,15 @@ impl Errands {
         let Some(destination) = self.destinations.get_mut(&answer.primary) else { return false };
         let Some(given_at) = destination.given.remove(&answer.number) else { return false };
         destination.answered_at = now;
+        let trip_ms = now.saturating_sub(given_at);
+        if destination.courier.is_some_and(|it| it != by) && destination.trip_ms >= SLOW_MS.max(2 * trip_ms) {
+            destination.drop_courier();
+        }
         if destination.courier.is_none() || destination.courier == destination.was_late {
             destination.courier = Some(by);
         }
         if destination.courier == Some(by) {
-            destination.trip_ms = now.saturating_sub(given_at);
+            destination.trip_ms = trip_ms;
         }
         if let Some(at) = destination.in_flight.iter().position(|errand| errand.0 == answer.number) {
             let (.., mut batch) = destination.in_flight.remove(at);
@@ -256,10 +276,10 @@ impl Errands {
                 _ => (WAITERS_IN_ALL / groups, OTHERS_IN_ALL.div_ceil(groups).min(OTHERS_EACH)),
             };
             let places = (waiters.max(WAITERS_EACH * destination.count_due()), others);
-            while destination.has_due(&is_needed) && destination.in_flight.len() < IN_FLIGHT {
-                let caller = destination.courier.or_else(|| destination.next_to_try(now, places, &self.recent));
-                let Some(caller) = caller else { break };
-                let batch = destination.take(&is_needed);
+            while destination.has_due(&is_needed) {
+                let Some(caller) = destination.next_caller(now, places, &self.recent) else { break };
+                let is_courier = destination.courier == Some(caller);
+                let batch = destination.take(is_courier, &is_needed);
                 // The lease clock goes on from leader to leader, so an answer to an earlier one is not mistaken.
                 self.last_number = (self.last_number + 1).max(now << 10);
                 let (shard, number) = (ticket.shard, self.last_number);
@@ -272,7 +292,7 @@ impl Errands {
                     Request::Question { shard, number, txns }
                 };
                 outputs.push(Output::Notice(caller, Notice::Errand(Errand::new(shard, to, request))));
-                if destination.courier.is_some() {
+                if is_courier {
                     destination.is_ticket_due = false;
                     destination.in_flight.push((number, now, batch));
                 } else {

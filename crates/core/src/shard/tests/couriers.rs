@@ -535,9 +535,7 @@ fn those_who_wait_for_a_silent_oracle_take_turns_to_ask_it() {
     assert_eq!(std::collections::BTreeSet::from_iter(told.iter().map(|it| it.0)).len(), 3_000);
 }
 
-/// An open bug: journal/batched-errands.md.
 #[test]
-#[should_panic(expected = "the slow courier holds her up")]
 fn a_slow_courier_does_not_hold_up_another_callers_read() {
     let read_ms = |trip_steps: usize| {
         let (mut rig, bob, cat) = (with_silent_holders(2), 98, 99);
