@@ -22,7 +22,7 @@ Live holders that expired on real processes, of eight in Python and eight in Rus
 | 5 s | Killed | Paused for 3.7 s | 1 and 0 | 0 |
 | 5 s | Paused | Killed for 3.5 s | 4 and 6 | 0 |
 
-**Why the tests missed it.** The simulator judged P5 without a majority only if nothing at all had struck one replica. It now allows that one a pause or a restart of the promised length, and a blackout draws one. `leasehold check` judged P5 only with a majority.
+**Why the tests missed it.** The simulator judged P5 without a majority only if nothing at all had struck one replica. It now allows that one a pause or a restart of the promised length, and a blackout draws one. `leasehold check` judged P5 only with a majority, and now also while one node of three is spared.
 
 **Tests.** `crates/sim/tests/outages.rs` and `a_replica_that_is_down_is_soon_sent_the_heartbeat_again_and_the_silent_ones_are_not`. Against a revival, `later_signs_of_life_add_to_a_noted_heartbeat_only_up_to_a_silence`.
 

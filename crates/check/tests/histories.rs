@@ -302,6 +302,9 @@ fn a_live_lock_is_lost() {
     expired(held()).shows(&[Kind::LostLiveLock]);
     expired(then_b_dies("kill")).shows(&[Kind::LostLiveLock]);
     expired(then_b_dies("disk")).passes();
+    let two_down = || held().fault("kill", "a", &[], 2_000..9_000).fault("pause", "b", &[], 3_000..12_000);
+    expired(two_down()).shows(&[Kind::LostLiveLock]);
+    expired(two_down().fault("kill", "c", &[], 3_000..9_000)).passes();
     expired(one_follower().fault("cut", "c", &["a"], 2_000..19_000)).shows(&[Kind::LostLiveLock]);
     expired(one_follower().fault("cut", "c", &["a", "b"], 2_000..19_000)).passes();
     expired(held().fault("slow", "ann", &[], 2_000..9_000)).passes();

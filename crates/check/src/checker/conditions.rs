@@ -109,6 +109,9 @@ struct Client {
 
 pub struct Conditions {
     complete: bool,
+    /// When each node, or a link of its, suffered a fault.
+    touched: Vec<Spans>,
+    lost_disks: Spans,
     node_faults: Spans,
     no_majority: Spans,
     clients: Vec<Client>,
@@ -137,8 +140,15 @@ impl Conditions {
                 lines: cited(own),
             }
         };
+        let touched = |node: &String| {
+            Spans::when(&of_nodes, |active| {
+                active.iter().any(|e| e.fault.target == *node || e.fault.peers.contains(node))
+            })
+        };
         Self {
             complete: history.nodes.is_some(),
+            lost_disks: Spans::when(&of_nodes, |active| active.iter().any(|e| e.fault.kind == FaultKind::Disk)),
+            touched: nodes.iter().map(touched).collect(),
             node_faults: Spans::when(&of_nodes, |active| !active.is_empty()),
             no_majority: Spans::when(&of_nodes, |active| !every_shard(nodes, active, |_| true)),
             clients: history.clients.iter().map(|name| client(name)).collect(),
@@ -155,6 +165,16 @@ impl Conditions {
     /// touch with its majority.
     pub fn in_touch(&self, txn: &Txn, from: Micros, until: Micros) -> bool {
         self.majority(from, until) && !self.client(txn).out_of_touch.overlap(from, until)
+    }
+
+    /// Whether nothing was done to the transaction's client, nor to one replica of every shard, whatever became of the others.
+    /// On more nodes than three, that one may have been joining its shard, or may have left it. And the recovery from
+    /// a lost disk may end every lease.
+    pub fn reached_one(&self, txn: &Txn, from: Micros, until: Micros) -> bool {
+        let is_spared = |faults: &Spans| !faults.overlap(from, until);
+        self.touched.len() == 3
+            && self.touched.iter().any(is_spared)
+            && [&self.client(txn).faulty, &self.lost_disks].into_iter().all(is_spared)
     }
 
     /// Whether every shard had a majority, and nothing at all was done to the transaction's client.

@@ -114,7 +114,8 @@ fn kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
     let gave_up = txn.told.iter().find(|told| told.outcome == Outcome::Unknown);
     let expired = expired.filter(|at| gave_up.is_none_or(|told| at.t < told.at.t));
     let Some(end) = expired.or(txn.acknowledged().map(|ack| ack.at)) else { return };
-    if !conditions.in_touch(txn, txn.owned_from().t, end.t) {
+    let from = txn.owned_from().t;
+    if !conditions.in_touch(txn, from, end.t) && !conditions.reached_one(txn, from, end.t) {
         return;
     }
     findings.judged.p5_live_holders += 1;
