@@ -68,6 +68,9 @@ For about a second a new leader cannot turn a lease-clock value into a timestamp
 
 Another shard's question has no such bound. Its own read timestamp would do only if the transaction writes there. So if a client in the range dies between locking a row elsewhere and opening its record, that lock stays until the range is given up.
 
+Two fixes were worked out on paper, and not built. The primary could log a rollback on the strength of the asker's read timestamp. But a late lock request can come after its transaction has committed, and `outcome` would then call that lost commit rolled back.
+Or it could answer without logging one, once any opening would be stale. That needs the timestamp in the question, and so a new format, and a proof that nothing else can still commit without a record.
+
 ## Thousands of small holes
 
 With a quarter of every file zeroed on all three replicas, a shard had up to 40,000 holes, many of one row, and mended about 40 a second. Each damaged value of a peer's is a hole in what it sends.

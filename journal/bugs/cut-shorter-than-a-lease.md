@@ -1,0 +1,14 @@
+# Behind a gateway, a cut that is shorter than the lease can end it
+
+**Found by** [fault tests that drop packets](python-cut-detour.md). This is open. The reasons below were worked out on paper, and no fix was built.
+
+**Without the keep-alive session.** The lost echo waits in the application's kernel, which may not resend it for as long again as the cut. TCP delivers nothing that is behind it.
+So until then the gateway reads the same from this application as from one that was paused just before its echo: nothing. The paused one must not commit after a lease, so neither can.
+TCP's acknowledgements do not tell them apart, since a paused process's kernel sends those too. Only the application can go round the wait, with a new connection or `TCP_RTO_MAX_MS`.
+
+**With it.** A lease counts from the last sign of life, which may be an interval before the cut. To count from later would let an application that was paused just after that sign commit after more than a lease.
+So one interval is lost in any design. The rest of the 2 s is the time to dial, to be pinged, and to get the echo to the shard. More frequent pings and dials would narrow both, and close neither.
+
+P5 asks for a round trip in each fifth of the lease, so it does not cover these cuts.
+
+**Test.** `a_lease_outlasts_a_shorter_cut_that_loses_its_echoes` is expected to fail.
