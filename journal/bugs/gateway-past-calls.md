@@ -14,5 +14,19 @@ Their sum would be closer to the truth, but would refuse a transaction that fitt
 
 **Two gaps,** found by an independent check of this fix. The keys of `take` now count as locked ones do.
 
-What a resumed hold brings along still does not count: twelve holds of 20 MB took a gateway with `--memory-mib 32` up by 356 MiB. To bound that it must refuse some resume, and then other transactions could keep
-[a paid hold](../paid-holds.md) from committing until its time ran out. The nodes' memory for locks bounds all holds together.
+What a resumed hold brings along did not count: twelve holds of 20 MB took a gateway with `--memory-mib 32` up by 356 MiB.
+
+## Resumed holds
+
+They now have a room of their own, as large as the flag. One over 64 KiB is let in while any of that is free, so the bound is the flag and one hold. Otherwise its resumer keeps its turn and its lease, drops the part that it got, and asks again when there is room.
+Only the last part tells a hold's size, so one of several parts counts as the largest possible until it is whole.
+
+| Not built | Why not |
+|---|---|
+| Count them with the writes | Any transaction could keep [a paid hold](../paid-holds.md) from committing |
+| Let one in anyway after a while | Resumers that stay open would still fill the machine, and a gateway that is killed fails every checkout |
+| Commit without fetching the hold | The shards would have to keep its writes, in a new format |
+
+**Test.** `resumed_holds_stay_within_a_few_times_the_gateways_memory`.
+
+**Cost.** While other large holds' resumers keep the room full for 10 s, a large resume fails as `overloaded`, and must be repeated, there or at another gateway, before its time runs out. Those that wait are not served in order.

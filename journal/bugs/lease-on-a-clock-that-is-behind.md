@@ -14,9 +14,17 @@ On b7e674b the seed passes with this change alone.
 
 **Cost.** One comparison for each opening, on the checkout's path. It was not timed.
 
-**Still open.** If the coordinator's reading is the woken leader's own, nothing shows that the clock is behind, and the lease still loses the pause. The holder is told that it expired.
-[The promises](../../docs/promises.md) exclude a pause that is hidden from a machine's clocks.
-`a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of` shows it, and is expected to fail.
+## When the coordinator has heard only that leader
 
-**Attempts.** Moving deadlines when the clock jumps would revive zombies, since the leader cannot tell whether its pause came before an opening or after. Hearing a peer first would cost every checkout a round trip. Neither was built.
-The leader's answer waits for a peer and so has the true time. A coordinator that starts a first lock over when that shows missed time kept its lease through pauses of 0.2 to 30 s, with no new failure in 8,000 seeds. It does nothing for a resumer, and is not in this release.
+Then nothing in the request shows that the clock is behind, and the lease still lost the pause. But the answer waits for a peer, and so has the true time.
+
+**Fix.** If the shard's clock has moved by much more than the coordinator's own, between the reading and that answer, the coordinator gives the lease up before its application has heard of it.
+A first lock starts over under a new identity. A resumer gives its turn back, and takes the next. No lease is lengthened, so a coordinator whose own clock is wrong gains nothing.
+
+**Not built.** Moving deadlines when the clock jumps would revive zombies, since the leader cannot tell whether its pause came before an opening or after. Hearing a peer first would cost every checkout a round trip.
+
+**Tests.** `a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of`, and the next for a resumer.
+
+**Cost.** A round trip or two in that case. Somebody else may get the row or the turn meanwhile.
+
+**Left.** The `ttl` of a detach or an extension at such a leader still loses the pause. [The promises](../../docs/promises.md) exclude a pause that is hidden from a machine's clocks.

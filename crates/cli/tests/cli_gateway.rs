@@ -204,10 +204,8 @@ fn peak_kib(gateway: &Talk) -> usize {
     status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()).unwrap().parse().unwrap()
 }
 
-/// An open bug: journal/bugs/gateway-past-calls.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "the resumes exceed its memory")]
 async fn resumed_holds_stay_within_a_few_times_the_gateways_memory() {
     let site = Site::start(1, 1);
     let start = async |mib| {
@@ -216,21 +214,44 @@ async fn resumed_holds_stay_within_a_few_times_the_gateways_memory() {
         (GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap(), process)
     };
     let ((mut ample, _process), (mut small, process)) = (start("1024").await, start("2").await);
-    let (before, mut resumers) = (peak_kib(&process), Vec::new());
-    // Each has a megabyte of keys, and would fit alone.
-    for hold in 0..40 {
-        let keys = (0..256).map(|row| api::LockKey { key: format!("{hold}/{row:04000}").into(), expect: None });
+    let mut resume = async |hold: u32, rows: u32| {
+        let keys = (0..rows).map(|row| api::LockKey { key: format!("{hold}/{row:04000}").into(), expect: None });
         let call = Some(Call::Lock(api::Lock { keys: keys.collect(), ..Default::default() }));
         let options = Some(api::Options { lease_ms: 600_000, ..Default::default() });
-        let mut ann = App::open(&mut ample, Request { options, call, ..Default::default() }).await;
+        let mut ann = App::open(&mut ample, Request { options: options.clone(), call, ..Default::default() }).await;
         while matches!(ann.answer().await, Kind::Rows(page) if page.more) {}
         let answer = ann.call(Call::Detach(api::Detach { ttl_ms: 600_000 })).await;
         let Kind::Handle(handle) = answer else { panic!("{answer:?}") };
-        let mut hook = App::open(&mut small, Request { call: Some(Call::Resume(handle)), ..Default::default() }).await;
-        assert!(matches!(hook.answer().await, Kind::Resumed(_)));
-        resumers.push(hook);
-        let grown = peak_kib(&process).saturating_sub(before);
-        assert!(grown < 20 << 10, "the resumes exceed its memory: {} took {grown} KiB", resumers.len());
+        Request { options, call: Some(Call::Resume(handle)), ..Default::default() }
+    };
+    let (before, (pay, paid), mut hooks) = (peak_kib(&process), tokio::sync::watch::channel(false), Vec::new());
+    // Each has one or three megabytes of keys. Its resumer stays until all have asked.
+    for hold in 0..24 {
+        let request = resume(hold, if hold % 3 == 0 { 768 } else { 256 }).await;
+        let (mut small, mut paid) = (small.clone(), paid.clone());
+        let mut hook = App::open(&mut small, request.clone()).await;
+        hooks.push(tokio::spawn(async move {
+            loop {
+                match hook.answer().await {
+                    Kind::Resumed(_) => break,
+                    // It may meet its own last try, which is being given back.
+                    Kind::Ended(error) if ["overloaded", "already_resumed"].contains(&&*error.kind) => {}
+                    other => panic!("{other:?}"),
+                }
+                hook = App::open(&mut small, request.clone()).await;
+            }
+            paid.wait_for(|&is_paid| is_paid).await.map(drop).unwrap();
+            hook.call(Call::Commit(Empty {})).await
+        }));
+    }
+    let mut checkout = App::open(&mut small, resume(99, 2).await).await;
+    assert!(matches!(checkout.answer().await, Kind::Resumed(_)), "a small hold waits for nobody");
+    let grown = peak_kib(&process).saturating_sub(before);
+    assert!(grown < 20 << 10, "the resumes exceed its memory: they took {grown} KiB");
+    pay.send_replace(true);
+    for hook in hooks {
+        let answer = hook.await.unwrap();
+        assert!(matches!(answer, Kind::Committed(_)), "{answer:?}");
     }
 }
 

@@ -5,7 +5,7 @@ use crate::driver::micros;
 use crate::pool::Pool;
 use crate::runtime::Threads;
 use crate::{Client, Error, Result, TxnOptions};
-use leasehold_coordinator::Config;
+use leasehold_coordinator::{Config, Memory, ResumeMemory};
 use leasehold_net::parse_address;
 use leasehold_proto::wire::{Purpose, STALL};
 use leasehold_proto::{ClusterMap, META, Request, Response, limits};
@@ -33,6 +33,7 @@ pub struct ClientBuilder {
     pub(crate) routes: Vec<(String, String)>,
     pub(crate) tls: Option<PathBuf>,
     pub(crate) purpose: Purpose,
+    pub(crate) resume_memory: Option<ResumeMemory>,
 }
 
 impl Default for ClientBuilder {
@@ -49,6 +50,7 @@ impl Default for ClientBuilder {
             routes: Vec::new(),
             tls: None,
             purpose: Purpose::Application,
+            resume_memory: None,
         }
     }
 }
@@ -107,6 +109,12 @@ impl ClientBuilder {
         ClientBuilder { purpose, ..self }
     }
 
+    /// For a gateway: bounds the large holds that this builder's clients have resumed, together.
+    #[doc(hidden)]
+    pub fn resume_memory(self, bytes: usize) -> Self {
+        ClientBuilder { resume_memory: Some(ResumeMemory::new(bytes)), ..self }
+    }
+
     /// Fetches the cluster map from whichever endpoint (`host:port`) answers first.
     pub async fn connect(self, endpoints: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Client> {
         TxnOptions::default().resolve(&self).check()?;
@@ -122,7 +130,8 @@ impl ClientBuilder {
         let threads = Threads::start().await.map_err(cannot_start)?;
         let search = threads.work.spawn(first_map(dialer.clone(), endpoints.clone(), self.timeout));
         let map = AbortOnDropHandle::new(search).await.map_err(|error| cannot_start(error.into()))??;
-        let config = Config { timeout: micros(self.timeout), check_lease: self.check_lease, ..Config::new(0) };
+        let memory = Memory::new(self.resume_memory.clone()).into();
+        let config = Config { timeout: micros(self.timeout), check_lease: self.check_lease, memory, ..Config::new(0) };
         let pool = Pool::start(config, map, dialer, endpoints, threads, hang_timeout).map_err(cannot_start)?;
         Ok(Client::new(pool, self))
     }

@@ -34,6 +34,7 @@ use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 /// Replies are matched to this many of the latest heartbeats.
 const REMEMBERED: usize = 8;
@@ -52,6 +53,13 @@ const SILENCE: Micros = 3 * SIGN_OF_LIFE;
 
 pub(crate) fn interval(lease_ms: u32) -> Micros {
     heartbeat_interval_ms(lease_ms) * MS
+}
+
+/// Whether a shard's clock has moved by much more than the time that has `passed`, between the reading that opened a lease
+/// and the answer. Its leader had then missed a pause, which the lease has lost. That is not made up for, since the clock
+/// that is wrong may be the coordinator's. The lease is given up for another, before anybody has heard of it.
+pub(crate) fn clock_has_jumped(lease_ms: u32, readings: Range<LeaseTime>, passed: Micros) -> bool {
+    readings.end.saturating_sub(readings.start) > passed / MS + limits::longest_round_trip_ms(lease_ms)
 }
 
 struct Member {
@@ -281,7 +289,7 @@ impl Table {
         &mut self.0[shard as usize]
     }
 
-    fn groups(&self) -> std::ops::Range<GroupId> {
+    fn groups(&self) -> Range<GroupId> {
         0..self.0.len() as GroupId
     }
 }

@@ -33,7 +33,7 @@ pub use feed::{Committed, FEED_IDLE, FEED_PAUSE, Feed, FeedCall};
 pub use heartbeats::SIGN_OF_LIFE;
 pub use hold_handle::HoldHandle;
 pub use last_commit::LastCommit;
-pub use memory::Memory;
+pub use memory::{Memory, ResumeMemory};
 pub use offers::Offers;
 pub use retry::{Retry, RetryBudget};
 pub use subscription::Subscription;

@@ -79,7 +79,8 @@ async fn serve(args: Args, exporter: Option<&Exporter>) -> Result<()> {
 
     let (metrics, (health, health_service)) = (Arc::new(Metrics::new(tls.as_ref())?), health_reporter());
     let (stop, stopping) = tokio::sync::watch::channel(());
-    let client = args.security.tls.into_iter().fold(Client::builder().purpose(Purpose::Gateway), ClientBuilder::tls);
+    let client = Client::builder().purpose(Purpose::Gateway).resume_memory((args.memory_mib as usize) << 20);
+    let client = args.security.tls.into_iter().fold(client, ClientBuilder::tls);
     let shared = Shared {
         client: args.log_slow.into_iter().fold(client, |client, time| client.log_slow(*time)),
         endpoints: args.endpoints.concat(),

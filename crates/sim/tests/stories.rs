@@ -239,12 +239,20 @@ fn a_waiter_hears_at_once_that_a_row_on_another_shard_is_sold() {
 
 /// The leader's clock has missed 3 s, and Ann's only reading is the leader's own. See journal/bugs/lease-on-a-clock-that-is-behind.md.
 #[test]
-#[should_panic(expected = "a live holder's lease ended")]
 fn a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of() {
     let script = "cut seat2 from seat3\ndeafen seat1 from seat2 seat3\nsuspend seat1\nadvance 3s\nresume seat1\n\
         ann: begin lease:3s\nann: lock seat/A1\nheal seat1\nheal seat2\nadvance 5s\nann: put seat/A1 ann\nann: commit\n---\n";
     let told = leasehold_sim::story::tell(script, false).script;
     assert!(!told.contains("lease expired"), "a live holder's lease ended");
+}
+
+#[test]
+fn a_resumers_lease_survives_a_hidden_pause_that_neither_leader_nor_resumer_knows_of() {
+    let script = "ann: begin lease:3s\nann: lock seat/A1\nann: put seat/A1 ann\nann: detach 5m\n\
+        cut seat2 from seat3\ndeafen seat1 from seat2 seat3\nsuspend seat1\nadvance 3s\nresume seat1\n\
+        bob: resume ann\nheal seat1\nheal seat2\nadvance 5s\nbob: commit\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(told.contains("bob: committed"), "{told}");
 }
 
 #[test]

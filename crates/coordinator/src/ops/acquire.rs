@@ -262,6 +262,9 @@ impl Acquire {
             self.reading.failure = self.reading.failure.take().or(result.err());
             return;
         }
+        if self.first && txn.identity.as_ref().is_some_and(|identity| identity.is_cut_short_by(&reply, world.now())) {
+            self.reading.failure.get_or_insert(Error::RolledBack(AbortReason::Expired));
+        }
         let from_primary = txn.identity.as_ref().is_some_and(|identity| identity.txn.primary == reply.group);
         // Other shards repeat their answers at each start over, which is no progress until the primary has a record.
         let is_opened = from_primary || txn.identity.as_ref().is_some_and(|identity| identity.opened);

@@ -24,6 +24,12 @@ use std::collections::BTreeMap;
 /// More than a lock adds to what is saved, beside its key. It may be the first on its shard.
 const SAVED_LOCK_BYTES: usize = 16;
 
+/// A hold of up to this size is resumed however many others are.
+const SMALL_HOLD_BYTES: usize = 64 << 10;
+
+/// How often a larger one looks whether there is [memory](ResumeMemory) for it.
+const LOOK_FOR_MEMORY: Micros = 20 * MS;
+
 enum Stage {
     /// The keys that are written, and neither held nor just taken from.
     Locking(Box<Acquire>),
@@ -196,6 +202,10 @@ pub(crate) struct Resuming {
     saved: Vec<u8>,
     parts: u32,
     is_whole: bool,
+    /// It has its turn, and asks for the hold again once it has this much memory.
+    needs: Option<usize>,
+    /// The turn that it has won is being given back, for another.
+    starts_over: bool,
     failure: Option<Error>,
     give_up_at: Micros,
 }
@@ -218,6 +228,8 @@ impl Resuming {
             saved,
             parts: 0,
             is_whole: false,
+            needs: None,
+            starts_over: false,
             failure: None,
             give_up_at,
         })
@@ -225,11 +237,28 @@ impl Resuming {
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match reply.response {
+            _ if std::mem::take(&mut self.starts_over) => self.id = world.next_txn(&txn.options),
             Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, start_ts, saved, is_last }) => {
                 if let (None, Some((sent_at, reading))) = (&txn.identity, self.sent) {
+                    if heartbeats::clock_has_jumped(
+                        lease_ms,
+                        reading.clock..reply.clock,
+                        world.now() - reading.heard_at,
+                    ) {
+                        self.starts_over = true;
+                        txn.let_go_unanswered(world);
+                        txn.call(world, Target::Leader(self.handle.primary), self.give_back());
+                        return;
+                    }
                     let since = sent_at.min(reading.heard_at + heartbeats::interval(lease_ms));
                     txn.take_over(world, Txn { id: self.id, primary: self.handle.primary, lease_ms }, turn, since);
                     txn.identity().hold_until = hold_until(sent_at, max_hold_ms);
+                }
+                // Only the last part tells how large it is.
+                let most = if is_last { saved.len() } else { MAX_DETACHED_BYTES };
+                if most > SMALL_HOLD_BYTES && !take_memory(txn, world, most) {
+                    self.needs = Some(most);
+                    return;
                 }
                 self.start_ts = start_ts;
                 self.saved.extend_from_slice(&saved);
@@ -248,7 +277,14 @@ impl Resuming {
         if let Some(error) = self.failure.take().or(txn.verdict().map(ended)) {
             return Err(error);
         }
+        if self.needs.is_some_and(|bytes| !take_memory(txn, world, bytes)) {
+            let has_time = world.now() < self.give_up_at;
+            return has_time.then_some(Progress::Until(world.now() + LOOK_FOR_MEMORY)).ok_or(Error::Overloaded);
+        } else if self.needs.take().is_some() {
+            self.give_up_at = world.give_up_at();
+        }
         if self.is_whole {
+            txn.share.iter_mut().for_each(|share| share.resize(self.saved.len()));
             return txn.restore(world, &self.saved, self.start_ts).map(Progress::Done);
         }
         let progress = pending(world, self.give_up_at)?;
@@ -277,8 +313,18 @@ impl Resuming {
         txn.let_go_unanswered(world);
         txn.abort(world);
         if txn.identity.is_none() && self.sent.is_some() {
-            let give_back = Request::Rollback { txn: self.id, start_ts: Timestamp::NONE };
-            world.router.open(Owner::Until(world.give_up_at()), Target::Leader(self.handle.primary), give_back);
+            world.router.open(Owner::Until(world.give_up_at()), Target::Leader(self.handle.primary), self.give_back());
         }
     }
+
+    fn give_back(&self) -> Request {
+        Request::Rollback { txn: self.id, start_ts: Timestamp::NONE }
+    }
+}
+
+/// Returns whether the resumer has its share, or needs none.
+fn take_memory(txn: &mut Transaction, world: &World, bytes: usize) -> bool {
+    let Some(memory) = &world.config.memory.resumed else { return true };
+    txn.share = txn.share.take().or_else(|| memory.take(bytes));
+    txn.share.is_some()
 }

@@ -61,6 +61,14 @@ pub(crate) fn hold_until(now: Micros, max_hold_ms: Option<u64>) -> Micros {
 }
 
 impl Identity {
+    /// Whether this answer has opened its record, on a [clock that was behind](heartbeats::clock_has_jumped).
+    pub fn is_cut_short_by(&self, reply: &Reply, now: Micros) -> bool {
+        // Its reading may have been an interval old.
+        let passed = now - self.since + heartbeats::interval(self.txn.lease_ms);
+        let has_opened = self.opened && self.opened_at == now && reply.group == self.txn.primary;
+        has_opened && heartbeats::clock_has_jumped(self.txn.lease_ms, self.reading..reply.clock, passed)
+    }
+
     /// With those of its hold.
     pub fn all_secondaries(&self) -> Vec<GroupId> {
         let kept = self.resumes.iter().flat_map(|hold| &hold.secondaries);

@@ -70,6 +70,8 @@ pub(crate) struct Transaction {
     pub has_bare_locks: bool,
     /// The size of those values, and of those that a running lock call has got.
     pub locked_bytes: usize,
+    /// For what its hold has brought along.
+    pub share: Option<crate::memory::Share>,
     pub prelocks: Prelocks,
     pub writes: BTreeMap<Key, Option<Value>>,
     /// In place of those, and just before its commit.
@@ -122,6 +124,7 @@ impl Transaction {
             held: FxHashMap::default(),
             has_bare_locks: false,
             locked_bytes: 0,
+            share: None,
             prelocks: Prelocks::default(),
             writes: BTreeMap::new(),
             packed: None,

@@ -67,6 +67,7 @@ impl Transaction {
             ttls: _,
             // These belong to the owner, or are known to the record.
             locked_bytes: _,
+            share: _,
             handle: _,
             options: _,
             phase: _,
