@@ -35,3 +35,5 @@ I traced two more `sick` seeds, and swept a story over 90 rates, queues and mome
 **Tests.** `a_childs_congested_leader_is_replaced_on_time_although_a_follower_is_born_late` and `a_congested_leader_is_replaced_on_time_whenever_its_queue_begins`.
 
 **Cost.** One complaint can now depose a leader, if the follower's round trips with it are still 150 ms late 25 ms afterwards, and its own link passes the trial.
+
+**Not tried.** The reluctance of followers that were congested twice, and the transfer on a link that loses large packets. Neither has a test.

@@ -9,3 +9,12 @@
 **Test.** `p1_a_rebuild_under_a_congested_leader_ends`.
 
 **Cost.** A congested leader stays until a follower has that much. One takeover can still fail, between the wiping and the replica's first answer.
+
+## Still open
+
+In `a_congested_leader_is_replaced_while_it_rebuilds_a_follower` the sound follower lacks an entry of about 40 kB. The wiped replica may have acknowledged that, so it may be committed, and only the leader has it.
+No successor can serve before it has crossed the link, which takes 2 s at 20 kB/s. So no design keeps the 0.7 s. Until then the shard has only one well replica that has caught up.
+
+The takeover comes after 13.5 s, though. The link's queue holds seconds of repeated probes, which have that entry.
+
+**Tried, and not kept.** Where even heartbeats are slow, repeating a probe only after as long as work has waited for its echo. That gave 13.0 s. I did not trace the rest.

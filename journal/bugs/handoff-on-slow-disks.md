@@ -32,4 +32,15 @@ Over 24 pairs of moments for the two failures, the latest handoff came 2.6 s aft
 With the grace that is 2.8 s for both. Syncing the two votes side by side, and the last two entries as one, would leave 2.0 s, with nothing for messages or for a sync that is already under way.
 So no order of these writes keeps the promise, and neither change was made.
 
-**Test.** `a_handoff_is_on_time_although_both_leaders_fail_on_slow_disks` is expected to fail.
+## With the votes side by side
+
+[That was built later](votes-thrown-away.md), and `a_handoff_is_on_time_although_both_leaders_fail_on_slow_disks` passes. I swept the two moments again:
+
+| Disks, at 0.2 s a sync | Pairs of moments | Late | The latest handoff, s after the lease |
+|---|---|---|---|
+| Otherwise idle | 144, around the worst | 5 | 2.08 |
+| Busy with others' renewals | 140 | 31 | 2.40 |
+
+On a busy disk a write also waits for the sync that is under way. Beginning the grace with the term's first entry would save 0.2 s, which is not enough there, and would leave noted heartbeats less time. It was not built.
+
+**Test.** `a_handoff_is_on_time_although_both_leaders_fail_on_slow_and_busy_disks` is expected to fail. The seeds now judge P4 on such disks across one change of leader.

@@ -12,3 +12,4 @@ Having the voter ignore pre-votes meanwhile would not work: a candidate that ask
 **Cost.** None unless votes come late.
 
 **Later.** A candidate now [does count them](votes-thrown-away.md), so the failover takes two of the voter's writes.
+In the original case, in a debug build on a busy machine, a write went through after 23 s. It took 13 s with that disk and no election. Those are single runs.

@@ -47,3 +47,7 @@ With the clients on that core too, one run had handoffs of up to 55 s, which I d
 Without that grace the test passes. But [it keeps live leases](grace-after-outage.md) whose heartbeats lie with a follower, so it stays.
 
 No rule can be on time for every stall. A follower must wake to pass its notes on, the leader to read them, a follower to log the rollback, and the leader to hear that. Four stalls of over 0.5 s are more than 2 s.
+
+**Tried again.** Counting a stall of under 1 s at its full length, and not as one moment, brought that handoff from 12.4 s after the lease to 3.4 s. Every `p5_` story still passed.
+I did not keep it. It still misses P4, and it leaves a follower two or three rounds for its notes, where it has fifteen. One that has been out of touch needs about that many just to get its echo, and no seed starves nodes, so I could not show that P5 holds.
+The safe form is for each follower to say up to when it has sent its notes, and for the grace to end early once all have. That needs a new message.

@@ -14,3 +14,7 @@ That build remembered a stall for 2 s. The original case with two failures was n
 **Failed attempt.** With that memory of 2 s, two such runs had more late handoffs than before the fix. They also had more stalls, so this may have been the machine.
 
 **Left.** The pauses themselves still delay each step of an election. Eleven of those 24 failovers took 0.7 s or more, and the longest 1.5 s.
+
+**In the simulator.** The story command `stutter` now has this trigger. With [votes synced side by side](votes-thrown-away.md), the handoff comes 0.45 s after the lease, 1.05 to 1.65 s across one failover, and 2.2 to 2.5 s across two.
+A timeout under two pauses, 0.4 s, would depose sound leaders. Going from 0.6 s to that would save 0.4 s on both, which is still too little, so I changed nothing.
+`stuttering_nodes_hand_a_row_on_in_time_across_two_failovers` is expected to fail.

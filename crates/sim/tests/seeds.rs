@@ -128,10 +128,11 @@ fn splits_break_no_promise() {
     assert!(run_all(Shape::Splitting, (0..40).chain([6143])).get("splits") > 0);
 }
 
-/// In those that are listed, a move ended while the leader still needed the old replica as its helper.
+/// In the first two that are listed, a move ended while the leader still needed the old replica as its helper. In the
+/// others, a congested leader was replaced late.
 #[test]
 fn sick_nodes_break_no_promise() {
-    assert!(run_all(Shape::Sick, (0..30).chain([91004806, 91020055])).get("fault: node sick") > 0);
+    assert!(run_all(Shape::Sick, (0..30).chain([91004806, 91020055, 91002330, 93002153])).get("fault: node sick") > 0);
 }
 
 #[test]

@@ -58,20 +58,23 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
 /// Whether P4 applies to a lease that ran from `from`: both shards kept a majority, and each lost at
 /// most one leader as the lease ran out. Messages that go missing now and then count as that one loss. In a row, they cost
 /// a shard its majority.
+///
+/// On slow disks there is time for only one change of leader in all: journal/bugs/handoff-on-slow-disks.md.
 pub fn promised(timeline: &Timeline, shards: [GroupId; 2], from: Micros, lease: Micros) -> bool {
     let (ending, due) = ((from + lease).saturating_sub(SECOND), from + lease + HANDOFF);
-    shards.into_iter().all(|shard| {
+    let mut changes = 0;
+    let each_holds = shards[..if shards[0] == shards[1] { 1 } else { 2 }].iter().all(|&shard| {
         let mut mishaps = Vec::from_iter(timeline.began(Trouble::Mishap(shard), ending.saturating_sub(SECOND), due));
         mishaps.dedup();
         let losses = timeline.failures(shard, ending, due).count() + usize::from(!mishaps.is_empty());
         let since = from.saturating_sub(SECOND);
-        let elects =
-            timeline.failures(shard, since, due).chain(timeline.began(Trouble::SteppedDown(shard), since, due));
+        let elects = timeline.failures(shard, since, due).count() + usize::from(!mishaps.is_empty());
+        changes += elects + timeline.began(Trouble::SteppedDown(shard), since, due).count();
         timeline.majority_ran(shard, since, due)
             && mishaps.array_windows().all(|[one, next]| one + NOW_AND_THEN <= *next)
             && losses <= 1
-            && (timeline.never(Trouble::SlowDisks, from, due) || losses + elects.count() == 0)
-    })
+    });
+    each_holds && (changes <= 1 || timeline.never(Trouble::SlowDisks, from, due))
 }
 
 impl Run<'_> {

@@ -21,6 +21,7 @@
 //! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, `leaders` for the processor while it leads, `cores` if its own load does that, or `host` for a noisy one |
 //! | `congest WHO to 4000 behind 100ms` | Until `heal`, it sends so many bytes a second, behind a queue of others' traffic |
 //! | `starve WHO` | Until `heal`, it runs only every 0.3 to 0.7 s |
+//! | `stutter WHO` | Until `heal`, it stands still for 0.2 s in each 0.3 s |
 //! | `damage KEY on WHO`, `damage records of SHARD on WHO` | The store loses the row, or all verdicts and change records, when next read |
 //! | `reset WHO` | Its peers see its connections close |
 //! | `jump ann 1h` | Moves her clock |
@@ -112,6 +113,7 @@ impl Story {
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
             ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),
             ["starve", who] => self.strike(who, |host| Fault::Sick(node(host), Sickness::Starved)),
+            ["stutter", who] => self.strike(who, |host| Fault::Sick(node(host), Sickness::Stuttering)),
             [how @ ("steal" | "cap"), share, "of", who] => {
                 let percent = share.trim_end_matches('%').parse().expect("a percentage");
                 let sickness = if how == "cap" { Sickness::Capped(percent) } else { Sickness::FullHost(percent) };

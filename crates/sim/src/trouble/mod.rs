@@ -46,7 +46,7 @@ pub enum Trouble {
     Missed(usize, GroupId),
     /// Likewise for any other message that a node sent another for this group.
     Mishap(GroupId),
-    /// Every disk is so slow that an election can take longer than P4 allows for all.
+    /// Every disk is so slow that two elections can take longer than P4 allows for all.
     SlowDisks,
     /// A leader of the group steps down, for whatever reason.
     SteppedDown(GroupId),

@@ -27,6 +27,9 @@ fn starvation(node: NodeId) -> Micros {
     [310, 730, 530][node as usize % 3] * MS
 }
 
+/// A stuttering node stands still for so much of each such period.
+const STUTTER: (Micros, Micros) = (200 * MS, 300 * MS);
+
 /// A connection delivers nothing behind a packet that is lost for good. After this long its sender replaces it.
 const JAM: Micros = SECOND;
 
@@ -52,6 +55,8 @@ pub enum Sickness {
     Capped(u64),
     /// It stands still for longer than an election timeout between any two rounds.
     Starved,
+    /// It stands still for 0.2 s in each 0.3 s, out of step with its neighbours.
+    Stuttering,
     SlowDisk,
     SlowNetwork,
     /// What it sends waits for a link of so many bytes a second, on which others' traffic builds a queue of its own.
@@ -121,6 +126,9 @@ impl Sick {
     pub fn next_runnable(&self, host: Host, at: Micros) -> Micros {
         match host {
             Host::Node(node) if self.is_starved(node) => at.next_multiple_of(starvation(node)),
+            Host::Node(node) if self.nodes.contains(&(node, Sickness::Stuttering)) => {
+                at + STUTTER.0.saturating_sub((at + 70 * MS * node) % STUTTER.1)
+            }
             Host::Node(node) if self.is_slow(node) && at / SLICE % 2 == 1 => (at / SLICE + 1) * SLICE,
             Host::Node(node) if self.nodes.contains(&(node, Sickness::NoisyHost)) => {
                 at.max(at - at % STOLEN.1 + STOLEN.0)
@@ -146,6 +154,7 @@ impl Sick {
     pub fn hold_up(&self, node: NodeId) -> Micros {
         match node {
             _ if self.is_starved(node) => starvation(node),
+            _ if self.nodes.contains(&(node, Sickness::Stuttering)) => STUTTER.0,
             _ if self.is_slow(node) => SLICE,
             _ => 0,
         }
@@ -182,6 +191,7 @@ impl World {
             Sickness::SlowWhenBusy | Sickness::Contended | Sickness::Capped(_) => _ = self.sick.busy.remove(&node),
             Sickness::SlowProcessor
             | Sickness::Starved
+            | Sickness::Stuttering
             | Sickness::SlowDisk
             | Sickness::NoisyHost
             | Sickness::FullHost(_) => {}
