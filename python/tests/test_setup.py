@@ -5,6 +5,7 @@ import datetime
 import gc
 import shutil
 import socket
+import ssl
 import subprocess
 import time
 from collections.abc import Iterator
@@ -212,6 +213,30 @@ def test_a_first_list_ends_a_connection_to_a_revoked_gateway_behind_a_balancer(t
         eventually(lambda: gc.collect() >= 0 and way.ended == way.accepted)
         db.put("seat", "ann")
         assert commit.result().writes == [(b"seat", b"ann")]
+
+
+@pytest.mark.parametrize("has_expired", [False, pytest.param(True, marks=open_bug("a probe is a new connection"))])
+def test_a_first_list_spares_a_transaction_whose_gateways_certificate_has_expired(
+    theft: Theft, has_expired: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def expired(*_: object) -> None:
+        error = ssl.SSLCertVerificationError()
+        error.verify_message = "certificate has expired"
+        raise error
+
+    async def judge(endpoint: Endpoint, dials: int, seconds: float) -> bool:
+        judged.append(await is_cleared(endpoint, dials, seconds))
+        return judged[-1]
+
+    folder, is_cleared, judged = theft.folder(has_list=False), Endpoint.is_cleared, list[bool]()
+    monkeypatch.setattr(Endpoint, "is_cleared", judge)
+    with leasehold.Client(theft.honest("new").address, tls=folder, lease=60) as db, db.transaction() as txn:
+        txn.lock(["seat"])
+        if has_expired:
+            monkeypatch.setattr(Endpoint, "_greet", expired)
+        shutil.copy(theft.client / "revoked.pem", folder)
+        eventually(lambda: judged)
+        assert txn.get("other") is None
 
 
 @pytest.fixture
