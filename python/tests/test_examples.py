@@ -1,11 +1,16 @@
 """The examples run as they stand, and say what they should."""
 
 import os
+import runpy
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+from harness.proxy import Proxy
 from harness.servers import Cluster
+
+import leasehold
 
 
 def run(cluster: Cluster, name: str) -> list[str]:
@@ -16,6 +21,27 @@ def run(cluster: Cluster, name: str) -> list[str]:
 
 def test_checkout(cluster: Cluster) -> None:
     assert run(cluster, "checkout.py") == ["Ann: bought", "Ann, clicking twice: already done", "Bob: sold out"]
+
+
+def test_checkout_refunds_a_buyer_who_loses_the_seat_while_she_pays(
+    cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def charge_card(idempotency_key: str) -> None:
+        charged.add(idempotency_key)
+        way.reset()
+        db.put(key, "bob")
+
+    monkeypatch.setenv("LEASEHOLD_GATEWAY", cluster.gateway)
+    checkout = runpy.run_path(str(Path(__file__).parents[1] / "examples/checkout.py"))["checkout"]
+    charged, refunded = set[str](), set[str]()
+    checkout.__globals__.update(
+        charge_card=charge_card, refund_card=lambda idempotency_key: refunded.add(idempotency_key)
+    )
+    with Proxy(cluster.gateway) as way, leasehold.Client(way.address) as shop:
+        assert checkout(shop, key, "ann", key) == "sold out"
+        assert charged == refunded == {key}
+        db.delete(key)
+        assert checkout(shop, key, "ann", key) == "sold out"
 
 
 def test_best_available(cluster: Cluster) -> None:

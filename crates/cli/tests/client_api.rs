@@ -209,6 +209,11 @@ async fn the_examples_do_what_they_say() {
     );
     assert_eq!(checkout(db, "1", "A-17", "ann").await, Ok(Sale::AlreadyDone));
     assert_eq!(checkout(db, "2", "A-17", "bob").await, Ok(Sale::SeatTaken));
+    // His order has been refunded.
+    let mut returned = db.begin().await.unwrap();
+    returned.delete("seat/{show42}/A-17");
+    returned.commit().await.unwrap();
+    assert_eq!(checkout(db, "2", "A-17", "bob").await, Ok(Sale::SeatTaken));
 
     let mut basket = db.begin().await.unwrap();
     basket.lock(["seat/{show43}/A-02"]).await.unwrap();
