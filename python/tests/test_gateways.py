@@ -440,3 +440,21 @@ def test_a_traceparent_may_come_as_metadata(cluster: Cluster, spawn: Spawn) -> N
         ("1" * 32, "transaction"),
         ("1" * 32, "rollback"),
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-snapshot-drop.md")
+def test_a_late_drop_leaves_a_name_that_was_given_to_the_same_snapshot_again(
+    db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def record(*call: Any) -> object:
+        calls[call[0]] = call
+        return await ask(*call)
+
+    calls, ask = dict[str, Any](), db._inner._gateways.ask
+    monkeypatch.setattr(db._inner._gateways, "ask", record)
+    with db.snapshot() as now:
+        now.keep(key, 60)
+        db.drop_snapshot(key)
+        now.keep(key, 60)
+    leasehold._blocking._finish(ask(*calls["DropSnapshot"]))
+    assert db.drop_snapshot(key)

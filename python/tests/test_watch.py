@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import os
+import re
 import sys
 import time
 from collections.abc import Iterator
@@ -12,7 +13,7 @@ from typing import Any
 
 import pytest
 from harness.proxy import Proxy
-from harness.servers import Cluster, Gateway, Spawn, eventually, start_cluster
+from harness.servers import Cluster, Gateway, Spawn, eventually, read_line, start_cluster
 
 import leasehold
 
@@ -137,6 +138,86 @@ def test_closing_on_another_loop_acknowledges_for_a_watch_that_ended_with_its_ow
     assert next(db.watch(prefix=key, name=key)).writes[0][1] == b"b"
 
 
+ONE_LOOP_AFTER_ANOTHER = """
+import asyncio, contextlib, gc, logging, sys, time, leasehold
+
+def by_hand(call):
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        return loop.run_until_complete(call)
+
+logging.disable()
+_, gateway, key, how = sys.argv
+db, run = leasehold.aio.Client(gateway), by_hand if how == "by hand" else asyncio.run
+watch = run(db.watch(prefix=key, name=key))
+for value in [b"a", b"b", b"c"] * 10:
+    run(db.put(key, value))
+    assert run(watch.__anext__()).writes[0][1] == value
+run(watch.close())
+run(db.close())
+print("closed", flush=True)
+while True:
+    gc.collect()
+    time.sleep(0.1)
+"""
+
+
+@pytest.mark.parametrize("how", ["asyncio.run", "by hand"])
+def test_a_watch_goes_on_in_the_next_loop_and_closed_loops_leave_no_connections(
+    cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, how: str
+) -> None:
+    with Proxy(cluster.gateway) as way:
+        assert read_line(spawn(sys.executable, "-c", ONE_LOOP_AFTER_ANOTHER, way.address, key, how)).strip() == "closed"
+        # gRPC needs a running loop to let go of the last few.
+        eventually(lambda: way.ended > way.accepted / 2)
+    assert next(db.watch(prefix=key, name=key)).writes[0][1] == b"c"
+
+
+def test_the_manuals_consumer_gets_a_commit_again_if_its_handler_was_unavailable(
+    db: leasehold.Client, key: str
+) -> None:
+    def handle(commit: leasehold.Committed) -> None:
+        seen.append(commit.writes[0][1])
+        if len(seen) == 2:
+            raise leasehold.Unavailable("the handler's own call has failed")
+        if seen[-1] == b"c":
+            raise EOFError
+
+    seen: list[bytes | None] = []
+    manual = (Path(__file__).parents[2] / "docs/feed.md").read_text()
+    [consumer] = re.findall(r"```python\n(while True:.*?)```", manual, re.DOTALL)
+    db.watch(prefix=f"{key}/", name=key).close()
+    for value in "abc":
+        db.put(f"{key}/", value)
+    with pytest.raises(EOFError):
+        exec(consumer.replace("outbox", key), {"db": db, "handle": handle, "leasehold": leasehold, "time": time})
+    assert seen == [b"a", b"b", b"b", b"c"]
+
+
+UNACKNOWLEDGED = pytest.mark.xfail(strict=True, raises=leasehold.TooOld, reason="journal/bugs/saved-cursor-lost.md")
+
+
+@pytest.mark.parametrize("acknowledges", [True, pytest.param(False, marks=UNACKNOWLEDGED)])
+def test_a_consumer_that_restarts_from_its_saved_cursor_follows_a_quiet_range(
+    forgetful: Cluster, key: str, acknowledges: bool
+) -> None:
+    def has_moved_or_is_lost() -> bool:
+        commits.next_batch()
+        age_ms, [consumer] = 1000 * (time.monotonic() - saved_at), forgetful.consumers()
+        return bool(consumer["lost"] or consumer["lag_ms"] < age_ms - 3000)
+
+    with leasehold.Client(forgetful.gateway) as db:
+        options: dict[str, Any] = {"prefix": key, "name": key, "manual_ack": True, "keep": None if acknowledges else 3}
+        with db.watch(**options) as commits:
+            db.put(key, "a")
+            saved, saved_at = next(commits).cursor, time.monotonic()
+        with db.watch(**options, since=saved) as commits:
+            if acknowledges:
+                commits.acknowledge(saved)
+            eventually(has_moved_or_is_lost)
+        db.put(key, "b")
+        assert next(db.watch(**options, since=saved)).writes[0][1] == b"b"
+
+
 def test_a_dropped_watch_gives_its_place_back(db: leasehold.Client, key: str) -> None:
     gc.disable()
     try:
@@ -223,7 +304,7 @@ def test_an_acknowledgement_that_is_repeated_opens_the_stream_again(
         first, inner = next(commits), commits._inner
         broken, acknowledge = inner._open, inner._gateways.acknowledge
 
-        async def in_doubt(*arguments: Any) -> float:
+        async def in_doubt(*arguments: Any) -> object:
             if inner._open is None or inner._open is broken:
                 raise leasehold.Unavailable("the name takes no acknowledgement")
             return await acknowledge(*arguments)

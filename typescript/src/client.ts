@@ -207,8 +207,12 @@ export class Client {
 
   /** Says whether there was one of that name. */
   async dropSnapshot(name: string, options: CallOptions = {}): Promise<boolean> {
-    checkOptions(options, ["signal"]);
-    return (await this.#gateways.ask(pb.GatewayService.dropSnapshot, { name: text("a name", name) }, options)).existed;
+    text("a name", name);
+    const found = (await this.snapshots(options)).find((one) => one.name === name);
+    if (!found) return false;
+    // With the timestamp, a copy that a gateway completes late leaves the name's next snapshot alone.
+    const request = { name, timestamp: found.timestamp };
+    return (await this.#gateways.ask(pb.GatewayService.dropSnapshot, request, options)).existed;
   }
 
   /** The commits to a range. Without `since` or a known `name`, those from when this resolves. */

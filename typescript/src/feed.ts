@@ -16,6 +16,13 @@ import type { Commit } from "./watch.js";
 
 /** A message comes every half second. */
 const LEAST_PATIENCE_MS = 1000;
+const MOST_STALE_CALLS = 100;
+
+/** Each stale call means that another watch has opened under the name. */
+export function checkStaleCalls(count: number): void {
+  if (count >= MOST_STALE_CALLS)
+    throw new Unavailable("other watches keep opening under this name", { transient: true });
+}
 
 /** One stream. It is read only on demand, so a slow application holds the gateway back. */
 class Source {
@@ -93,7 +100,7 @@ export class Feed {
     const { timeoutMs, size } = this.gateways;
     let total: Countdown | undefined;
     try {
-      for (let tries = 1; ; tries++) {
+      for (let tries = 1, stale = 0; ; tries++) {
         const source = this.connect();
         let message;
         try {
@@ -106,8 +113,14 @@ export class Feed {
           this.gateways.moveOn(source.connection, error);
           if (message ?? !error.transient) this.#giveUpOrGoOn(error);
           total ??= new Countdown(timeoutMs, () => undefined);
-          if (total.leftMs <= 0 && tries >= size) throw error;
+          if (total.leftMs <= 0 && tries - stale >= size) throw error;
           await sleep(ROUND_PAUSE_MS, this.closed);
+          continue;
+        }
+        this.hear(message.heard);
+        if (message.stale) {
+          this.drop();
+          checkStaleCalls(++stale);
           continue;
         }
         const commits = source.join(message);
@@ -123,6 +136,10 @@ export class Feed {
     } finally {
       total?.stop();
     }
+  }
+
+  hear(at: bigint): void {
+    if (at > (this.request.heard ?? 0n)) this.request.heard = at;
   }
 
   connect(): Source {

@@ -2,10 +2,12 @@
  * The commits to a range, as the application sees them.
  *
  * Invariant: no acknowledgement is past a commit that the application has yet to be done with.
+ *
+ * Invariant: a watch that is closing repeats no stale acknowledgement by itself, since that could undo a later replay.
  */
 
 import { Forbidden, Invalid, LeaseholdError, Unavailable } from "./errors.js";
-import { Feed } from "./feed.js";
+import { checkStaleCalls, Feed } from "./feed.js";
 import type { Gateways } from "./gateways.js";
 import { errorOf } from "./kinds.js";
 import * as pb from "./protocol.js";
@@ -93,6 +95,7 @@ export class Watch implements AsyncIterableIterator<Commit> {
     options.signal?.addEventListener("abort", watch.#abort);
     gateways.users.add(watch);
     try {
+      await watch.#waitForEarlierRuns();
       await watch.#feed.read(); // The first message has a cursor and no commit.
     } catch (error) {
       await watch.close();
@@ -149,12 +152,19 @@ export class Watch implements AsyncIterableIterator<Commit> {
     return (this.#closing ??= this.#close());
   }
 
+  /** Or the last acknowledgement of one that its signal has just stopped would be stale. */
+  async #waitForEarlierRuns(): Promise<void> {
+    for (const user of this.#id === undefined ? [...this.#gateways.users] : []) {
+      if (user instanceof Watch && user.#feed.request.name === this.#feed.request.name) await user.#closing;
+    }
+  }
+
   async #close(): Promise<void> {
     this.#signal?.removeEventListener("abort", this.#abort);
     this.#stop.abort();
     if (this.#id === undefined && this.#handled.lastCommit !== this.#reported) {
       const late = new AbortController();
-      await waitAtMost(LAST_ACKNOWLEDGEMENT_MS, this.#report(this.#handled, late.signal));
+      await waitAtMost(LAST_ACKNOWLEDGEMENT_MS, this.#reportOnce(this.#handled, late.signal));
       late.abort();
     }
     this.#feed.drop();
@@ -210,7 +220,15 @@ export class Watch implements AsyncIterableIterator<Commit> {
   }
 
   /** Says how soon to do so again. */
-  async #report({ cursor, lastCommit }: Position, signal?: AbortSignal): Promise<number> {
+  async #report(position: Position, signal?: AbortSignal): Promise<number> {
+    for (let calls = 1; ; calls++) {
+      const { stale, againMs } = await this.#reportOnce(position, signal);
+      if (!stale) return againMs;
+      checkStaleCalls(calls);
+    }
+  }
+
+  async #reportOnce({ cursor, lastCommit }: Position, signal?: AbortSignal): Promise<pb.Acknowledged> {
     const request = {
       watch: { ...this.#feed.request, cursor },
       lastCommit: this.#id === undefined ? lastCommit : "",
@@ -219,9 +237,10 @@ export class Watch implements AsyncIterableIterator<Commit> {
     const check = ({ error }: pb.Acknowledged): void => {
       if (error) throw errorOf(error);
     };
-    const { againMs } = await this.#gateways.ask(pb.GatewayService.acknowledge, request, { signal, check });
-    this.#reported = lastCommit;
-    return againMs;
+    const answer = await this.#gateways.ask(pb.GatewayService.acknowledge, request, { signal, check });
+    this.#feed.hear(answer.heard);
+    if (!answer.stale) this.#reported = lastCommit;
+    return answer;
   }
 }
 
@@ -246,6 +265,7 @@ function requestOf(options: WatchOptions, patient: boolean): pb.WatchRequest {
     patient,
     messageBytes: MESSAGE_BYTES,
     acknowledged: "",
+    heard: 0n,
   };
 }
 

@@ -149,6 +149,21 @@ describe("the client", { concurrency: true }, () => {
     await assert.rejects(db.watch({ part: 2, parts: 2 }), lh.Invalid);
   });
 
+  test("a name's next run comes after the last acknowledgement of one that its signal has stopped", async () => {
+    for (const replays of [true, false]) {
+      const [prefix, stop] = [fresh(), new AbortController()];
+      const [options, since] = [{ prefix, name: prefix }, await db.snapshot((now) => now.timestamp)];
+      for (const value of "abc") await db.put(prefix, value);
+      const first = await db.watch({ ...options, since, signal: stop.signal });
+      for (let read = 0; read < 3; read++) await first.next();
+      stop.abort();
+      if (replays) await (await db.watch({ ...options, since })).close();
+      const next = await db.watch(options);
+      assert.equal((await next.next()).value?.writes[0]?.value?.toString(), replays ? "a" : "c");
+      await next.close();
+    }
+  });
+
   test("leaving a loop closes its watch, and closing ends a wait", async () => {
     const prefix = fresh();
     const watch = await db.watch({ prefix });

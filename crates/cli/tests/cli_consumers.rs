@@ -201,7 +201,7 @@ async fn an_acknowledgement_for_a_name_that_a_repair_has_put_in_doubt_ends_and_s
     site.ok(&["accept-risk", &wiped.address, "--yes"]);
 
     let cursor = db.watch(.., leasehold::Since::Now).await.unwrap().cursor();
-    let acknowledge = async |db: &Client| db.acknowledge((..).into(), outbox.clone(), None, cursor, cursor).await;
+    let acknowledge = async |db: &Client| db.acknowledge((..).into(), outbox.clone(), None, cursor, cursor, None).await;
     let refused = async {
         loop {
             // On a busy machine this short timeout can end a call for another reason.

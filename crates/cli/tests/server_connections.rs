@@ -205,7 +205,7 @@ async fn a_client_says_at_once_that_its_cluster_has_been_replaced() {
         db.outcome(token).await.err(),
         db.settle(token).await.err(),
         db.watch(.., cursor).await.err(),
-        db.acknowledge((..).into(), options, None, cursor, cursor).await.err(),
+        db.acknowledge((..).into(), options, None, cursor, cursor, None).await.err(),
     ] {
         assert!(matches!(refusal, Some(leasehold::Error::Incompatible(_))), "{refusal:?}");
     }

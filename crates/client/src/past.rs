@@ -54,7 +54,13 @@ impl Client {
     pub async fn drop_snapshot(&self, name: &str) -> Result<bool> {
         let found = self.snapshots().await?.into_iter().find(|snapshot| snapshot.name == name);
         let Some(NamedSnapshot { name, at, .. }) = found else { return Ok(false) };
-        self.change_names(SnapshotCall::Drop { name, at }).await.map(|()| true)
+        self.drop_snapshot_at(name, at).await.map(|()| true)
+    }
+
+    /// Frees the name only if it has this snapshot, so a call that comes late leaves the name's next one alone.
+    #[doc(hidden)]
+    pub async fn drop_snapshot_at(&self, name: String, at: Timestamp) -> Result<()> {
+        self.change_names(SnapshotCall::Drop { name, at }).await
     }
 
     async fn change_names(&self, call: SnapshotCall) -> Result<()> {

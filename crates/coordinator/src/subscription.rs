@@ -41,6 +41,12 @@ fn check(map: &ClusterMap, who: &Subscriber) -> Result<(), Error> {
     Feed::check_part(map, who.part)
 }
 
+fn opening(map: &ClusterMap, who: &Subscriber, opening: Opening, heard: Timestamp) -> Result<Request, Error> {
+    check(map, who)?;
+    let step = if map.format >= 7 { Subscribe::OpenUnlessStale(format::New((opening, heard))) } else { opening.into() };
+    Ok(Request::Subscribe(Box::new(who.clone()), step))
+}
+
 impl Subscription {
     pub fn new(map: &ClusterMap, who: Subscriber, cursor: Cursor, now: Micros) -> Result<Subscription, Error> {
         check(map, &who)?;
@@ -62,17 +68,16 @@ impl Subscription {
         })
     }
 
-    /// A named consumer's first call to [`META`].
-    pub fn open(map: &ClusterMap, who: &Subscriber, from: Option<Cursor>) -> Result<Request, Error> {
-        check(map, who)?;
+    /// A named consumer's first call to [`META`]. If the answer is a [`Response::Timestamp`], the name has been opened
+    /// since `heard`, and the call must be made again with that.
+    pub fn open(map: &ClusterMap, who: &Subscriber, from: Option<Cursor>, heard: Timestamp) -> Result<Request, Error> {
         let from = from.map(|cursor| cursor.place_in(map.cluster)).transpose()?;
-        Ok(Request::Subscribe(Box::new(who.clone()), Subscribe::Open(from)))
+        opening(map, who, Opening::From(from), heard)
     }
 
     /// In its place, if it goes on past commits that are still to be handled.
-    pub fn reopen(map: &ClusterMap, who: &Subscriber, handled: Cursor) -> Result<Request, Error> {
-        check(map, who)?;
-        Ok(Request::Subscribe(Box::new(who.clone()), Subscribe::Reopen(handled.place_in(map.cluster)?)))
+    pub fn reopen(map: &ClusterMap, who: &Subscriber, handled: Cursor, heard: Timestamp) -> Result<Request, Error> {
+        opening(map, who, Opening::Handled(handled.place_in(map.cluster)?), heard)
     }
 
     /// Takes the reply to either.
@@ -96,6 +101,16 @@ impl Subscription {
             bookmark: *bookmark,
             ..new
         })
+    }
+
+    /// Stands in for a consumer that runs elsewhere, whose last answer had this timestamp.
+    pub fn having_heard(self, confirmed_at: Timestamp) -> Subscription {
+        Subscription { confirmed_at, ..self }
+    }
+
+    /// The timestamp of the last answer.
+    pub fn heard(&self) -> Timestamp {
+        self.confirmed_at
     }
 
     pub fn subscriber(&self) -> &Subscriber {

@@ -102,10 +102,8 @@ impl Gateway for Methods {
         request: tonic::Request<api::AcknowledgeRequest>,
     ) -> Result<tonic::Response<api::Acknowledged>, Status> {
         let db = self.on_behalf_of(&request)?.db;
-        Ok(tonic::Response::new(match acknowledge(&db, request.into_inner()).await {
-            Ok(again) => api::Acknowledged { error: None, again_ms: again.as_millis() as u32 },
-            Err(error) => api::Acknowledged { error: Some(error.into()), again_ms: 0 },
-        }))
+        let refused = |error: Error| api::Acknowledged { error: Some(error.into()), ..Default::default() };
+        Ok(tonic::Response::new(acknowledge(&db, request.into_inner()).await.unwrap_or_else(refused)))
     }
 
     async fn transact(
@@ -199,8 +197,12 @@ impl Gateway for Methods {
         request: tonic::Request<api::DropSnapshotRequest>,
     ) -> Result<tonic::Response<api::SnapshotDropped>, Status> {
         let db = self.on_behalf_of(&request)?.db;
-        let existed = db.drop_snapshot(&request.get_ref().name).await.map_err(unanswered)?;
-        Ok(tonic::Response::new(api::SnapshotDropped { existed }))
+        let api::DropSnapshotRequest { name, timestamp } = request.into_inner();
+        let existed = match timestamp {
+            Some(at) => db.drop_snapshot_at(name, leasehold::Timestamp(at)).await.map(|()| true),
+            None => db.drop_snapshot(&name).await,
+        };
+        Ok(tonic::Response::new(api::SnapshotDropped { existed: existed.map_err(unanswered)? }))
     }
 
     async fn get_outcome(

@@ -4,7 +4,7 @@
 //!
 //! Those of a reader that has stopped are dropped, and fetched again when it goes on. So it keeps no other waiting.
 
-use crate::api::{AcknowledgeRequest, Commit, Commits, Row, Stall, WatchRequest, watch_request};
+use crate::api::{AcknowledgeRequest, Acknowledged, Commit, Commits, Row, Stall, WatchRequest, watch_request};
 use crate::service::Service;
 use leasehold::{Client, Committed, Cursor, Error, Range, Timestamp, Watch, WatchOptions};
 use std::collections::VecDeque;
@@ -37,30 +37,41 @@ pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
     let work = async {
         let cut_at = request.message_bytes.map(|bytes| (bytes as usize).clamp(LEAST_MESSAGE_BYTES, MESSAGE_BYTES));
         let give_up = if request.patient { Duration::MAX } else { GIVE_UP };
+        let heard = request.heard.map(Timestamp);
         let (range, options) = settings(request)?;
         let options = options.page(PAGE_BYTES).memory(service.watch_memory.clone());
-        pass_on(service, service.db.watch_with(range, options).await?, cut_at, give_up, &outbox).await
+        let opened = match heard {
+            Some(heard) => service.db.watch_unless_stale(range, options, heard).await?,
+            None => Ok(service.db.watch_with(range, options).await?),
+        };
+        match opened {
+            Ok(watch) => pass_on(service, watch, cut_at, give_up, &outbox).await?,
+            Err(now) => _ = outbox.send(Ok(Commits { heard: now.0, stale: true, ..Commits::default() })).await,
+        }
+        Ok::<_, Error>(())
     };
     tokio::select! {
-        Err(error) = work => {
-            _ = outbox.send(Ok(Commits { ended: Some(error.into()), ..Commits::default() })).await;
+        result = work => {
+            if let Err(error) = result {
+                _ = outbox.send(Ok(Commits { ended: Some(error.into()), ..Commits::default() })).await;
+            }
         }
         () = outbox.closed() => {}
     }
 }
 
-/// Says how soon to do so again.
 pub async fn acknowledge(
     db: &Client,
     AcknowledgeRequest { watch, last_commit, id }: AcknowledgeRequest,
-) -> Result<Duration, Error> {
+) -> Result<Acknowledged, Error> {
     let watch = watch.filter(|watch| watch.name.is_empty() == id.is_some());
     let Some(ref watch @ WatchRequest { from: Some(watch_request::From::Cursor(ref handled)), .. }) = watch else {
         return Err(Error::Invalid("to acknowledge takes a cursor, and either a name or an id".into()));
     };
     let (range, options) = settings(watch.clone())?;
     let last_commit = cursor(if last_commit.is_empty() { handled } else { &last_commit })?;
-    db.acknowledge(range, options, id, last_commit, cursor(handled)?).await
+    let done = db.acknowledge(range, options, id, last_commit, cursor(handled)?, watch.heard.map(Timestamp)).await?;
+    Ok(Acknowledged { error: None, again_ms: done.again.as_millis() as u32, heard: done.heard.0, stale: done.is_stale })
 }
 
 fn cursor(text: &str) -> Result<Cursor, Error> {
@@ -68,8 +79,7 @@ fn cursor(text: &str) -> Result<Cursor, Error> {
 }
 
 fn settings(request: WatchRequest) -> Result<(Range, WatchOptions), Error> {
-    let WatchRequest { start, end, from, part, parts, name, keep_ms, acknowledged, message_bytes: _, patient: _ } =
-        request;
+    let WatchRequest { start, end, from, part, parts, name, keep_ms, acknowledged, .. } = request;
     // What has been sent may never be read, so only the application can acknowledge.
     let options = WatchOptions::default().part(part as usize, parts.max(1) as usize).manual_ack();
     let options = if name.is_empty() { options } else { options.name(name) };
@@ -90,6 +100,7 @@ async fn pass_on(
     give_up: Duration,
     outbox: &Outbox,
 ) -> Result<(), Error> {
+    let heard = watch.consumer().heard().0;
     let mut unsent = Unsent { commits: VecDeque::new(), rows_sent: 0, value_sent: 0, cursor: watch.cursor(), cut_at };
     loop {
         let blocked_at = Instant::now();
@@ -117,7 +128,7 @@ async fn pass_on(
             why: it.to_string(),
         });
         let commits = unsent.next_message(watch.cursor());
-        slot.send(Ok(Commits { commits, cursor: unsent.cursor.to_string(), ended: None, stall }));
+        slot.send(Ok(Commits { commits, cursor: unsent.cursor.to_string(), ended: None, stall, heard, stale: false }));
 
         let sent_at = Instant::now();
         while unsent.commits.is_empty() && sent_at.elapsed() < BETWEEN_CURSORS {

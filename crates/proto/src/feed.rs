@@ -225,6 +225,25 @@ pub enum Subscribe {
     /// Never moves the bookmark back. It has the timestamp of the sender's last answer, and is ignored if the name has been
     /// opened since: a late copy must not undo a step back.
     Advance(Bookmark, Timestamp),
+    /// Opens, unless the name has been opened since this timestamp of the sender's last answer: a late copy must not undo
+    /// a later run's progress. The answer is then a new timestamp, with which a sender that still wants to can try again.
+    OpenUnlessStale(crate::format::New<7, (Opening, Timestamp)>),
+}
+
+/// [`Subscribe::Open`] or [`Subscribe::Reopen`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Opening {
+    From(Option<FeedPlace>),
+    Handled(FeedPlace),
+}
+
+impl From<Opening> for Subscribe {
+    fn from(opening: Opening) -> Subscribe {
+        match opening {
+            Opening::From(from) => Subscribe::Open(from),
+            Opening::Handled(place) => Subscribe::Reopen(place),
+        }
+    }
 }
 
 /// A consumer for which history is kept, as operators see it.

@@ -1,6 +1,8 @@
 """What a named watch has handled, and the cluster has yet to hear.
 
 It outlives its watch, so that closing the client also acknowledges for one that was only dropped.
+
+Invariant: a flush repeats no stale acknowledgement, since that could undo the replay of the name's next run.
 """
 
 import asyncio
@@ -32,18 +34,26 @@ class Bookmark:
     async def report(self, request: pb.AcknowledgeRequest) -> errors.Error | None:
         """Gives a refusal that the next time will not make up for. If the history has gone, the feed says so."""
         try:
-            await self._gateways.acknowledge(request, math.inf)
+            await self.send(request)
         except (errors.Invalid, errors.Forbidden) as error:
             return error.with_traceback(None)
         except errors.Error:
-            return None
-        if request.last_commit == self._unreported:
-            self._unreported = ""
+            pass
         return None
 
+    async def send(self, request: pb.AcknowledgeRequest) -> bool:
+        """Says whether it took effect. It does not if the name has been opened since the watch last heard of it."""
+        answer = await self._gateways.acknowledge(request, math.inf)
+        self._watch.heard = max(self._watch.heard, answer.heard)
+        if not answer.stale and request.last_commit == self._unreported:
+            self._unreported = ""
+        return not answer.stale
+
     def flush_later(self) -> None:
+        if self._flushing is not None and self._flushing.get_loop().is_closed():
+            self._flushing = None
         if (self._flushing is None or self._flushing.done()) and self in self._gateways.bookmarks:
-            self._flushing = asyncio.create_task(self._flush())
+            self._flushing = asyncio.create_task(self._flush(self._watch.heard))
 
     async def flush(self) -> None:
         """It never fails: the name's next run then gets those commits again."""
@@ -51,13 +61,17 @@ class Bookmark:
         if self._flushing is not None and not self._flushing.done():
             await asyncio.wait([self._flushing])
 
-    async def _flush(self) -> None:
+    async def _flush(self, heard: int) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_LINGER_SECONDS):
                 while cursor := self._unreported:
                     request = pb.AcknowledgeRequest(watch=self._watch, last_commit=cursor)
-                    request.watch.cursor = cursor
-                    if await self.report(request):
+                    request.watch.cursor, request.watch.heard = cursor, heard
+                    try:
+                        if not await self.send(request):
+                            break
+                    except (errors.Invalid, errors.Forbidden):
                         break
-                    await asyncio.sleep(0.05 if self._unreported else 0)
+                    except errors.Error:
+                        await asyncio.sleep(0.05)
         self._gateways.bookmarks.discard(self)

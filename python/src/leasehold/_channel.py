@@ -5,6 +5,7 @@ those that are open end. Transactions and questions from before the first list g
 """
 
 import asyncio
+import contextlib
 import copy
 import weakref
 from collections.abc import AsyncIterator
@@ -160,12 +161,12 @@ class Channel:
             raise answer
         return answer
 
-    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> float:
-        """Says how soon to do so again. Its answer may wait behind the watch's commits, so it proves no silence."""
+    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> pb.Acknowledged:
+        """Its answer may wait behind the watch's commits, so it proves no silence."""
         answer = await self.ask("Acknowledge", request, pb.Acknowledged, seconds)
         if answer.HasField("error"):
             raise errors._from_message(answer.error)
-        return answer.again_ms / 1000
+        return answer
 
     async def _ask(self, name: str, request: Message, kind: type[Answer], seconds: float) -> Answer | errors.Error:
         """Returns its error: a traceback through this frame would keep the call, and so gRPC, alive."""
@@ -212,7 +213,7 @@ class Channel:
         await self.close()
 
     async def close(self) -> None:
-        channels = [one for one in (self._channel, *self._retired.values()) if one is not None]
+        channels = self._channels()
         tasks = [task for task in (self._checking, self._clearing, *self._retired, *self.session.tasks) if task]
         self._channel = self._checking = None
         for task in tasks:
@@ -220,6 +221,18 @@ class Channel:
         await asyncio.gather(*tasks, return_exceptions=True)
         for channel in channels:
             await _process.close_channel(channel)
+
+    async def close_after_its_loop(self) -> None:
+        """Its tasks will never run again, so they cannot end its calls."""
+        for call in list(self._calls):
+            # gRPC cancels the call, and then fails to wake its waiters.
+            with contextlib.suppress(RuntimeError):
+                call.cancel()
+        for channel in self._channels():
+            await _process.close_channel(channel)
+
+    def _channels(self) -> list[grpc.aio.Channel]:
+        return [one for one in (self._channel, *self._retired.values()) if one is not None]
 
     def _connect(self, only_latest: bool = False) -> grpc.aio.Channel:
         if self._channel is None:

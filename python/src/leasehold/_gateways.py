@@ -6,7 +6,7 @@ import math
 import os
 import random
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from typing import TYPE_CHECKING
 
 from google.protobuf.message import Message
@@ -75,7 +75,16 @@ class Gateways:
             return
         if self._loop is not None and not self._loop.is_closed():
             raise errors.Invalid("this client is in use on another event loop. Create one client for each loop")
+        # Only `asyncio.run` cancels what is left when it closes its loop. A task that waits in gRPC keeps a connection.
+        for task in asyncio.all_tasks(self._loop) if self._loop else ():
+            with contextlib.suppress(RuntimeError):
+                task.cancel()
+        left = [*self._channels, *self._replaced.values()]
         self._loop, self._replaced, self._settling = loop, {}, set()
+        for watch in self.watches:
+            watch._move_to(loop)
+        for channel in left:
+            self._settle(channel.close_after_its_loop())
         self._channels = [Channel(endpoint) for endpoint in self._endpoints]
         _shuffle(self._channels)
 
@@ -132,8 +141,8 @@ class Gateways:
     async def finish(self, request: pb.FinishRequest) -> pb.Response:
         return await self.ask("Finish", request, pb.Response, _FINISH_PATIENCE)
 
-    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> float:
-        """Says how soon to do so again. After a failure the next gateway is used."""
+    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> pb.Acknowledged:
+        """After a failure the next gateway is used."""
         self.enter()
         channel = self.current()
         try:
@@ -151,7 +160,10 @@ class Gateways:
                 await self.finish(request)
 
         self.enter()
-        task = asyncio.create_task(finish())
+        return self._settle(finish())
+
+    def _settle(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(work)
         self._settling.add(task)
         task.add_done_callback(self._settling.discard)
         return task

@@ -27,6 +27,8 @@ from leasehold.v1 import gateway_pb2 as pb
 _ACKNOWLEDGE_COMMITS_SECONDS = 0.25
 _ACKNOWLEDGE_QUIET_SECONDS = 2.0
 _KEEPER_PATIENCE_SECONDS = 3.0
+_MOST_STALE_CALLS = 100
+_ALWAYS_STALE = "other watches keep opening under this name"
 _MESSAGE_BYTES = 16 << 10
 """gRPC shows only whole messages, so one must arrive within the timeout even on a slow link."""
 
@@ -126,7 +128,11 @@ class Watch:
         try:
             if self._open is None and self._is_idle():
                 await self._reopen()
-            await self._gateways.acknowledge(request, math.inf)
+            for _ in range(_MOST_STALE_CALLS):
+                request.watch.heard = self._request.heard
+                if await self._bookmark.send(request):
+                    return
+            raise errors.Unavailable(_ALWAYS_STALE)
         except errors.Unavailable:
             if self._is_idle():
                 self._drop()
@@ -157,6 +163,11 @@ class Watch:
             await self._bookmark.flush()
         finally:
             self._stop()
+
+    def _move_to(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Its last loop has closed, so it opens another stream."""
+        self._stop()
+        self._loop, self._turn = loop, asyncio.Lock()
 
     def _stop(self) -> None:
         for task in filter(None, [self._acknowledging, self._keeper]):
@@ -249,6 +260,15 @@ class Watch:
         return self._open
 
     async def _receive(self, channel: Channel) -> pb.Commits:
+        for _ in range(_MOST_STALE_CALLS):
+            message = await self._receive_any(channel)
+            self._request.heard = max(self._request.heard, message.heard)
+            if not message.stale:
+                return message
+            self._drop()
+        raise errors.Unavailable(_ALWAYS_STALE)
+
+    async def _receive_any(self, channel: Channel) -> pb.Commits:
         patience = max(self._gateways.timeout, 1)
         stream = self._open or await self._connect(channel, self._handled if self._owes_ack else "")
         if self._reading is None:
@@ -293,7 +313,9 @@ class Watch:
 
     def _drop(self) -> None:
         if self._open:
-            self._open[1].cancel()
+            # On a loop that is closed, gRPC cancels the call and then fails to wake its reader.
+            with contextlib.suppress(RuntimeError):
+                self._open[1].cancel()
         self._open, self._reading, self._partial, self._value_parts = None, None, [], []
 
 
@@ -317,7 +339,7 @@ async def _keep_history(of: weakref.ref[Watch]) -> None:
         gateways, request = watch._gateways, watch._acknowledgement(watch.cursor, "")
         del watch
         try:
-            pause = await gateways.acknowledge(request, _KEEPER_PATIENCE_SECONDS)
+            pause = (await gateways.acknowledge(request, _KEEPER_PATIENCE_SECONDS)).again_ms / 1000
         except errors.Error as error:
             # If the history has gone, the feed says so.
             pause = _ACKNOWLEDGE_COMMITS_SECONDS if error.transient else _ACKNOWLEDGE_QUIET_SECONDS
@@ -335,7 +357,7 @@ def request_of(
         raise errors.Invalid(f"there is no part {part} of {parts}: they count from zero")
     end = range_.end if range_.HasField("end") else None
     request = pb.WatchRequest(
-        start=range_.start, end=end, part=part, parts=parts, name=name, message_bytes=_MESSAGE_BYTES
+        start=range_.start, end=end, part=part, parts=parts, name=name, message_bytes=_MESSAGE_BYTES, heard=0
     )
     request.keep_ms = math.ceil(1000 * (keep or 0))
     # A timestamp from the command's JSON is a string of digits, which no cursor is.

@@ -114,7 +114,13 @@ class Client:
 
     async def drop_snapshot(self, name: str) -> bool:
         """Says whether there was one of that name."""
-        return (await self._gateways.ask("DropSnapshot", pb.DropSnapshotRequest(name=name), pb.SnapshotDropped)).existed
+        request = pb.DropSnapshotRequest(name=name)
+        for snapshot in await self.snapshots():
+            if snapshot.name == request.name:
+                # So a copy that a gateway completes late leaves the name's next snapshot alone.
+                request.timestamp = snapshot.timestamp
+                return (await self._gateways.ask("DropSnapshot", request, pb.SnapshotDropped)).existed
+        return False
 
     async def extend(self, handle: str, ttl: float) -> float:
         """Keeps a detached transaction for at least `ttl` seconds from now, at most a day, under the same handle.

@@ -1,7 +1,7 @@
 //! Has the cluster keep a watch's history.
 
 use crate::driver::{LINGER, micros};
-use crate::{Client, Cursor, Error, Result};
+use crate::{Client, Cursor, Error, Result, Timestamp};
 use leasehold_coordinator::{Micros, Subscription};
 use leasehold_net::BootInstant;
 use leasehold_proto::META;
@@ -66,12 +66,22 @@ impl Consumer {
     /// watch goes on trying.
     pub async fn acknowledge(&self, cursor: Cursor) -> Result<()> {
         self.handled(cursor, Some(cursor))?;
-        self.report(cursor).await
+        self.report_until(|subscription| subscription.is_confirmed(cursor)).await
     }
 
     /// The same without waiting: an open watch tells the cluster within a second.
     pub fn acknowledge_later(&self, cursor: Cursor) -> Result<()> {
         self.handled(cursor, Some(cursor))
+    }
+
+    /// The timestamp of the cluster's last answer about its name.
+    #[doc(hidden)]
+    pub fn heard(&self) -> Timestamp {
+        self.0.subscription.lock().heard()
+    }
+
+    pub(super) fn is_confirmed(&self, cursor: Cursor) -> bool {
+        self.0.subscription.lock().is_confirmed(cursor)
     }
 
     pub(super) fn handled(&self, cursor: Cursor, last_commit: Option<Cursor>) -> Result<()> {
@@ -107,9 +117,9 @@ impl Consumer {
 
     /// The first call is ignored if the name has been opened since this consumer last heard of it. After a repair all
     /// are, until the name's latest watch has said where it is.
-    pub(super) async fn report(&self, cursor: Cursor) -> Result<()> {
+    pub(super) async fn report_until(&self, is_done: impl Fn(&Subscription) -> bool) -> Result<()> {
         let (began, mut calls) = (BootInstant::now(), 0);
-        while !self.0.subscription.lock().is_confirmed(cursor) {
+        while !is_done(&self.0.subscription.lock()) {
             calls += 1;
             if calls > 2 {
                 if began.elapsed() >= self.0.client.settings().timeout {

@@ -1,14 +1,18 @@
 //! How a watch begins.
+//!
+//! Invariant: only the application's own process repeats a call that was stale, because its name had been opened since.
+//!
+//! A gateway cannot tell whether its caller still waits, or has gone on elsewhere and made that later opening itself.
 
 use super::reader::Reader;
 use super::{Consumer, Watch, WatchMemory};
 use crate::driver::micros;
 use crate::{Client, Cursor, Error, Range, Result, Timestamp};
 use leasehold_coordinator::Subscription;
-use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, META, Ranges, Subscriber, limits};
+use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, META, Ranges, Response, Subscriber, limits};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// Where a [`Watch`] begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +124,16 @@ impl WatchOptions {
     }
 }
 
+/// What became of an acknowledgement for a watch that runs elsewhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Acknowledged {
+    /// How soon to acknowledge again.
+    pub again: Duration,
+    pub heard: Timestamp,
+    /// It had no effect.
+    pub is_stale: bool,
+}
+
 impl Client {
     pub async fn watch(&self, range: impl Into<Range>, since: impl Into<Since>) -> Result<Watch> {
         self.watch_with(range, WatchOptions::default().since(since)).await
@@ -138,7 +152,28 @@ impl Client {
     }
 
     pub async fn watch_with(&self, range: impl Into<Range>, options: WatchOptions) -> Result<Watch> {
-        let who = options.subscriber(self, range.into());
+        let (range, began, mut heard) = (range.into(), Instant::now(), Timestamp::NONE);
+        if let Some(name) = &options.name {
+            self.consumers().flush(Some(name)).await;
+        }
+        loop {
+            match self.watch_unless_stale(range.clone(), options.clone(), heard).await? {
+                Ok(watch) => return Ok(watch),
+                Err(now) if heard == Timestamp::NONE || began.elapsed() < self.settings().timeout => heard = now,
+                Err(_) => return Err(Error::Unavailable("other watches keep opening under this name".into())),
+            }
+        }
+    }
+
+    /// If the name has been opened since `heard`, this only gives a timestamp with which to try again.
+    #[doc(hidden)]
+    pub async fn watch_unless_stale(
+        &self,
+        range: Range,
+        options: WatchOptions,
+        heard: Timestamp,
+    ) -> Result<std::result::Result<Watch, Timestamp>> {
+        let who = options.subscriber(self, range);
         let map = self.map_for(&who).await?;
         let from = match options.since {
             None if who.named => None,
@@ -150,13 +185,14 @@ impl Client {
         let subscription = match from.filter(|_| !who.named) {
             Some(cursor) => Subscription::new(&map, who, cursor, 0)?,
             None => {
-                self.consumers().flush(Some(&who.name)).await;
                 let request = match options.acknowledged {
-                    Some(handled) => Subscription::reopen(&map, &who, handled)?,
-                    None => Subscription::open(&map, &who, from)?,
+                    Some(handled) => Subscription::reopen(&map, &who, handled, heard)?,
+                    None => Subscription::open(&map, &who, from, heard)?,
                 };
-                let reply = self.call_leader(META, request).await?;
-                Subscription::opened(&map, who, from, reply.response, 0)?
+                match self.call_leader(META, request).await?.response {
+                    Response::Timestamp(now) => return Ok(Err(now)),
+                    response => Subscription::opened(&map, who, from, response, 0)?,
+                }
             }
         };
         let Subscriber { start, end, part, named, .. } = subscription.subscriber().clone();
@@ -172,7 +208,7 @@ impl Client {
             let silent = |_| Error::Unavailable(format!("no answer within {} ms", limit.as_millis()));
             timeout(limit, all_parts.as_mut().unwrap_or(&mut watch.reader).call_shards()).await.map_err(silent)??;
         }
-        Ok(watch)
+        Ok(Ok(watch))
     }
 
     /// There may be a part for each shard, also for those that this client has yet to hear of.
@@ -182,7 +218,7 @@ impl Client {
     }
 
     /// Acknowledges for a watch that may run elsewhere, and has a name or else an `id`. It has had no commit between
-    /// `quiet_since` and `cursor`. Says how soon to do so again.
+    /// `quiet_since` and `cursor`. Without `heard`, as from the clients of 0.4.0, it is never stale.
     #[doc(hidden)]
     pub async fn acknowledge(
         &self,
@@ -191,17 +227,21 @@ impl Client {
         id: Option<u64>,
         quiet_since: Cursor,
         cursor: Cursor,
-    ) -> Result<Duration> {
+        heard: Option<Timestamp>,
+    ) -> Result<Acknowledged> {
         self.before_refusing(Some(cursor.cluster)).await?;
         let who = options.subscriber(self, range);
         let who = Subscriber { name: id.map_or(who.name, |id| format!("watch-{id:016x}")), ..who };
         let mut subscription = Subscription::new(&*self.map_for(&who).await?, who, quiet_since, 0)?;
         subscription.handled(cursor, None)?;
         let period = subscription.period();
+        let again = Duration::from_micros(period);
         // One without a name needs no bookmark while it is current. No timestamp is older than its distance from a new one.
-        if id.is_none() || self.timestamp().await?.tick().saturating_sub(cursor.complete_through().tick()) > period {
-            Consumer::new(self, subscription).report(cursor).await?;
+        if id.is_some() && self.timestamp().await?.tick().saturating_sub(cursor.complete_through().tick()) <= period {
+            return Ok(Acknowledged { again, heard: Timestamp::NONE, is_stale: false });
         }
-        Ok(Duration::from_micros(period))
+        let consumer = Consumer::new(self, subscription.having_heard(heard.unwrap_or(Timestamp::NONE)));
+        consumer.report_until(|it| it.is_confirmed(cursor) || heard.is_some_and(|heard| it.heard() != heard)).await?;
+        Ok(Acknowledged { again, heard: consumer.heard(), is_stale: !consumer.is_confirmed(cursor) })
     }
 }

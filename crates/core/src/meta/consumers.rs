@@ -12,6 +12,7 @@
 
 use super::shares::full_pool;
 use super::timeline::Timeline;
+use leasehold_proto::format::New;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -135,9 +136,14 @@ impl Consumers {
             ));
         }
         let (began, is_kept) = (any_part.map(|part| part.began), known.is_some_and(|known| !self.is_lost(known, time)));
+        let last_opened_at = known.map_or(Timestamp::NONE, |known| known.opened_at);
         let opened_at = match step {
+            Subscribe::OpenUnlessStale(New((_, heard))) if heard < last_opened_at => {
+                return Response::Timestamp(latest);
+            }
+            Subscribe::OpenUnlessStale(New((opening, _))) => return self.subscribe(who, opening.into(), time, now_ms),
             Subscribe::Open(_) | Subscribe::Reopen(_) => latest,
-            Subscribe::Advance(..) => known.map_or(Timestamp::NONE, |known| known.opened_at),
+            Subscribe::Advance(..) => last_opened_at,
         };
         let may_be_forgotten = self.bookmarks.vacant.as_ref().is_some_and(|vacant| !vacant.contains(&who.name));
         let forgotten = step == Subscribe::Open(None) && known.map_or(may_be_forgotten, |known| known.forgotten);
@@ -174,6 +180,7 @@ impl Consumers {
                 Bookmark { quiet_since: new.quiet_since.min(known.quiet_since), ..new }
             }
             (Subscribe::Advance(new, _), _) => new,
+            (Subscribe::OpenUnlessStale(_), _) => unreachable!("it has been answered"),
         };
         let (named, parts, owner, keep_ms) = (who.named, who.part.1, who.owner, who.keep_ms.max(self.window_ms));
         let (began, doubted_at) = (began.unwrap_or(bookmark.place), Timestamp::NONE);
@@ -454,6 +461,23 @@ mod tests {
             let late = Subscribe::Advance(Bookmark::at(place(3 * HOUR)), at(heard));
             consumers.subscribe(who("outbox"), late, &time(5 * HOUR), 5 * HOUR);
             assert_eq!(open(&mut consumers, "outbox", None, 5 * HOUR), Some(place(expected)));
+        }
+    }
+
+    #[test]
+    fn a_late_opening_neither_steps_back_nor_fences_a_later_run() {
+        for opening in [Opening::From(Some(place(HOUR))), Opening::From(None), Opening::Handled(place(HOUR))] {
+            let mut consumers = with(&[("outbox", 2 * HOUR)]);
+            let late = Subscribe::OpenUnlessStale(New((opening, at(HOUR))));
+            let answer = consumers.subscribe(who("outbox"), late, &time(3 * HOUR), 3 * HOUR);
+            assert_eq!(answer, Response::Timestamp(at(3 * HOUR)));
+            assert_eq!(consumers.window_end(&time(3 * HOUR), 3 * HOUR), at(2 * HOUR));
+            advance(&mut consumers, "outbox", 3 * HOUR, 2 * HOUR);
+            assert_eq!(consumers.window_end(&time(4 * HOUR), 4 * HOUR), at(3 * HOUR));
+
+            let again = Subscribe::OpenUnlessStale(New((opening, at(3 * HOUR))));
+            let answer = consumers.subscribe(who("outbox"), again, &time(4 * HOUR), 4 * HOUR);
+            assert!(matches!(answer, Response::Bookmark(..)));
         }
     }
 

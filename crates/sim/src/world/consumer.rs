@@ -33,8 +33,8 @@ pub struct Habits {
 }
 
 enum Stage {
-    /// A named one asks for its bookmark.
-    Opening(Option<Cursor>),
+    /// A named one asks for its bookmark, with the timestamp of its last answer.
+    Opening(Option<Cursor>, Timestamp),
     Following(Box<(Feed, Subscription)>),
     /// It has been told `TooOld`, and asks the oracle how old this is.
     Refused(Timestamp),
@@ -131,7 +131,7 @@ impl World {
                 let subscription = Subscription::new(&map, who.clone(), cursor, self.now);
                 self.follow(index, subscription.expect("a part that exists"));
             }
-            None => *stage = Stage::Opening(from),
+            None => *stage = Stage::Opening(from, Timestamp::NONE),
         }
     }
 
@@ -140,7 +140,7 @@ impl World {
         let Consumer { habits, who, stage, record, saved, .. } = &mut self.consumers[index];
         let (cursor, record) = (subscription.cursor(), &mut self.history.feeds[*record]);
         // What it had not acknowledged comes again.
-        *saved = if let Stage::Opening(Some(from)) = *stage { from } else { cursor };
+        *saved = if let Stage::Opening(Some(from), _) = *stage { from } else { cursor };
         record.commits.retain(|committed| committed.cursor.place() <= saved.place());
         record.through = cursor.complete_through();
         let feed = Feed::new(&map, Ranges(vec![habits.range.clone()]), who.part, cursor);
@@ -170,8 +170,8 @@ impl World {
         let mut layout = 0;
         let calls = match (task, stage) {
             (_, Stage::Ended) => return,
-            (Task::Read, Stage::Opening(from)) => {
-                vec![(TO_META, Subscription::open(&self.map, who, *from).expect("a part that exists"))]
+            (Task::Read, Stage::Opening(from, heard)) => {
+                vec![(TO_META, Subscription::open(&self.map, who, *from, *heard).expect("a part that exists"))]
             }
             (Task::Read, Stage::Refused(_)) => vec![(TO_META, Request::Timestamp)],
             (Task::Read, Stage::Following(following)) => match following.0.take() {
@@ -284,7 +284,8 @@ impl World {
             *kept_until = if who.named { Micros::MAX } else { sent_at + lasts };
         }
         match (task, &mut *stage, response) {
-            (Task::Read, &mut Stage::Opening(from), response) => {
+            (Task::Read, Stage::Opening(_, heard), Response::Timestamp(now)) => *heard = now,
+            (Task::Read, &mut Stage::Opening(from, _), response) => {
                 let subscription = Subscription::opened(&self.map, who.clone(), from, response, self.now)?;
                 self.follow(index, subscription);
             }

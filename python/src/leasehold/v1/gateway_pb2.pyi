@@ -125,10 +125,12 @@ class NamedSnapshot(_message.Message):
     def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., age_ms: _Optional[int] = ..., left_ms: _Optional[int] = ..., lost: bool = ...) -> None: ...
 
 class DropSnapshotRequest(_message.Message):
-    __slots__ = ("name",)
+    __slots__ = ("name", "timestamp")
     NAME_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    timestamp: int
+    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ...) -> None: ...
 
 class SnapshotDropped(_message.Message):
     __slots__ = ("existed",)
@@ -476,7 +478,7 @@ class Outcome(_message.Message):
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., timestamp: _Optional[int] = ..., cause: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms", "message_bytes", "patient", "acknowledged")
+    __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms", "message_bytes", "patient", "acknowledged", "heard")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
@@ -488,6 +490,7 @@ class WatchRequest(_message.Message):
     MESSAGE_BYTES_FIELD_NUMBER: _ClassVar[int]
     PATIENT_FIELD_NUMBER: _ClassVar[int]
     ACKNOWLEDGED_FIELD_NUMBER: _ClassVar[int]
+    HEARD_FIELD_NUMBER: _ClassVar[int]
     start: bytes
     end: bytes
     cursor: str
@@ -499,7 +502,8 @@ class WatchRequest(_message.Message):
     message_bytes: int
     patient: bool
     acknowledged: str
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ..., message_bytes: _Optional[int] = ..., patient: bool = ..., acknowledged: _Optional[str] = ...) -> None: ...
+    heard: int
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ..., message_bytes: _Optional[int] = ..., patient: bool = ..., acknowledged: _Optional[str] = ..., heard: _Optional[int] = ...) -> None: ...
 
 class AcknowledgeRequest(_message.Message):
     __slots__ = ("watch", "last_commit", "id")
@@ -512,24 +516,32 @@ class AcknowledgeRequest(_message.Message):
     def __init__(self, watch: _Optional[_Union[WatchRequest, _Mapping]] = ..., last_commit: _Optional[str] = ..., id: _Optional[int] = ...) -> None: ...
 
 class Acknowledged(_message.Message):
-    __slots__ = ("error", "again_ms")
+    __slots__ = ("error", "again_ms", "heard", "stale")
     ERROR_FIELD_NUMBER: _ClassVar[int]
     AGAIN_MS_FIELD_NUMBER: _ClassVar[int]
+    HEARD_FIELD_NUMBER: _ClassVar[int]
+    STALE_FIELD_NUMBER: _ClassVar[int]
     error: Error
     again_ms: int
-    def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., again_ms: _Optional[int] = ...) -> None: ...
+    heard: int
+    stale: bool
+    def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., again_ms: _Optional[int] = ..., heard: _Optional[int] = ..., stale: bool = ...) -> None: ...
 
 class Commits(_message.Message):
-    __slots__ = ("commits", "cursor", "ended", "stall")
+    __slots__ = ("commits", "cursor", "ended", "stall", "heard", "stale")
     COMMITS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     ENDED_FIELD_NUMBER: _ClassVar[int]
     STALL_FIELD_NUMBER: _ClassVar[int]
+    HEARD_FIELD_NUMBER: _ClassVar[int]
+    STALE_FIELD_NUMBER: _ClassVar[int]
     commits: _containers.RepeatedCompositeFieldContainer[Commit]
     cursor: str
     ended: Error
     stall: Stall
-    def __init__(self, commits: _Optional[_Iterable[_Union[Commit, _Mapping]]] = ..., cursor: _Optional[str] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., stall: _Optional[_Union[Stall, _Mapping]] = ...) -> None: ...
+    heard: int
+    stale: bool
+    def __init__(self, commits: _Optional[_Iterable[_Union[Commit, _Mapping]]] = ..., cursor: _Optional[str] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., stall: _Optional[_Union[Stall, _Mapping]] = ..., heard: _Optional[int] = ..., stale: bool = ...) -> None: ...
 
 class Stall(_message.Message):
     __slots__ = ("waited_ms", "why", "silent_ms")
