@@ -22,10 +22,21 @@ This needs no format. The state after an entry is the one that 0.4.0 reaches.
 | Prepare both halves before the entry | A follower that catches up has no warning, and would stall all the same |
 | Bear the child once its table is ready | Its replicas would be born up to a second apart, and the first leader would lose its majority |
 
-**Cost.** Calls for the keys that move wait for the child's table. A dead holder's lock on such a key comes free that much later.
+**Cost.** Calls for the keys that move wait for the child's table. A dead holder's lock on such a key comes free that much later, which is open: `a_child_frees_locks_before_all_of_its_table_is_divided`.
+This is the processor time on the leader's thread, in a build with little optimisation:
+
+| Table | The entry | Until the child is whole | The rest of the parent |
+|---|---:|---:|---:|
+| 300,000 holds of one seat | 20 ms | 0.5 s, in 45 rounds | 0.3 s |
+| 3,000 holds of 1,000 seats | 10 ms | 1.1 s, in 98 rounds | 0.9 s |
+
 A step takes at least one transaction, which has up to 100,000 locks. A replica that replays two splits in a row does what is left of the first at once.
 
 **Why the tests missed it.** A step takes no time in the simulator, and the largest split on real nodes had 25,000 transactions. Seeds with small steps now divide over many rounds.
 
 **Tests.** `no_step_of_a_split_goes_through_the_whole_table`, and the four after it.
-On three real nodes, 300,000 holds went from one shard to 16 with no election but the planner's, and a lease that was open throughout committed.
+
+**On real nodes.** Three nodes took 300,000 holds from one shard to 16 twice, and to 6 once, on 22 cores with a load average of 90 to 150. Each time a lease that was open throughout committed.
+The slowest write took 2.3 to 4.1 s, and one of 6,500 was refused as overloaded. The first run had no election but the planner's, the second 16 and the third 2.
+In the third, a round of a child's new leader took 138 ms of processor time. On a bench the longest such round took 50 ms, when the map of guests grew, and 20 ms once those were boxed.
+After that, a fourth run to 16 shards deposed no leader, although two handed over because their node was slow. No write failed, and the slowest took 1.5 s.

@@ -245,7 +245,8 @@ fn ahead_of(end: LeaseTime) -> LeaseTime {
 #[derive(Default)]
 pub struct Questions {
     shard: GroupId,
-    guests: FxHashMap<TxnId, Guest>,
+    /// Boxed, since the map moves them all when it grows, and a child may inherit hundreds of thousands.
+    guests: FxHashMap<TxnId, Box<Guest>>,
     timers: BinaryHeap<Reverse<(LeaseTime, Timer)>>,
     /// Those that have entered, by when to look whether they are still here.
     entered: BTreeMap<LeaseTime, Vec<TxnId>>,
@@ -284,7 +285,7 @@ impl Questions {
     fn edit(&mut self, now: LeaseTime, txn: Txn, edit: impl FnOnce(&mut Guest)) {
         if txn.primary != self.shard {
             let round_ms = round_ms(self.guests.len());
-            let guest = self.guests.entry(txn.id).or_insert_with(|| Guest::new(txn));
+            let guest = self.guests.entry(txn.id).or_insert_with(|| Guest::new(txn).into());
             edit(guest);
             let latest = now + if guest.is_idle_hold() { round_ms.max(SLOW_MS) } else { SLOW_MS };
             let next = guest.ask_at.min(guest.promise.ask_at).min(latest);

@@ -92,10 +92,12 @@ impl State {
             let Some(slot) = txns.get(at) else { continue };
             let txn = slot.id;
             work += TXN_BYTES + slot.state.locks.size().memory + slot.state.counters.memory();
+            self.table.postpone_indexing();
             match division.inherited.as_mut().and_then(|txns| txns.get_mut(at).take()) {
                 Some(slot) => self.inherit(&slot.state),
                 None => self.divide(txn),
             }
+            self.table.catch_up_index();
         }
     }
 

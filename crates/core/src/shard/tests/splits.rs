@@ -368,3 +368,15 @@ fn a_child_keeps_only_its_own_part_of_the_expiry_queue() {
     assert_eq!(parents, 1);
     assert!(childs == 0, "the child's queue has its parent's key");
 }
+
+/// An open bug: journal/bugs/split-never-ends.md.
+#[test]
+#[should_panic(expected = "the child frees no lock yet")]
+fn a_child_frees_locks_before_all_of_its_table_is_divided() {
+    let mut rig = Rig::slow();
+    rig.settle();
+    rig.begin_split();
+    rig.settle();
+    let (_, child) = rig.shard.take_child(LogEnd::default()).unwrap();
+    assert!(!child.is_inheriting(), "the child frees no lock yet");
+}
