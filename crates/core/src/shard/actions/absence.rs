@@ -3,7 +3,6 @@
 use super::{Act, Snapshot};
 use crate::range_set::RangeSet;
 use crate::rows::{NEWEST, Part, Space};
-use crate::shard::waits::Call;
 use leasehold_proto::*;
 
 /// For keys that have no value at `at`.
@@ -21,12 +20,8 @@ pub(super) fn of_range(s: &Snapshot, (start, end): (&[u8], Option<&[u8]>), at: T
     })
 }
 
-pub(super) fn of_lock(s: &Snapshot, call: &Call, lock: &Lock) -> Act<()> {
-    of_grant(s, lock, call.restores)
-}
-
 /// A grant tells each row's value, and so does a refusal. Only a commit's lock of a row that it replaces tells nothing.
-pub(super) fn of_grant(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
+pub(super) fn of_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
     let ranges = s.state.missing.ranges();
     for (key, expect) in lock.keys.iter().take_while(|_| !ranges.is_empty() && !restores) {
         let is_blind = lock.pinned == Pinned::ForCommit && *expect == Expect::Any;

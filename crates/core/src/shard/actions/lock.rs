@@ -136,7 +136,7 @@ pub fn hand_over<'a>(s: &Snapshot, waiter: &'a Waiter, fx: &mut Effects<'a>) -> 
     let ask = Ask { lock, holder: s.state.table.get(lock.txn.id), start_ts: lock.start_ts };
     // The safe point may have passed it while it stood in line, or its rows may have been given up.
     check_age(s, ask)?;
-    super::absence::of_grant(s, lock, waiter.restores)?;
+    super::absence::of_lock(s, lock, waiter.restores)?;
     if counter::awaits_credits(s, lock) {
         return Err(Until::Timestamp.into());
     }

@@ -184,7 +184,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
             Some(Until::StartTimestamp { granted, entry, oldest }) => {
                 lock::stamp(s, call, lock, slot, (granted, entry, oldest), fx)
             }
-            _ => absence::of_lock(s, call, lock).and_then(|()| lock::lock(s, call, lock, slot, fx)),
+            _ => absence::of_lock(s, lock, call.restores).and_then(|()| lock::lock(s, call, lock, slot, fx)),
         },
         Request::Release(release) => release::release(s, release, slot, fx),
         Request::Prewrite(prewrite) => prewrite::prewrite(s, prewrite, slot, fx),

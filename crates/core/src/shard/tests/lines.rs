@@ -154,3 +154,17 @@ fn only_a_restore_is_granted_a_row_that_was_given_up_while_it_waited() {
         }
     }
 }
+
+#[test]
+fn a_line_forms_again_in_order_although_all_its_waiters_are_late() {
+    let mut queues = waits::queues::WaitQueues::new(2, 0);
+    for (number, now) in [(2, 300), (1, 340)] {
+        let wait = Wait::InLine { holding: Holding::Nothing, within_ms: 0, place: Some(Place { term: 1, number }) };
+        let lock = Rig::new().lock_request(txn(number, 0), vec![(SEAT, Expect::Any)], wait);
+        assert!(queues.lets_line_form(&lock, now));
+        queues.join(lock, reply_to(number), false, now);
+        queues.try_in_turn(txn(number, 0).id);
+        assert_eq!(queues.next_candidate(now), None);
+    }
+    assert_eq!(queues.next_candidate(350), Some(txn(1, 0).id));
+}

@@ -40,8 +40,9 @@ const MOST_PASSES: u8 = 3;
 /// It does not if its lines are longer than this together, since everybody in them has to be tried.
 const MOST_PASSERS: usize = 4_096;
 
-/// How long a new leader lets lines form again.
+/// A new leader lets lines form again for this long after the first waiter is back, if that is back within the second time.
 const FORMING_MS: u64 = 50;
+const RETURN_MS: u64 = 1_000;
 
 /// A place, and the number of the request's arrival here. No two are the same, whatever places are claimed.
 type Turn = (Place, u64);
@@ -158,7 +159,7 @@ pub struct WaitQueues {
 
 impl WaitQueues {
     pub fn new(term: u64, now: LeaseTime) -> WaitQueues {
-        WaitQueues { term, formed_at: now + FORMING_MS, ..WaitQueues::default() }
+        WaitQueues { term, formed_at: now + RETURN_MS, ..WaitQueues::default() }
     }
 
     /// Whether it stood in an earlier leader's line, and that is still forming again.
@@ -263,7 +264,9 @@ impl WaitQueues {
 
     /// The transaction must not be waiting already.
     pub fn join(&mut self, request: Lock, reply: ReplyTo, restores: bool, since: LeaseTime) {
-        self.is_forming |= self.is_early_back(&request, since);
+        if !self.is_forming && self.is_early_back(&request, since) {
+            (self.formed_at, self.is_forming) = (since + FORMING_MS, true);
+        }
         self.join_at(self.place_of(&request), request, reply, restores, since);
     }
 
