@@ -125,6 +125,7 @@ fn abandon(dialler: &Dialler, survey: &Survey, shard: GroupId) -> Result<()> {
     }
     match tell(replicas[0], Command::AbandonShard { unix_micros })? {
         Response::Done => Ok(()),
+        Response::Forbidden(why) => bail!(leasehold::Error::Forbidden(why.0)),
         Response::Invalid(reason) => bail!("{reason}: see `leasehold status`"),
         other => bail!("{} answered {other:?}", survey.address(replicas[0])),
     }

@@ -205,6 +205,7 @@ fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, intact:
             Ok(format!("{waiting} on {address} stopped waiting. The repair has not ended yet: see `leasehold status`."))
         }
         Response::Invalid(reason) => bail!(reason),
+        Response::Forbidden(why) => bail!(leasehold::Error::Forbidden(why.0)),
         other => bail!("{address} answered {other:?}"),
     }
 }
@@ -251,6 +252,7 @@ pub fn tell_meta(dialler: &Dialler, command: Command) -> Result<()> {
         match Survey::take(dialler)?.ask_leaders([(META, request)]).remove(&META) {
             Some(Response::Done) => return Ok(()),
             Some(Response::Invalid(reason)) => bail!(reason),
+            Some(Response::Forbidden(why)) => bail!(leasehold::Error::Forbidden(why.0)),
             _ => std::thread::sleep(POLL),
         }
     }

@@ -220,7 +220,7 @@ async fn a_node_refuses_every_call_beyond_a_certificates_limits() {
         for (call, group) in calls.iter().flat_map(|call| [0, 1, 2, META].map(|group| (call, group))) {
             let response = session.call(group, call.clone()).unwrap();
             assert!(
-                matches!(&response, Response::Invalid(why) if why.contains("certificate")),
+                matches!(&response, Response::Forbidden(why) if why.0.contains("certificate")),
                 "{name}: {call:?}: {response:?}"
             );
         }
@@ -680,12 +680,14 @@ async fn a_limited_certificate_commits_above_a_timestamp_that_only_it_has_heard_
 async fn only_an_operator_moves_the_oracle_or_restores_and_any_client_backs_up_to_a_file() {
     let shop = Shop::open();
     let skip = |name| shop.session(name).call(META, Request::SkipPast(Timestamp::from_tick(1 << 40))).unwrap();
-    assert!(matches!(skip("client"), Response::Invalid(why) if why.contains("operator")));
+    assert!(matches!(skip("client"), Response::Forbidden(why) if why.0.contains("operator")));
     assert_eq!(skip("operator"), Response::Done);
     let (folder, backup) = (shop.certs.join("client"), shop.certs.join("backup"));
     let flags = ["--endpoints", &shop.cluster.node(0).address, "--tls", folder.to_str().unwrap()];
     let job = Request::Command(Box::new(leasehold_proto::Command::Job(leasehold_proto::Job(Default::default()))));
-    assert!(matches!(shop.session("client").call(META, job), Ok(Response::Invalid(why)) if why.contains("operator")));
+    assert!(
+        matches!(shop.session("client").call(META, job), Ok(Response::Forbidden(why)) if why.0.contains("operator"))
+    );
     let shared = |name| {
         let (url, tls) = (format!("file://{}/shared", shop.certs.display()), shop.certs.join(name));
         run(&["backup", &url, flags[0], flags[1], "--tls", tls.to_str().unwrap()])

@@ -77,7 +77,8 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
         let mut session = Session::open(address, Some(&load(&certs, name)), PATIENCE).unwrap();
         session.call(META, Request::Command(Box::new(Command::AcceptRisk(Default::default())))).unwrap()
     };
-    let forbidden = Response::Invalid("this needs an operator's certificate".to_owned());
+    let forbidden =
+        Response::Forbidden(leasehold::proto::format::New("this needs an operator's certificate".to_owned()));
     assert_eq!([command("client"), command("gateway")], [forbidden.clone(), forbidden.clone()]);
     assert_ne!(command("operator"), forbidden);
     for command in [&["scrub"][..], &["abandon-range", "--shard", "0", "--yes"]] {
@@ -99,20 +100,25 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
     assert_eq!(Refusal::of(&refused), Some(&Refusal::Role));
 }
 
-/// An open bug: journal/bugs/refusal-has-the-wrong-kind.md.
 #[test]
-#[should_panic(expected = "the refusal has the kind \"invalid\"")]
 fn a_nodes_refusal_of_a_certificate_has_the_kind_forbidden() {
     let dir = tempfile::tempdir().unwrap();
     let certs = issue(dir.path().join("certs"));
     let cluster =
         Cluster::start(Options { certs: Some(certs.clone()), ..options(&dir.path().join("data"), 1) }).unwrap();
     let (address, client) = (&cluster.node(0).address, certs.join("client"));
-    let ran =
-        run(&["abort", "00000000000000ab-1", "--json", "--endpoints", address, "--tls", client.to_str().unwrap()]);
-    let said: serde_json::Value = serde_json::from_slice(&ran.stdout).unwrap();
-    assert!(said["error"].as_str().unwrap().contains("operator's certificate"), "{said}");
-    assert!(said["kind"] == "forbidden", "the refusal has the kind {}", said["kind"]);
+    let backup = dir.path().join("backup").to_str().unwrap().to_owned();
+    let flags = ["--json", "--endpoints", address, "--tls", client.to_str().unwrap()];
+    assert!(run(&[&["put", "seat/A1", "ann"][..], &flags].concat()).status.success());
+    assert!(run(&[&["backup", &backup][..], &flags].concat()).status.success());
+    for command in [&["abort", "00000000000000ab-1"][..], &["scrub"], &["delete", "--prefix", "seat/"]] {
+        let said: serde_json::Value = serde_json::from_slice(&run(&[command, &flags].concat()).stdout).unwrap();
+        assert!(said["error"].as_str().is_some_and(|it| it.contains("operator's certificate")), "{command:?}: {said}");
+        assert!(said["kind"] == "forbidden", "{command:?}: the refusal has the kind {}", said["kind"]);
+    }
+    for command in [["restore", &backup], ["backup", &format!("file://{backup}2")]] {
+        assert!(refusal(&[&command[..], &flags].concat()).contains("forbidden: "), "{command:?}");
+    }
 }
 
 #[test]

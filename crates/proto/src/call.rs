@@ -488,6 +488,8 @@ pub enum Response {
     DiskFull {
         shard: GroupId,
     },
+    /// The caller's certificate does not allow the request. A client that lacks the format gets [`Response::Invalid`].
+    Forbidden(format::New<7, String>),
 }
 
 impl Notice {

@@ -251,6 +251,7 @@ impl Permissions {
             | Response::NotLeader { .. }
             | Response::Leader { .. }
             | Response::Invalid(_)
+            | Response::Forbidden(_)
             | Response::Overloaded
             | Response::TooOld
             | Response::Damaged { .. }

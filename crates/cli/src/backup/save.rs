@@ -110,7 +110,10 @@ pub fn run(Args { location, key_file, rate_mib, follow, schedule, skip, common }
 
 /// The nodes would refuse too, but only once the backup has begun.
 pub fn expect_role(db: &Client, location: &Location) -> Result<()> {
-    ensure!(db.is_operator() || !matches!(location, Location::Url(_)), "a URL needs an operator's certificate");
+    ensure!(
+        db.is_operator() || !matches!(location, Location::Url(_)),
+        leasehold::Error::Forbidden("a URL needs an operator's certificate".into())
+    );
     Ok(())
 }
 

@@ -64,7 +64,7 @@ impl fmt::Display for Lost {
 /// Before anything is sent, so that a refusal is not taken for a replica's answer.
 pub fn check_request(survey: &Survey, shard: Option<GroupId>) -> Result<()> {
     let role = survey.credential.as_ref().map_or(Role::Operator, |own| own.access.role);
-    ensure!(role >= Role::Operator, "this needs an operator's certificate");
+    ensure!(role >= Role::Operator, leasehold::Error::Forbidden("this needs an operator's certificate".into()));
     let shards = survey.map.layout;
     ensure!(shard.is_none_or(|it| it < shards || it == META), "--shard: the cluster's shards are 0 to {}", shards - 1);
     Ok(())

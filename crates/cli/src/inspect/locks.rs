@@ -99,6 +99,7 @@ pub fn list(dialler: &Dialler, prefix: Key, limit: u32) -> Result<Report> {
         match answers.remove(&shard) {
             Some(Response::Locks(locks)) => found.extend(locks),
             Some(Response::Invalid(why)) => bail!(why),
+            Some(Response::Forbidden(why)) => bail!(leasehold::Error::Forbidden(why.0)),
             Some(Response::Moved { .. }) => return list(dialler, prefix, limit),
             _ => unavailable_shards.push(shard),
         }

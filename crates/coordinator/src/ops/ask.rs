@@ -186,6 +186,7 @@ fn outcome(token: Token, response: Response) -> Result<Outcome, Error> {
         Response::Decided(Verdict::RolledBack { reason, .. }) => Ok(Outcome::RolledBack(reason)),
         Response::Undecided => Ok(Outcome::Undecided),
         Response::TooOld => Err(Error::TooOld),
+        Response::Forbidden(why) => Err(Error::Forbidden(why.0)),
         Response::Invalid(_) => Err(Error::ForeignToken { token }),
         _ => Err(Error::Unknown { token }),
     }

@@ -68,6 +68,7 @@ fn pending<T>(world: &World, give_up_at: Micros) -> Advance<T> {
 pub(crate) fn refusal(response: Response) -> Error {
     match response {
         Response::Invalid(why) => Error::Invalid(why),
+        Response::Forbidden(why) => Error::Forbidden(why.0),
         Response::Overloaded => Error::Overloaded,
         Response::LockMemoryFull => Error::Unavailable(
             "this client's transactions have their share of a node's memory for locks; end some of them".into(),

@@ -14,7 +14,7 @@ impl Transaction {
     pub fn pack(&mut self, PackedWrites { rows, deadline }: PackedWrites) -> Result<(), Error> {
         self.check_usable()?;
         if self.options.permissions().is_limited() {
-            return Err(Error::Invalid("this needs an operator's certificate".into()));
+            return Err(Error::Forbidden("this needs an operator's certificate".into()));
         }
         (self.packed, self.deadline) = (Some(Box::new(rows)), deadline);
         let is_blind = self.start_ts == Timestamp::NONE && self.identity.is_none() && self.written().next().is_none();

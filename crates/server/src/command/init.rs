@@ -66,7 +66,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let request = Request::Command(Box::new(Command::Init(founding.clone())));
         match session.call(META, request).with_context(|| format!("{address} did not join"))? {
             Response::Done => Ok(()),
-            Response::Invalid(why) => bail!("{address} refused to join: {why}"),
+            Response::Invalid(why) | Response::Forbidden(leasehold_proto::format::New(why)) => {
+                bail!("{address} refused to join: {why}")
+            }
             other => bail!("{address} did not join, and answered {other:?}"),
         }
     });

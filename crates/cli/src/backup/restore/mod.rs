@@ -197,7 +197,7 @@ impl Args {
 
     async fn restore(&self, db: &Client, source: &mut Source, scope: Scope<'_>) -> Result<Option<range::Changed>> {
         // The nodes would refuse too, but only once the marker has been written.
-        ensure!(db.is_operator(), "a restore needs an operator's certificate");
+        ensure!(db.is_operator(), leasehold::Error::Forbidden("a restore needs an operator's certificate".into()));
         let (cluster, shards) = (ReadOnly::new(db), db.map().layout);
         if let Scope::Shard(shard) = scope {
             ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
