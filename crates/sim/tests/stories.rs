@@ -246,11 +246,12 @@ fn a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of() {
     assert!(!told.contains("lease expired"), "a live holder's lease ended");
 }
 
+/// Bob's lock call gets him the leader's reading.
 #[test]
 fn a_resumers_lease_survives_a_hidden_pause_that_neither_leader_nor_resumer_knows_of() {
     let script = "ann: begin lease:3s\nann: lock seat/A1\nann: put seat/A1 ann\nann: detach 5m\n\
         cut seat2 from seat3\ndeafen seat1 from seat2 seat3\nsuspend seat1\nadvance 3s\nresume seat1\n\
-        bob: resume ann\nheal seat1\nheal seat2\nadvance 5s\nbob: commit\n---\n";
+        bob: lock seat/B1 &\nadvance 5ms\nbob: resume ann\nheal seat1\nheal seat2\nadvance 5s\nbob: commit\n---\n";
     let told = leasehold_sim::story::tell(script, false).script;
     assert!(told.contains("bob: committed"), "{told}");
 }
