@@ -16,4 +16,6 @@ Rejected unbuilt: making the probe hardier, which leaves a second TLS library in
 
 **Cost.** The probes can miss a revoked certificate behind a balancer, or one that has been replaced since the connection was made. A transaction that was open there at the first list then runs to its end.
 
-**Still open,** as in 0.4.0, each with a test that is expected to fail: both faults in a client that has a list, and gRPC's limit of 20 s on making a connection.
+**With a list,** the lease was still lost. A detour now first trusts the certificates that have already passed and have not been revoked since, and probes only if that connection fails. That costs one more handshake after a renewal.
+
+**Still open,** as in 0.4.0, each with a test that is expected to fail: the first call of a client that has a list, and gRPC's limit of 20 s on making a connection.

@@ -113,7 +113,7 @@ def test_a_first_call_under_tls_gets_round_a_stuck_connection(theft: Theft, has_
         assert answer.result() is None
 
 
-@pytest.mark.parametrize("has_list", [False, pytest.param(True, marks=open_bug("the probe uses up a detour's time"))])
+@pytest.mark.parametrize("has_list", [False, True])
 def test_a_detour_under_tls_succeeds_on_a_far_link(
     theft: Theft, has_list: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -98,8 +98,9 @@ class Channel:
             raise self.closed()
 
     async def _connect_checked(self) -> errors.Unavailable | None:
-        for dials in _DIALS:
-            if error := await self.endpoint.check_certificates(dials):
+        # A detour has no time for a probe, and its gateway's certificate has usually passed already.
+        for dials in (0, *_DIALS) if self._is_detour and self.endpoint.checked(only_latest=False) else _DIALS:
+            if dials and (error := await self.endpoint.check_certificates(dials)):
                 return error
             # gRPC's channel keeps the certificates that it was made with.
             self._retire()
