@@ -6,6 +6,7 @@ mod client_support;
 mod general_admission;
 
 use client_support::{Store, some};
+use leasehold::proto::{Request, Response};
 use leasehold::{Error, Range, Transaction};
 use tokio::task::JoinSet;
 
@@ -42,6 +43,11 @@ async fn a_serializable_run_prelocks_a_counter_that_it_has_read_and_taken_from()
     let work = |mut txn: leasehold::Attempt| {
         attempts += 1;
         async move {
+            let listing = Request::Locks { prefix: "left".into(), limit: 10 };
+            let listed = store.db.call_portions(vec![store.db.portion_of(b"left")], listing).await?;
+            let is_listed =
+                matches!(&listed[0], Response::Locks(locks) if locks.iter().any(|it| it.reserved.is_none()));
+            assert_eq!(is_listed, attempts == 2, "{listed:?}");
             txn.get("left").await?;
             txn.take("left", 1).await?;
             let mut rival = begin(store).await;

@@ -58,6 +58,12 @@ pub(super) fn locks(s: &Snapshot, prefix: &[u8], limit: u32, waited: Option<Unti
     let shares = counters.flat_map(|(key, counter)| counter.shares().map(move |(&txn, _)| (key, txn)));
     let shares = shares.filter_map(|(key, txn)| describe_share(s.graph(), key, txn));
     let mut locks: Vec<_> = keys.iter().filter_map(|key| lock_info(s.graph(), key)).chain(shares.take(limit)).collect();
+    let prelocks = s.queues.prelocks();
+    let prelocked = prelocks.keys().filter(|key| key.starts_with(prefix));
+    locks.extend(
+        prelocked
+            .filter_map(|key| Some(describe(s.graph(), key, s.state.table.get(prelocks.get(key)?.txn)?.txn, false))),
+    );
     locks.sort_by(|one, other| one.key.cmp(&other.key));
     let mut reply = Size { bytes: LISTING_BYTES, structure: LISTING_BYTES };
     let fits = |lock: &LockInfo| {
