@@ -20,7 +20,6 @@
 
 **Test.** `no_copy_of_a_lost_marker_outlives_the_restore`.
 
-<a id="open-an-unsafe-recovery-during-a-restore"></a>
 
 ## Every other loss
 
