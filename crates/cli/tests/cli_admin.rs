@@ -90,15 +90,39 @@ fn a_drain_to_a_node_that_cannot_answer_ends_its_command() {
     assert!(refusal.contains("no replica has moved"), "{refusal}");
 }
 
-#[test]
-fn a_drain_waits_for_a_slow_copy() {
+/// Its shard takes 40 s to copy.
+fn with_a_slow_copy() -> Site {
     let node_args = vec!["--copy-rate-mib".into(), "1".into()];
     let site = Site::with(|options| Options { nodes: 4, shards: 1, node_args, ..options });
     for row in 0..40 {
         let value = Vec::from_iter(rand::random_iter::<u8>().take(1 << 20));
         assert_eq!(cli_support::run(site.command(&["put", &row.to_string(), "--file", "-"]), &value).code, 0);
     }
+    site
+}
+
+#[test]
+fn a_drain_waits_for_a_slow_copy() {
+    let site = with_a_slow_copy();
     site.ok(&["drain-node", site.report(&["status"])["shards"][0]["replicas"][0]["address"].as_str().unwrap()]);
+}
+
+/// An open bug: journal/bugs/drain-waits-on-a-restarting-copy.md.
+#[test]
+#[should_panic(expected = "the command still waits")]
+fn a_drain_whose_copy_keeps_beginning_anew_ends_its_command() {
+    let mut site = with_a_slow_copy();
+    let (status, addresses) = (site.report(&["status"]), site.cluster.endpoints());
+    let has_shard = |node: &usize| status["shards"][0]["replicas"].to_string().contains(&addresses[*node]);
+    let (drained, spare) = ((0..4).find(has_shard).unwrap(), (0..4).find(|node| !has_shard(node)).unwrap());
+    let mut drain = site.command(&["drain-node", &addresses[drained]]).spawn().unwrap();
+    for _ in 0..12 {
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        site.cluster.restart(spare).unwrap();
+    }
+    let has_ended = drain.try_wait().unwrap().is_some();
+    drain.kill().and_then(|()| drain.wait()).unwrap();
+    assert!(has_ended, "the command still waits");
 }
 
 #[test]

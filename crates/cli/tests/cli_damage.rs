@@ -284,3 +284,20 @@ fn more_lost_ranges_than_status_lists_are_given_up_in_one_call() {
     site.ok(&["reopen", "--shard", "0", "--yes"]);
     assert_eq!(site.ok(&["scan", "a", "z"]), listing((0..ROWS).filter(|row| !lost.contains(row))));
 }
+
+#[test]
+fn abandon_range_waits_until_the_leader_has_asked_its_peers() {
+    let mut site = Site::with_orders();
+    site.damage(&[(); 3].map(|()| vec![LARGE]));
+    eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
+    // The leader waits 3 s for its answer.
+    site.cluster.kill((site.cluster.leader(0).unwrap_or(0) + 1) % 3);
+    let _scrub = Talk::start(site.command(&["scrub"]));
+    let has_found = |replica: &&serde_json::Value| replica["damaged_ranges"] == 1;
+    eventually(
+        || site.report(&["status"]),
+        |status| status["shards"][0]["replicas"].as_array().unwrap().iter().filter(has_found).count() == 2,
+    );
+    let preview = site.run(&["abandon-range", "--shard", "0"]);
+    assert!(preview.out.contains(&key(LARGE)) && preview.err.contains("--yes"), "{preview:?}");
+}

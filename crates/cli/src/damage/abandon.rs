@@ -36,7 +36,7 @@ pub struct Args {
 
 pub fn run(Args { shard, key, yes, target }: Args) -> Result<ExitCode> {
     let dialler = target.dialler()?;
-    let survey = Survey::take(&dialler)?;
+    let survey = once_judged(&dialler, shard)?;
     check_request(&survey, Some(shard))?;
     let (_, leader) =
         elected(&survey, shard).with_context(|| format!("shard {shard} has no leader: see `leasehold status`"))?;
@@ -78,6 +78,19 @@ pub fn run(Args { shard, key, yes, target }: Args) -> Result<ExitCode> {
     give_up(&dialler, shard, &chosen)?;
     output::line(format!("Gave up {ranges}.{meanwhile}"))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// A leader calls no range lost while it asks its peers for it, which it does again from time to time.
+fn once_judged(dialler: &Dialler, shard: GroupId) -> Result<Survey> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let survey = Survey::take(dialler)?;
+        let is_asking = elected(&survey, shard).is_some_and(|(_, it)| it.integrity.holes != it.integrity.lost);
+        if !is_asking || Instant::now() >= deadline {
+            return Ok(survey);
+        }
+        std::thread::sleep(POLL);
+    }
 }
 
 /// It does not serve yet if its majority needs a replica that keeps older copies.
