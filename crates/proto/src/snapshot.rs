@@ -33,6 +33,6 @@ pub struct NamedSnapshot {
     pub age_ms: u64,
     /// Until it is let go.
     pub left_ms: u64,
-    /// It has been given up, since a disk was nearly full or a shard had an unsafe recovery.
+    /// It has been given up, since a disk was nearly full. Or only some shard has, after it lost data.
     pub lost: bool,
 }

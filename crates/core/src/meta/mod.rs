@@ -446,7 +446,7 @@ impl Machine for Meta {
                     leader.batch.after_commit.push(Output::Group(from, Route::Leader, retain));
                 }
             }
-            GroupMessage::Unkept(New(snapshots)) => leader.safe_point.give_up(&snapshots),
+            GroupMessage::Unkept(New(snapshots)) => leader.safe_point.named.note_broken(&snapshots),
             GroupMessage::AdvanceOracle(past)
                 if leader.repair.is_none() && repair::has_leapt(leader.oracle.reading(cx.micros), past) =>
             {

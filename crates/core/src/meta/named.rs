@@ -1,6 +1,6 @@
 //! The snapshots that are kept under a name, with no process to pin them.
 //!
-//! Invariant: one that has been accepted stays readable until its time is up, it is dropped, or it is listed as lost.
+//! Invariant: one that has been accepted stays readable until its time is up, it is dropped, or a disk is nearly full.
 //!
 //! Like a pin, it keeps only the versions that it sees.
 
@@ -33,6 +33,9 @@ pub struct Named {
     updates: Vec<Update>,
     #[serde(skip)]
     next_cut_ms: u64,
+    /// Those that some shard cannot read. The others still keep them, and it tells each leader again.
+    #[serde(skip)]
+    broken: Vec<Timestamp>,
 }
 
 impl Named {
@@ -55,6 +58,10 @@ impl Named {
 
     pub fn timestamps(&self) -> impl Iterator<Item = Timestamp> {
         self.all.values().filter(|kept| !kept.lost).map(|kept| kept.at)
+    }
+
+    pub fn note_broken(&mut self, snapshots: &[Timestamp]) {
+        self.broken = self.timestamps().filter(|at| snapshots.contains(at) || self.broken.contains(at)).collect();
     }
 
     pub fn find(&self, name: &str) -> Response {
@@ -110,7 +117,7 @@ impl Named {
     pub fn list(&self, owner: u64, time: &Timeline) -> Vec<NamedSnapshot> {
         let info = |(name, &Kept { at, until_ms, lost, .. }): (&String, &Kept)| {
             let (age_ms, left_ms) = (time.age_ms(at), until_ms.saturating_sub(time.now_ms()));
-            NamedSnapshot { name: name.clone(), at, age_ms, left_ms, lost }
+            NamedSnapshot { name: name.clone(), at, age_ms, left_ms, lost: lost || self.broken.contains(&at) }
         };
         self.all.iter().filter(|(_, kept)| Permissions::may_see(owner, kept.owner)).map(info).collect()
     }
@@ -125,11 +132,7 @@ impl Named {
         let Some(oldest) = self.timestamps().min().filter(|_| time.now_ms() >= self.next_cut_ms) else { return };
         self.next_cut_ms = time.now_ms() + BETWEEN_CUTS_MS;
         let limit_ms = window_ms.max(time.age_ms(oldest) / 2);
-        self.give_up(|at| time.age_ms(at) > limit_ms);
-    }
-
-    pub fn give_up(&mut self, is_lost: impl Fn(Timestamp) -> bool) {
-        for (name, kept) in self.all.iter_mut().filter(|(_, kept)| !kept.lost && is_lost(kept.at)) {
+        for (name, kept) in self.all.iter_mut().filter(|(_, kept)| !kept.lost && time.age_ms(kept.at) > limit_ms) {
             kept.lost = true;
             self.updates.push(Update(name.clone(), Some(*kept)));
         }

@@ -187,12 +187,6 @@ impl SafePoint {
         self.unbroken.binary_search(&at).is_ok() || self.named.timestamps().any(|named| named == at)
     }
 
-    /// A shard can no longer read these.
-    pub fn give_up(&mut self, snapshots: &[Timestamp]) {
-        self.unbroken.retain(|at| !snapshots.contains(at));
-        self.named.give_up(|at| snapshots.contains(&at));
-    }
-
     /// A shard is to be given this. History below `floor` may have gone before, and no pin brings that back.
     pub fn note_sent(&mut self, retention: &Retention, floor: Timestamp) {
         self.unbroken = retention.snapshots.iter().copied().filter(|&at| at >= floor || self.is_pinned(at)).collect();

@@ -734,12 +734,12 @@ fn a_snapshot_that_a_repair_has_ended_is_not_listed_as_kept() {
     let Some(Response::Snapshots(names)) = ask(&mut cluster, SnapshotCall::List) else { panic!("no list") };
     assert!(matches!(&names[..], [name] if name.lost), "the dead name is listed as kept: {names:?}");
     let keep = |name: &str, at| SnapshotCall::Keep { name: name.into(), at, keep_ms: DEFAULT_KEEP_MS };
-    for call in [SnapshotCall::Find(Past::Name("midnight".into())), keep("midnight", at), keep("again", at)] {
-        assert_eq!(ask(&mut cluster, call), Some(Response::TooOld));
-    }
+    let found = ask(&mut cluster, SnapshotCall::Find(Past::Name("midnight".into())));
+    assert_eq!(found, Some(Response::Readable(at)), "other shards must keep it");
 
     let later = now(&mut cluster);
     assert_eq!(ask(&mut cluster, keep("later", later)), Some(Response::Done));
     cluster.pass(20_000);
-    assert_eq!(ask(&mut cluster, SnapshotCall::Find(Past::Name("later".into()))), Some(Response::Readable(later)));
+    let Some(Response::Snapshots(names)) = ask(&mut cluster, SnapshotCall::List) else { panic!("no list") };
+    assert_eq!(Vec::from_iter(names.iter().map(|name| (name.at, name.lost))), [(later, false), (at, true)]);
 }

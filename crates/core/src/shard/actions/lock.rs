@@ -134,8 +134,9 @@ pub(super) fn lock<'a>(s: &Snapshot, call: &Call, lock: &'a Lock, slot: Option<&
 pub fn hand_over<'a>(s: &Snapshot, waiter: &'a Waiter, fx: &mut Effects<'a>) -> Act {
     let lock = &waiter.request;
     let ask = Ask { lock, holder: s.state.table.get(lock.txn.id), start_ts: lock.start_ts };
-    // The safe point may have passed it while it stood in line, or its rows may have been given up.
+    // The safe point may have passed it while it stood in line, or its rows may now await a restore.
     check_age(s, ask)?;
+    super::replay::admit_lock(s, lock, waiter.restores)?;
     super::absence::of_lock(s, lock, waiter.restores)?;
     if counter::awaits_credits(s, lock) {
         return Err(Until::Timestamp.into());

@@ -7,28 +7,40 @@ use leasehold_proto::*;
 
 /// For a call that tells of rows. The restore's own marker is not hidden, since `status` reads it.
 pub(super) fn admit(s: &Snapshot, call: &Call) -> Act<()> {
-    let (superseded, is_hidden) = (&s.state.missing.superseded, |key: &&Key| !key.starts_with(RESTORE_MARKER));
     let at = match call.request {
         Request::Get(Get { at, .. }) | Request::Scan(Scan { at, .. }) if at != Timestamp::NONE => at,
         Request::Get(_) | Request::Scan(_) => call.fresh.unwrap_or(NEWEST),
         _ => NEWEST,
     };
     let key = match &call.request {
-        _ if !superseded.affects(at) || call.restores => None,
+        Request::Lock(lock) => return admit_lock(s, lock, call.restores),
+        _ if !s.state.missing.superseded.affects(at) || call.restores => None,
         Request::Get(get) => get.keys.iter().find(is_hidden),
         Request::Scan(Scan { start, end, .. }) => {
             (is_hidden(&start) || end.is_none() || *end > prefix_end(RESTORE_MARKER)).then_some(start)
         }
-        // A commit's lock of a row that it replaces tells nothing.
-        Request::Lock(lock) => {
-            let telling = lock.keys.iter().filter(|(_, it)| lock.pinned != Pinned::ForCommit || *it != Expect::Any);
-            telling.map(|(key, _)| key).find(is_hidden)
-        }
         _ => None,
     };
+    refuse(s, key)
+}
+
+/// A commit's lock of a row that it replaces tells nothing.
+pub(super) fn admit_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
+    if !s.state.missing.superseded.affects(NEWEST) || restores {
+        return Ok(());
+    }
+    let telling = lock.keys.iter().filter(|(_, it)| lock.pinned != Pinned::ForCommit || *it != Expect::Any);
+    refuse(s, telling.map(|(key, _)| key).find(is_hidden))
+}
+
+fn is_hidden(key: &&Key) -> bool {
+    !key.starts_with(RESTORE_MARKER)
+}
+
+fn refuse(s: &Snapshot, key: Option<&Key>) -> Act<()> {
     match key.cloned() {
         None => Ok(()),
-        key if superseded.is_replaying() => Err(Response::Damaged { shard: s.shard, key }.into()),
+        key if s.state.missing.superseded.is_replaying() => Err(Response::Damaged { shard: s.shard, key }.into()),
         _ => Err(Response::TooOld.into()),
     }
 }

@@ -132,8 +132,8 @@ fn a_wide_request_is_tried_and_searched_from_once_however_many_of_its_rows_come_
 }
 
 #[test]
-fn only_a_restore_is_granted_a_row_that_was_given_up_while_it_waited() {
-    for restores in [false, true] {
+fn only_a_restore_is_granted_a_row_that_was_closed_while_it_waited() {
+    for (restores, is_replayed) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut rig = Rig::new();
         rig.map.format = 7;
         rig.lock(txn(1, 0), Expect::Any);
@@ -144,7 +144,12 @@ fn only_a_restore_is_granted_a_row_that_was_given_up_while_it_waited() {
         assert!(matches!(replies(&rig.settle())[..], [(_, Response::Queued { .. })]));
 
         let lost = crate::rows::Hole::of_key(Space::Rows, &SEAT);
-        rig.with(|shard, cx| shard.give_up(cx, reply_to(3), lost, Vec::new())).unwrap();
+        if is_replayed {
+            let replay = Replay { owner: rig.timestamp(), ended_at: None };
+            rig.send(3, Request::Replay(leasehold_proto::format::New(replay)));
+        } else {
+            rig.with(|shard, cx| shard.give_up(cx, reply_to(3), lost, Vec::new())).unwrap();
+        }
         rig.settle();
         rig.send(0, Request::Rollback { txn: txn(1, 0).id, start_ts: Timestamp::NONE });
         match replies(&rig.advance(10))[..] {
