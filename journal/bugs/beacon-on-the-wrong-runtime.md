@@ -14,3 +14,12 @@ And if a named watch called first, from the client's own thread, a hung applicat
 **Tests.** `a_runtime_that_has_called_once_and_is_idle_does_not_speak_for_a_healthy_one` and `a_call_from_the_clients_own_thread_hides_no_hang`.
 
 **Cost.** After such a shutdown each call takes a mutex, and one healthy runtime that has called hides another's hang.
+
+## Open: a runtime whose last call came before the shutdown
+
+An independent check of the fix (by a model) connected on one runtime, locked on a healthy second, dropped the first, and read once on a third that then idled.
+The second made no call for `hang_timeout` plus the lease, and its commit was `Expired` in three runs of three. Without the read, both of two runs committed.
+
+**Cause.** A runtime that calls while the first lives gets no beacon, so the idle one has the only one. No fix was tried.
+
+**Test.** `a_healthy_runtime_that_locked_before_the_first_shut_down_keeps_its_locks` is expected to fail.

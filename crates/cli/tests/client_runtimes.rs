@@ -195,3 +195,21 @@ async fn a_hang_timeout_of_nothing_is_refused() {
     let refused = Client::builder().hang_timeout(Duration::ZERO).connect([""; 0]).await.unwrap_err();
     assert!(matches!(&refused, Error::Invalid(why) if why.contains("hang_timeout")), "{refused}");
 }
+
+/// An open bug: journal/bugs/beacon-on-the-wrong-runtime.md.
+#[test]
+#[should_panic(expected = "the idle runtime has ended the healthy one's lease")]
+fn a_healthy_runtime_that_locked_before_the_first_shut_down_keeps_its_locks() {
+    let (first, healthy, idle) = (Runtime::new().unwrap(), Runtime::new().unwrap(), one_thread());
+    let store = healthy.block_on(Store::small());
+    let db = first.block_on(store.connect(impatient()));
+    let txn = healthy.block_on(hold(&db, Duration::from_secs(5)));
+    drop(first);
+    idle.block_on(async { db.begin().await.unwrap().get("price").await.unwrap() });
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(30) {
+        assert!(!txn.lease_lost(), "the idle runtime has ended the healthy one's lease");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    healthy.block_on(txn.commit()).unwrap();
+}

@@ -808,3 +808,27 @@ fn a_row_expires_although_its_part_of_the_expiry_queue_was_given_up() {
     assert!(expires(&[1, 2]));
     assert!(expires(&[1, 2, 3]), "the row never expires");
 }
+
+/// An open bug: journal/bugs/move-gives-up-a-live-node.md.
+#[test]
+#[should_panic(expected = "the move has deleted the last copy")]
+fn a_move_keeps_the_last_copy_on_a_drained_node_that_only_the_leader_cannot_reach() {
+    const ROWS: usize = 3_000;
+    let survives = |cuts| {
+        let mut cluster = selling(29, ROWS);
+        cluster.add_node();
+        cluster.cuts = cuts;
+        cluster.pass(cluster.tuning.dead_after_ms + 3_000);
+        let voters = cluster.replica(1, SHARD).unwrap().voters;
+        assert!(voters.contains(&2) && is_sound(&mut cluster, 2, &key(ROWS - 1)));
+        voters.into_iter().filter(|&id| id != 2).for_each(|id| damage(&mut cluster, id, 0..ROWS, 0));
+        assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
+        cluster.pass(10_000);
+        cluster.cuts.clear();
+        cluster.pass(20_000);
+        assert!(cluster.replica(2, SHARD).is_none());
+        matches!(get(&mut cluster, Timestamp::NONE, ROWS - 1), Some(Response::Values { values, .. }) if values[0].is_some())
+    };
+    assert!(survives(Vec::new()));
+    assert!(survives(vec![(1, 2), (2, 1)]), "the move has deleted the last copy");
+}

@@ -380,3 +380,12 @@ fn a_child_frees_locks_before_all_of_its_table_is_divided() {
     let (_, child) = rig.shard.take_child(LogEnd::default()).unwrap();
     assert!(!child.is_inheriting(), "the child frees no lock yet");
 }
+
+/// An open bug: journal/bugs/split-multiplies-holds.md.
+#[test]
+#[should_panic(expected = "each shard charges the whole hold")]
+fn a_hold_that_was_split_before_finalize_is_charged_once() {
+    let [[_, old], [_, new]] = [6, 7].map(|format| memory_across_four_doublings(format, 4));
+    let entries = 1_000 * 4 * table::TXN_BYTES;
+    assert!(old <= new + entries, "each shard charges the whole hold: {old} bytes, and {new} after `finalize`");
+}
