@@ -115,4 +115,4 @@ In `stormy` seed 3001448, B was cut off just after it had bonded. A booted while
 No proof covers that, and the checks do not excuse it. M could have recorded A's boot, which voids all receipts at its earlier process, and A could have brought B that word.
 It would take a commit of M after each boot, and a new field in the replica's record, for a run that needs five faults. To let any proven boot answer is simpler, but loses the commit of run Z.
 
-That was [built later](bugs/bonds-outlast-the-meta-group.md), which also narrowed the first proof's case.
+That was [built later](bugs/bonds-outlast-the-meta-group.md).

@@ -9,7 +9,7 @@
 | Lost messages within 0.3 s of each other | A majority whose members reach each other | |
 | After a node's clock has leapt | The rate of `CLOCK_BOOTTIME` | |
 | A lock from before its request arrived | The details of P4 | |
-| A replica that a bond ignores | "A replica that returns", and a known issue | [It ends 2.6 s into an outage of the meta group](bugs/bonds-outlast-the-meta-group.md) |
+| A replica that a bond ignores | "A replica that returns", and a known issue | It stays. [A change that shortened it was undone](bugs/bonds-outlast-the-meta-group.md) |
 | Any change of leader on disks that take 0.2 s to sync | A known issue, but only for two changes | One change is now judged |
 | An election, for 0.7 s after a congested link's queue has filled | The leader has failed only then. Locks are judged all the same | |
 

@@ -82,5 +82,4 @@ Of 6,000 `rebooting` seeds and 7,200 of six other shapes, 12 failed, none by a r
 
 - The two machines both have a replica of the meta group, as always on three nodes. With no witness, the survivors see the same as if one had been cut off while the other committed with the third, and then went back.
 - The power fails within about a second of the death, or while the members are changing.
-- The power fails [during an outage of the meta group](bugs/bonds-outlast-the-meta-group.md).
 - The holder restarts while the machine is down, or the machine boots again before it has caught up.

@@ -24,22 +24,19 @@
 
 **Cause.** If A fails first, B cancels with M 0.2 s later. If M failed first, B kept its bond for the whole outage, and A's failure at any time in it left nobody to ask.
 
-**Fix.** A replica gives no receipts unless M's leader has greeted it within 2 s. Its bond then lapses, and ends at the holder.
+**Failed attempt.** A replica gave no receipts unless M's leader had greeted it within 2 s. Its bond then lapsed, and ended at the holder. That left only a failure of A less than about 2.3 s after M's, or 0.5 s before it.
 
-**Test.** `a_replica_that_returns_frees_locks_if_the_meta_group_failed_well_before_a_second_replica`. The simulator's excuse ends 2.6 s into an outage of M.
-
-**Cost.** With C dead, a power cut of B more than a second or two into an outage of M now waits for C or an operator, as before there were bonds. In 0.4.0 it waited only for M.
-The same goes for a B that is cut off from M's leader. `a_power_cut_beside_a_dead_peer_needs_no_operator_although_the_meta_group_was_down` is expected to fail.
-
-No design has both: the earlier proof also holds if M is away in run Y until B has booted. I chose this side because B and C are a majority that has caught up, which P4 covers. A replica that cannot prove its disk is not.
+With C dead, a power cut of B more than a second or two into an outage of M then waited for C or an operator. In 0.4.0 it waited only for M.
+No design has both: the earlier proof also holds if M is away in run Y until B has booted. I chose that side because B and C are a majority that has caught up, which P4 covers.
+But one cut link to M's leader had the same cost, so this [was undone](receipts-behind-a-cut-link.md).
 
 ## What is open
 
-A fails less than about 2.3 s after M, or 0.5 s before it. The proof covers the case that they fail together, and any way to notice takes some time.
+A fails at any time in an outage of M, or up to 0.5 s before it. The proof covers the case that they fail together, and any way to notice takes some time.
 
 | Not built | Why |
 |---|---|
 | Ask M with every heartbeat while bound, which would make it 0.5 s | With a zone down every shard is bound, for hours. Each election of M would also drop all bonds |
 | Two named replicas of M must both allow a use, and either can cancel | It helps if one of them outlives M's majority. But each needs state outside M's log that no old disk can bring back |
 
-`a_replica_that_returns_frees_locks_although_the_meta_group_and_a_second_replica_have_failed` is expected to fail.
+`a_replica_that_returns_frees_locks_although_the_meta_group_and_a_second_replica_have_failed` and `a_replica_that_returns_frees_locks_if_the_meta_group_failed_well_before_a_second_replica` are expected to fail.

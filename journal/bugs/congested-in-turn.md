@@ -37,3 +37,5 @@ I traced two more `sick` seeds, and swept a story over 90 rates, queues and mome
 **Cost.** One complaint can now depose a leader, if the follower's round trips with it are still 150 ms late 25 ms afterwards, and its own link passes the trial.
 
 **Not tried.** The reluctance of followers that were congested twice, and the transfer on a link that loses large packets. Neither has a test.
+
+**Open.** In `sick` seed 56000289 an election is late after a transfer to a node whose link has just filled. `an_election_is_on_time_after_a_transfer_to_a_newly_congested_node` is expected to fail.

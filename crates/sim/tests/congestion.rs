@@ -70,3 +70,11 @@ fn a_congested_leader_is_replaced_while_it_rebuilds_a_follower() {
     assert!(told.contains("led by seat1"), "{told}");
     assert!(told.contains("then seat2"), "the congested leader stays");
 }
+
+/// An open bug: journal/bugs/congested-in-turn.md.
+#[test]
+#[should_panic(expected = "the election is late")]
+fn an_election_is_on_time_after_a_transfer_to_a_newly_congested_node() {
+    use leasehold_sim::swarm::{Shape, run};
+    assert_eq!(run(56000289, Shape::Sick, false).findings.violations, [], "the election is late");
+}

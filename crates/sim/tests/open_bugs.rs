@@ -15,7 +15,7 @@ fn sells_after(faults: &str) -> bool {
     has_sold
 }
 
-/// This and the next four: journal/receipts-while-running.md.
+/// This and the next three: journal/receipts-while-running.md.
 #[test]
 #[should_panic(expected = "the shard waits")]
 fn a_power_cut_just_after_a_peers_death_needs_no_operator() {
@@ -44,6 +44,15 @@ fn a_power_cut_beside_a_dead_peer_needs_no_operator_although_the_third_restarts(
 
 #[test]
 #[should_panic(expected = "the shard waits")]
+fn two_power_cuts_in_a_row_beside_a_dead_peer_need_no_operator() {
+    let cut = "power off seat2; restart seat2";
+    let sells = |gap| sells_after(&format!("power off seat3; advance 2s; {cut}; advance {gap}; {cut}"));
+    assert!(sells("4s"));
+    assert!(sells("50ms"), "the shard waits");
+}
+
+/// This and the next: journal/bugs/receipts-behind-a-cut-link.md.
+#[test]
 fn a_power_cut_beside_a_dead_peer_needs_no_operator_although_the_meta_group_was_down() {
     let sells = |gap| {
         sells_after(&format!(
@@ -55,12 +64,16 @@ fn a_power_cut_beside_a_dead_peer_needs_no_operator_although_the_meta_group_was_
 }
 
 #[test]
-#[should_panic(expected = "the shard waits")]
-fn two_power_cuts_in_a_row_beside_a_dead_peer_need_no_operator() {
-    let cut = "power off seat2; restart seat2";
-    let sells = |gap| sells_after(&format!("power off seat3; advance 2s; {cut}; advance {gap}; {cut}"));
-    assert!(sells("4s"));
-    assert!(sells("50ms"), "the shard waits");
+fn a_power_cut_beside_a_dead_peer_needs_no_operator_although_a_link_to_the_meta_leader_is_cut() {
+    let sells = |meta| {
+        ["seat1", "seat2"].map(|seat| {
+            sells_after(&format!(
+                "cut {seat} from {meta}; power off seat3; advance 7s; power off seat2; heal {seat}; restart seat2"
+            ))
+        })
+    };
+    assert_eq!(sells("meta2"), [true; 2]);
+    assert_eq!(sells("meta1"), [true; 2], "the shard waits");
 }
 
 /// journal/mending-ranges.md. Ann begins after the damage, and dies before her primary has heard of her.

@@ -119,7 +119,6 @@ impl Node {
             refusing: false,
             room: Room::Ample,
             next_transfer_at: 0,
-            hears_meta_leader: false,
         };
         Node {
             address: config.address,

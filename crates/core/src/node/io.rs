@@ -38,8 +38,6 @@ pub(super) struct Io {
     pub health: Health,
     /// When the node may next transfer a group that can wait.
     pub next_transfer_at: u64,
-    /// One that serves has greeted it within two seconds, as of the last tick.
-    pub hears_meta_leader: bool,
     /// The node is shutting down.
     pub leaving: bool,
     pub admission: Admission,

@@ -282,7 +282,6 @@ impl Node {
             self.next_heartbeat = now + HEARTBEAT - TICK / 2;
         }
         self.io.health.steal.set_leads(self.replicas.values().filter(|it| it.raft.is_leader()).count());
-        self.io.hears_meta_leader = self.leaders.is_recent(now, META);
         self.io.reservations.tick(now);
         self.look_at_disk();
         let slots = self.replicas.values().flat_map(|replica| replica.sender.slots(self.io.now)).collect();

@@ -13,9 +13,6 @@ const SILENCE: Micros = 900 * MS;
 /// A giver notices within this time that it no longer works with its holder.
 const LAPSE: Micros = 600 * MS;
 
-/// And within this time that the meta group has stopped.
-const NO_GREETING: Micros = 2_600 * MS;
-
 /// For a cancellation to be repeated and answered.
 const ROUND_TRIP: Micros = 100 * MS;
 
@@ -59,15 +56,12 @@ impl Timeline {
         })
     }
 
-    /// Whether the third is back, or for a while the meta group has been down or the giver and the holder apart.
+    /// Whether the third is back, or the giver and the holder have been apart for a while.
     fn closes(&self, &Bond { giver, holder, ignored, .. }: &Bond, at: Micros) -> bool {
         use Trouble::*;
         let partings = [Stopped(giver), Stopped(holder), Severed(giver, holder), Severed(holder, giver)];
         let mut partings = partings.into_iter().flat_map(|trouble| self.spells(trouble));
-        let is_long_down =
-            |node| self.spells(Stopped(node)).iter().any(|it| (it.from + NO_GREETING..it.until).contains(&at));
         !self.has(Node(ignored), at + RECOVERY) && !self.has(Shunned(ignored), at)
-            || self.hosts(META).filter(|&node| !is_long_down(node)).count() < 2
             || partings.any(|spell| (spell.from + LAPSE..spell.until).contains(&at))
     }
 

@@ -10,8 +10,6 @@
 //! The leader enters a bond once a voter has been silent for a second, and the follower answers each of its receipts with one
 //! of its own. Either cancels when the third voter speaks, or when it has stopped giving receipts. It asks both the meta group and
 //! the holder, since a receipt's use needs both. So it can go on with the third while either is there.
-//!
-//! No receipts are given while the meta group is down. The bond so ends at the holder, before that can fail too.
 
 use super::incarnation::{Incarnation, Known};
 use super::{Consensus, LoggedBoot, Outgoing};
@@ -186,7 +184,7 @@ impl Consensus {
     }
 
     pub(super) fn give_running_receipt(&mut self, io: &mut Io, holder: NodeId) {
-        if self.group == META || !io.hears_meta_leader || !self.takes_part() || !self.is_settled_with(holder) {
+        if self.group == META || !self.takes_part() || !self.is_settled_with(holder) {
             return;
         }
         let third = self.members().voters.iter().copied().find(|&id| id != io.id && id != holder);
@@ -226,7 +224,10 @@ impl Consensus {
     pub(super) fn ask_witness(&mut self, io: &mut Io, bond: BondId, epoch: u64, wish: Wish) {
         let tries = &mut self.bonds.unanswered[usize::from(wish == Wish::Cancel)];
         *tries += 1;
+        // One that has rejoined only wants its boot logged. Nobody waits for that, so it backs off further.
+        let can_wait = wish != Wish::Cancel && self.recovery.is_proven();
         let period = io.map.shards.len().div_ceil(ASKING_SHARDS);
+        let period = if can_wait && period > 1 { 4 * period } else { period };
         if tries.is_multiple_of(period) || *tries < period && tries.is_power_of_two() {
             // Helpers treble the messages.
             let with_helpers = period == 1 || *tries % (4 * period) == period;

@@ -8,8 +8,6 @@ use std::collections::BTreeMap;
 /// A hint that has not been repeated for this long gives way to any other.
 const HINT_LIFE: u64 = 3 * GREETING;
 
-const RECENT: u64 = 2 * GREETING;
-
 #[derive(Default)]
 pub struct Leaders {
     /// What leaders have said of themselves, and when.
@@ -55,13 +53,9 @@ impl Leaders {
         news
     }
 
-    pub fn is_recent(&self, now: u64, group: GroupId) -> bool {
-        self.hints.get(&group).is_some_and(|(hint, at)| hint.leader != 0 && now < at + RECENT)
-    }
-
     /// Those that are worth passing on.
     pub fn recent(&self, now: u64) -> impl Iterator<Item = Leadership> {
-        self.hints.values().filter(move |(_, at)| now < at + RECENT).map(|(hint, _)| *hint)
+        self.hints.values().filter(move |(_, at)| now < at + 2 * GREETING).map(|(hint, _)| *hint)
     }
 
     /// The shards that their first replica is not known to lead. A leader of zero is unknown.
