@@ -7,9 +7,12 @@ mod damage_support;
 
 use backup_support::*;
 use cli_support::{Site, Talk, eventually};
+use leasehold::Client;
 use leasehold_local::Options;
+use leasehold_proto::RESTORE_MARKER;
 use std::fs;
 use std::time::Duration;
+use tokio::runtime::Runtime;
 
 fn give_up(target: &mut Site, shard: &str) {
     target.cluster.kill(0);
@@ -215,4 +218,122 @@ fn without_a_loss_a_restore_outlasts_the_history_window_and_leaves_no_snapshot()
     gate.ok(&["rollback"]);
     assert_eq!((exit_code(restore), target.ok(&["scan"])), (0, source.ok(&["scan"])));
     assert!(!target.ok(&["snapshots"]).contains("leasehold-restore"));
+}
+
+fn connect(site: &Site) -> (Runtime, Client) {
+    let runtime = Runtime::new().unwrap();
+    let db = runtime.block_on(Client::builder().lease(Duration::from_secs(300)).connect(site.cluster.endpoints()));
+    (runtime, db.unwrap())
+}
+
+fn wait_for_a_lost_snapshot(site: &Site) {
+    eventually(|| site.run(&["snapshots"]), |ran| ran.out.contains("lost"));
+}
+
+/// With a backup named `night`.
+fn with_tickets(mut site: Site, lose: impl Fn(&mut Site)) -> Site {
+    import(&site, &lines("ticket/", 0..20, Some("valid")));
+    site.ok(&["put", "gate", "1"]);
+    site.ok(&["backup", "night"]);
+    lose(&mut site);
+    site
+}
+
+#[test]
+fn a_named_snapshot_stays_on_the_shards_that_have_lost_nothing() {
+    let mut site =
+        Site::with(|options| Options { nodes: 1, shards: 2, history: Some(Duration::from_secs(1)), ..options });
+    let other = 1 - connect(&site).1.map().shard_of(b"price");
+    site.ok(&["put", "price", "right"]);
+    eventually(|| site.run(&["snapshot", "before"]), |ran| ran.code == 0);
+    site.ok(&["put", "price", "wrong"]);
+    give_up(&mut site, &other.to_string());
+    wait_for_a_lost_snapshot(&site);
+    wait_out_the_history(&site);
+    assert_eq!(site.ok(&["get", "price", "--snapshot", "before"]), "right\n");
+}
+
+#[test]
+fn a_repeat_undoes_no_deletion_although_another_shard_was_given_up() {
+    let mut site = with_tickets(Site::start(1, 2), |site| {
+        site.ok(&["delete", "gate"]);
+        site.ok(&["delete", "--prefix", "ticket/"]);
+    });
+    let own = connect(&site).1.map().shard_of(b"gate");
+    let flag = &format!("--shard={own}");
+    interrupt(&site, "night", &[flag]);
+    assert_ne!(site.report(&["delete", "--prefix", "ticket/"])["deleted"], 0);
+    let other = &(1 - own).to_string();
+    give_up(&mut site, other);
+    site.ok(&["reopen", "--shard", other, "--yes"]);
+    wait_for_a_lost_snapshot(&site);
+    let repeat = site.run(&["restore", "night", flag]);
+    assert!(repeat.code == 1 && repeat.err.contains("drop-snapshot"), "{repeat:?}");
+    assert_eq!(site.ok(&["scan", "--prefix", "ticket/"]), "");
+    let list = site.ok(&["snapshots"]);
+    site.ok(&["drop-snapshot", list.split_whitespace().find(|word| word.starts_with("leasehold-")).unwrap()]);
+    site.ok(&["restore", "night", flag]);
+}
+
+/// The shards would ignore the end of its replay, and go on refusing applications.
+#[test]
+fn a_repeat_does_not_take_over_from_one_that_began_later() {
+    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
+    let night = &local(&source, "night");
+    interrupt(&target, night, &[]);
+    let (runtime, db) = connect(&target);
+    let mut later = runtime.block_on(async { db.begin().await }).unwrap();
+    let row = runtime.block_on(async { later.lock([RESTORE_MARKER]).wait(Duration::from_secs(60)).await });
+    let earlier = Talk::start(target.command(&["restore", night]));
+    wait_for_a_waiter(&target);
+    let (row, now) = (String::from_utf8(row.unwrap()[0].as_ref().unwrap().to_vec()), runtime.block_on(db.timestamp()));
+    let row = row.unwrap();
+    let owner = serde_json::from_str::<serde_json::Value>(&row).unwrap()["owner"].to_string();
+    later.put(RESTORE_MARKER, row.replace(&owner, &serde_json::to_string(&now.unwrap()).unwrap()));
+    runtime.block_on(async { later.commit().await }).unwrap();
+    assert_eq!(exit_code(earlier), 1);
+
+    target.ok(&["restore", night]);
+    assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
+}
+
+/// An open bug: journal/bugs/split-during-shard-restore.md.
+#[test]
+#[should_panic(expected = "deleted rows are back")]
+fn the_restore_of_a_shard_that_splits_undoes_no_deletion() {
+    let site = with_tickets(Site::start(1, 1), |site| give_up(site, "0"));
+    let (runtime, db) = connect(&site);
+    db.see_missing_rows_as_absent();
+    let mut gate = runtime.block_on(async { db.begin().await }).unwrap();
+    runtime.block_on(async { gate.lock(["gate"]).await }).unwrap();
+    let restore = Talk::start(site.command(&["restore", "night", "--shard=0"]));
+    wait_for_a_waiter(&site);
+    (0..20).for_each(|row| _ = site.ok(&["delete", &format!("ticket/{row}")]));
+    site.ok(&["split", "--to", "2"]);
+    runtime.block_on(async { _ = gate.rollback().await });
+    assert_eq!(exit_code(restore), 0);
+    if site.run(&["reopen", "--shard=1"]).code != 0 {
+        site.ok(&["restore", "night", "--shard=1"]);
+    }
+    assert!(site.ok(&["scan"]) == "gate\t1\n", "deleted rows are back");
+}
+
+/// An open bug: journal/bugs/snapshot-named-during-a-replay.md.
+#[test]
+#[should_panic(expected = "an unreadable snapshot is listed as kept")]
+fn a_snapshot_that_is_named_during_a_replay_is_not_listed_as_kept() {
+    let source = Site::start(1, 1);
+    let target =
+        Site::with(|options| Options { nodes: 1, shards: 1, history: Some(Duration::from_secs(1)), ..options });
+    let live = &local(&source, "live");
+    let mut follower = follow(&source, live);
+    kept(&source, live, "gate");
+    follower.process.kill();
+    interrupt(&target, live, &[]);
+    eventually(|| target.run(&["snapshot", "hourly"]), |ran| ran.code == 0);
+    target.ok(&["restore", live]);
+    (0..2).for_each(|_| wait_out_the_history(&target));
+    let is_kept = target.ok(&["snapshots"]).lines().any(|line| line.contains("hourly") && !line.contains("lost"));
+    let is_readable = target.run(&["scan", "--snapshot", "hourly"]).code == 0;
+    assert!(is_readable || !is_kept, "an unreadable snapshot is listed as kept");
 }

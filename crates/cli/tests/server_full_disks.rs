@@ -1,6 +1,8 @@
 //! Nodes on small disks, which fill. Each is a tmpfs that only its node sees.
 #![cfg(target_os = "linux")]
 
+mod backup_support;
+mod cli_support;
 mod server_support;
 
 use leasehold::{Client, Error};
@@ -95,4 +97,31 @@ async fn a_node_whose_disk_another_program_has_filled_stays_up_and_catches_up_la
     assert!(cluster.reap_any().is_none());
     cluster.kill(1);
     put(&db, 0).await.unwrap();
+}
+
+#[test]
+fn a_restore_of_a_shard_is_not_repeated_unasked_once_its_snapshot_is_given_up() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let site = cli_support::Site { cluster: start(folder.path(), Duration::from_secs(3)), folder };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let shard = runtime.block_on(Client::connect(site.cluster.endpoints())).unwrap().map().shard_of(b"gate");
+    let flag = &format!("--shard={shard}");
+    site.ok(&["put", "gate", "1"]);
+    site.ok(&["backup", "night"]);
+    site.ok(&["delete", "gate"]);
+    backup_support::interrupt(&site, "night", &[flag]);
+
+    let folder = format!("/proc/{}/root{}", site.cluster.node(0).pid, site.cluster.node(0).dir.display());
+    eventually("it has its spare segments", || Path::new(&folder).join("log/0000000003.segment").exists());
+    let ballast = Path::new(&folder).join("ballast");
+    std::fs::write(&ballast, vec![1; DISK_MIB << 20]).unwrap_err();
+    let list = cli_support::eventually(|| site.run(&["snapshots"]), |ran| ran.out.contains("lost")).out;
+    std::fs::remove_file(ballast).unwrap();
+    eventually("the disk has room", || !status(&site.cluster).contains("its reserve is used up"));
+
+    let name = list.split_whitespace().find(|word| word.starts_with("leasehold-restore-shard-")).unwrap();
+    assert!(site.refused(&["restore", "night", flag]).contains(&format!("drop-snapshot {name}")));
+    site.ok(&["drop-snapshot", name]);
+    site.ok(&["restore", "night", flag]);
+    assert_eq!(site.ok(&["scan"]), "gate\t1\n");
 }

@@ -46,7 +46,7 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
              `leasehold restore BACKUP --shard {shard}` brings them back, and reopens it. If no more will come back, repeat \
              this with --yes"
         );
-        Marker::recover(db, |_| false).await?;
+        Marker::recover(db, db.timestamp().await?, |_| false).await?;
         replay::end(db, &losses.replaying, db.timestamp().await?).await?;
         losses.reopen(db).await?;
         Ok(output::line(format!("Shard {shard} is open. The rows that it lacks read as absent now."))?)

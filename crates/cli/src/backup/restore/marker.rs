@@ -79,14 +79,14 @@ impl Marker {
     }
 
     /// Puts it back from a copy, if it has been lost. Where the restore [may have ended](Copies::may_have_ended), that is only
-    /// for a command that `repeats` it anyway.
-    pub async fn recover(db: &Client, repeats: impl Fn(&Marker) -> bool) -> Result<()> {
+    /// for a command that `repeats` it anyway. `owner` is when this command began.
+    pub async fn recover(db: &Client, owner: Timestamp, repeats: impl Fn(&Marker) -> bool) -> Result<()> {
         let Copies { any, may_have_ended } = Copies::find(db).await?;
         let Some((copy, _)) = any.filter(|(_, marker)| !may_have_ended || repeats(marker)) else { return Ok(()) };
         let put_back = || async {
             let mut txn = db.begin().await?;
             if let [None, Some(row)] = &txn.lock([KEY, &copy]).await?[..] {
-                txn.put(KEY, serde_json::to_vec(&Marker { owner: db.timestamp().await?, ..Marker::parse(row)? })?);
+                txn.put(KEY, serde_json::to_vec(&Marker { owner, ..Marker::parse(row)? })?);
             }
             commit(txn).await
         };
@@ -142,6 +142,8 @@ impl Marker {
             let found =
                 Marker::parse(&txn.lock([KEY]).await?.remove(0).context("another command has just finished it")?)?;
             ensure!((found.backup, found.until) == (self.backup, self.until), "{found}");
+            // The shards obey the latest owner, so this one could not end their replay.
+            ensure!(found.owner <= start.of_this_run, "a later restore into this cluster has taken over");
             let (stage, done) = if found.is_covered_by(start) { (found.stage, found.done) } else { Default::default() };
             let taken = Marker { owner: start.of_this_run, stage, done, ..found };
             txn.put(KEY, serde_json::to_vec(&taken)?);

@@ -149,6 +149,10 @@ async fn changed(
                 changed.insert(key.clone());
                 Some(after(&key))
             }
+            Response::TooOld => bail!(anyhow::Error::from(Error::TooOld).context(
+                "the shard can no longer tell which rows were deleted since this restore first began. To accept that they come \
+                 back, first `drop-snapshot` its name, which `leasehold snapshots` lists"
+            )),
             refusal => bail!(Error::from(refusal)),
         };
         for key in asked.iter().take_while(|&key| rest.as_ref().is_none_or(|rest| key < rest)) {

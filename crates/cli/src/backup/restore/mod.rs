@@ -205,7 +205,8 @@ impl Args {
         // It waits for the end of a recovery, which would count as a loss.
         let losses = Losses::find(db, scope.shard(db)).await?;
         let start = &Start::now(db, scope.shard(db)).await?;
-        Marker::recover(db, |it| self.overwrite && matches!(scope, Scope::Cluster) && source.is_that_of(it)).await?;
+        let repeats = |it: &Marker| self.overwrite && matches!(scope, Scope::Cluster) && source.is_that_of(it);
+        Marker::recover(db, start.of_this_run, repeats).await?;
         let before = self.find_target(cluster, scope).await?;
         if let (Target::Serving, Some(Portion { shard, .. })) = (&before, losses.replaying.first()) {
             bail!(
@@ -215,7 +216,12 @@ impl Args {
         } else if let Target::Unfinished(marker) = &before {
             self.go_on_with(db, source, marker, start).await?;
         } else if let Some(shard) = self.shard.filter(|_| !self.overwrite) {
-            start.go_back_to(&missing::start_name(shard, source.until)).await?;
+            let name = missing::start_name(shard, source.until);
+            ensure!(
+                start.go_back_to(&name).await?,
+                "the cluster has given up the snapshot of this restore's earlier run, so rows that were deleted since would \
+                 come back. To accept that, run `leasehold drop-snapshot {name}`, and then the restore again"
+            );
         }
         let wanted = Wanted::find(db, self.shard, self.overwrite).await?;
         self.vet(source, Needed::Moment(cluster, self.prefix.as_ref())).await?;

@@ -38,19 +38,22 @@ impl<'a> Start<'a> {
     }
 
     /// Takes over an earlier run's, unless that is no longer kept, or something has been lost since.
-    pub async fn go_back_to(&self, name: &str) -> Result<()> {
+    /// Returns false if the cluster has the name, but has given up its snapshot.
+    pub async fn go_back_to(&self, name: &str) -> Result<bool> {
         let open = || async {
             match self.db.snapshot_at(leasehold::At::Name(name.into())).await {
-                Err(Error::TooOld | Error::Invalid(_)) => Ok(None),
-                kept => Ok(Some(kept?)),
+                Err(gone @ (Error::TooOld | Error::Invalid(_))) => Ok(Err(gone)),
+                kept => Ok(Ok(kept?)),
             }
         };
-        if let Some(kept) = Outage::Fail.repeat(open).await?.filter(|kept| kept.timestamp() < self.at())
-            && self.is_readable(kept.timestamp(), Outage::Fail).await?
-        {
+        let kept = match Outage::Fail.repeat(open).await? {
+            Ok(kept) => kept,
+            Err(gone) => return Ok(!matches!(gone, Error::TooOld)),
+        };
+        if kept.timestamp() < self.at() && self.is_readable(kept.timestamp(), Outage::Fail).await? {
             self.snapshot.replace(kept);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// For the next run, in place of any other of that name.
