@@ -389,3 +389,35 @@ fn a_hold_that_was_split_before_finalize_is_charged_once() {
     let entries = 1_000 * 4 * table::TXN_BYTES;
     assert!(old <= new + entries, "each shard charges the whole hold: {old} bytes, and {new} after `finalize`");
 }
+
+/// A resumer unlocks these keys, and commits after the split. Returns whether its hold's key that stays counts as a guard.
+fn guards_after_a_split(keys: Vec<Key>, overtakes: bool) -> bool {
+    let (mut rig, [hold, resumer]) = (Rig::slow(), [txn(1, 1), txn(2, 1)]);
+    rig.prepare_hold(hold, &[SEAT, STAYS]);
+    let resumes = Some(Turn { hold: hold.id, number: 1, floor: Timestamp::NONE });
+    let unlock = Some(Unlock { start_ts: rig.timestamp(), terms: Terms { resumes, ..Terms::default() } });
+    rig.send(1, Request::Release(Release { txn: resumer, seq: 1, keys, shares: Vec::new(), unlock }));
+    rig.settle();
+
+    rig.begin_split();
+    rig.advance(10);
+    while !overtakes && rig.shard.divide_step() {}
+    assert_eq!(rig.shard.leader.as_ref().unwrap().state().is_undivided(hold.id), overtakes);
+    let at = rig.timestamp();
+    rig.answer(vec![(resumer.id, Status::Decided(Verdict::Committed(at), Vec::new()))]);
+    rig.advance(10);
+
+    rig.shard.applied.unwritten.last_commit(&STAYS) == at
+}
+
+#[test]
+fn a_hold_keeps_its_guard_key_if_its_verdict_overtakes_a_division() {
+    assert_eq!([false, true].map(|overtakes| guards_after_a_split(vec![SEAT], overtakes)), [true, true]);
+}
+
+/// A known issue: journal/bugs/conflict-without-a-change.md.
+#[test]
+#[should_panic(expected = "it counts as a guard")]
+fn a_key_that_the_last_resumer_unlocks_is_no_guard_key() {
+    assert!(!guards_after_a_split(vec![STAYS], false), "it counts as a guard");
+}
