@@ -9,5 +9,15 @@
 
 No run refused a transaction, lost a lease or failed its audit. No cost shows above the noise. The second run of 0.4.0 had a busy host.
 
-A later fix to the count of a hold's memory was not timed. Nor were the Python and TypeScript clients, which now copy their arguments.
+After the fixes to splits, prelocks and elections, the same comparison kept the payments' latencies and not the checkouts':
+
+| Build | Payment p50, ms | p99, ms | Nodes' CPU, µs | Clients' | Waiting for the host, s |
+|---|---|---|---|---|---|
+| c5f087bb (0.4.0) | 7.8, 8.6, 8.0 | 21.5, 22.5, 22.4 | 443, 418, 425 | 202, 195, 196 | 19, 69, 33 |
+| 1bc78426 | 10.3, 10.6, 7.4 | 22.7, 304.9, 17.5 | 405, 404, 440 | 200, 188, 204 | 89, 86, 23 |
+
+Again no run refused a transaction, lost a lease or failed its audit, and CPU is unchanged. The median p50 rose from 8.0 to 10.3 ms. Both slow runs had the busiest host, so a cost is neither shown nor ruled out.
+The run with a p99 of 305 ms was outside the benchmark's limits, and is not explained.
+
+The gateway, which now reads the clock twice for each step, was not timed. Nor were the Python and TypeScript clients, which now copy their arguments.
 A `take` followed by an unlocked write takes one more round at its commit.
