@@ -248,6 +248,8 @@ fn restores_and_is_continued(release: &str, cluster: &str, last_commit: &str) {
     gate.ok(&["rollback"]);
     half.ok(&["backup", "half"]);
     assert!(half.refused(&["restore", "half", "--check"]).contains("still being restored"));
+    let saved = half.folder.path().join("half");
+    assert!(Site::start(1, 1).refused(&["restore", saved.to_str().unwrap()]).contains("still being restored"));
     half.ok(&restore);
     assert_eq!(half.ok(&["scan"]), "a\t2\nn\t7\n");
 
