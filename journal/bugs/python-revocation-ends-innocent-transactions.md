@@ -13,4 +13,5 @@ Transactions were rolled back by a first list that named only a client, if a dia
 
 **Cost.** Behind a balancer with several certificates, the first try fails more often. Later tries trust all that the address has shown, and end with any of them.
 
-**Still open** in TypeScript, whose channel does not say which of its connections are open: revoking a replaced certificate ends the transactions at its address once. `typescript/test/tls.test.ts` shows it.
+**TypeScript** had the second case too, since its channel does not say which of its connections are open. A channel that has lost its connection is now replaced at the next call, and its certificates are forgotten once its last call has ended.
+Only clearing the channel's list was rejected: gRPC can take up a spare connection without a new handshake. `typescript/test/tls.test.ts` shows it.

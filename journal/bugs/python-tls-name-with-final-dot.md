@@ -10,4 +10,4 @@
 
 **Tests.** `test_without_a_list_only_grpc_judges_the_name` and `test_the_check_of_certificates_takes_the_names_that_grpc_takes`.
 
-**Still open.** With a list, a wildcard does not match a label with an underscore. That case of the second test is expected to fail.
+**With a list,** a wildcard still did not match a label with an underscore. The probe now leaves the name to gRPC, which checks it on the real connection. `test_a_gateway_with_another_name_is_refused` shows that it does.

@@ -18,4 +18,6 @@ Rejected unbuilt: making the probe hardier, which leaves a second TLS library in
 
 **With a list,** the lease was still lost. A detour now first trusts the certificates that have already passed and have not been revoked since, and probes only if that connection fails. That costs one more handshake after a renewal.
 
-**Still open,** as in 0.4.0, each with a test that is expected to fail: the first call of a client that has a list, and gRPC's limit of 20 s on making a connection.
+**A first call** still failed in two ways, as in 0.4.0. With a list, its probe was dialled once; now a new one goes beside it every 2 s.
+And gRPC gives a dial up after 20 s, which counted as a refusal; a dial that fails after over 2 s now counts as stuck, so the call goes on with a new channel until its timeout.
+Their tests are the first one above with a list, and `test_a_first_call_survives_a_cut_of_over_20_s`.

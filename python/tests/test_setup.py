@@ -1,17 +1,18 @@
 """A client that is set up wrongly says what is wrong, and its environment has no say."""
 
 import asyncio
+import contextlib
 import datetime
 import gc
 import shutil
 import socket
-import ssl
 import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+import grpc
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -99,11 +100,7 @@ def test_a_revoked_gateway_is_refused_though_an_honest_one_was_checked(
         db.get("seat")
 
 
-def open_bug(reason: str, raises: type[BaseException] = leasehold.Error) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, reason=reason, raises=raises)
-
-
-@pytest.mark.parametrize("has_list", [False, pytest.param(True, marks=open_bug("the probe is not dialled again"))])
+@pytest.mark.parametrize("has_list", [False, True])
 def test_a_first_call_under_tls_gets_round_a_stuck_connection(theft: Theft, has_list: bool) -> None:
     with Proxy(theft.honest("new").address) as way, leasehold.Client(way.address, tls=theft.folder(has_list)) as db:
         way.cut()
@@ -129,7 +126,6 @@ def test_a_detour_under_tls_succeeds_on_a_far_link(
         assert db.get("seat") == b"ann"
 
 
-@open_bug("gRPC gives a connection 20 s")
 def test_a_first_call_survives_a_cut_of_over_20_s(cluster: Cluster, key: str) -> None:
     with Proxy(cluster.gateway) as way, leasehold.Client(way.address, timeout=60) as db:
         way.cut()
@@ -139,9 +135,7 @@ def test_a_first_call_survives_a_cut_of_over_20_s(cluster: Cluster, key: str) ->
         assert answer.result() is None
 
 
-@pytest.mark.parametrize(
-    "host", ["gw.shop.test.", pytest.param("a_b.shop.test", marks=open_bug("OpenSSL's wildcards take no underscore"))]
-)
+@pytest.mark.parametrize("host", ["gw.shop.test.", "a_b.shop.test"])
 def test_the_check_of_certificates_takes_the_names_that_grpc_takes(
     theft: Theft, host: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -193,9 +187,10 @@ def test_revoking_a_replaced_certificate_ends_no_transaction(theft: Theft, has_l
         assert db.get("seat") == b"ann"
 
 
-@pytest.mark.parametrize(
-    "is_open", [False, pytest.param(True, marks=open_bug("gRPC does not show its peer", AssertionError))]
-)
+UNSEEN_PEER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/python-tls-probe-in-cuts.md")
+
+
+@pytest.mark.parametrize("is_open", [False, pytest.param(True, marks=UNSEEN_PEER)])
 def test_a_first_list_ends_a_connection_to_a_revoked_gateway_behind_a_balancer(theft: Theft, is_open: bool) -> None:
     folder = theft.folder(has_list=False)
     with (
@@ -215,28 +210,59 @@ def test_a_first_list_ends_a_connection_to_a_revoked_gateway_behind_a_balancer(t
         assert commit.result().writes == [(b"seat", b"ann")]
 
 
-@pytest.mark.parametrize("has_expired", [False, pytest.param(True, marks=open_bug("a probe is a new connection"))])
+@contextlib.contextmanager
+def showing(folder: Path) -> Iterator[str]:
+    """A gRPC server that has only a certificate. No gateway would start with one that has expired."""
+    server = grpc.server(ThreadPoolExecutor())
+    identity = (folder / "key.pem").read_bytes(), (folder / "cert.pem").read_bytes()
+    port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials([identity]))
+    server.start()
+    try:
+        yield f"127.0.0.1:{port}"
+    finally:
+        server.stop(None).wait()
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
 def test_a_first_list_spares_a_transaction_whose_gateways_certificate_has_expired(
     theft: Theft, has_expired: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def expired(*_: object) -> None:
-        error = ssl.SSLCertVerificationError()
-        error.verify_message = "certificate has expired"
-        raise error
-
     async def judge(endpoint: Endpoint, dials: int, seconds: float) -> bool:
         judged.append(await is_cleared(endpoint, dials, seconds))
         return judged[-1]
 
     folder, is_cleared, judged = theft.folder(has_list=False), Endpoint.is_cleared, list[bool]()
     monkeypatch.setattr(Endpoint, "is_cleared", judge)
-    with leasehold.Client(theft.honest("new").address, tls=folder, lease=60) as db, db.transaction() as txn:
+    with (
+        showing(expired_copy(theft.stolen, "gateway")) as expired,
+        Proxy(theft.honest("new").address) as way,
+        leasehold.Client(way.address, tls=folder, lease=60) as db,
+        db.transaction() as txn,
+    ):
         txn.lock(["seat"])
         if has_expired:
-            monkeypatch.setattr(Endpoint, "_greet", expired)
+            way.targets = [expired]
         shutil.copy(theft.client / "revoked.pem", folder)
         eventually(lambda: judged)
         assert txn.get("other") is None
+
+
+def test_a_gateway_is_cleared_although_the_clients_certificate_has_expired(theft: Theft) -> None:
+    tls = Tls(expired_copy(theft.client.parent, "client"))
+    assert asyncio.run(Endpoint(theft.honest("new").address, tls).is_cleared(1, 60))
+    assert not asyncio.run(Endpoint(theft.revoked, tls).is_cleared(1, 60))
+
+
+@pytest.mark.parametrize("has_list", [False, True])
+def test_a_gateway_whose_certificate_has_expired_is_refused(theft: Theft, has_list: bool) -> None:
+    with showing(expired_copy(theft.stolen, "gateway")) as expired:
+        assert "certificate has expired" in refusal(expired, theft.folder(has_list))
+
+
+@pytest.mark.parametrize("has_list", [False, True])
+def test_a_gateway_with_another_name_is_refused(theft: Theft, has_list: bool) -> None:
+    address = theft.honest("new", "other.test").address.replace("127.0.0.1", "localhost")
+    assert "Hostname mismatch" in refusal(address, theft.folder(has_list))
 
 
 @pytest.fixture

@@ -47,6 +47,8 @@ export class Connection {
   #diagnosis: Promise<string | undefined> | undefined;
   #onIdle: (() => void) | undefined;
   #review: NodeJS.Timeout | undefined;
+  /** The certificates that the channel has taken. It does not say which of those connections are still open. */
+  #peers = new Map<string, Buffer>();
 
   constructor(readonly endpoint: Endpoint) {}
 
@@ -56,6 +58,9 @@ export class Connection {
 
   /** Connects at its first use. */
   get client(): grpc.Client {
+    const state = this.#client?.getChannel().getConnectivityState(false);
+    // Or its next connection would end if the last one's certificate were revoked.
+    if (state === grpc.connectivityState.IDLE && this.#peers.size > 0) this.#replaceChannel();
     if (this.#client) return this.#client;
     const { address, host, tls } = this.endpoint;
     const credentials = tls ? this.#secure(tls) : grpc.ChannelCredentials.createInsecure();
@@ -134,16 +139,23 @@ export class Connection {
     this.#closeChannel();
   }
 
-  #closeChannel(): void {
-    clearInterval(this.#review);
-    this.#client?.close();
+  #closeChannel(client = this.#client, review = this.#review): void {
+    clearInterval(review);
+    client?.close();
+  }
+
+  /** The calls that are open go on, as they do at a gateway that is stopping. */
+  #replaceChannel(): void {
+    const [client, review] = [this.#client, this.#review];
+    const ends = [...this.#calls].map((call) => new Promise((ended) => call.on("status", ended)));
+    void Promise.all(ends).then(() => this.#closeChannel(client, review));
+    this.#client = undefined;
   }
 
   /** Credentials for a channel, which from then on is watched for gateways that have been revoked. */
   #secure(tls: TlsFolder): grpc.ChannelCredentials {
     const { secureContext, checkServerIdentity } = tls.optionsFor(this.endpoint.host);
-    // A channel dials by itself, and does not say which of its connections are still open.
-    const peers = new Map<string, Buffer>();
+    const peers = (this.#peers = new Map<string, Buffer>());
     let reviewed = tls.revoked.size;
     this.#review = setInterval(() => {
       tls.revoked.refresh();

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { BINARY, open, Proxy, serve } from "./support.js";
 
-test("expected to fail: revoking a replaced certificate ends no transaction", async (t) => {
+test("revoking a replaced certificate ends no transaction", async (t) => {
   const folder = mkdtempSync(join(tmpdir(), "leasehold-"));
   const certs = (...words: string[]) => execFileSync(BINARY, ["certs", "--dir", join(folder, "certs"), ...words]);
   const tls = (name: string) => ["--tls", join(folder, "certs", name)];
@@ -30,8 +30,7 @@ test("expected to fail: revoking a replaced certificate ends no transaction", as
     // This also writes the list into the client's folder.
     certs("--revoke", "gateway");
     await sleep(3000);
-    await txn.get("price");
+    return txn.get("seat");
   });
-  // Once the bug is fixed, the sale succeeds.
-  await assert.rejects(sale, { name: "Unavailable" });
+  assert.equal(String(await sale), "free");
 });

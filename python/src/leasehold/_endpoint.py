@@ -13,11 +13,13 @@ import socket
 import ssl
 
 from leasehold import errors
+from leasehold._stream import now
 from leasehold._tls import Tls
 
 _HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
 _NOT_A_GATEWAY = "Give the address of `leasehold gateway`, whose default port is 7500"
 _STRAGGLER_SECONDS = 0.25
+_REDIAL_SECONDS = 2.0
 
 
 class Endpoint:
@@ -27,18 +29,18 @@ class Endpoint:
             raise errors.Invalid(f"{address!r} is not a gateway's address, such as host:7500 or [::1]:7500")
         self.address, self.tls = address, tls
         self._host, self._port = parts[1] or parts[2], int(parts[3])
-        self._revoked_seen = 0
+        self._revoked_seen = self._others_seen = 0
         self._checked: set[bytes] = set()
         """Gateways behind one address may differ, and their certificates may be renewed."""
         self._latest: set[bytes] = set()
 
     async def is_cleared(self, dials: int, seconds: float) -> bool:
-        """Whether it now shows a certificate that passes, and none that is revoked."""
-        earlier = self._revoked_seen
+        """Whether it now shows a certificate of the authority's, and none that is revoked. It may refuse ours."""
+        revoked, others = self._revoked_seen, self._others_seen
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(seconds):
-                return await self.check_certificates(dials) is None and self._revoked_seen == earlier
-        return False
+                await self.check_certificates(dials)
+        return self._revoked_seen == revoked and self._others_seen > others
 
     def checked(self, only_latest: bool) -> frozenset[bytes]:
         """The certificates that have passed, and have not been revoked since."""
@@ -52,32 +54,54 @@ class Endpoint:
         except (OSError, UnicodeError) as error:
             return errors.Unavailable(f"gateway {self.address}: {error}")
         passed: set[bytes] = set()
-        probes = [asyncio.create_task(self._examine(host, passed)) for host in [*hosts] * dials]
-        try:
-            while not passed and not all(probe.done() for probe in probes):
-                await asyncio.wait(probes, timeout=_STRAGGLER_SECONDS)
-        finally:
-            for probe in probes:
-                probe.cancel()
+        causes = await self._probe([*hosts], dials, passed)
         self._checked |= passed
         if passed:
             self._latest = passed
             return None
-        causes = [probe.result() for probe in probes]
         cause = next(filter(None, causes), "it cannot be reached")
         return errors.Unavailable(f"gateway {self.address}: {cause}", transient=not all(causes))
+
+    async def _probe(self, hosts: list[str], dials: int, passed: set[bytes]) -> list[str | None]:
+        """Says why each dial failed, unless one passes.
+
+        The first dials stay open, for a link that is far. New ones go beside them, since TCP is slow to end a cut.
+        """
+        context = self.tls.fetching if self.tls else None
+
+        def dial(times: int) -> list[asyncio.Task[str | None]]:
+            return [asyncio.create_task(self._examine(host, context, passed)) for host in hosts * times]
+
+        first = latest = dial(dials)
+        dialled_at = now()
+        try:
+            while True:
+                await asyncio.wait(latest, timeout=_STRAGGLER_SECONDS)
+                if passed:
+                    return []
+                if all(probe.done() and probe.result() for probe in first):
+                    return [probe.result() for probe in first]
+                if all(probe.done() for probe in latest):
+                    return [probe.result() for probe in latest]
+                if now() > dialled_at + _REDIAL_SECONDS:
+                    for probe in set(latest) - set(first):
+                        probe.cancel()
+                    latest, dialled_at = dial(1), now()
+        finally:
+            for probe in first + latest:
+                probe.cancel()
 
     async def diagnose(self, seconds: float) -> str | None:
         """What will keep every connection from working, if anything. gRPC only says that the socket was closed."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(seconds):
-                return await self._examine(self._host, set())
+                return await self._examine(self._host, self.tls.context if self.tls else None, set())
         return None
 
-    async def _examine(self, host: str, passed: set[bytes]) -> str | None:
+    async def _examine(self, host: str, context: ssl.SSLContext | None, passed: set[bytes]) -> str | None:
         with contextlib.suppress(OSError):
             try:
-                return await self._greet(host, passed)
+                return await self._greet(host, context, passed)
             except ssl.SSLCertVerificationError as error:
                 return f"its certificate is not accepted: {error.verify_message}"
             except ssl.SSLError as error:
@@ -89,9 +113,9 @@ class Endpoint:
                     return "it does not use TLS, but this client has `tls` or LEASEHOLD_TLS set"
         return None
 
-    async def _greet(self, host: str, passed: set[bytes]) -> str | None:
+    async def _greet(self, host: str, context: ssl.SSLContext | None, passed: set[bytes]) -> str | None:
         """Adds the certificate to `passed` if it is a gateway's that may be trusted."""
-        context, name = (self.tls.context, self._host.removesuffix(".")) if self.tls else (None, None)
+        name = self._host.removesuffix(".") if context else None
         reader, writer = await asyncio.open_connection(host, self._port, ssl=context, server_hostname=name)
         try:
             certificate = None
@@ -102,6 +126,7 @@ class Endpoint:
                 if not self.tls.accepts(frozenset([certificate := session.getpeercert(binary_form=True)])):
                     self._revoked_seen += 1
                     return "its certificate has been revoked"
+                self._others_seen += 1
             writer.write(_HTTP2_PREFACE)
             answer = await reader.read(64)
             if b"LSHD" in answer:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 import grpc
 
 from leasehold import _process, errors
-from leasehold._stream import Stream, now
+from leasehold._stream import Stream, Stuck, now
 from leasehold.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
@@ -19,6 +19,8 @@ if TYPE_CHECKING:
 _MESSAGE_BYTES = 30 << 10
 """One fragment can take a message past this."""
 _FRAMING_BYTES = 20
+_DIAL_SECONDS = 2.0
+"""A dial that fails later than this was not refused. gRPC gives one up after 20 s, whatever the client's timeout."""
 
 
 class Multiplex:
@@ -86,7 +88,7 @@ class Multiplex:
             call = self.channel.converse("Multiplex", pb.Fragments, pb.Responses, self._messages())
         except errors.Unavailable as revoked_meanwhile:
             return revoked_meanwhile
-        was_answered = False
+        was_answered, began = False, now()
         try:
             await call.initial_metadata()
             if not call.done():
@@ -102,7 +104,12 @@ class Multiplex:
                         stream.receive(response)
         except grpc.aio.AioRpcError as error:
             self.is_sealed = True
-            return await self.channel.explain(error, 0 if was_answered else math.inf)
+            was_silent = not self._may_write.is_set() and now() > began + _DIAL_SECONDS
+            reason = await self.channel.explain(error, 0 if was_answered else math.inf)
+            if was_silent and isinstance(reason, errors.Unavailable) and reason.transient:
+                self.channel.silent = True
+                return Stuck(str(reason))
+            return reason
         except asyncio.CancelledError:
             # Not raised again: its traceback would keep the call, and so gRPC, alive.
             call.cancel()

@@ -16,6 +16,9 @@ from leasehold import errors
 Trusted = frozenset[bytes] | None
 """The gateways' certificates that a gRPC channel takes, or else all that the authority has signed."""
 
+_NO_CHECK_TIME = 0x200000
+"""OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which `ssl` has no name."""
+
 
 class Tls:
     """A folder that `leasehold certs` wrote."""
@@ -24,6 +27,10 @@ class Tls:
         self.folder = Path(folder).expanduser()
         # gRPC would take files that it cannot use, and fail only later, without a reason.
         self.context = self._check()
+        self.fetching = self._check()
+        """It asks only for the authority's signature. gRPC judges the name and the dates when it connects."""
+        self.fetching.check_hostname = False
+        self.fetching.verify_flags |= _NO_CHECK_TIME
         # Read once, so that a later connection cannot take up files that nobody has checked.
         self._files = [(self.folder / name).read_bytes() for name in ("ca.pem", "key.pem", "cert.pem")]
         # The process may change its directory.
