@@ -7,7 +7,7 @@
 **Fix.** With a batch's locks held, it asks the shard which of those keys have had a commit since the restore's start, as a serializable transaction does. Its snapshot keeps the deletions from being collected, and a repeat of the same moment finds that under a name. It needs no new format.
 Following the feed was not chosen, since that needs every shard, and another may be lost too.
 
-**Cost.** One more call for each 512 rows, and one for each deleted row. Until the restore ends, or has been left for a week, the cluster keeps the version that each changed row had at its start. If the name has gone, or the shard has lost rows again, a repeat counts as a new restore.
+**Cost.** One more call for each 512 rows, and one for each deleted row. Until the restore ends, or has been left for a week, the cluster keeps the version that each changed row had at its start. If the name has gone, a repeat counts as a new restore.
 
 **Why the tests missed it.** The model drew only puts beside this mode. It now draws deletes too.
 

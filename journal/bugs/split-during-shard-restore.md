@@ -1,11 +1,22 @@
-# After a split during `restore --shard`, the new half's restore undoes deletions
+# After a split during `restore --shard`, the new half's restore undid deletions
 
-Open. **Found by** an independent tester, which is a model.
+**Found by** an independent tester, which is a model.
 
-**How it shows.** A shard that was given up splits while it is restored. The restore exits with 0, and the new half stays closed. The restore that `status` advises brings back rows that were deleted during the first: 13 of 20.
+**How it showed.** A shard that was given up split while it was restored. The restore exited with 0, and the new half stayed closed. The restore that `status` advised brought back rows that were deleted during the first: 13 of 20.
 
-**Cause.** `Losses::reopen` reopens only the shard that was named, and the first restore drops its snapshot.
+**Cause.** The restore wrote the keys that its shard had at the start, but it reopened, and named its snapshot, by the shard's number. Two more cases came from reading: a split between an interruption and the repeat, and an interruption after the name was dropped and before the shard was reopened.
 
-**A possible fix,** not yet tried: also reopen the shards that have split off, once it is shown that the restore has written all their rows.
+**Fix.** It reopens every shard that has some of those keys, until it hears of no more. The name has the layout too, so each heir's restore finds it. A run that succeeds hands the name on to the other heirs, and drops it last of all. It needs no format.
 
-**Test.** `the_restore_of_a_shard_that_splits_undoes_no_deletion`, which is expected to fail.
+| For a repeat after a split | Verdict |
+|---|---|
+| Restore all of the first run's keys | `--shard 1` would write to shard 0, which the operator may have reopened on purpose |
+| Leave the name until it lapses | The cluster would keep replaced rows for a week after the last restore |
+| A name for each heir that is left | Up to 255 names, of the cluster's 256 |
+| A name for the other half of each split on the way to this shard | Chosen |
+
+**Cost.** Two more calls to each shard at the end of every restore.
+
+**Why the tests missed it.** They split only during restores of a whole cluster.
+
+**Tests.** `the_restore_of_a_shard_that_splits_undoes_no_deletion` and `nor_do_its_repeats_for_each_heir_in_any_order`.

@@ -173,6 +173,9 @@ fn so_does_one_among_other_rows_although_the_shard_is_reopened() {
         restore.process.resume();
         assert_eq!(exit_code(restore), 1, "{flags:?}");
 
+        if flags == ["--shard=0"] {
+            accept_that_deleted_rows_return(&site, command);
+        }
         site.ok(command);
         assert_eq!(site.ok(&["scan"]), "gate\t1\ngiven-up\tann\n");
     }
@@ -297,25 +300,63 @@ fn a_repeat_does_not_take_over_from_one_that_began_later() {
     assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
 }
 
-/// An open bug: journal/bugs/split-during-shard-restore.md.
-#[test]
-#[should_panic(expected = "deleted rows are back")]
-fn the_restore_of_a_shard_that_splits_undoes_no_deletion() {
+/// Shard 0 has been given up. Every ticket is deleted while its restore waits for the row `gate`, and then `meanwhile` runs.
+fn with_refunds_during_a_restore(meanwhile: impl Fn(&Site, &mut Talk)) -> (Site, Talk) {
     let site = with_tickets(Site::start(1, 1), |site| give_up(site, "0"));
     let (runtime, db) = connect(&site);
     db.see_missing_rows_as_absent();
     let mut gate = runtime.block_on(async { db.begin().await }).unwrap();
     runtime.block_on(async { gate.lock(["gate"]).await }).unwrap();
-    let restore = Talk::start(site.command(&["restore", "night", "--shard=0"]));
+    let mut restore = Talk::start(site.command(&["restore", "night", "--shard=0"]));
     wait_for_a_waiter(&site);
-    (0..20).for_each(|row| _ = site.ok(&["delete", &format!("ticket/{row}")]));
-    site.ok(&["split", "--to", "2"]);
+    import(&site, &lines("ticket/", 0..20, None));
+    meanwhile(&site, &mut restore);
     runtime.block_on(async { _ = gate.rollback().await });
+    (site, restore)
+}
+
+#[test]
+fn the_restore_of_a_shard_that_splits_undoes_no_deletion() {
+    let (site, restore) = with_refunds_during_a_restore(|site, _| _ = site.ok(&["split", "--to", "4"]));
     assert_eq!(exit_code(restore), 0);
-    if site.run(&["reopen", "--shard=1"]).code != 0 {
-        site.ok(&["restore", "night", "--shard=1"]);
+    assert_eq!(site.ok(&["scan"]), "gate\t1\n");
+    assert!(!site.ok(&["snapshots"]).contains("leasehold-restore"));
+}
+
+#[test]
+fn nor_do_its_repeats_for_each_heir_in_any_order() {
+    for order in [["0", "1", "2", "3"], ["3", "2", "1", "0"]] {
+        let (site, _) = with_refunds_during_a_restore(|_, restore| restore.process.kill());
+        site.ok(&["split", "--to", "4"]);
+        order.iter().for_each(|shard| _ = site.ok(&["restore", "night", "--shard", shard]));
+        assert!(site.ok(&["scan"]) == "gate\t1\n", "deleted rows are back");
+        assert!(!site.ok(&["snapshots"]).contains("leasehold-restore"));
     }
-    assert!(site.ok(&["scan"]) == "gate\t1\n", "deleted rows are back");
+}
+
+/// Its refusal names the snapshot.
+fn accept_that_deleted_rows_return(site: &Site, restore: &[&str]) {
+    let refusal = site.refused(restore);
+    let name = refusal.split_once("drop-snapshot ").expect(&refusal).1.split_once('`').unwrap().0;
+    site.ok(&["drop-snapshot", name]);
+}
+
+#[test]
+fn a_repeat_undoes_no_deletion_unasked_although_its_shard_has_lost_rows_again() {
+    use damage_support::{LARGE, ROWS, key, value};
+    let mut site = with_tickets(Site::without_orders(), |site| _ = site.ok(&["delete", "gate"]));
+    site.write((0..ROWS).map(|row| (key(row), value(row))));
+    interrupt(&site, "night", &["--shard=0"]);
+    site.ok(&["delete", "ticket/7"]);
+    site.flush();
+    site.damage(&[(); 3].map(|()| vec![LARGE]));
+    assert_eq!(site.report(&["scrub"])["ok"], false);
+    site.ok(&["abandon-range", "--shard=0", "--yes"]);
+    let restore = &["restore", "night", "--shard=0"];
+    accept_that_deleted_rows_return(&site, restore);
+    assert_eq!(site.run(&["get", "ticket/7"]).code, 3);
+    site.ok(restore);
+    assert_eq!(site.ok(&["get", "gate"]), "1\n");
 }
 
 /// An open bug: journal/bugs/snapshot-named-during-a-replay.md.

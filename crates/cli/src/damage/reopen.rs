@@ -31,7 +31,7 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
         ensure!(db.is_operator(), leasehold::Error::Forbidden("this needs an operator's certificate".into()));
         let shards = db.map().layout;
         ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
-        let losses = Losses::find(db, Some(shard)).await?;
+        let losses = Losses::find(db, &[Portion { shard, layout: shards }]).await?;
         if losses.is_empty() {
             return Ok(output::line(format!("Shard {shard} is open: it waits for no restore."))?);
         }
@@ -62,11 +62,10 @@ pub struct Losses {
 }
 
 impl Losses {
-    /// Of one shard, or of all. If there are any, `db` sees those rows as absent from now on.
-    pub async fn find(db: &Client, shard: Option<GroupId>) -> Result<Losses> {
-        let portions = db.portions().into_iter().filter(|it| shard.is_none_or(|shard| it.shard == shard));
+    /// If there are any, `db` sees those rows as absent from now on.
+    pub async fn find(db: &Client, portions: &[Portion]) -> Result<Losses> {
         let ask = |it: Portion| async move { anyhow::Ok((it, Outage::Fail.repeat(|| activity(db, it.shard)).await?)) };
-        let found = try_join_all(portions.map(ask)).await?;
+        let found = try_join_all(portions.iter().copied().map(ask)).await?;
         let losses = Losses {
             given_up: found.iter().filter_map(|(portion, it)| Some((portion.shard, it.loss.0?))).collect(),
             replaying: found.iter().filter_map(|(portion, it)| it.is_replaying.0.then_some(*portion)).collect(),
@@ -90,7 +89,7 @@ impl Losses {
         }
     }
 
-    /// A shard that has been split off meanwhile may lack its rows still, and needs a restore of its own.
+    /// A shard that has been split off since they were found stays closed.
     pub async fn reopen(&self, db: &Client) -> Result<()> {
         for &(shard, loss) in &self.given_up {
             let reopen = || async {

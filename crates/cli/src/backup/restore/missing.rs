@@ -6,13 +6,13 @@
 use super::marker::commit;
 use super::merge;
 use super::source::Source;
-use super::start::{NAME, Start};
+use super::start::Start;
 use super::wanted::Wanted;
 use crate::backup::patience::{Outage, PATIENCE};
 use crate::output;
 use anyhow::{Result, bail};
 use leasehold::{Called, Client, Error, Expect, Key, Loader, Transaction};
-use leasehold_proto::{GroupId, MAX_RANGES, Order, PackedRow, Ranges, Request, Response, Timestamp, TxnId, Verify};
+use leasehold_proto::{MAX_RANGES, Order, PackedRow, Ranges, Request, Response, Timestamp, TxnId, Verify};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -21,23 +21,14 @@ use tokio::time::{Instant, sleep_until};
 /// An application may wait for a batch's locks.
 const BATCH_BYTES: usize = 128 << 10;
 const BATCHES_AT_ONCE: usize = 8;
-/// For a repeat. Meanwhile the cluster keeps the rows that applications replace.
-const START_KEPT_FOR: Duration = Duration::from_secs(7 * 86_400);
-
-/// A restore of another moment is no repeat.
-pub fn start_name(shard: GroupId, until: impl std::fmt::Display) -> String {
-    format!("{NAME}-shard-{shard}-until-{until}")
-}
 
 pub async fn restore(
     db: &Client,
     source: &Source,
-    (shard, wanted): (GroupId, &Wanted),
+    wanted: &Wanted,
     start: &Start<'_>,
     bytes_per_sec: Option<u64>,
 ) -> Result<()> {
-    let name = &start_name(shard, source.until);
-    start.keep(name, START_KEPT_FOR).await?;
     let (since, (rows, count, writing, deleted)) = (start.at(), Default::default());
     let mut batches = Batches { db, since, deleted, bytes_per_sec, due: Instant::now(), rows, count, writing };
     merge::each_row(source, wanted, async |row| batches.add(row).await).await?;
@@ -46,7 +37,7 @@ pub async fn restore(
         let rows = output::count(batches.deleted, "row");
         output::note(format_args!("Left out {rows} that had been deleted since this restore first began."));
     }
-    start.forget(|name| name.starts_with(&start_name(shard, ""))).await
+    Ok(())
 }
 
 struct Batches<'a> {

@@ -17,6 +17,7 @@ mod missing;
 pub mod parallel;
 mod range;
 mod read_only;
+mod repeat;
 pub mod replay;
 mod source;
 mod stages;
@@ -41,6 +42,7 @@ use leasehold_local::Interrupts;
 use leasehold_proto::{GroupId, META, Request, Response, Timestamp};
 use marker::{Copies, Marker};
 use read_only::ReadOnly;
+use repeat::ShardRestore;
 use serde_json::json;
 use source::Source;
 use start::Start;
@@ -136,7 +138,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let changed = match mode {
         Mode::Check => runtime.block_on(args.vet(&mut source, Needed::Everything)).map(|()| None),
         Mode::DryRun(prefix) => target.with_threads(THREADS, builder, async |db| {
-            Losses::find(db, Scope::Prefix(prefix).shard(db)).await?;
+            Losses::find(db, &Scope::Prefix(prefix).portions(db)).await?;
             args.dry_run(ReadOnly::new(db), &mut source, prefix).await.map(Some)
         }),
         Mode::Write(scope) => {
@@ -147,13 +149,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl Scope<'_> {
-    /// The one that has all its keys.
-    fn shard(self, db: &Client) -> Option<GroupId> {
-        match self {
+    /// Those that have its keys.
+    fn portions(self, db: &Client) -> Vec<Portion> {
+        let only = match self {
             Scope::Cluster => None,
             Scope::Shard(shard) => Some(shard),
             Scope::Prefix(prefix) => db.map().shard_of_range(prefix, leasehold_proto::prefix_end(prefix).as_deref()),
-        }
+        };
+        db.portions().into_iter().filter(|it| only.is_none_or(|shard| it.shard == shard)).collect()
     }
 }
 
@@ -202,9 +205,13 @@ impl Args {
         if let Scope::Shard(shard) = scope {
             ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
         }
+        let portions = scope.portions(db);
+        let shard = self.shard.map(|_| portions[0]);
+        let of_missing_rows =
+            shard.filter(|_| !self.overwrite).map(|portion| ShardRestore { portion, until: source.until });
         // It waits for the end of a recovery, which would count as a loss.
-        let losses = Losses::find(db, scope.shard(db)).await?;
-        let start = &Start::now(db, scope.shard(db)).await?;
+        let losses = Losses::find(db, &portions).await?;
+        let start = &Start::now(db, portions).await?;
         let repeats = |it: &Marker| self.overwrite && matches!(scope, Scope::Cluster) && source.is_that_of(it);
         Marker::recover(db, start.of_this_run, repeats).await?;
         let before = self.find_target(cluster, scope).await?;
@@ -215,15 +222,10 @@ impl Args {
             );
         } else if let Target::Unfinished(marker) = &before {
             self.go_on_with(db, source, marker, start).await?;
-        } else if let Some(shard) = self.shard.filter(|_| !self.overwrite) {
-            let name = missing::start_name(shard, source.until);
-            ensure!(
-                start.go_back_to(&name).await?,
-                "the cluster has given up the snapshot of this restore's earlier run, so rows that were deleted since would \
-                 come back. To accept that, run `leasehold drop-snapshot {name}`, and then the restore again"
-            );
+        } else if let Some(restore) = of_missing_rows {
+            restore.go_on(db, start).await?;
         }
-        let wanted = Wanted::find(db, self.shard, self.overwrite).await?;
+        let wanted = Wanted::find(db, shard, self.overwrite).await?;
         self.vet(source, Needed::Moment(cluster, self.prefix.as_ref())).await?;
         if source.open_end().is_some() && self.overwrite && matches!(before, Target::Serving) {
             source.with_oldest_base(async |source| merge::expect_no_leftovers(db, source, &wanted).await).await?;
@@ -247,8 +249,9 @@ impl Args {
                 (Scope::Prefix(prefix), ..) => {
                     changed = Some(start.moving_during(range::restore(db, source, prefix, rate)).await?)
                 }
-                (Scope::Shard(shard), ..) if !self.overwrite => {
-                    missing::restore(db, source, (shard, &wanted), start, rate).await?
+                _ if let Some(restore) = of_missing_rows => {
+                    restore.begin(start).await?;
+                    missing::restore(db, source, &wanted, start, rate).await?
                 }
                 (_, Target::Unfinished(marker), _) => {
                     claimed = Some(fill(db, source, marker, start, &wanted, rate).await?)
@@ -262,7 +265,11 @@ impl Args {
                 }
                 _ => start.moving_during(merge::restore(db, source, &wanted, rate)).await?,
             }
-            self.finish(db, scope, start, claimed).await.map(|()| changed)
+            self.finish(db, scope, start, claimed).await?;
+            if let Some(restore) = of_missing_rows {
+                restore.end(db).await?;
+            }
+            Ok(changed)
         };
         let loaded = tokio::select! {
             loaded = load => loaded,
@@ -292,12 +299,19 @@ impl Args {
 
     /// After the last row.
     async fn finish(&self, db: &Client, scope: Scope<'_>, start: &Start<'_>, claimed: Option<Marker>) -> Result<()> {
-        let losses = Losses::find(db, scope.shard(db)).await?;
-        start.expect_no_loss().await?;
-        if self.incomplete || matches!(scope, Scope::Prefix(_)) {
-            losses.remind();
-        } else {
+        loop {
+            let portions = start.portions();
+            let losses = Losses::find(db, &portions).await?;
+            start.expect_no_loss().await?;
+            if self.incomplete || matches!(scope, Scope::Prefix(_)) {
+                break losses.remind();
+            }
             losses.reopen(db).await?;
+            // This also hears of any shard that was split off before its parent reopened.
+            start.expect_no_loss().await?;
+            if start.portions() == portions {
+                break;
+            }
         }
         let Some(marker) = claimed else {
             if let Scope::Cluster = scope {
@@ -305,14 +319,14 @@ impl Args {
             }
             return start.expect_no_loss().await;
         };
-        replay::end(db, &losses.replaying, marker.owner).await?;
+        replay::end(db, &Losses::find(db, &start.portions()).await?.replaying, marker.owner).await?;
         marker.remove(db).await?;
         // That may have waited for a shard's recovery.
         if let Err(loss) = start.expect_no_loss().await {
-            Losses::find(db, None).await?;
+            Losses::find(db, &start.portions()).await?;
             return marker.write_everywhere(db, true).await.and(Err(loss));
         }
-        start.forget(|name| name == start::NAME).await
+        Outage::Fail.repeat(|| async { Ok(db.drop_snapshot(start::NAME).await.map(drop)?) }).await
     }
 
     /// How to finish a restore that has stopped. With `--shard`, `--overwrite` would replace rows that are newer than the backup.

@@ -8,12 +8,21 @@
 use crate::backup::patience::Outage;
 use anyhow::{Result, bail, ensure};
 use leasehold::{Client, Error, Portion, Snapshot, Timestamp};
-use leasehold_proto::{Get, GroupId, Request, Response};
+use leasehold_proto::{Get, Request, Response};
 use std::cell::RefCell;
 use std::time::Duration;
 
 /// Of a restore into an empty cluster. Those of `--shard` begin with it.
 pub const NAME: &str = "leasehold-restore";
+
+/// What has become of an earlier run's snapshot.
+#[derive(PartialEq)]
+pub enum Earlier {
+    Unnamed,
+    Readable,
+    /// The cluster has given it up, or a shard has lost rows since.
+    Unreadable,
+}
 
 pub struct Start<'a> {
     db: &'a Client,
@@ -25,9 +34,7 @@ pub struct Start<'a> {
 }
 
 impl<'a> Start<'a> {
-    /// For one shard, or for all.
-    pub async fn now(db: &'a Client, shard: Option<GroupId>) -> Result<Start<'a>> {
-        let portions = db.portions().into_iter().filter(|it| shard.is_none_or(|shard| it.shard == shard)).collect();
+    pub async fn now(db: &'a Client, portions: Vec<Portion>) -> Result<Start<'a>> {
         let first = snapshot(db, Outage::Fail).await?;
         let start = Start { db, portions, of_this_run: first.timestamp(), snapshot: first.into() };
         start.expect_no_loss().await.map(|()| start)
@@ -37,9 +44,15 @@ impl<'a> Start<'a> {
         self.snapshot.borrow().timestamp()
     }
 
-    /// Takes over an earlier run's, unless that is no longer kept, or something has been lost since.
-    /// Returns false if the cluster has the name, but has given up its snapshot.
-    pub async fn go_back_to(&self, name: &str) -> Result<bool> {
+    /// Those that have its keys now, as far as any call has heard.
+    pub fn portions(&self) -> Vec<Portion> {
+        let (mut all, map) = (self.db.portions(), self.db.map());
+        all.retain(|now| self.portions.iter().any(|then| map.ancestor(now.shard, then.layout) == then.shard));
+        all
+    }
+
+    /// Takes over an earlier run's, if that is readable.
+    pub async fn go_back_to(&self, name: &str) -> Result<Earlier> {
         let open = || async {
             match self.db.snapshot_at(leasehold::At::Name(name.into())).await {
                 Err(gone @ (Error::TooOld | Error::Invalid(_))) => Ok(Err(gone)),
@@ -48,12 +61,15 @@ impl<'a> Start<'a> {
         };
         let kept = match Outage::Fail.repeat(open).await? {
             Ok(kept) => kept,
-            Err(gone) => return Ok(!matches!(gone, Error::TooOld)),
+            Err(Error::TooOld) => return Ok(Earlier::Unreadable),
+            Err(_) => return Ok(Earlier::Unnamed),
         };
-        if kept.timestamp() < self.at() && self.is_readable(kept.timestamp(), Outage::Fail).await? {
+        if !self.is_readable(kept.timestamp(), Outage::Fail).await? {
+            return Ok(Earlier::Unreadable);
+        } else if kept.timestamp() < self.at() {
             self.snapshot.replace(kept);
         }
-        Ok(true)
+        Ok(Earlier::Readable)
     }
 
     /// For the next run, in place of any other of that name.
@@ -65,16 +81,6 @@ impl<'a> Start<'a> {
             bail!(Error::Unavailable(format!("another restore keeps taking the snapshot name {name}")))
         };
         Outage::Fail.repeat(keep).await
-    }
-
-    pub async fn forget(&self, is_own: impl Fn(&str) -> bool) -> Result<()> {
-        let forget = || async {
-            for kept in self.db.snapshots().await?.iter().filter(|kept| is_own(&kept.name)) {
-                self.db.drop_snapshot(&kept.name).await?;
-            }
-            Ok(())
-        };
-        Outage::Fail.repeat(forget).await
     }
 
     pub async fn expect_no_loss(&self) -> Result<()> {

@@ -3,24 +3,23 @@
 use crate::backup::patience::Outage;
 use anyhow::Result;
 use leasehold::{Called, Client, Error, Key, Portion};
-use leasehold_proto::{ClusterMap, GroupId, Order, Request, Response, Scan};
+use leasehold_proto::{ClusterMap, Order, Request, Response, Scan};
 use std::collections::HashSet;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub struct Wanted {
     map: ClusterMap,
-    shard: Option<GroupId>,
+    portion: Option<Portion>,
     /// The hashes of the keys that it had at the start. None is written, even if an application deletes it meanwhile.
     kept: HashSet<u128>,
 }
 
 impl Wanted {
-    /// Every row, without a `shard`.
-    pub async fn find(db: &Client, shard: Option<GroupId>, overwrite: bool) -> Result<Wanted> {
+    /// Every row, without a `portion`.
+    pub async fn find(db: &Client, portion: Option<Portion>, overwrite: bool) -> Result<Wanted> {
         let (map, mut kept) = (ClusterMap::clone(&db.map()), HashSet::new());
-        if let Some(shard) = shard.filter(|_| !overwrite) {
-            let (snapshot, mut unread) =
-                (db.snapshot().await?, vec![(Portion { shard, layout: map.layout }, Key::new())]);
+        if let Some(portion) = portion.filter(|_| !overwrite) {
+            let (snapshot, mut unread) = (db.snapshot().await?, vec![(portion, Key::new())]);
             while let Some((portion, start)) = unread.pop() {
                 let scan = Scan { at: snapshot.timestamp(), start, end: None, limit: 2_000, order: Order::Ascending };
                 let read = || async {
@@ -41,10 +40,10 @@ impl Wanted {
                 unread.extend(rest);
             }
         }
-        Ok(Wanted { map, shard, kept })
+        Ok(Wanted { map, portion, kept })
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
-        self.shard.is_none_or(|shard| self.map.shard_of(key) == shard && !self.kept.contains(&xxh3_128(key)))
+        self.portion.is_none_or(|it| self.map.owner(key, it.layout) == it.shard && !self.kept.contains(&xxh3_128(key)))
     }
 }

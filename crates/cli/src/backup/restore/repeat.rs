@@ -1,0 +1,98 @@
+//! Finds the first run of a `restore --shard` again, whatever has been split since.
+//!
+//! Invariant: from before the first row until a run has succeeded, each of its keys is covered by a name for its [`Start`].
+//!
+//! Shard 0's restore is interrupted, and shard 1 is split off. A restore of either is then a repeat. The one that ends first
+//! hands the name on to the other.
+
+use super::start::{Earlier, NAME, Start};
+use crate::backup::patience::Outage;
+use anyhow::{Result, ensure};
+use leasehold::{At, Client, Error, Portion, Timestamp};
+use leasehold_proto::ClusterMap;
+use std::time::Duration;
+
+/// Meanwhile the cluster keeps the rows that applications replace.
+const KEPT_FOR: Duration = Duration::from_secs(7 * 86_400);
+
+/// A restore of another moment is no repeat.
+#[derive(Clone, Copy)]
+pub struct ShardRestore {
+    pub portion: Portion,
+    pub until: Timestamp,
+}
+
+impl ShardRestore {
+    fn name(self) -> String {
+        format!("{NAME}-shard-{}-of-{}-until-{}", self.portion.shard, self.portion.layout, self.until)
+    }
+
+    fn parse(name: &str) -> Option<ShardRestore> {
+        let (shard, rest) = name.strip_prefix(NAME)?.strip_prefix("-shard-")?.split_once("-of-")?;
+        let (layout, until) = rest.split_once("-until-")?;
+        let portion = Portion { shard: shard.parse().ok()?, layout: layout.parse().ok()? };
+        Some(ShardRestore { portion, until: Timestamp(until.parse().ok()?) })
+    }
+
+    /// Those of any moment that have all its keys, each with its start.
+    async fn unfinished(self, db: &Client) -> Result<Vec<(ShardRestore, Timestamp)>> {
+        let (Portion { shard, layout }, named) = (self.portion, db.snapshots().await?);
+        let all = named.iter().filter_map(|kept| Some((ShardRestore::parse(&kept.name)?, kept.at)));
+        let covers = |it: Portion| it.layout <= layout && db.map().ancestor(shard, it.layout) == it.shard;
+        Ok(all.filter(|(it, _)| covers(it.portion)).collect())
+    }
+
+    /// Moves `start` back to the first run's, if there was one.
+    pub async fn go_on(self, db: &Client, start: &Start<'_>) -> Result<()> {
+        let unfinished = Outage::Fail.repeat(|| self.unfinished(db)).await?;
+        for name in unfinished.iter().filter(|(it, _)| it.until == self.until).map(|(it, _)| it.name()) {
+            ensure!(
+                start.go_back_to(&name).await? != Earlier::Unreadable,
+                "the cluster has given up the snapshot of this restore's earlier run, so rows that were deleted since would \
+                 come back. To accept that, run `leasehold drop-snapshot {name}`, and then the restore again"
+            );
+        }
+        Ok(())
+    }
+
+    /// Before the first row.
+    pub async fn begin(self, start: &Start<'_>) -> Result<()> {
+        start.keep(&self.name(), KEPT_FOR).await
+    }
+
+    /// Once nothing else is left to do.
+    pub async fn end(self, db: &Client) -> Result<()> {
+        let end = || async {
+            for (earlier, at) in self.unfinished(db).await? {
+                if earlier.hand_on(db, at, rest(&db.map(), earlier.portion, self.portion)).await? {
+                    db.drop_snapshot(&earlier.name()).await?;
+                }
+            }
+            Ok(())
+        };
+        Outage::Fail.repeat(end).await
+    }
+
+    /// Returns false if the snapshot has been given up. Its name must then stay, to tell the heirs' restores so.
+    async fn hand_on(self, db: &Client, at: Timestamp, heirs: Vec<Portion>) -> Result<bool> {
+        let named = db.snapshots().await?;
+        let names = heirs.into_iter().map(|portion| ShardRestore { portion, ..self }.name());
+        for name in names.filter(|name| named.iter().all(|kept| kept.name != *name)) {
+            match db.snapshot_at(At::Timestamp(at)).await {
+                Err(Error::TooOld) => return Ok(false),
+                snapshot => snapshot?.keep(&name, Some(KEPT_FOR)).await?,
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// The keys of `whole` that are not in `part`: the other half of each split between the two.
+fn rest(map: &ClusterMap, whole: Portion, part: Portion) -> Vec<Portion> {
+    let other_half = |child| {
+        let parent = map.parent(child).filter(|&parent| parent == map.ancestor(part.shard, child))?;
+        let layout = child + 1;
+        Some(Portion { shard: if map.ancestor(part.shard, layout) == child { parent } else { child }, layout })
+    };
+    (whole.layout..part.layout).filter_map(other_half).collect()
+}
