@@ -1,9 +1,15 @@
-# `finalize` overlooks an old dashboard, and an idle old client
-
-This is open.
+# `finalize` overlooked an old dashboard, and an idle old client
 
 **Found by** an independent tester, which is a model. `finalize --dry-run` said that it would go ahead while an old `dashboard` ran, or an old Rust client that had been idle since the nodes restarted. Both would then be shut out.
 
-**Likely cause.** The command learns of old clients from the nodes' connections and from the holders of locks. These two hold no lock, and seem to have no connection that counts at that moment. That was not traced.
+**Cause.** The command learns of old clients from the nodes' connections. A dashboard dials anew for each survey, so it is connected for milliseconds. A client dialled only when it had something to send.
 
-**Tests.** `an_upgrade_waits_for_an_old_dashboard` and `an_upgrade_waits_for_an_old_client_that_has_been_idle_since_the_restarts`, which are expected to fail. `.ci/next-format` runs them.
+**Fix.** A node lists a command as silent for 5 s after it has hung up. `finalize` waits that out and looks again, so a command that has ended is no obstacle. A client that has lost its last connection dials the meta group's replicas, once a second until one answers or the nodes shut it out.
+
+**Cost.** `finalize` takes 5 s longer just after an old command. An idle client keeps up to three connections.
+
+**What no fix can reach.** The second half is in the client, so it protects the upgrades after this one. An idle Rust client of 0.4.0 sends nothing, and the 0.4.0 nodes that knew it wrote nothing down. No later build can tell it from one that has ended.
+
+**Why the tests missed it.** Their old clients were always busy.
+
+**Tests.** `an_upgrade_waits_for_an_old_dashboard` and `an_upgrade_waits_for_an_old_client_that_has_been_idle_since_the_restarts`, which `.ci/next-format` runs.

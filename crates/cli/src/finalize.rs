@@ -13,7 +13,7 @@ use crate::target::{Dialler, Target};
 use anyhow::{Result, ensure};
 use leasehold_proto::format::NEWEST;
 use leasehold_proto::limits::MAX_LEASE_MS;
-use leasehold_proto::{Command, Format};
+use leasehold_proto::{Command, Format, OldClient};
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -41,7 +41,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn finalize(args: &Args) -> Result<String> {
     let dialler = args.target.dialler()?;
-    let survey = Survey::take(&dialler)?;
+    let mut survey = Survey::take(&dialler)?;
+    if !args.ignore_silent_clients && formats::old_clients(&survey).iter().any(|client| client.is_silent_command()) {
+        std::thread::sleep(Duration::from_millis(OldClient::COMMAND_KEPT_MS) + POLL);
+        survey = Survey::take(&dialler)?;
+    }
     let format = Some(formats::newest(&survey)).filter(|&newest| newest > survey.map.format).unwrap_or(NEWEST);
     if survey.map.format >= format {
         return Ok(format!("The cluster has format {format} already."));

@@ -184,15 +184,14 @@ fn the_promises_hold_through_an_upgrade_under_faults() {
 }
 
 fn assert_finalize_keeps_refusing(site: &Site) {
-    for _ in 0..60 {
+    let began = std::time::Instant::now();
+    while began.elapsed() < Duration::from_secs(42) {
         assert_ne!(site.run(&["finalize", "--dry-run"]).code, 0, "the old build is overlooked");
         std::thread::sleep(Duration::from_millis(700));
     }
 }
 
-/// This and the next are open bugs: journal/bugs/finalize-overlooks-old-builds.md.
 #[test]
-#[should_panic(expected = "the old build is overlooked")]
 fn an_upgrade_waits_for_an_old_dashboard() {
     let mut site = old_site();
     (0..3).for_each(|node| change_build(&mut site, node, BINARY));
@@ -200,10 +199,11 @@ fn an_upgrade_waits_for_an_old_dashboard() {
     let address = dashboard.line().split('/').nth(2).unwrap().to_owned();
     eventually(|| server_support::http_get(&address, "/state.json"), |page| page.contains("\"oldest\""));
     assert_finalize_keeps_refusing(&site);
+    drop(dashboard);
+    assert_eq!(site.run(&["finalize"]).code, 0, "a command that has ended is in the way");
 }
 
 #[test]
-#[should_panic(expected = "the old build is overlooked")]
 fn an_upgrade_waits_for_an_old_client_that_has_been_idle_since_the_restarts() {
     let mut site = old_site();
     let mut client = Talk::start(old_command(&site, &["shell", "--json"]));

@@ -11,7 +11,7 @@ use crate::dial::{Connection, Frames, stalled};
 use crate::driver::{Driver, State};
 use leasehold_coordinator::Micros;
 use leasehold_proto::wire::{self, Hello, Lane, Refusal, STALL};
-use leasehold_proto::{Call, NodeId};
+use leasehold_proto::{Call, META, NodeId};
 use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::io;
@@ -31,6 +31,9 @@ const KEPT_BYTES: usize = 256 << 10;
 
 /// How long a link that a full node refused shares another's connection, before it tries again.
 const SHARING: Duration = Duration::from_secs(5);
+
+/// How often a client that has no connection dials although it has nothing to send.
+const RETURN: Duration = Duration::from_secs(1);
 
 /// With the number of the node's reactor.
 pub(crate) type LinkId = (NodeId, Lane, usize);
@@ -64,6 +67,7 @@ impl Link {
                     tokio::time::sleep(SHARING).await;
                     return driver.update(|state, _| drop(state.links.remove(&id)));
                 }
+                let pause = if served.is_ok() { Duration::ZERO } else { RETURN };
                 let end = driver.update_in_turns(|state, now| {
                     if served.is_err() && !full {
                         driver.seek_map(state, &address);
@@ -74,6 +78,9 @@ impl Link {
                     });
                     state.links.retain(|_, link| !Arc::ptr_eq(&link.outbox, &outbox));
                     state.coordinator.disconnected(now, id.0, id.1);
+                    if state.links.is_empty() && state.causes.shut_out(state.coordinator.map().nodes.len()).is_none() {
+                        driver.threads.work.spawn(come_back(driver.clone(), pause));
+                    }
                 });
                 end.await;
             }
@@ -103,6 +110,12 @@ impl Drop for Link {
     fn drop(&mut self) {
         self.task.abort();
     }
+}
+
+/// `leasehold finalize` knows of a client only by its connections, so an idle one keeps some too.
+async fn come_back(driver: Arc<Driver>, pause: Duration) {
+    tokio::time::sleep(pause).await;
+    driver.connect_to_replicas(META);
 }
 
 /// Has the link send on one that the node has already accepted, if there is any. A client would otherwise lose a node that

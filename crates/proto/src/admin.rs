@@ -119,8 +119,13 @@ pub struct OldClient {
     pub name: String,
     pub purpose: crate::wire::Purpose,
     pub build: Build,
-    /// Its last connection has timed out, so it may only be cut off, and still have leases.
+    /// It has no connection, but may only be cut off and still have leases, or be a command that dials again.
     pub is_silent: bool,
+}
+
+impl OldClient {
+    /// How long a command counts as silent once it has hung up. A dashboard dials anew every second.
+    pub const COMMAND_KEPT_MS: u64 = 5_000;
 }
 
 /// The split that made this group, or a move of one of its replicas.

@@ -20,6 +20,13 @@ pub struct OldClient {
     pub silent: bool,
 }
 
+impl OldClient {
+    /// It may have just ended, or be about to dial again.
+    pub fn is_silent_command(&self) -> bool {
+        self.silent && self.kind == "command"
+    }
+}
+
 impl fmt::Display for OldClient {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = if self.name.is_empty() { String::new() } else { format!(" \"{}\"", self.name) };

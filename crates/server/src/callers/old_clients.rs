@@ -3,7 +3,7 @@
 use leasehold_proto::OldClient;
 use leasehold_proto::format::NEWEST;
 use leasehold_proto::limits::MAX_LEASE_MS;
-use leasehold_proto::wire::Hello;
+use leasehold_proto::wire::{Hello, Purpose};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::IpAddr;
@@ -38,7 +38,12 @@ impl OldClients {
         let mut all = self.lock();
         let is_cut_off =
             matches!(why, ErrorKind::TimedOut | ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable);
-        let kept_until = if is_cut_off && all.len() <= MAX_KEPT { now + SILENCE_MICROS } else { 0 };
+        let kept_until = match client.purpose {
+            _ if all.len() > MAX_KEPT => 0,
+            _ if is_cut_off => now + SILENCE_MICROS,
+            Purpose::Operator => now + OldClient::COMMAND_KEPT_MS * 1_000,
+            Purpose::Application | Purpose::Gateway => 0,
+        };
         let presence = all.get_mut(client).expect("it was connected");
         *presence = Presence { connections: presence.connections - 1, kept_until };
     }
