@@ -20,6 +20,7 @@ use leasehold_proto::wire::{self, Hello, Lane, Purpose, Refusal, STALL};
 use leasehold_proto::{Call, GroupId, Notice, Permissions, Request, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use socket2::TcpKeepalive;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -36,6 +37,8 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const SLOW_ATTEMPT: Duration = Duration::from_secs(10);
 /// How often a connection is asked for anew under [`Pressure`]. Each such request has twice as long.
 const KNOCK: Duration = Duration::from_millis(50);
+/// How often TCP asks whether a quiet connection is still there. A machine that is reset closes none.
+const PROBE: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 16 << 10;
 /// A frame of this size has data. Nodes that cannot serve send only smaller ones, but for a rare map.
 const DATA_BYTES: usize = 1 << 10;
@@ -267,6 +270,7 @@ async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello, pressure: P
     let socket = knock(|| TcpStream::connect(target), || pressure.is_on(hello.lane)).await?;
     let backoff = Backoff::of(&socket);
     socket.set_nodelay(true)?;
+    socket2::SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE).with_interval(PROBE))?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(STALL))?;
     let handover = Handover::default();
@@ -377,6 +381,25 @@ mod tests {
         };
         dialer.race("store:1", lookup, Hello::new(0, None, Lane::Work)).await?;
         Ok(dialer.last_answered.lock()["store:1"])
+    }
+
+    /// Linux lists each socket's peer, its state (1 is established) and its timer (2 is the keep-alive).
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_connection_that_only_waits_is_probed() {
+        let node = node(None).await;
+        let _waiting = connect(node, None, Hello::new(0, None, Lane::Work), Pressure::default()).await.unwrap();
+        let is_probed = |line: &str| {
+            let fields = Vec::from_iter(line.split_whitespace());
+            fields[2].ends_with(&format!(":{:04X}", node.port())) && fields[3] == "01" && fields[5].starts_with("02:")
+        };
+        // The list can skip a socket while others open and close.
+        let listed = async {
+            while !std::fs::read_to_string("/proc/net/tcp").unwrap().lines().any(is_probed) {
+                sleep(KNOCK).await;
+            }
+        };
+        timeout(3 * PROBE, listed).await.expect("it would wait for ever for a machine that was reset");
     }
 
     #[tokio::test]
