@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from harness.proxy import Proxy
-from harness.remote import Failure, Transaction, fails, tries
+from harness.remote import Failure, Transaction, fails
 from harness.servers import BINARY, Gateway, address_of, eventually
 from harness.world import LONG_MS, World, case, later
 
@@ -206,7 +206,9 @@ def it_leaves_a_gateway_that_the_nodes_refuse(w: World) -> None:
     assert is_forbidden(lambda: only.get("seat"))
     assert is_forbidden(lambda: reader.get("seat")) and reader.get("seat") is None
     assert is_forbidden(only.watch)
-    assert tries(watcher.watch, "forbidden") or watcher.watch()
+    watch = watcher.watch()
+    watcher.put("seat", "ann")
+    assert watch.values(1) == ["ann"]
     assert w.client(*both, tls=tls).outcome(token) == "committed"
 
 

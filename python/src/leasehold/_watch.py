@@ -236,7 +236,7 @@ class Watch:
                     is_lasting = not error.transient
                     if isinstance(error, MAY_BE_THE_GATEWAYS) or not is_lasting:
                         self._gateways.failed(channel, error)
-                    if is_lasting and not isinstance(error, errors.Unavailable):
+                    if is_lasting and not isinstance(error, MAY_BE_THE_GATEWAYS):
                         raise
                     # A gateway that is set up wrongly is no reason to stop waiting for another that restarts.
                     self._stalls += is_lasting and (self._stalls > 0 or not error.transient)
@@ -284,8 +284,10 @@ class Watch:
     def _take(self, channel: Channel, message: pb.Commits) -> errors.Error | None:
         """Gives an error each time that a stall has lasted another timeout."""
         if message.HasField("ended"):
-            self._stalls += 1
-            raise errors._from_message(message.ended)
+            error = errors._from_message(message.ended)
+            # The caller counts those that last.
+            self._stalls += error.transient
+            raise error
         before, self._stalled_for = self._stalled_for, int(message.stall.waited_ms / 1000 / self._gateways.timeout)
         if message.cursor != self._request.cursor:
             self._stalls, self._silences, self._met_slow_link = 0, 0, False
