@@ -196,9 +196,7 @@ async fn a_hang_timeout_of_nothing_is_refused() {
     assert!(matches!(&refused, Error::Invalid(why) if why.contains("hang_timeout")), "{refused}");
 }
 
-/// An open bug: journal/bugs/beacon-on-the-wrong-runtime.md.
 #[test]
-#[should_panic(expected = "the idle runtime has ended the healthy one's lease")]
 fn a_healthy_runtime_that_locked_before_the_first_shut_down_keeps_its_locks() {
     let (first, healthy, idle) = (Runtime::new().unwrap(), Runtime::new().unwrap(), one_thread());
     let store = healthy.block_on(Store::small());
@@ -212,4 +210,27 @@ fn a_healthy_runtime_that_locked_before_the_first_shut_down_keeps_its_locks() {
         std::thread::sleep(Duration::from_millis(50));
     }
     healthy.block_on(txn.commit()).unwrap();
+}
+
+/// The runtime that connected is healthy, idle or gone.
+#[test]
+fn only_the_transactions_of_a_runtime_that_hangs_lose_their_locks() {
+    let rival = Runtime::new().unwrap();
+    let case = |first: Runtime, is_kept: bool| {
+        let (store, healthy, hung) = (rival.block_on(Store::small()), Runtime::new().unwrap(), one_thread());
+        let db = first.block_on(store.connect(impatient()));
+        let _first = is_kept.then_some(first);
+        let mut live = healthy.block_on(db.begin_with(TxnOptions::default().lease(Duration::from_secs(5)))).unwrap();
+        healthy.block_on(live.lock(["another seat"]).into_future()).unwrap();
+        let stuck = hung.block_on(hold(&db, Duration::from_secs(7)));
+        let patient = rival.block_on(store.connect(Client::builder().lock_wait(Duration::from_secs(40))));
+        drop(rival.block_on(hold(&patient, LEASE)));
+        assert!(matches!(hung.block_on(stuck.commit()), Err(Error::RolledBack(_))));
+        healthy.block_on(live.commit()).unwrap();
+    };
+    std::thread::scope(|scope| {
+        for (first, is_kept) in [(Runtime::new().unwrap(), true), (one_thread(), true), (one_thread(), false)] {
+            scope.spawn(move || case(first, is_kept));
+        }
+    });
 }

@@ -81,7 +81,7 @@ impl ClientBuilder {
         ClientBuilder { timeout, ..self }
     }
 
-    /// Leases are no longer renewed once the application's runtime has kept a task waiting for this long. It is at least
+    /// A lease is no longer renewed once its transaction's runtime has kept a task waiting for this long. It is at least
     /// 100 ms. The default is 30 s, or the client's lease if that is longer.
     pub fn hang_timeout(self, hang_timeout: Duration) -> Self {
         ClientBuilder { hang_timeout: Some(hang_timeout), ..self }

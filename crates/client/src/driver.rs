@@ -96,8 +96,6 @@ pub(crate) struct State {
     /// The transactions that have reached the step at which a test stops them.
     pub stopped: FxHashMap<Handle, Step>,
     pub clock: Clock,
-    /// As the [watchdog](crate::watchdog) last reported.
-    pub application_hangs: bool,
     /// See [`crate::Client::see_missing_rows_as_absent`].
     pub restores: bool,
     /// What has left the inbox and has yet to be served, and how many have been.
@@ -107,17 +105,6 @@ pub(crate) struct State {
     is_seeking_map: bool,
     /// When the timer will next fire.
     armed: Option<Micros>,
-}
-
-impl State {
-    /// Reads the clock. Leases may be renewed up to then, unless the application hangs.
-    fn advance(&mut self) -> Micros {
-        let now = self.clock.now();
-        if !self.application_hangs {
-            self.coordinator.application_runs(now, 0);
-        }
-        now
-    }
 }
 
 /// Those to wake once the state has been released.
@@ -160,7 +147,6 @@ impl Driver {
             callers: FxHashMap::default(),
             stopped: FxHashMap::default(),
             clock,
-            application_hangs: false,
             restores: false,
             taken: VecDeque::new(),
             served: 0,
@@ -294,7 +280,7 @@ impl Driver {
             state.served + state.taken.len() as u64
         });
         drop(inbox);
-        let now = state.advance();
+        let now = state.clock.now();
         urgent.into_iter().for_each(|input| input(state, now));
         self.carry_out(state, &mut wakeups);
         while state.served < place
@@ -313,7 +299,7 @@ impl Driver {
             input(state, now)
         });
         // The timer's task may wait long for its turn.
-        let now = state.advance();
+        let now = state.clock.now();
         state.coordinator.renew(now);
         self.carry_out(state, &mut wakeups);
         self.engine.set_batching(state.coordinator.batches_answers());

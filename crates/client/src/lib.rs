@@ -12,8 +12,8 @@
 //! # Ok(()) }
 //! ```
 //!
-//! A client renews its leases for as long as its process runs, however busy the application is. It stops only while the
-//! tokio runtime that connected it has hung for longer than [`ClientBuilder::hang_timeout`].
+//! A client renews its leases for as long as its process runs, however busy the application is. It stops only for a
+//! transaction whose tokio runtime has hung for longer than [`ClientBuilder::hang_timeout`].
 
 mod builder;
 mod causes;

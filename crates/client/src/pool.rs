@@ -10,7 +10,7 @@ use crate::driver::Driver;
 use crate::runtime::{Threads, random};
 use crate::watchdog::Watchdog;
 use crate::{Error, Result};
-use leasehold_coordinator::{Config, Handle, LastCommit};
+use leasehold_coordinator::{Config, Handle, LastCommit, RuntimeId};
 use leasehold_proto::ClusterMap;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -69,25 +69,23 @@ impl Pool {
             application.iter().for_each(|application| drop(application.spawn(driver.engine.clone().attend())));
         }
         let watched = Vec::from_iter(drivers.iter().map(Arc::downgrade));
-        let watchdog = Watchdog::new(hang_timeout, &threads, move |hangs| {
+        let watchdog = Watchdog::new(hang_timeout, threads, move |runtime, is| {
             for driver in watched.iter().filter_map(Weak::upgrade) {
-                driver.post_urgent(move |state, _| state.application_hangs = hangs);
+                driver.post_urgent(move |state, now| state.coordinator.set_runtime(now, runtime, is));
             }
         });
-        watchdog.watch();
         let (in_use, begun, sampled_at) = (AtomicUsize::new(1), AtomicU64::new(0), Mutex::new(Instant::now()));
         Ok(Pool { drivers, feed_news, in_use, begun, sampled_at, watchdog })
     }
 
-    /// Has leases depend on the caller's runtime too, once the first has shut down.
-    pub fn before_call(&self) -> Result<()> {
+    /// Returns the caller's runtime, which is watched from now on.
+    pub fn before_call(&self) -> Result<Option<RuntimeId>> {
         if self.drivers[0].threads.process.is_ancestor() {
             return Err(Error::Invalid(
                 "this client was connected before the process forked: connect a new one".into(),
             ));
         }
-        self.watchdog.watch();
-        Ok(())
+        Ok(self.watchdog.watch())
     }
 
     pub fn new_handle(&self) -> Handle {

@@ -44,10 +44,11 @@ impl Session {
 
     pub async fn run(&mut self, op: Op) -> Result<Answer> {
         let span = self.trace.begin_call(&op);
-        self.client.pool().before_call()?;
+        let runtime = self.client.pool().before_call()?;
         let (handle, (caller, result)) = (self.handle, oneshot::channel());
         self.client.driver(handle).post(move |state, now| {
             state.callers.insert(handle, caller);
+            runtime.into_iter().for_each(|runtime| state.coordinator.calls_from(now, handle, runtime));
             state.coordinator.submit(now, handle, op);
         });
         let running = Running(self);

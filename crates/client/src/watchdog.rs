@@ -1,137 +1,137 @@
-//! Notices that the application's runtime has hung.
+//! Notices that a runtime of the application's has hung.
 //!
 //! Invariant: it counts as hung only while no task that was woken for this has run for the whole `hang_timeout`.
 //!
-//! Such a task is a *beacon*. It needs neither timers nor I/O, so any runtime can have one. The first runtime has the only
-//! one. Once that has shut down, each runtime that calls gets one, since any of them may be idle for good.
+//! Such a task is a *beacon*. It needs neither timers nor I/O, so any runtime can have one. The runtime that connects gets
+//! one, and so does each that calls.
 
 use crate::runtime::Threads;
+use leasehold_coordinator::{RuntimeId, RuntimeState};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::{Handle, Id};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-/// The longest pause between two questions to the beacons.
+/// The longest pause between two questions to a beacon.
 const PACE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Watchdog {
-    beacons: Arc<Beacons>,
-    questions: watch::Sender<()>,
-    has_had_one: AtomicBool,
-    /// The client's own runtime, which makes calls too, and never hangs.
-    own: Id,
-    _asking: AbortOnDropHandle<()>,
+    hang_timeout: Duration,
+    threads: Threads,
+    report: Arc<dyn Fn(RuntimeId, RuntimeState) + Send + Sync>,
+    /// Most calls come from this one, and take no lock.
+    connecting: Option<(Id, Beacon)>,
+    others: Mutex<Others>,
 }
 
 #[derive(Default)]
-struct Beacons {
-    first_is_lit: AtomicBool,
-    runtimes: Mutex<Vec<Id>>,
-    answers: watch::Sender<()>,
+struct Others {
+    beacons: FxHashMap<Id, Beacon>,
+    last_number: u64,
 }
 
-/// Goes with its beacon, also when that one's runtime shuts down.
-struct Lit(Arc<Beacons>, Id);
-
-impl Drop for Lit {
-    fn drop(&mut self) {
-        self.0.runtimes.lock().retain(|&id| id != self.1);
-        self.0.first_is_lit.store(false, Relaxed);
-        self.0.answers.send_replace(());
-    }
+struct Beacon {
+    runtime: RuntimeId,
+    /// Closed once the runtime has shut down, after which tokio may give another its id.
+    questions: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    asking: AbortOnDropHandle<()>,
 }
 
 impl Watchdog {
-    /// `report` is told whether the application hangs, whenever that changes.
-    pub fn new(hang_timeout: Duration, threads: &Threads, report: impl Fn(bool) + Send + 'static) -> Watchdog {
-        let (beacons, questions) = (Arc::<Beacons>::default(), watch::Sender::new(()));
-        let (ask, mut answers) = (questions.clone(), beacons.answers.subscribe());
-        let asking = threads.pulse.spawn(async move {
-            loop {
-                answers.mark_unchanged();
-                if ask.send(()).is_ok() && timeout(hang_timeout, answers.changed()).await.is_err() {
-                    tracing::warn!("the application's runtime has hung for {hang_timeout:?}, so its leases run out");
-                    report(true);
-                    _ = answers.changed().await;
-                    report(false);
-                }
-                sleep(PACE.min(hang_timeout / 10)).await;
+    /// `report` is told of each runtime's state, at first and whenever that changes.
+    pub fn new(
+        hang_timeout: Duration,
+        threads: Threads,
+        report: impl Fn(RuntimeId, RuntimeState) + Send + Sync + 'static,
+    ) -> Watchdog {
+        let (report, others) = (Arc::new(report), Mutex::default());
+        let mut watchdog = Watchdog { hang_timeout, threads, report, connecting: None, others };
+        watchdog.connecting =
+            Handle::try_current().ok().map(|it| (it.id(), watchdog.light(&it, RuntimeId::CONNECTING)));
+        watchdog
+    }
+
+    /// Watches the caller's runtime, if it has one. The client's own makes calls too, and says nothing of the application.
+    pub fn watch(&self) -> Option<RuntimeId> {
+        let application = Handle::try_current().ok().filter(|it| it.id() != self.threads.work.id())?;
+        let lit = |beacon: &Beacon| (!beacon.questions.is_closed()).then_some(beacon.runtime);
+        let connecting = self.connecting.as_ref().filter(|(id, _)| *id == application.id());
+        connecting.and_then(|(_, beacon)| lit(beacon)).or_else(|| {
+            let Others { beacons, last_number } = &mut *self.others.lock();
+            beacons.get(&application.id()).and_then(lit).or_else(|| {
+                *last_number += 1;
+                beacons.retain(|_, beacon| !beacon.asking.is_finished());
+                beacons.insert(application.id(), self.light(&application, RuntimeId(*last_number)));
+                Some(RuntimeId(*last_number))
+            })
+        })
+    }
+
+    fn light(&self, application: &Handle, runtime: RuntimeId) -> Beacon {
+        let (questions, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<()>>();
+        application.spawn(async move {
+            while let Some(question) = asked.recv().await {
+                _ = question.send(());
             }
         });
-        let (own, _asking) = (threads.work.id(), AbortOnDropHandle::new(asking));
-        Watchdog { beacons, questions, has_had_one: false.into(), own, _asking }
-    }
-
-    /// Watches the caller's runtime, unless the first has not shut down.
-    pub fn watch(&self) {
-        if !self.beacons.first_is_lit.load(Relaxed)
-            && let Ok(application) = Handle::try_current()
-            && let Some(lit) = self.light(application.id())
-        {
-            let mut questions = self.questions.subscribe();
-            questions.mark_changed();
-            application.spawn(async move {
-                while questions.changed().await.is_ok() {
-                    lit.0.answers.send_replace(());
+        let (ask, report, hang_timeout) = (questions.clone(), self.report.clone(), self.hang_timeout);
+        report(runtime, RuntimeState::Runs);
+        let asking = self.threads.pulse.spawn(async move {
+            while timeout(PACE.min(hang_timeout / 10), ask.closed()).await.is_err() {
+                let (question, mut answer) = oneshot::channel();
+                _ = ask.send(question);
+                if timeout(hang_timeout, &mut answer).await.is_err() {
+                    tracing::warn!(
+                        "a runtime has run no task for {hang_timeout:?}, so its transactions' leases run out"
+                    );
+                    report(runtime, RuntimeState::Hangs);
+                    if answer.await.is_ok() {
+                        report(runtime, RuntimeState::Runs);
+                    }
                 }
-            });
-        }
-    }
-
-    fn light(&self, runtime: Id) -> Option<Lit> {
-        let mut runtimes = self.beacons.runtimes.lock();
-        if runtime == self.own || runtimes.contains(&runtime) || self.beacons.first_is_lit.load(Relaxed) {
-            return None;
-        }
-        runtimes.push(runtime);
-        self.beacons.first_is_lit.store(!self.has_had_one.swap(true, Relaxed), Relaxed);
-        Some(Lit(self.beacons.clone(), runtime))
+            }
+            report(runtime, RuntimeState::ShutDown);
+        });
+        Beacon { runtime, questions, asking: AbortOnDropHandle::new(asking) }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use RuntimeState::*;
     use std::sync::mpsc;
-    use tokio::runtime::{Builder, Runtime};
+    use tokio::runtime::Builder;
 
-    const HANG: Duration = Duration::from_millis(100);
     const NEVER: Duration = Duration::from_secs(60);
 
-    fn caller(watchdog: &Watchdog) -> Runtime {
-        let runtime = Builder::new_current_thread().build().unwrap();
-        runtime.block_on(async { watchdog.watch() });
-        runtime
-    }
-
-    /// Its first runtime has shut down.
-    fn orphan() -> (Watchdog, Threads, mpsc::Receiver<bool>) {
+    /// It was connected on no runtime.
+    fn watchdog() -> (Watchdog, mpsc::Receiver<(RuntimeId, RuntimeState)>) {
         let threads = Builder::new_current_thread().build().unwrap().block_on(Threads::start()).unwrap();
         let (report, reports) = mpsc::channel();
-        let watchdog = Watchdog::new(HANG, &threads, move |hangs| _ = report.send(hangs));
-        drop(caller(&watchdog));
-        (watchdog, threads, reports)
+        (Watchdog::new(Duration::from_millis(100), threads, move |id, state| _ = report.send((id, state))), reports)
     }
 
     #[test]
-    fn a_runtime_that_has_called_once_and_is_idle_does_not_speak_for_a_healthy_one() {
-        let (watchdog, _threads, reports) = orphan();
-        let _idle = caller(&watchdog);
-        assert_eq!(reports.recv_timeout(NEVER), Ok(true));
-        let healthy = Builder::new_multi_thread().worker_threads(1).build().unwrap();
-        healthy.block_on(async { watchdog.watch() });
-        assert_eq!(reports.recv_timeout(NEVER), Ok(false));
+    fn each_runtime_is_reported_by_itself_until_it_shuts_down() {
+        let (watchdog, reports) = watchdog();
+        for number in [1, 2].map(RuntimeId) {
+            let idle = Builder::new_current_thread().build().unwrap();
+            assert_eq!(idle.block_on(async { [watchdog.watch(), watchdog.watch()] }), [Some(number); 2]);
+            let next = || reports.recv_timeout(NEVER).unwrap();
+            assert_eq!([next(), next()], [(number, Runs), (number, Hangs)]);
+            drop(idle);
+            assert_eq!(next(), (number, ShutDown));
+        }
     }
 
     #[test]
     fn a_call_from_the_clients_own_thread_hides_no_hang() {
-        let (watchdog, threads, reports) = orphan();
-        threads.work.block_on(async { watchdog.watch() });
-        let _hung = caller(&watchdog);
-        assert_eq!(reports.recv_timeout(NEVER), Ok(true));
+        let (watchdog, _reports) = watchdog();
+        assert_eq!(watchdog.threads.work.block_on(async { watchdog.watch() }), None);
     }
 }

@@ -111,7 +111,8 @@ impl Coordinator {
                     self.abandoned.remove(&handle);
                 }
             }
-            (self.layout, self.world.heartbeats) = (layout, Heartbeats::new(self.world.config.id));
+            self.layout = layout;
+            self.world.heartbeats.forget_shards();
         }
         self.world.router.forget_splits_after(layout);
     }
@@ -260,11 +261,18 @@ impl Coordinator {
         }
     }
 
-    /// Says that the application ran this long ago. From the first time on, that must be said every
-    /// [`crate::SIGN_OF_LIFE`], or leases are renewed only up to the last time.
-    pub fn application_runs(&mut self, now: Micros, ago: Micros) {
+    /// While all of a transaction's runtimes hang, its lease is renewed only up to when that was said of the last.
+    pub fn set_runtime(&mut self, now: Micros, runtime: RuntimeId, state: RuntimeState) {
         self.set_time(now);
-        self.world.heartbeats.application_runs(self.world.now(), ago);
+        self.world.heartbeats.set_runtime(self.world.now(), runtime, state);
+    }
+
+    /// Makes `runtime` one of the transaction's.
+    pub fn calls_from(&mut self, now: Micros, handle: Handle, runtime: RuntimeId) {
+        self.set_time(now);
+        if self.entries.contains_key(&handle) {
+            self.world.heartbeats.calls_from(self.world.now(), handle, runtime);
+        }
     }
 
     /// Starts an operation, which ends with one [`Output::Done`] unless it is cancelled. One that is
@@ -341,6 +349,7 @@ impl Coordinator {
     fn forget(&mut self, handle: Handle) -> Option<Box<Entry>> {
         self.set_timer(handle, None);
         self.world.router.frozen.remove(&handle);
+        self.world.heartbeats.hangs.forget(handle);
         let entry = self.entries.remove(&handle)?;
         self.world.config.memory.locked_values.remove(entry.txn.locked_bytes);
         self.world.config.memory.read_sets.remove(entry.txn.reads.bytes + entry.txn.footprint.bytes);

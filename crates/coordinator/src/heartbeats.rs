@@ -20,13 +20,14 @@
 //! heartbeats of a lease that is running out say what the earlier answers have proven.
 //!
 //! A transaction that is run for somebody else is renewed only up to that one's last sign of life. So its
-//! lease ends at the same time whether or not this coordinator outlives it. The same goes for all transactions while the
-//! application, whose threads need not be the coordinator's, is silent. A sign that comes soon after a heartbeat shows
+//! lease ends at the same time whether or not this coordinator outlives it. The same goes for a transaction that
+//! [hangs](crate::hangs). A sign that comes soon after a heartbeat shows
 //! that this could have renewed in full, and that is proven in the same way as what was noted.
 //!
 //! A transaction that has been open for most of a lease is *named* in the same way at its other shards, up to its last
 //! renewal. They then need not ask its primary whether it lives.
 
+use crate::hangs::{Hangs, RuntimeId, RuntimeState};
 use crate::router::{Reading, Router, Target};
 use crate::{Handle, MS, Micros, Shards};
 use leasehold_proto::limits::{counts_from, heartbeat_interval_ms};
@@ -44,12 +45,6 @@ const OWN_LANE: Micros = 10_000 * MS;
 
 /// Signs of life are rounded up to this, so that many transactions share one.
 const SIGN_MS: u64 = 50;
-
-/// How often an application says that it runs, if it does so at all.
-pub const SIGN_OF_LIFE: Micros = 100 * MS;
-
-/// It is silent once it has not for this long.
-const SILENCE: Micros = 3 * SIGN_OF_LIFE;
 
 pub(crate) fn interval(lease_ms: u32) -> Micros {
     heartbeat_interval_ms(lease_ms) * MS
@@ -89,7 +84,7 @@ impl Member {
         let earlier = earlier.filter(|(noted, _)| arrived <= noted.from.saturating_add(self.lease_ms.into()));
         let (noted, sent_at) = earlier.unwrap_or((Noted { since: arrived, from }, beat.sent_at));
         self.noted = Some((Noted { from: from.max(noted.from), ..noted }, sent_at.max(beat.sent_at)));
-        if let Some(owner) = self.steady_owner(beat, alive_at) {
+        if let Some(owner) = self.steady_owner(alive_at) {
             owner.noted_in_full = owner.noted_in_full.max(in_full);
         }
     }
@@ -101,8 +96,8 @@ impl Member {
     }
 
     /// Its owner, if that one's signs have had no gap since `alive_at`, which the heartbeat had.
-    fn steady_owner(&mut self, beat: Beat, alive_at: Option<Micros>) -> Option<&mut Owner> {
-        self.owner.as_mut().filter(|owner| beat.application_ran && alive_at >= Some(owner.steady_since))
+    fn steady_owner(&mut self, alive_at: Option<Micros>) -> Option<&mut Owner> {
+        self.owner.as_mut().filter(|owner| alive_at >= Some(owner.steady_since))
     }
 
     /// Whether a lease that counts from `from` is about to end, or may just have.
@@ -152,8 +147,6 @@ struct Beat {
     /// The shard's clock had got at least this far when it was sent.
     clock: LeaseTime,
     to_all: bool,
-    /// The application was not silent.
-    application_ran: bool,
 }
 
 struct Unanswered {
@@ -187,6 +180,7 @@ struct Shard {
     listed_at: Micros,
     young_due: Option<Micros>,
     own_lane_until: Micros,
+    listed_a_hung_one: bool,
 }
 
 impl Shard {
@@ -196,13 +190,20 @@ impl Shard {
     }
 
     /// The members that are old enough, each with the sign of life that it may be renewed up to.
-    fn list(&mut self, now: Micros, silent_since: Option<Micros>) -> Vec<(TxnId, Option<Micros>)> {
+    fn list(&mut self, now: Micros, hangs: &Hangs) -> Vec<(TxnId, Option<Micros>)> {
+        self.listed_a_hung_one = false;
         let members = self.members.iter_mut().filter(|(_, member)| member.listed_from <= now).map(|(&txn, member)| {
+            let hung_since = hangs.since(member.handle);
+            self.listed_a_hung_one |= hung_since.is_some();
             let alive_at = member.owner.as_mut().map(|owner| {
+                // A hang is a gap in its signs of life.
+                if hung_since.is_some() {
+                    *owner = Owner::new(owner.alive_at, owner.told);
+                }
                 owner.told = owner.told.max(owner.alive_at);
                 owner.alive_at
             });
-            (txn, alive_at.into_iter().chain(silent_since).min())
+            (txn, alive_at.into_iter().chain(hung_since).min())
         });
         members.collect()
     }
@@ -229,7 +230,7 @@ impl Shard {
             if let Some(member) = self.members.get_mut(&txn) {
                 member.renewed_from = member.renewed_from.max(from);
                 let in_full = counts_from(member.lease_ms, beat.reading.clock, beat.clock.min(clock));
-                if let Some(owner) = member.steady_owner(beat, alive_at) {
+                if let Some(owner) = member.steady_owner(alive_at) {
                     owner.in_full = Some(in_full);
                 }
                 member.noted.take_if(|(_, sent_at)| late == 0 && *sent_at <= beat.sent_at);
@@ -301,15 +302,25 @@ pub(crate) struct Heartbeats {
     epoch: u64,
     /// No shard is due before this.
     due: Option<Micros>,
-    /// The application's last sign of life.
-    alive_at: Option<Micros>,
+    pub hangs: Hangs,
     /// See [`crate::Coordinator::pressed_for`].
     pub pressed_until: Micros,
 }
 
 impl Heartbeats {
     pub fn new(coordinator: u64) -> Heartbeats {
-        Heartbeats { coordinator, shards: Table::default(), epoch: 0, due: None, alive_at: None, pressed_until: 0 }
+        Heartbeats {
+            coordinator,
+            shards: Table::default(),
+            epoch: 0,
+            due: None,
+            hangs: Hangs::default(),
+            pressed_until: 0,
+        }
+    }
+
+    pub fn forget_shards(&mut self) {
+        *self = Heartbeats { hangs: std::mem::take(&mut self.hangs), ..Heartbeats::new(self.coordinator) };
     }
 
     /// Starts to renew a lease that counts from `since`. `alive_at` is as for [`Heartbeats::vouch`].
@@ -395,15 +406,20 @@ impl Heartbeats {
         }
     }
 
-    /// After a long silence, the leases that were not renewed in full cannot wait for their turn. After a short one they
-    /// must: on a starved machine, a round of heartbeats takes long enough to be the next silence.
-    pub fn application_runs(&mut self, now: Micros, ago: Micros) {
-        let silent_since = self.silent_since(now);
-        self.alive_at = self.alive_at.max(Some(now.saturating_sub(ago)));
-        let Some(since) = silent_since else { return };
+    pub fn set_runtime(&mut self, now: Micros, runtime: RuntimeId, state: RuntimeState) {
+        self.hangs.set(now, runtime, state).into_iter().for_each(|since| self.end_hang(now, since));
+    }
+
+    pub fn calls_from(&mut self, now: Micros, handle: Handle, runtime: RuntimeId) {
+        self.hangs.add_caller(handle, runtime).into_iter().for_each(|since| self.end_hang(now, since));
+    }
+
+    /// After a long hang, the leases that were not renewed in full cannot wait for their turn. After a short one they
+    /// must: on a starved machine, a round of heartbeats takes long enough to be the next.
+    fn end_hang(&mut self, now: Micros, since: Micros) {
         for group in self.shards.groups() {
             let shard = self.shards.entry(group);
-            if shard.due.is_some() && shard.listed_at > since + SILENCE && now > since + shard.interval * 3 / 2 {
+            if shard.due.is_some() && shard.listed_a_hung_one && now > since + shard.interval * 3 / 2 {
                 self.beat_by(group, now);
             }
         }
@@ -427,10 +443,6 @@ impl Heartbeats {
                 }
             }
         }
-    }
-
-    pub fn silent_since(&self, now: Micros) -> Option<Micros> {
-        self.alive_at.filter(|&at| now > at + SILENCE)
     }
 
     pub fn leave(&mut self, txn: Txn) {
@@ -510,7 +522,6 @@ impl Heartbeats {
     fn beat(&mut self, router: &mut Router, group: GroupId, way: Option<NodeId>) {
         self.start_naming(group, router.now);
         let (guests, interval) = self.live_guests(group, router.now);
-        let silent_since = self.silent_since(router.now);
         let (now, shard) = (router.now, self.shards.entry(group));
         (shard.repeat_at, shard.listed_at) = (None, now);
         shard.plan_for_the_young();
@@ -522,7 +533,7 @@ impl Heartbeats {
         };
         (shard.due, shard.interval) = (Some(now + interval), interval);
         let reading = router.reading(group);
-        let members = shard.list(now, silent_since);
+        let members = shard.list(now, &self.hangs);
         let beats =
             messages(self.coordinator, reading, &members, guests, |txn| shard.members.get(&txn)?.proof(now, reading));
         if beats.is_empty() {
@@ -567,11 +578,10 @@ impl Heartbeats {
         let beat = Beat {
             sent_at: now,
             reading,
-            counts_from: silent_since.unwrap_or(now).min(reading.heard_at + interval),
+            counts_from: now.min(reading.heard_at + interval),
             stale_after: reading.clock + (interval + interval / 2) / MS,
             clock: reading.clock + (now - reading.heard_at) / MS,
             to_all: nodes.len() > 1,
-            application_ran: silent_since.is_none(),
         };
         shard.unanswered.push_back(Unanswered { beat, nodes, ids, members });
     }

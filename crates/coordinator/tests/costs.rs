@@ -320,14 +320,16 @@ fn a_short_silence_of_the_application_brings_no_more_heartbeats() {
         let handle = rig.coordinator.begin(Options::default()).unwrap();
         rig.lock(handle, 0..1).unwrap();
         for step in 0..1_000 {
-            if (step * 10_000u64).is_multiple_of(silence) {
-                rig.coordinator.application_runs(rig.now, 0);
+            match step * 10_000 % silence {
+                0 => rig.coordinator.set_runtime(rig.now, RuntimeId::CONNECTING, RuntimeState::Runs),
+                10_000 => rig.coordinator.set_runtime(rig.now, RuntimeId::CONNECTING, RuntimeState::Hangs),
+                _ => {}
             }
             rig.wait(10_000);
             rig.answer();
         }
         rig.lanes.len()
     };
-    assert_eq!(heartbeats(700_000), heartbeats(SIGN_OF_LIFE));
-    assert!(heartbeats(2_500_000) > heartbeats(SIGN_OF_LIFE), "a long one must");
+    assert_eq!(heartbeats(700_000), heartbeats(10_000));
+    assert!(heartbeats(2_500_000) > heartbeats(10_000), "a long one must");
 }

@@ -174,10 +174,9 @@ fn heartbeats_are_pressed_only_while_an_unanswered_lease_runs_out() {
 fn a_hung_applications_lease_counts_from_at_most_300_ms_after_its_last_sign_of_life() {
     for hangs_at in (2 * SECOND..3 * SECOND).step_by(10_000) {
         let mut rig = Rig::holding(Options::default());
+        rig.run_until(hangs_at, |rig| rig.renew());
+        rig.coordinator.set_runtime(rig.now, RuntimeId::CONNECTING, RuntimeState::Hangs);
         rig.run_until(10 * SECOND, |rig| {
-            if rig.now <= hangs_at {
-                rig.coordinator.application_runs(rig.now, 0);
-            }
             for (_, call) in &rig.asked {
                 let Request::Heartbeat(beat) = &call.request else { continue };
                 let counts_from = beat.listed().map(|(cap, _)| cap.min(rig.now / 1_000)).max().unwrap();

@@ -354,9 +354,9 @@ impl Acquire {
             };
             let Some(primary) = primary.or(self.opens) else { return Ok(Progress::Done(())) };
             // The new lease would count from now, though the application has been hung since before the last one ended.
-            if self.has_started_over && world.heartbeats.silent_since(world.now()).is_some() {
+            if self.has_started_over && world.heartbeats.hangs.since(txn.handle).is_some() {
                 pending::<()>(world, self.reading.give_up_at)?;
-                return Ok(Progress::Until(world.now() + SIGN_OF_LIFE));
+                return Ok(Progress::Until(world.now() + crate::hangs::LOOK_AGAIN));
             }
             // A timestamp that cannot move must be known to every shard. And a request may have gone stale while its shard
             // was fetching one, which the next would too.
