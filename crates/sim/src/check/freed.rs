@@ -52,7 +52,10 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
             }
         }
     }
-    history.inspections.iter().for_each(|inspection| run.led(inspection, findings));
+}
+
+pub fn check_elections(history: &History, timeline: &Timeline, findings: &mut Findings) {
+    history.inspections.iter().for_each(|inspection| Run { history, timeline }.led(inspection, findings));
 }
 
 /// Whether P4 applies to a lease that ran from `from`: both shards kept a majority, and each lost at
@@ -66,9 +69,9 @@ pub fn promised(timeline: &Timeline, shards: [GroupId; 2], from: Micros, lease: 
     let each_holds = shards[..if shards[0] == shards[1] { 1 } else { 2 }].iter().all(|&shard| {
         let mut mishaps = Vec::from_iter(timeline.began(Trouble::Mishap(shard), ending.saturating_sub(SECOND), due));
         mishaps.dedup();
-        let losses = timeline.failures(shard, ending, due).count() + usize::from(!mishaps.is_empty());
+        let losses = timeline.lost_leaders(shard, ending, due) + usize::from(!mishaps.is_empty());
         let since = from.saturating_sub(SECOND);
-        let elects = timeline.failures(shard, since, due).count() + usize::from(!mishaps.is_empty());
+        let elects = timeline.lost_leaders(shard, since, due) + usize::from(!mishaps.is_empty());
         changes += elects + timeline.began(Trouble::SteppedDown(shard), since, due).count();
         timeline.majority_ran(shard, since, due)
             && mishaps.array_windows().all(|[one, next]| one + NOW_AND_THEN <= *next)

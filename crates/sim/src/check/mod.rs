@@ -25,7 +25,7 @@ pub use strays::GIVEN_BACK;
 
 use crate::history::{History, TxnRecord};
 use crate::time::{At, MS, Micros};
-use crate::trouble::Timeline;
+use crate::trouble::{Timeline, Trouble};
 use std::fmt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,10 +103,13 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     denials::check(history, &versions, findings);
     order::check(history, timeline, findings);
     feed::check(history, &versions, findings);
-    freed::check(history, timeline, findings);
+    // A slow node is part of a majority, and a congested one still answers heartbeats in time.
+    let strict = &timeline.overlooking(Trouble::Slow);
+    freed::check(history, strict, findings);
+    freed::check_elections(history, timeline, findings);
     strays::check(history, timeline, findings);
-    leases::check(history, timeline, findings);
-    holds::check(history, timeline, findings);
+    leases::check(history, &strict.overlooking(Trouble::Congested), findings);
+    holds::check(history, strict, findings);
     attempts::check(history, findings);
     deadlocks::check(history, timeline, findings);
     service::check(history, timeline, findings);

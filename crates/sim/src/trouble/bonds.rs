@@ -17,6 +17,7 @@ const LAPSE: Micros = 600 * MS;
 const ROUND_TRIP: Micros = 100 * MS;
 
 /// The giver leaves receipts with the holder, and ignores the third replica.
+#[derive(Clone)]
 pub(super) struct Bond {
     group: GroupId,
     giver: NodeId,

@@ -10,8 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Trouble {
-    /// The node is down, paused, stalled, cut off from some of its peers, or still catching up.
+    /// The node is down, paused, stalled, sick, cut off from some of its peers, or still catching up.
     Node(NodeId),
+    /// Its processor, disk or network is slow by some tens of milliseconds. This and the next end with their fault.
+    Slow(NodeId),
+    /// Its link has a queue, in which a heartbeat's answer waits for less than a fifth of any lease.
+    Congested(NodeId),
+    /// The node begins to lead the group.
+    Elected(GroupId, NodeId),
     /// A peer is cut off from the node, which may itself be well.
     Shunned(NodeId),
     /// The node is down or paused. Unlike [`Trouble::Node`], this and the next two end with their fault.
@@ -66,7 +72,7 @@ pub fn longest_standstill(lease_ms: u32) -> Micros {
     Micros::from(lease_ms).saturating_sub(heartbeat_interval_ms(lease_ms) + 100) * MS
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Timeline {
     spells: FxHashMap<Trouble, Vec<Spell>>,
     /// The beginning of each spell, until a driver takes them.
@@ -77,6 +83,24 @@ pub struct Timeline {
 }
 
 impl Timeline {
+    /// The same faults, with a node that has only this sickness counted as well.
+    pub fn overlooking(&self, sickness: fn(NodeId) -> Trouble) -> Timeline {
+        let mut strict = self.clone();
+        for &node in BTreeSet::from_iter(self.hosts.values().flatten()) {
+            // Spells that overlap end in the order in which they began, whatever their faults.
+            let spells = self.spells(Trouble::Node(node)).iter();
+            let (mut starts, mut ends): (Vec<_>, Vec<_>) = spells.map(|it| (it.from, it.until)).unzip();
+            ends.sort_unstable();
+            for sick in self.spells(sickness(node)) {
+                starts.extract_if(.., |from| *from == sick.from).next();
+                ends.extract_if(.., |until| *until >= sick.until.saturating_add(RECOVERY)).next();
+            }
+            let rest = starts.into_iter().zip(ends).map(|(from, until)| Spell { from, until });
+            strict.spells.insert(Trouble::Node(node), rest.collect());
+        }
+        strict
+    }
+
     /// Returns how many of the map's replicas are new.
     pub fn place(&mut self, map: &ClusterMap) -> usize {
         let replicas = map.groups().flat_map(|group| map.replicas(group).iter().map(move |&node| (group, node)));
@@ -126,6 +150,20 @@ impl Timeline {
         let troubles =
             self.hosts[&group].iter().flat_map(move |&node| [Trouble::Node(node), Trouble::LostWork(node, group)]);
         troubles.flat_map(move |trouble| self.began(trouble, from, until))
+    }
+
+    /// How many of those struck its leader, or a node that was elected in spite of them.
+    pub fn lost_leaders(&self, group: GroupId, from: Micros, until: Micros) -> usize {
+        let elections = |node, from, until| self.began(Trouble::Elected(group, node), from, until);
+        let leader = |at| self.hosts(group).max_by_key(|&node| elections(node, 0, at).max());
+        let losses = |node| {
+            let spells = [Trouble::Node(node), Trouble::LostWork(node, group)].map(|trouble| self.spells(trouble));
+            let led = |it: &&Spell| {
+                leader(it.from) == Some(node) || elections(node, it.from, it.until.min(until)).next().is_some()
+            };
+            spells.into_iter().flatten().filter(|it| (from..=until).contains(&it.from)).filter(led).count()
+        };
+        self.hosts(group).map(losses).sum()
     }
 
     /// Whether every clock of the group ran all the while.
@@ -196,5 +234,37 @@ impl Timeline {
         self.never(Trouble::Silent(app), from, until)
             && self.majority_ran(group, from, until)
             && moments.all(|at| hosts.iter().filter(|&&node| is_closed(node, at)).count() < 3)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::SECOND;
+
+    /// One shard on three nodes. Times are in seconds.
+    fn timeline(spells: &[(Trouble, Micros, Micros)]) -> Timeline {
+        let mut timeline = Timeline { hosts: [(0, [1, 2, 3].into())].into(), ..Timeline::default() };
+        spells
+            .iter()
+            .for_each(|&(it, from, until)| timeline.add(it, Spell { from: from * SECOND, until: until * SECOND }));
+        timeline
+    }
+
+    /// Node 1 is slow from 10 s to 30 s, and down from 20 s to 21 s.
+    #[test]
+    fn a_slow_node_is_part_of_a_majority_except_during_its_other_faults() {
+        use Trouble::*;
+        let lenient = timeline(&[(Node(2), 0, 40), (Slow(1), 10, 30), (Node(1), 10, 22), (Node(1), 20, 31)]);
+        let majorities = |it: &Timeline| [15, 21, 25].map(|at| it.majority(0, at * SECOND, at * SECOND));
+        assert_eq!(majorities(&lenient), [false; 3]);
+        assert_eq!(majorities(&lenient.overlooking(Slow)), [true, false, true]);
+    }
+
+    #[test]
+    fn a_followers_failure_is_no_lost_leader() {
+        use Trouble::*;
+        let faults = [(Elected(0, 1), 1, 1), (Node(2), 2, 3), (Node(1), 4, 5), (Node(3), 6, 9), (Elected(0, 3), 7, 7)];
+        assert_eq!([3, 5, 8].map(|until| timeline(&faults).lost_leaders(0, 0, until * SECOND)), [0, 1, 2]);
     }
 }

@@ -251,6 +251,7 @@ impl World {
             match event {
                 node::Event::Leading { group, .. } => {
                     self.findings.tally.count("elections");
+                    self.timeline.add(Trouble::Elected(group, id), Spell { from: self.now, until: self.now });
                     self.witness_birth(if group == META { 0 } else { group + 1 });
                 }
                 node::Event::Ended { reason: leasehold_proto::AbortReason::Expired, .. } => {

@@ -70,6 +70,17 @@ pub enum Sickness {
     LosesPacketsOver(usize),
 }
 
+impl Sickness {
+    fn trouble(self, node: NodeId) -> Option<Trouble> {
+        use Sickness::*;
+        match self {
+            SlowProcessor | SlowWhenBusy | Contended | NoisyHost | SlowDisk | SlowNetwork => Some(Trouble::Slow(node)),
+            Congested { .. } => Some(Trouble::Congested(node)),
+            FullHost(_) | Capped(_) | Starved | Stuttering | LosesPacketsOver(_) => None,
+        }
+    }
+}
+
 /// Of a congested node.
 struct Queue {
     since: Micros,
@@ -168,6 +179,7 @@ impl Sick {
 impl World {
     pub(super) fn sicken(&mut self, node: NodeId, sickness: Sickness) {
         self.sick.nodes.push((node, sickness));
+        sickness.trouble(node).into_iter().for_each(|trouble| self.timeline.begin(trouble, self.now));
         if sickness == Sickness::SlowNetwork {
             *self.net.delays.entry(Host::Node(node)).or_default() += DELAY;
         }
@@ -176,6 +188,7 @@ impl World {
     pub(super) fn cure(&mut self, node: NodeId, sickness: Sickness) {
         let at = self.sick.nodes.iter().position(|it| *it == (node, sickness)).expect("it is sick");
         self.sick.nodes.remove(at);
+        sickness.trouble(node).into_iter().for_each(|trouble| self.timeline.end(trouble, self.now));
         match sickness {
             Sickness::SlowNetwork => *self.net.delays.entry(Host::Node(node)).or_default() -= DELAY,
             Sickness::LosesPacketsOver(_) => {
