@@ -71,10 +71,24 @@ fn a_congested_leader_is_replaced_while_it_rebuilds_a_follower() {
     assert!(told.contains("then seat2"), "the congested leader stays");
 }
 
-/// An open bug: journal/bugs/congested-in-turn.md.
 #[test]
-#[should_panic(expected = "the election is late")]
 fn an_election_is_on_time_after_a_transfer_to_a_newly_congested_node() {
     use leasehold_sim::swarm::{Shape, run};
     assert_eq!(run(56000289, Shape::Sick, false).findings.violations, [], "the election is late");
+}
+
+/// `seat1` would get its shard back 1.56 s after its restart.
+#[test]
+fn a_node_whose_link_has_just_filled_is_not_given_its_shard_back() {
+    let is_given = |filled_at, queue_ms| {
+        let script = format!(
+            "kill seat1\nadvance 6s\nrestart seat1 &\nadvance {filled_at}ms\ncongest seat1 to 640000 behind {queue_ms}ms &\n\
+            advance 1s\nleaders seat\n---\n"
+        );
+        leasehold_sim::story::tell(&script, false).script.contains("then seat1")
+    };
+    for filled_at in [1_200, 1_250, 1_300] {
+        assert!(is_given(filled_at, 1));
+        assert!(!is_given(filled_at, 100), "its link filled at {filled_at} ms");
+    }
 }

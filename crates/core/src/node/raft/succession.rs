@@ -125,10 +125,17 @@ impl Consensus {
         let followers = staying.filter_map(|&id| self.voting_followers().find(|it| it.id == id && it.last_ack.fit));
         followers.map(move |follower @ &Follower { id, heard_at, .. }| {
             let is_in_step = io.now < heard_at + RECENT && self.is_close_behind(id);
+            // A node takes a second to notice that its link has filled, and its word of that then waits in the queue.
+            let is_near = self.transfer.has_time_for(io.transport.last_round_trip(id), io.health.vitals.slack());
+            let at_best = match (is_in_step, is_near) {
+                (false, _) => Readiness::Able,
+                (true, false) => Readiness::Steady,
+                (true, true) => Readiness::Proven,
+            };
             Candidate {
                 id,
                 is_preferred: id == listed[0],
-                readiness: if is_in_step { follower.probation.readiness(io.now) } else { Readiness::Able },
+                readiness: follower.probation.readiness(io.now).min(at_best),
                 could_win: self.could_win(follower),
                 delay: io.transport.delay_of(io.now, id),
                 penalty: follower.last_ack.penalty,

@@ -178,6 +178,11 @@ impl Transfer {
         self.commits.into_iter().flatten().any(|took| took > TIMEOUT)
     }
 
+    /// A transferee needs one round trip for the last entries, and one to stand.
+    pub fn has_time_for(&self, round_trip: u64, slack: u64) -> bool {
+        2 * round_trip < self.allowance(TIMEOUT) + slack
+    }
+
     /// For a transfer that can wait a moment. Returns the length of the warning to give now, if it has had none.
     pub fn warn(&mut self, now: u64, to: NodeId, coordinators: usize) -> Option<u64> {
         let warning = (coordinators as u64 * WARNING_EACH).min(*WARNING.end());

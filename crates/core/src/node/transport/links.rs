@@ -95,6 +95,7 @@ struct Link {
     /// The quickest round trip of this span and of the last, and when this one ends.
     quickest: [Option<u64>; 2],
     span_ends_at: u64,
+    last_round_trip: u64,
     answered_at: Option<u64>,
     /// When the first message since then left.
     asked_at: Option<u64>,
@@ -176,6 +177,10 @@ impl Links {
         self.links.get(&peer).and_then(|link| link.quickest.into_iter().flatten().min()).unwrap_or(0)
     }
 
+    pub fn last_round_trip(&self, peer: NodeId) -> u64 {
+        self.links.get(&peer).map_or(0, |link| link.last_round_trip)
+    }
+
     pub fn lag_of(&self, now: u64, peer: NodeId) -> u64 {
         self.links.get(&peer).map_or(0, |link| link.unechoed_work.age(now).max(link.unechoed_other.age(now)))
     }
@@ -236,6 +241,7 @@ impl Links {
                 (link.quickest, link.span_ends_at) = ([None, link.quickest[0]], now + SPAN);
             }
             link.quickest[0] = Some(link.quickest[0].map_or(took, |least| least.min(took)));
+            link.last_round_trip = took;
         }
         if wants_echo {
             link.owed_since.get_or_insert(now);

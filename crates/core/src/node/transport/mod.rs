@@ -154,6 +154,10 @@ impl Transport {
         })
     }
 
+    pub fn last_round_trip(&self, peer: NodeId) -> u64 {
+        self.channels.get(&self.own).map_or(0, |channel| channel.links.last_round_trip(peer))
+    }
+
     /// Whether the link has just met such a demand. If not, it is tried.
     pub fn passes_trial(&mut self, now: u64, peer: NodeId, demand: Demand) -> bool {
         let step = self.trials.ask(now, self.own, peer, demand);
