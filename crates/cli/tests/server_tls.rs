@@ -122,6 +122,21 @@ fn a_nodes_refusal_of_a_certificate_has_the_kind_forbidden() {
 }
 
 #[test]
+fn a_node_does_its_jobs_although_its_new_files_are_unusable() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let cluster =
+        Cluster::start(Options { certs: Some(certs.clone()), ..options(&dir.path().join("data"), 1) }).unwrap();
+    std::fs::copy(certs.join("client/cert.pem"), certs.join("node/cert.pem")).unwrap();
+    let (operator, backup) = (certs.join("operator"), format!("file://{}/backup", dir.path().display()));
+    let flags = ["--endpoints", &cluster.node(0).address, "--tls", operator.to_str().unwrap()];
+    for command in [&["put", "seat/A1", "ann"][..], &["backup", &backup], &["restore", "--overwrite", &backup]] {
+        let ran = run(&[command, &flags].concat());
+        assert!(ran.status.success(), "{command:?}: {}", String::from_utf8_lossy(&ran.stderr));
+    }
+}
+
+#[test]
 fn a_gateway_certificate_cannot_answer_as_a_node() {
     let dir = tempfile::tempdir().unwrap();
     let certs = issue(dir.path().join("certs"));

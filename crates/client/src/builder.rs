@@ -32,6 +32,7 @@ pub struct ClientBuilder {
     pub(crate) check_lease: bool,
     pub(crate) routes: Vec<(String, String)>,
     pub(crate) tls: Option<PathBuf>,
+    pub(crate) loaded_tls: Option<leasehold_net::Tls>,
     pub(crate) purpose: Purpose,
     pub(crate) resume_memory: Option<ResumeMemory>,
 }
@@ -49,6 +50,7 @@ impl Default for ClientBuilder {
             check_lease: true,
             routes: Vec::new(),
             tls: None,
+            loaded_tls: None,
             purpose: Purpose::Application,
             resume_memory: None,
         }
@@ -101,6 +103,12 @@ impl ClientBuilder {
     /// Uses mutual TLS, with a folder that `leasehold certs` wrote. This wins over `LEASEHOLD_TLS`, and an empty path means none.
     pub fn tls(self, dir: impl Into<PathBuf>) -> Self {
         ClientBuilder { tls: Some(dir.into()), ..self }
+    }
+
+    /// In place of a folder.
+    #[doc(hidden)]
+    pub fn loaded_tls(self, loaded_tls: Option<leasehold_net::Tls>) -> Self {
+        ClientBuilder { loaded_tls, ..self.tls("") }
     }
 
     /// Asks for the room that nodes keep for gateways or operators.

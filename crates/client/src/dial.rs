@@ -101,7 +101,7 @@ impl Dialer {
         let data_at = Mutex::new(Instant::now());
         Ok(Dialer {
             routes,
-            trust: tls.map(Trust::new),
+            trust: tls.or(settings.loaded_tls.clone()).map(Trust::new),
             purpose: settings.purpose,
             name: settings.name[..settings.name.floor_char_boundary(MAX_NAME_BYTES)].into(),
             last_answered,

@@ -6,12 +6,12 @@
 
 use crate::mailbox::Letter;
 use crate::shared::Shared;
+use leasehold_net::Tls;
 use leasehold_proto::wire::reactor_of;
 use leasehold_proto::{Bytes, Job, META, Notice, Reply, Response};
 use rustc_hash::FxHashMap;
 use rustix::process::{getpriority_process, setpriority_process};
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
@@ -31,11 +31,15 @@ const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Home {
     pub advertised: String,
     pub bound: SocketAddr,
-    pub tls: Option<PathBuf>,
     pub(crate) shared: Arc<Shared>,
 }
 
 impl Home {
+    /// Not the node's own, since a client that is refused takes up files that a node would not.
+    pub fn tls(&self) -> Option<Tls> {
+        self.shared.settings.tls.as_ref().map(Tls::independent)
+    }
+
     /// `None` unless this node leads the shard, and soon has the snapshot in sound tables.
     pub async fn freeze(&self, settled: Settled) -> Option<Frozen> {
         let (mailboxes, began) = (&self.shared.mailboxes, Instant::now());

@@ -112,7 +112,7 @@ async fn client(home: &Home, restores: bool) -> Result<Arc<Client>> {
             let builder = Client::builder().name("a node's job").purpose(Purpose::Operator);
             // Linux takes the unspecified address for the machine's own.
             let builder = builder.route(&home.advertised, home.bound.to_string());
-            Arc::new(builder.tls(home.tls.clone().unwrap_or_default()).connect([&home.advertised]).await?)
+            Arc::new(builder.loaded_tls(home.tls()).connect([&home.advertised]).await?)
         }
     };
     if restores && db.map().format >= 7 {

@@ -106,6 +106,12 @@ impl Tls {
         Ok(Tls { dir, state, reloading: Arc::default() })
     }
 
+    /// Starts from the files that are in use, whatever the folder now holds, and follows the folder by itself.
+    pub fn independent(&self) -> Tls {
+        let state = Arc::new(Mutex::new(State { loaded: self.loaded(), seen: HashMap::new() }));
+        Tls { dir: self.dir.clone(), state, reloading: Arc::default() }
+    }
+
     /// Reads the folder again, and says whether it has changed. After an error all is as before, but for a usable new list.
     pub fn reload(&self) -> Result<bool, TlsError> {
         self.replace(Loaded::check_same_authority)

@@ -135,7 +135,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
     let mut listener = Some(mio::net::TcpListener::from_std(listener));
     let parts = polls.into_iter().zip(nodes).zip(read_aheads);
-    let home = Arc::new(Home { advertised: address, bound, tls: args.security.tls, shared: shared.clone() });
+    let home = Arc::new(Home { advertised: address, bound, shared: shared.clone() });
     let reactors = parts.map(|((poll, node), ahead)| {
         let jobs = Jobs::new(home.clone(), worker);
         Reactor::new(shared.clone(), poll, listener.take(), Intake { node, ahead, jobs })
