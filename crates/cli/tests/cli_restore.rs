@@ -86,7 +86,9 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     let other = source.folder.path().join("other");
     assert!(target.refused(&["restore", other.to_str().unwrap(), "--overwrite"]).contains("unfinished restore"));
     assert!(target.refused(&["restore", url, "--before", &until]).contains("unfinished restore"));
-    assert!(target.refused(&["backup", &shared(&target, "half")]).contains("awaits a restore"));
+    let half = &shared(&target, "half");
+    target.ok(&["backup", half]);
+    assert!(source.refused(&["restore", half, "--overwrite"]).contains("--incomplete"));
     (0..20).for_each(|row| assert_eq!(target.report(&["get", &format!("row/{row}")])["kind"], "damaged"));
     // It keeps to its moment, and does not load the base again.
     kept(&source, url, "later");

@@ -188,7 +188,8 @@ fn every_mode_refuses_a_backup_that_lacks_rows_before_it_writes() {
     let followed = &shared(&half, "followed");
     let _follower = follow(&half, followed);
     interrupt(&half, &local(&site, "whole"), &[]);
-    let at = timestamp(&half.report(&["put", "seat", "ann"])["commit_ts"]).to_string();
+    import(&half, r#"{"key":"seat","value":"ann"}"#);
+    let at = timestamp(&half.report(&["snapshot", "half"])["at"]).to_string();
     half.ok(&["backup", "night"]);
     eventually(|| half.run(&["restore", followed, "--check", "--until", &at]), |ran| !ran.err.contains("it covers"));
     site.ok(&["put", r"\x00leasehold/unfinished-source", "{}"]);
@@ -356,15 +357,26 @@ fn an_unfinished_restore_shows_no_superseded_version() {
     }
 }
 
-/// An open bug: journal/bugs/unfinished-restore-shows-old-versions.md.
 #[test]
-#[should_panic(expected = "a sold seat reads as absent")]
 fn an_unfinished_restore_calls_no_row_absent_that_it_has_yet_to_write() {
     let (source, target) = (Site::start(1, 1), Site::start(1, 1));
     source.ok(&["put", "gate", "sold"]);
     source.ok(&["backup", "night"]);
     interrupt(&target, &local(&source, "night"), &[]);
     assert_ne!(target.run(&["get", "gate"]).code, 3, "a sold seat reads as absent");
+    let during = &timestamp(&target.report(&["snapshot", "during"])["at"]).to_string();
+    target.ok(&["split", "--to", "2"]);
+    for call in [&["get", "gate"][..], &["scan"], &["put", "gate", "bob"]] {
+        assert_eq!(target.report(call)["kind"], "damaged", "{call:?}");
+    }
+    assert!(target.script("begin\nadd takings 5\ncommit\n").out.contains("damaged"));
+    for half in [local(&target, "half"), shared(&target, "shared-half")] {
+        target.ok(&["backup", &half]);
+        assert!(target.refused(&["restore", &half, "--check"]).contains("--incomplete"));
+    }
+    target.ok(&["restore", &local(&source, "night")]);
+    assert_eq!(target.ok(&["scan"]), "gate\tsold\n");
+    assert_eq!(target.report(&["get", "gate", "--at", during])["kind"], "too_old");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 mod backup_support;
 mod cli_support;
 
-use backup_support::{MARKER, bases, hold, local, shared};
+use backup_support::{bases, hold, local, shared};
 use cli_support::{Site, Talk, eventually, timestamp};
 use rand::prelude::*;
 use std::collections::BTreeMap;
@@ -278,10 +278,12 @@ fn restore(rng: &mut SmallRng, source: &Source, mode: Mode) {
         wait_for_runs(1);
         meanwhile.remove(key);
         if mode == Mode::Empty {
-            for seen in target.run(&["scan", "--json"]).lines().iter().filter(|it| it["value"].is_string()) {
-                let key = seen["key"].as_str().unwrap();
-                let is_final = rows.get(key).is_some_and(|row| seen["value"] == row.0);
-                assert!(is_final || key.starts_with(MARKER), "{what}: {seen} shows on the way");
+            assert_eq!(target.report(&["scan"])["kind"], "damaged", "{what}");
+            for (key, (value, _)) in &rows {
+                match runtime.block_on(async { db.snapshot().await?.get(key).await }) {
+                    Err(leasehold::Error::Damaged { .. }) => {}
+                    seen => assert!(seen == Ok(Some(value.clone().into())), "{what}: {key} is {seen:?} on the way"),
+                }
             }
         } else {
             commit(&target, &meanwhile);
@@ -297,6 +299,9 @@ fn restore(rng: &mut SmallRng, source: &Source, mode: Mode) {
         if mode == Mode::Shard && buys {
             gate.ok(&[&format!("put {key} meanwhile")]);
             meanwhile.insert(key.clone(), Some(("meanwhile".into(), false)));
+        }
+        if mode == Mode::Shard && rng.random() {
+            target.ok(&["split", "--to", "6"]);
         }
         gate.ok(&["commit"]);
         apply(&mut rows, &meanwhile);

@@ -79,7 +79,7 @@ pub struct Reopen {
 /// The rows that say that a restore is unfinished begin with this.
 pub const RESTORE_MARKER: &[u8] = b"\x00leasehold/unfinished-restore";
 
-/// A restore writes versions that it will replace. Until it has ended, nobody else may read or lock the shard's rows.
+/// A restore fills the shard. Until it has ended, nobody else may lock its rows, or read any that may be missing or old.
 ///
 /// Of two the greater counts, so a late copy does nothing, and neither does a command that has been taken over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -88,6 +88,8 @@ pub struct Replay {
     pub owner: Timestamp,
     /// Issued after its last commit.
     pub ended_at: Option<Timestamp>,
+    /// It writes each row once, so one that is there may be read.
+    pub writes_once: bool,
 }
 
 /// The requests by which a restore finds out what a shard lacks.

@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use leasehold::{Called, Client, Error, Key, Portion};
 use leasehold_backup::{Frame, Journal, RowPart, Rows, Seal, Unread};
 use leasehold_proto::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use leasehold_proto::{GroupId, Layout, Order, Request, Response, Scan, Timestamp};
+use leasehold_proto::{GroupId, Layout, Order, RESTORE_MARKER, Request, Response, Scan, Timestamp};
 use leasehold_server::jobs::{Frozen, Home, Settled};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -147,8 +147,22 @@ fn read_tables(frozen: &mut Option<Frozen>, scan: &Scan, rows: &mut Rows) -> Nex
     if frozen.is_some() && rows.body.len() < full { Next::End } else { Next::From(rest.into()) }
 }
 
+/// A snapshot of a half-restored cluster is read as it is. It has the restore's marker, so its backup never passes for whole.
+async fn read_page(db: &Client, portion: Portion, scan: &Scan) -> Result<Called> {
+    let called = db.call_portion(portion, Request::Scan(scan.clone())).await?;
+    let marker = async { db.snapshot_at(scan.at).await?.get(RESTORE_MARKER).await };
+    if matches!(&called, Called::Answered(it) if matches!(**it, Response::Damaged { .. } | Response::TooOld))
+        && db.map().format >= 7
+        && db.is_operator()
+        && matches!(marker.await, Ok(Some(_)))
+    {
+        return Ok(db.call_portion(portion, Request::Scan(scan.clone()).for_a_restore()).await?);
+    }
+    Ok(called)
+}
+
 async fn ask_shard(db: &Client, portion: Portion, scan: &mut Scan, part: &mut Rows) -> Result<Next> {
-    let response = match db.call_portion(portion, Request::Scan(scan.clone())).await? {
+    let response = match read_page(db, portion, scan).await? {
         Called::Divided(heirs) => return Ok(Next::Divided(heirs)),
         Called::Answered(response) => *response,
     };

@@ -169,7 +169,10 @@ fn a_replay_hides_every_row_until_its_last_owner_ends_it() {
     let [before, first, second] = [(); 3].map(|()| now(cluster));
     let replay = |cluster: &mut Cluster, owner, ends: bool| {
         let ended_at = ends.then(|| now(cluster));
-        assert_eq!(ask(cluster, SHARD, Request::Replay(New(Replay { owner, ended_at }))), Some(Response::Done));
+        assert_eq!(
+            ask(cluster, SHARD, Request::Replay(New(Replay { owner, ended_at, writes_once: false }))),
+            Some(Response::Done)
+        );
     };
     replay(cluster, first, false);
     replay(cluster, second, false);
@@ -189,4 +192,27 @@ fn a_replay_hides_every_row_until_its_last_owner_ends_it() {
     assert!(cluster.has(1, &key(1)));
     assert_eq!(get(cluster, during, 1), Some(Response::TooOld));
     assert!(matches!(get(cluster, before, 1), Some(Response::Values { .. })));
+
+    let [between, third] = [(); 2].map(|()| now(cluster));
+    [false, true].into_iter().for_each(|ends| replay(cluster, third, ends));
+    assert!(matches!(get(cluster, between, 1), Some(Response::Values { .. })));
+    assert_eq!(get(cluster, during, 1), Some(Response::TooOld));
+}
+
+#[test]
+fn a_restore_that_writes_each_row_once_shows_only_those_that_are_there() {
+    let cluster = &mut selling(6, 30);
+    let mut replay = Replay { owner: now(cluster), ended_at: None, writes_once: true };
+    assert_eq!(ask(cluster, SHARD, Request::Replay(New(replay))), Some(Response::Done));
+    let during = Request::Get(Get { at: now(cluster), keys: vec!["unwritten".into()] });
+    let locks = [&key(1), "unwritten"].map(|key| lock(cluster, key, Expect::Any, Wait::No));
+    for request in locks.into_iter().chain([read("unwritten"), scan("", "z", 1, Order::Ascending)]) {
+        assert!(matches!(ask(cluster, SHARD, request), Some(Response::Damaged { .. })));
+    }
+    assert!(cluster.has(1, &key(1)));
+
+    replay.ended_at = Some(now(cluster));
+    assert_eq!(ask(cluster, SHARD, Request::Replay(New(replay))), Some(Response::Done));
+    assert!(matches!(ask(cluster, SHARD, read("unwritten")), Some(Response::Values { .. })));
+    assert_eq!(ask(cluster, SHARD, during), Some(Response::TooOld));
 }

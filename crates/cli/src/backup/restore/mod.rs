@@ -373,10 +373,11 @@ async fn fill(
     rate: Option<u64>,
 ) -> Result<Marker> {
     let marker = marker.claim(db, start).await?;
-    if let Some((_, plan)) = source.plan() {
-        if !plan.changes.is_empty() && db.map().format >= 7 {
-            replay::begin(db, marker.owner).await?;
-        }
+    if db.map().format >= 7 {
+        // Without a plan, `merge` writes only last versions.
+        replay::begin(db, marker.owner, source.plan().is_none_or(|(_, plan)| plan.changes.is_empty())).await?;
+    }
+    if source.plan().is_some() {
         parallel::restore(db, source, Some(marker.clone()), rate).await?;
     } else {
         merge::restore(db, source, wanted, rate).await?;

@@ -1,4 +1,4 @@
-//! Has the shards refuse applications while a restore writes versions that it will replace.
+//! Has the shards refuse applications while a restore fills them.
 
 use crate::backup::patience::Outage;
 use anyhow::{Result, bail};
@@ -7,14 +7,16 @@ use leasehold_proto::format::New;
 use leasehold_proto::{Replay, Request, Response};
 
 /// `owner` is when this command began.
-pub async fn begin(db: &Client, owner: Timestamp) -> Result<()> {
+pub async fn begin(db: &Client, owner: Timestamp, writes_once: bool) -> Result<()> {
     db.see_missing_rows_as_absent();
-    Outage::Fail.repeat(|| tell(db, db.portions(), Replay { owner, ended_at: None })).await
+    Outage::Fail.repeat(|| tell(db, db.portions(), Replay { owner, ended_at: None, writes_once })).await
 }
 
 /// Unless a later command has taken over.
 pub async fn end(db: &Client, portions: &[Portion], owner: Timestamp) -> Result<()> {
-    let end = || async { tell(db, portions.into(), Replay { owner, ended_at: Some(db.timestamp().await?) }).await };
+    let end = || async {
+        tell(db, portions.into(), Replay { owner, ended_at: Some(db.timestamp().await?), writes_once: true }).await
+    };
     Outage::Fail.repeat(end).await
 }
 

@@ -7,6 +7,7 @@ use leasehold_proto::*;
 
 /// For keys that have no value at `at`.
 pub(super) fn of_keys<'k>(s: &Snapshot, keys: impl Iterator<Item = &'k Key> + Clone, at: Timestamp) -> Act<()> {
+    super::replay::admit_keys(s, keys.clone(), at)?;
     check(s, at, |ranges| keys.clone().find(|key| has(ranges, key)).cloned())
 }
 

@@ -88,6 +88,7 @@ fn kept_share(s: &Snapshot, txn: TxnId, key: &[u8]) -> Option<Share> {
 
 /// For a key that nobody is in the way of. Gives the row's number if it is not a counter yet.
 pub fn judge<'a>(s: &Snapshot, txn: TxnId, key: &'a Key, claim: Claim, fx: &mut Effects<'a>) -> Act<Option<Number>> {
+    super::replay::admit_keys(s, [key].into_iter(), crate::rows::NEWEST)?;
     let (counter, stored) = match s.state.counters.get(key) {
         Some(counter) => (Cow::Borrowed(counter), None),
         None => {

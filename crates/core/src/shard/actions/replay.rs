@@ -1,4 +1,4 @@
-//! Keeps applications from the versions that a restore [has yet to replace](crate::shard::table::superseded).
+//! Keeps applications from the rows that a restore [has yet to write or replace](crate::shard::table::superseded).
 
 use super::{Act, Snapshot};
 use crate::rows::NEWEST;
@@ -15,7 +15,7 @@ pub(super) fn admit(s: &Snapshot, call: &Call) -> Act<()> {
     let key = match &call.request {
         Request::Lock(lock) => return admit_lock(s, lock, call.restores),
         _ if !s.state.missing.superseded.affects(at) || call.restores => None,
-        Request::Get(get) => get.keys.iter().find(is_hidden),
+        Request::Get(get) if s.state.missing.superseded.has_old_versions(at) => get.keys.iter().find(is_hidden),
         Request::Scan(Scan { start, end, .. }) => {
             (is_hidden(&start) || end.is_none() || *end > prefix_end(RESTORE_MARKER)).then_some(start)
         }
@@ -26,11 +26,13 @@ pub(super) fn admit(s: &Snapshot, call: &Call) -> Act<()> {
 
 /// A commit's lock of a row that it replaces tells nothing.
 pub(super) fn admit_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
-    if !s.state.missing.superseded.affects(NEWEST) || restores {
-        return Ok(());
-    }
     let telling = lock.keys.iter().filter(|(_, it)| lock.pinned != Pinned::ForCommit || *it != Expect::Any);
-    refuse(s, telling.map(|(key, _)| key).find(is_hidden))
+    if restores { Ok(()) } else { admit_keys(s, telling.map(|(key, _)| key), NEWEST) }
+}
+
+/// For keys that are absent, or whose rows are to be changed: the restore may write those again.
+pub(super) fn admit_keys<'k>(s: &Snapshot, mut keys: impl Iterator<Item = &'k Key>, at: Timestamp) -> Act<()> {
+    if s.state.missing.superseded.affects(at) { refuse(s, keys.find(is_hidden)) } else { Ok(()) }
 }
 
 fn is_hidden(key: &&Key) -> bool {

@@ -145,7 +145,7 @@ fn only_a_restore_is_granted_a_row_that_was_closed_while_it_waited() {
 
         let lost = crate::rows::Hole::of_key(Space::Rows, &SEAT);
         if is_replayed {
-            let replay = Replay { owner: rig.timestamp(), ended_at: None };
+            let replay = Replay { owner: rig.timestamp(), ended_at: None, writes_once: false };
             rig.send(3, Request::Replay(leasehold_proto::format::New(replay)));
         } else {
             rig.with(|shard, cx| shard.give_up(cx, reply_to(3), lost, Vec::new())).unwrap();
