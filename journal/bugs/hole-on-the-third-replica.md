@@ -1,9 +1,22 @@
-# Open: a hole ends up on all three replicas although only two were damaged
+# A hole ends up on all three replicas although only two were damaged
 
-**Found by** `the_promises_hold_while_files_are_damaged`, which failed once.
+**Found by** `the_promises_hold_while_files_are_damaged`, which failed in about 1 of 42 runs of a debug build.
 
-**How it shows.** `leasehold chaos --secs 10 --seed 11 --tasks 3 --faults rot-two --spare-coordinators` flips bytes in two replicas of each shard, and kills a node. `scrub` then finds one row's range lost on all three. The audit's reads were right.
+**How it showed.** `leasehold chaos --secs 10 --seed 11 --tasks 3 --faults rot-two --spare-coordinators` flips bytes in two replicas of each shard, and kills a node. `scrub` then found one row's range lost on all three.
 
-It repeated in 1 of 42 runs of a debug build. Release builds passed 24 runs each, both before and after the latest changes to mending.
+**Cause.** Two replicas had lost the same old version of a row, and no read had met it. The sound replica was down for 3 s. That run keeps little log, so the others trimmed what it lacked.
+They found their damage once it was back. The row had changed meanwhile, so the old store could not vouch for it, and a snapshot with the hole replaced that store. With default settings the absence must outlast 128 MiB of log.
 
-**Cause.** Not known. No fix has been tried, and no test shows it reliably.
+**Fix.** A replica scrubs its store before it trims log that a peer lacks, once for each absence. A hole that it finds keeps the log, as before. Moves already waited for a scrub, for the same reason.
+
+| Also considered | Why not |
+|---|---|
+| Always keep 128 MiB, whatever `--checkpoint-kib` says | It hides the loss from the test, and leaves it in longer absences. |
+| Let an old store give a changed row's earlier versions | It does nothing for verdicts, which no change record names. |
+
+**Cost.** A long absence makes the other replicas read their stores once, at up to 400 MiB/s a node, and their logs grow meanwhile. A disk that has used up half its reserve does not wait, since a scrub needs room to end.
+Damage that strikes both replicas after that scrub still leaves only a store that is not current.
+
+**Why the tests missed it.** The simulator's seeds never damage one range on two replicas, and the scripted tests scrubbed before the log was trimmed, or damaged the rows afterwards.
+
+**Test.** `the_log_is_kept_for_an_absent_replica_although_nobody_has_met_the_damage_that_it_can_mend`, and the planted bug `trim_does_not_scrub`.

@@ -8,6 +8,7 @@
 //! hints run out, and nodes send to all of a group's replicas.
 
 use super::Node;
+use super::io::Helpers;
 use super::transport::message::{Leadership, Part};
 use crate::meta::Health;
 use crate::meta::split::cut_off_shard;
@@ -49,6 +50,8 @@ pub(super) struct Greetings {
 struct Peer {
     /// The seconds since it was heard, counted in ticks, which stand still while this node does.
     silent_secs: u64,
+    /// The same, if what another node has relayed counts too.
+    unreachable_secs: u64,
     heard: bool,
     /// Of the map that it had when it was last heard.
     shown_epoch: u64,
@@ -100,8 +103,14 @@ impl Greetings {
                 health.dead.extend((peer.silent_secs * 1_000 >= dead_after_ms).then_some(id));
             }
             peer.silent_secs += 1;
+            peer.unreachable_secs += 1;
         }
         health
+    }
+
+    /// For each message of that node's, however it has come.
+    pub fn reached_by(&mut self, id: NodeId) {
+        self.peers.entry(id).and_modify(|peer| peer.unreachable_secs = 0);
     }
 }
 
@@ -115,6 +124,7 @@ impl Node {
     pub(super) fn heard_from(&mut self, from: NodeId, epoch: u64) {
         let peer = self.greetings.peers.entry(from).or_default();
         (peer.silent_secs, peer.heard, peer.epoch, peer.shown_epoch) = (0, true, epoch, epoch);
+        peer.unreachable_secs = 0;
         // A new map is still on its way from the meta leader, and need not come from every other node too.
         if epoch < self.io.map.epoch && self.io.now >= self.maps.changed_at + MAP_INTERVAL {
             self.offer_map(from);
@@ -142,7 +152,8 @@ impl Node {
             return;
         }
         let health = self.greetings.survey(self.io.tuning.dead_after_ms);
-        self.io.dead.lock().unwrap().clone_from(&health.dead);
+        let is_gone = |id: &NodeId| self.greetings.peers[id].unreachable_secs * 1_000 > self.io.tuning.dead_after_ms;
+        *self.io.dead.lock().unwrap() = health.dead.iter().copied().filter(is_gone).collect();
         self.run_planner(&health);
         self.greet_everybody();
     }
@@ -180,12 +191,28 @@ impl Node {
                 self.offer_map(to);
             }
             self.io.send(to, Part::Leaders(led.clone()));
+            self.seek_if_silent(to);
             if self.io.map.meta.contains(&to) {
                 self.io.send(to, Part::Usage(self.greetings.usage.report_of(self.io.now, own).into()));
             }
             // Meta replicas hear everything first-hand.
             if leads_meta && !self.io.map.meta.contains(&to) {
                 self.io.send(to, Part::LeaderExceptions(self.greetings.exceptions.clone()));
+            }
+        }
+    }
+
+    /// A dead node's stores may be given up. So well before it counts as that, it is asked for an answer through the nodes
+    /// that share a shard with both.
+    fn seek_if_silent(&mut self, to: NodeId) {
+        let io = &mut self.io;
+        let is_overdue = |peer: &Peer| peer.has_fallen_silent() && peer.silent_secs * 2_000 >= io.tuning.dead_after_ms;
+        if self.greetings.peers.get(&to).is_some_and(is_overdue) {
+            let shared = io.map.shards.iter().filter(|replicas| replicas.contains(&io.id) && replicas.contains(&to));
+            let helpers = Vec::from_iter(BTreeSet::from_iter(shared.flatten().copied()));
+            if !helpers.is_empty() {
+                let ask = Part::Trial { reactor: io.place.number as u8, sent_at: 0, padding: Bytes::new() };
+                io.send_with(Helpers::Nodes(&helpers), to, ask, true);
             }
         }
     }

@@ -51,6 +51,7 @@ impl Node {
         if let Some(delivery) =
             self.io.transport.receive(self.io.now, &mut self.io.health.vitals, &self.io.map, message)
         {
+            self.greetings.reached_by(delivery.from);
             self.deliver(delivery);
         }
     }

@@ -108,11 +108,7 @@ impl Replica {
         self.receiver.tick(io, &self.raft);
         self.exec.tick(io, &mut self.raft);
         self.mender.tick(io.now);
-        let mut needs = self.sender.needs(io.now, &self.raft);
-        if self.mender.keeps_log(&self.raft) {
-            needs = snapshot::Needs { from: 0, bytes: needs.bytes.max(LOG_FOR_HOLES) };
-        }
-        self.exec.trim_log(io, &mut self.raft, needs);
+        self.trim_log(io);
         if heartbeat {
             self.exec.trim_damaged_log(io, &mut self.raft);
             self.exec.watch_disks(io, &mut self.raft);
@@ -131,6 +127,16 @@ impl Replica {
                 self.raft.change_members(io);
             }
         }
+    }
+
+    fn trim_log(&mut self, io: &mut Io) {
+        let needs = self.sender.needs(io.now, &self.raft);
+        let mut spare = self.exec.spare_log(io, &self.raft, &needs);
+        if self.exec.state().is_some_and(|state| self.mender.keeps_log(io, &self.raft, state, spare)) {
+            let needs = snapshot::Needs { from: 0, bytes: needs.bytes.max(LOG_FOR_HOLES) };
+            spare = self.exec.spare_log(io, &self.raft, &needs);
+        }
+        self.exec.trim_log(io, &mut self.raft, spare);
     }
 
     /// Does all that follows from this round's input.

@@ -305,6 +305,23 @@ fn the_log_is_kept_through_restarts_for_a_replica_that_can_fill_a_hole() {
 }
 
 #[test]
+fn the_log_is_kept_for_an_absent_replica_although_nobody_has_met_the_damage_that_it_can_mend() {
+    let mut cluster = selling(30, 20);
+    // The scrub for an earlier absence does not count.
+    for (row, sound) in [(10, 3), (11, 3), (12, 1), (13, 2)] {
+        cluster.kill(sound);
+        cluster.wait_for(2_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
+        overwrite(&mut cluster, row, Some("resold"));
+        cluster.pass(100);
+        (1..=3).filter(|&id| id != sound).for_each(|id| damage(&mut cluster, id, row..row + 1, 0));
+        (0..300).for_each(|later| sell(&mut cluster, &key(1_000 * row + later)));
+        cluster.start(sound);
+        cluster.wait_for(5_000, |cluster| has_rejoined(cluster, sound));
+        assert_eq!(scrub(&mut cluster, &[1, 2, 3]), [], "node {sound}'s sound copy is lost");
+    }
+}
+
+#[test]
 fn the_many_small_holes_that_one_peer_leaves_are_fetched_together_from_the_other() {
     let mut cluster = selling(11, 100);
     damage(&mut cluster, 1, 0..100, 0);
@@ -809,26 +826,50 @@ fn a_row_expires_although_its_part_of_the_expiry_queue_was_given_up() {
     assert!(expires(&[1, 2, 3]), "the row never expires");
 }
 
-/// An open bug: journal/bugs/move-gives-up-a-live-node.md.
 #[test]
-#[should_panic(expected = "the move has deleted the last copy")]
 fn a_move_keeps_the_last_copy_on_a_drained_node_that_only_the_leader_cannot_reach() {
-    const ROWS: usize = 3_000;
-    let survives = |cuts| {
-        let mut cluster = selling(29, ROWS);
+    let survives = |cuts, rows, down_ms| {
+        let mut cluster = selling(29, rows);
         cluster.add_node();
         cluster.cuts = cuts;
         cluster.pass(cluster.tuning.dead_after_ms + 3_000);
         let voters = cluster.replica(1, SHARD).unwrap().voters;
-        assert!(voters.contains(&2) && is_sound(&mut cluster, 2, &key(ROWS - 1)));
-        voters.into_iter().filter(|&id| id != 2).for_each(|id| damage(&mut cluster, id, 0..ROWS, 0));
+        assert!(voters.contains(&2) && is_sound(&mut cluster, 2, &key(rows - 1)));
+        voters.into_iter().filter(|&id| id != 2).for_each(|id| damage(&mut cluster, id, 0..rows, 0));
         assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
+        if down_ms > 0 {
+            cluster.kill(2);
+            cluster.pass(down_ms);
+            cluster.start(2);
+        }
         cluster.pass(10_000);
         cluster.cuts.clear();
         cluster.pass(20_000);
         assert!(cluster.replica(2, SHARD).is_none());
-        matches!(get(&mut cluster, Timestamp::NONE, ROWS - 1), Some(Response::Values { values, .. }) if values[0].is_some())
+        matches!(get(&mut cluster, Timestamp::NONE, rows - 1), Some(Response::Values { values, .. }) if values[0].is_some())
     };
-    assert!(survives(Vec::new()));
-    assert!(survives(vec![(1, 2), (2, 1)]), "the move has deleted the last copy");
+    assert!(survives(Vec::new(), 3_000, 0));
+    assert!(survives(vec![(1, 2), (2, 1)], 3_000, 0), "the move has deleted the last copy");
+    assert!(survives(vec![(1, 2), (2, 1)], 10, 2_500) && survives(vec![(2, 1)], 10, 2_500));
+}
+
+/// Two followers have nothing but greetings to send each other.
+#[test]
+fn a_follower_gives_up_no_drained_node_that_others_hear_once_it_leads() {
+    let mut cluster = selling(31, 10);
+    cluster.add_node();
+    cluster.pass(10_000);
+    assert_eq!((cluster.leader(SHARD), cluster.replica(1, SHARD).unwrap().voters), (Some(1), vec![1, 2, 4]));
+    cluster.cuts = vec![(4, 2), (2, 4)];
+    cluster.pass(cluster.tuning.dead_after_ms + 3_000);
+    [1, 4].into_iter().for_each(|id| damage(&mut cluster, id, 0..10, 0));
+    cluster.kill(2);
+    cluster.node(1).transfer_leaders();
+    cluster.wait_for(1_000, |cluster| cluster.leader(SHARD) == Some(4));
+    cluster.wait_for(1_000, |cluster| cluster.command(3, Command::Drain { node: 2 }) == Some(Response::Done));
+    cluster.pass(2_500);
+    cluster.start(2);
+    cluster.cuts.clear();
+    cluster.wait_for(30_000, |cluster| cluster.replica(2, SHARD).is_none());
+    assert!(reads(&mut cluster, 9), "the move has deleted the last copy");
 }

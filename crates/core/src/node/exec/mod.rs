@@ -299,10 +299,10 @@ impl Executor {
         }
     }
 
-    /// Trims only up to a checkpoint that is durable, and keeps what followers that are away or being rebuilt will need.
-    pub fn trim_log(&mut self, io: &mut Io, raft: &mut Consensus, snapshots: Needs) {
+    /// How far the log may be trimmed: up to a durable checkpoint, less what followers that are away or being rebuilt will need.
+    pub fn spare_log(&self, io: &Io, raft: &Consensus, snapshots: &Needs) -> u64 {
         let base = raft.log().base().index;
-        let Some(state) = self.state.as_mut().ok().filter(|state| state.checkpointed() > base) else { return };
+        let Some(state) = self.opened().filter(|state| state.checkpointed() > base) else { return base };
         let live = raft.followers().iter().filter(|follower| follower.is_live(io.now));
         let live = live.filter(|follower| io.room == Room::Ample || self.disks.takes_entries(raft, follower));
         let needed = live.map(|follower| raft.matched(follower.id).max(base)).min().unwrap_or(u64::MAX);
@@ -312,8 +312,12 @@ impl Executor {
         let kept = if everyone < state.checkpointed() { kept_for_absent(io, state) } else { everyone };
         let wanted = kept.min(needed).max(everyone).min(snapshots.from);
         let most = retained.saturating_mul(CATCH_UP_FACTOR).saturating_add(snapshots.bytes);
-        let index = wanted.max(state.behind_by(most)).min(state.checkpointed());
-        if let Some(base) = raft.log().at(index).filter(|_| index > base) {
+        wanted.max(state.behind_by(most)).min(state.checkpointed())
+    }
+
+    pub fn trim_log(&mut self, io: &mut Io, raft: &mut Consensus, index: u64) {
+        if let Some((base, state)) = raft.log().at(index).filter(|_| index > raft.log().base().index).zip(self.state())
+        {
             raft.trim(io, base);
             state.forget_checkpoints(index);
         }

@@ -17,6 +17,7 @@ mod operator;
 mod peers;
 mod replaced;
 mod source;
+mod vetting;
 
 pub(super) use heirs::{Referral, lacks_store};
 pub(super) use message::Message;
@@ -31,7 +32,7 @@ use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part, StoreError};
 use fetch::{End, Fetch};
 use kept_log::KeptLog;
-use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId};
+use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId, Room};
 use message::{Prospect, Report};
 use old_log::{Borrower, Lender};
 use peers::{PROBE, Peers, QUIET};
@@ -39,6 +40,7 @@ use replaced::Replaced;
 use source::Source;
 use std::collections::BTreeMap;
 use std::task::Poll;
+use vetting::Vetting;
 
 /// So many ranges get a line of the log each, when many change at once.
 const LOGGED_AT_ONCE: usize = 8;
@@ -72,6 +74,7 @@ pub(super) struct Mender {
     borrower: Option<Borrower>,
     lender: Lender,
     pub kept_log: KeptLog,
+    vetting: Vetting,
     replaced: Option<Box<Replaced>>,
     /// The move for which it has begun to scrub.
     scrubs_for: Option<Move>,
@@ -99,10 +102,12 @@ impl Mender {
         io.poll_soon(group);
     }
 
-    /// Whether to keep the log, so that a peer which can mend a hole does not become too old.
-    pub fn keeps_log(&self, raft: &Consensus) -> bool {
+    /// Whether to keep the log up to `spare` after all, so that a peer which can mend a hole does not become too old.
+    pub fn keeps_log(&mut self, io: &Io, raft: &Consensus, state: &mut State, spare: u64) -> bool {
         // After a start it has yet to look at the store.
-        self.store.is_none() || self.awaits_store() || self.kept_log.is_kept(raft)
+        let is_wanted = self.store.is_none() || self.awaits_store() || self.kept_log.is_kept(raft);
+        // A scrub needs room to end.
+        is_wanted || io.room != Room::Exhausted && !self.vetting.allows(raft, state, spare)
     }
 
     /// Whether the others should keep theirs.
@@ -254,6 +259,7 @@ impl Mender {
         }
         let is_examining = self.wanted.is_some() && state.store.is_examining();
         let has_erased = !self.erased.is_empty() && state.store.visible() >= self.erased_at;
+        self.vetting.note_progress(raft, state);
         let holes = RangeSet::from_iter(state.store.holes());
         let is_changed = holes != self.holes;
         if is_changed {

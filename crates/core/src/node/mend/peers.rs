@@ -106,7 +106,7 @@ pub struct Peers {
     probe_at: u64,
 }
 
-/// A node that is dead, and that an operator has drained. Either alone may just be restarting.
+/// A node that is dead, also to those who relay for this one, and that an operator has drained. Either alone may just be restarting.
 pub fn is_given_up(io: &Io, id: NodeId) -> bool {
     io.map.node(id).is_none_or(|node| node.draining && io.dead.lock().unwrap().contains(&id))
 }
