@@ -1,6 +1,6 @@
 """`lock_first` and `unlock`."""
 
-from harness.remote import ABSENT, declined, fails
+from harness.remote import ABSENT, declined, fails, tries
 from harness.servers import eventually
 from harness.world import World, case
 
@@ -62,3 +62,20 @@ def a_resumers_read_that_fails_partway_does_not_count(w: World, key_bytes: int) 
             webhook.batch_get([order, *(f"{w.key}{n}".ljust(key_bytes) for n in range(300)), "x" * 5000])
         webhook.put(order, "paid")
     assert w.db.get(order) == "cancelled"
+
+
+@case(key_bytes=[1, 4000])
+def an_unlock_that_fails_partway_lets_no_part_of_its_writes_commit(w: World, key_bytes: int) -> None:
+    seats = [f"{w.key}{n}".ljust(key_bytes) for n in range(300)]
+    w.db.put(stock := w.key + "stock", "1")
+
+    def buy() -> None:
+        with w.db.transaction() as basket:
+            basket.lock(seats)
+            basket.put_all([(seat, "ann") for seat in seats])
+            basket.take(stock, 1)
+            with fails("invalid"):
+                basket.unlock([*seats, stock])
+
+    tries(buy, "invalid")
+    assert [w.db.get(key) for key in (seats[0], seats[-1], stock)] in (["ann", "ann", "0"], [None, None, "1"])

@@ -220,3 +220,27 @@ def test_a_resumers_block_does_not_end_well_after_its_detach_was_interrupted_as_
     assert txn.next_handle is not None
     db.resume(txn.next_handle).commit()
     assert db.get(key) == b"ann"
+
+
+def test_a_scan_that_asyncio_has_left_does_not_read_the_row_that_a_resumer_then_writes(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    orders = [f"{key}order/{number:04}" for number in range(1100)]
+    with db.transaction() as txn:
+        for order in orders:
+            txn.put(order, "open")
+    with db.transaction() as basket:
+        basket.get(orders[-1])
+        basket.lock([key + "seat"])
+        handle = basket.detach(600)
+    db.put(orders[-1], "cancelled")
+
+    async def webhook() -> None:
+        async with leasehold.aio.Client(cluster.gateway) as db, await db.resume(handle) as txn:
+            async for _ in txn.scan_iter(prefix=key + "order/"):
+                break
+            txn.put(orders[-1], "paid")
+            await txn.detach(600)
+
+    with pytest.raises(leasehold.Conflict):
+        asyncio.run(webhook())

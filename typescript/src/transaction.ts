@@ -348,8 +348,8 @@ export class Transaction {
       try {
         for (const part of parts) answers.push(await this.#call(callOf(part)));
       } catch (error) {
-        // The store takes the earlier parts for read, and would let a resumer write those rows unseen.
-        if (answers[0]?.rows && this.#link.resumed) this.#fail(error);
+        // Earlier parts have dropped their writes, or count as read, so that a resumer could write them unseen.
+        if (answers[0] && (!answers[0].rows || this.#link.resumed)) this.#fail(error);
         throw error;
       }
       return answers;

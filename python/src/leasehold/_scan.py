@@ -5,6 +5,9 @@ Invariant: it gives the rows that the transaction saw when it began.
 Each page shows the writes that were sent before it. So a row that is still to come is read before it is first written.
 """
 
+from collections import deque
+from collections.abc import AsyncIterator, Awaitable, Callable
+
 from leasehold.v1 import gateway_pb2 as pb
 
 
@@ -44,3 +47,25 @@ class PagedScan:
 
     def _is_to_come(self, key: bytes) -> bool:
         return not self.done and self._start <= key and (self._end is None or key < self._end)
+
+
+class ScanRows(AsyncIterator[tuple[bytes, bytes]]):
+    """Not a generator, which asyncio would keep after a `break`. Its scan would go on reading what is written."""
+
+    def __init__(self, scan: PagedScan, fetch: Callable[[PagedScan], Awaitable[list[tuple[bytes, bytes]]]]) -> None:
+        self._scan, self._fetch, self._rows = scan, fetch, deque[tuple[bytes, bytes]]()
+
+    async def __anext__(self) -> tuple[bytes, bytes]:
+        while not self._rows:
+            if self._scan.done:
+                raise StopAsyncIteration
+            try:
+                self._rows.extend(await self._fetch(self._scan))
+            except BaseException:
+                await self.aclose()
+                raise
+        return self._rows.popleft()
+
+    async def aclose(self) -> None:
+        self._scan.done = True
+        self._rows.clear()

@@ -21,7 +21,7 @@ from typing import Self, TypeVar
 from leasehold import _order, errors
 from leasehold._gateways import Gateways
 from leasehold._link import Link
-from leasehold._scan import PagedScan
+from leasehold._scan import PagedScan, ScanRows
 from leasehold._values import (
     Data,
     Expect,
@@ -115,16 +115,8 @@ class Transaction:
 
     async def batch_get(self, keys: Iterable[Data]) -> list[bytes | None]:
         """One value for each key, in the order asked."""
-        rows: list[Row] = []
-        try:
-            for part in _in_parts(encode_keys(keys), len):
-                rows += await self._rows(pb.Request(get=pb.Get(keys=part)))
-        except errors.Error as error:
-            # The store takes the earlier parts for read, and would let a resumer write those rows unseen.
-            if rows and self._link.resumed:
-                self._fail(error)
-            raise
-        return [value for _, value in rows]
+        parts = [pb.Request(get=pb.Get(keys=part)) for part in _in_parts(encode_keys(keys), len)]
+        return [value for _, value in await self._rows_in_parts(parts)]
 
     async def scan(
         self,
@@ -152,13 +144,7 @@ class Transaction:
         reverse: bool = False,
     ) -> AsyncIterator[tuple[bytes, bytes]]:
         """Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write."""
-
-        async def rows(scan: PagedScan) -> AsyncIterator[tuple[bytes, bytes]]:
-            while not scan.done:
-                for row in await self._page(scan):
-                    yield row
-
-        return rows(self._begin_scan(scan_of(start, end, prefix, limit, reverse)))
+        return ScanRows(self._begin_scan(scan_of(start, end, prefix, limit, reverse)), self._page)
 
     async def lock(self, keys: Iterable[Data], *, wait: float | None = None) -> list[bytes | None]:
         """Locks all the keys or none, and gives their values. `wait` is in seconds, and zero does not wait."""
@@ -181,8 +167,8 @@ class Transaction:
 
     async def unlock(self, keys: Iterable[Data]) -> None:
         """Frees the keys and drops their writes. A resumed hold keeps its own until this detaches or commits."""
-        for part in _in_parts(encode_keys(keys), len):
-            await self._call(pb.Request(unlock=pb.Unlock(keys=part)))
+        parts = [pb.Request(unlock=pb.Unlock(keys=part)) for part in _in_parts(encode_keys(keys), len)]
+        await self._rows_in_parts(parts)
 
     def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
         """Buffers a write. The row is deleted `ttl` seconds after the commit, unless it is written again."""
@@ -439,6 +425,18 @@ class Transaction:
                     scan.earlier.update(zip(keys, await self.batch_get(keys), strict=True))
                 finally:
                     self._writes += later
+
+    async def _rows_in_parts(self, parts: list[pb.Request]) -> list[Row]:
+        rows: list[Row] = []
+        for part in parts:
+            try:
+                rows += await self._rows(part)
+            except errors.Error as error:
+                # Earlier parts have dropped their writes, or count as read, so that a resumer could write them unseen.
+                if part is not parts[0] and (part.HasField("unlock") or self._link.resumed):
+                    self._fail(error)
+                raise
+        return rows
 
     async def _rows(self, request: pb.Request) -> list[Row]:
         rows = [row for answer in await self._call(request) for row in answer.rows.rows]
