@@ -1,14 +1,16 @@
-# Open: a consumer that restarts from an unacknowledged cursor is lost on a quiet range
+# A consumer that restarted from an unacknowledged cursor was lost on a quiet range
 
 **Found by** an independent tester, which is a model. A `manual_ack` consumer saved a commit's cursor, stopped before `acknowledge`, and began again from that cursor. Nothing committed for `keep`, and it failed as `too_old` at its next reconnection.
 
-**Cause.** The name stays before that commit, which the consumer is never given again, and so never acknowledges. A bookmark records only the quiet stretch that follows its own place.
+**Cause.** The name stays before that commit, which the consumer is never given again, and so never acknowledges. A bookmark recorded only the quiet stretch that follows its own place.
 
-**Options.** Neither was built.
+**Fix.** The meta group also records the quiet stretch from where a run began. It keeps history, and that cursor, as a bookmark does, and an acknowledgement of the cursor joins the two. A watch without `since` still goes on from the bookmark, or fails as `too_old`.
+The Rust watch reports the stretch, also in a gateway. A Python or TypeScript watch that reconnects says where its stretch began, since the new stream cannot know. All of it needs format 7.
 
-- Take `since` for an acknowledgement. An application that reopens from `watch.cursor` with commits still in its queue would then lose them in a crash. That would trade a refusal for a skipped commit.
-- Record a second quiet stretch, ahead of the bookmark, which keeps its cursor good after the name is lost. That changes the meta group's state, and what each client sends when it reconnects.
+**Not chosen.** To take `since` for an acknowledgement. An application that reopens from `watch.cursor` with commits still in its queue would lose them in a crash. That would trade a refusal for a skipped commit.
 
-Meanwhile the manual says to acknowledge the saved cursor once the watch is open.
+**Cost.** One more field in `WatchRequest`. A client that does not set it keeps its cursor only for `keep` after its stream first breaks.
 
-**Test.** `test_a_consumer_that_restarts_from_its_saved_cursor_follows_a_quiet_range` passes with that acknowledgement, and is expected to fail without it.
+**Why the tests missed it.** They checked that such a name stays behind, and not for as long as `keep`.
+
+**Tests.** `a_saved_cursor_stays_good_on_a_quiet_range_and_acknowledges_nothing`, in Rust and in the conformance suite, and `test_a_consumer_that_restarts_from_its_saved_cursor_follows_a_quiet_range`.

@@ -193,10 +193,7 @@ def test_the_manuals_consumer_gets_a_commit_again_if_its_handler_was_unavailable
     assert seen == [b"a", b"b", b"b", b"c"]
 
 
-UNACKNOWLEDGED = pytest.mark.xfail(strict=True, raises=leasehold.TooOld, reason="journal/bugs/saved-cursor-lost.md")
-
-
-@pytest.mark.parametrize("acknowledges", [True, pytest.param(False, marks=UNACKNOWLEDGED)])
+@pytest.mark.parametrize("acknowledges", [True, False])
 def test_a_consumer_that_restarts_from_its_saved_cursor_follows_a_quiet_range(
     forgetful: Cluster, key: str, acknowledges: bool
 ) -> None:
@@ -206,7 +203,7 @@ def test_a_consumer_that_restarts_from_its_saved_cursor_follows_a_quiet_range(
         return bool(consumer["lost"] or consumer["lag_ms"] < age_ms - 3000)
 
     with leasehold.Client(forgetful.gateway) as db:
-        options: dict[str, Any] = {"prefix": key, "name": key, "manual_ack": True, "keep": None if acknowledges else 3}
+        options: dict[str, Any] = {"prefix": key, "name": key, "manual_ack": True, "keep": None if acknowledges else 8}
         with db.watch(**options) as commits:
             db.put(key, "a")
             saved, saved_at = next(commits).cursor, time.monotonic()

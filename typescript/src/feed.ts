@@ -86,6 +86,8 @@ export class Feed {
   #setbacks = 0;
   /** How many timeouts of a stall to wait out on a slow link. It grows, since each move asks for the same data again. */
   #stay = 0;
+  /** The first cursor, which becomes empty once a commit has come. */
+  #quietSince: string | undefined;
 
   /** `owed` gives the cursor from which commits are still to be acknowledged, if any are. */
   constructor(
@@ -124,6 +126,8 @@ export class Feed {
           continue;
         }
         const commits = source.join(message);
+        this.#quietSince = message.commits.length > 0 ? "" : (this.#quietSince ?? message.cursor);
+        this.request.quietSince = this.#quietSince;
         if (message.cursor !== this.request.cursor) {
           this.#setbacks = 0;
           this.#stay = Math.min(this.#stay, 2 * source.stalledFor);

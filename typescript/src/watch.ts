@@ -265,6 +265,7 @@ function requestOf(options: WatchOptions, patient: boolean): pb.WatchRequest {
     patient,
     messageBytes: MESSAGE_BYTES,
     acknowledged: "",
+    quietSince: "",
     heard: 0n,
   };
 }

@@ -94,6 +94,28 @@ async fn a_name_that_acknowledges_by_hand_passes_a_quiet_time_but_no_commit() {
     assert_eq!(next_value(&mut db.watch_with(.., options.since(first)).await.unwrap()).await, "bob");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_saved_cursor_stays_good_on_a_quiet_range_and_acknowledges_nothing() {
+    let site = site(Vec::new());
+    let db = Client::connect(site.cluster.endpoints()).await.unwrap();
+    let options = WatchOptions::default().name("outbox").manual_ack();
+    let mut watch = db.watch_with(.., options.clone()).await.unwrap();
+    site.ok(&["put", "seat", "ann"]);
+    let saved = watch.next().await.unwrap();
+    watch = db.watch_with(.., options.clone().since(saved.cursor).keep(Duration::from_secs(8))).await.unwrap();
+    let outlast = async {
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        until_collected(&db, saved.commit_ts).await;
+    };
+    tokio::select! {
+        next = watch.next() => panic!("{next:?}"),
+        () = outlast => drop(watch),
+    }
+    site.ok(&["put", "seat", "bob"]);
+    assert_eq!(next_value(&mut db.watch_with(.., options.clone().since(saved.cursor)).await.unwrap()).await, "bob");
+    assert_eq!(db.watch_with(.., options).await.err(), Some(Error::TooOld));
+}
+
 async fn until_collected(db: &Client, at: Timestamp) {
     use leasehold::proto::{Get, Request, Response};
     let read = async |shard| db.call_leader(shard, Request::Get(Get { at, keys: Vec::new() })).await.unwrap().response;

@@ -20,6 +20,8 @@ pub struct Subscription {
     began: FeedPlace,
     /// It knows nothing of the commits between its bookmark and this: it began here, or another run has stepped back.
     skipped_to: Option<FeedPlace>,
+    /// Where it began, if that is past its bookmark and the cluster can keep a stretch ahead of that.
+    ahead_since: Option<FeedPlace>,
     /// The bookmark once all that the application has been given is acknowledged.
     given: Option<Bookmark>,
     /// What the meta group last confirmed.
@@ -57,6 +59,7 @@ impl Subscription {
             bookmark: Bookmark::at(began),
             began,
             skipped_to: None,
+            ahead_since: None,
             given: None,
             confirmed: None,
             confirmed_at: Timestamp::NONE,
@@ -80,7 +83,7 @@ impl Subscription {
         opening(map, who, Opening::Handled(handled.place_in(map.cluster)?), heard)
     }
 
-    /// Takes the reply to either.
+    /// Takes the reply to either. One that goes on for a broken stream must then [say so](Subscription::going_on).
     pub fn opened(
         map: &ClusterMap,
         who: Subscriber,
@@ -88,19 +91,30 @@ impl Subscription {
         response: Response,
         now: Micros,
     ) -> Result<Subscription, Error> {
-        let Response::Bookmark(bookmark, confirmed_at) = response else { return Err(refusal(response)) };
+        let Response::Bookmark(bookmark, confirmed_at, ahead) = response else { return Err(refusal(response)) };
         let new = Subscription::new(map, who, Cursor { cluster: map.cluster, place: bookmark.place }, now)?;
         // Only a stretch without commits may be passed, however far other runs of the name have come.
-        let from = from.map(|from| from.place).filter(|from| !(bookmark.quiet_since..=bookmark.place).contains(from));
+        let from = from.map(|from| from.place).filter(|&from| !bookmark.covers(from));
+        let skipped_to = from.filter(|&from| from > bookmark.place);
+        let ahead = ahead.0.filter(|ahead| from.is_some_and(|from| ahead.covers(from)));
         Ok(Subscription {
-            began: from.unwrap_or(bookmark.place),
-            skipped_to: from.filter(|&from| from > bookmark.place),
+            began: ahead.map(|ahead| ahead.place).or(from).unwrap_or(bookmark.place),
+            skipped_to,
+            ahead_since: skipped_to.filter(|_| map.format >= 7),
             confirmed: Some(*bookmark),
             confirmed_at,
             called_at: Some(now),
             bookmark: *bookmark,
             ..new
         })
+    }
+
+    /// Takes over from a broken stream. If that has had no commit yet, it began at `quiet_since`.
+    pub fn going_on(mut self, quiet_since: Option<Cursor>) -> Result<Subscription, Error> {
+        let quiet_since = quiet_since.map(|cursor| cursor.place_in(self.cluster)).transpose()?;
+        self.skipped_to = self.skipped_to.min(quiet_since.or(self.skipped_to)).filter(|&to| to > self.bookmark.place);
+        self.ahead_since = self.ahead_since.and(quiet_since).and(self.skipped_to);
+        Ok(self)
     }
 
     /// Stands in for a consumer that runs elsewhere, whose last answer had this timestamp.
@@ -181,8 +195,14 @@ impl Subscription {
     pub fn advance(&self) -> Request {
         // Others may have acknowledged for it, as at a gateway. After a repair this is all that is known of that.
         let done = self.confirmed.filter(|it| it.place > self.bookmark.place).unwrap_or(self.bookmark);
-        let quiet = self.given.filter(|given| given.quiet_since <= done.place && given.place > done.place);
-        Request::Subscribe(Box::new(self.who.clone()), Subscribe::Advance(quiet.unwrap_or(done), self.confirmed_at))
+        let step = match self.given.filter(|given| given.place > done.place) {
+            Some(given) if given.quiet_since <= done.place => Subscribe::Advance(given, self.confirmed_at),
+            Some(given) if Some(given.quiet_since) == self.ahead_since => {
+                Subscribe::AdvanceAhead(format::New((done, self.confirmed_at, given)))
+            }
+            _ => Subscribe::Advance(done, self.confirmed_at),
+        };
+        Request::Subscribe(Box::new(self.who.clone()), step)
     }
 
     pub fn is_confirmed(&self, cursor: Cursor) -> bool {
@@ -190,7 +210,7 @@ impl Subscription {
     }
 
     pub fn answer(&mut self, response: Response) -> Result<(), Error> {
-        let Response::Bookmark(bookmark, confirmed_at) = response else { return Err(refusal(response)) };
+        let Response::Bookmark(bookmark, confirmed_at, _) = response else { return Err(refusal(response)) };
         // Another run has stepped back. To repeat what this one has already reported would undo that.
         if bookmark.place < self.bookmark.place && self.confirmed.is_some_and(|it| it.place >= self.bookmark.place) {
             self.skipped_to = self.skipped_to.max(Some(self.bookmark.quiet_since));
@@ -215,7 +235,7 @@ mod tests {
 
     fn answer(quiet_since: u64, tick: u64) -> Response {
         let bookmark = Bookmark { place: place(tick), quiet_since: place(quiet_since) };
-        Response::Bookmark(Box::new(bookmark), Timestamp::from_tick(100))
+        Response::Bookmark(Box::new(bookmark), Timestamp::from_tick(100), format::Since(None))
     }
 
     fn opened(from: Option<u64>, answer: Response) -> Subscription {
@@ -228,6 +248,20 @@ mod tests {
     fn reported(stream: &Subscription) -> Bookmark {
         let Request::Subscribe(_, Subscribe::Advance(bookmark, _)) = stream.advance() else { panic!() };
         bookmark
+    }
+
+    #[test]
+    fn a_run_that_began_past_its_bookmark_reports_the_quiet_stretch_from_there_and_no_other() {
+        let stretch = |mut stream: Subscription, last_commit: Option<u64>| {
+            stream.given(cursor(50), last_commit.map(cursor)).unwrap();
+            let Request::Subscribe(_, Subscribe::AdvanceAhead(step)) = stream.advance() else { return None };
+            assert_eq!(step.0.0, Bookmark::at(place(10)));
+            Some((step.0.2.quiet_since, step.0.2.place))
+        };
+        let (from, whole) = (|tick| opened(Some(tick), answer(10, 10)), Some((place(20), place(50))));
+        assert_eq!([stretch(from(20), None), stretch(from(20), Some(30))], [whole, None]);
+        assert_eq!(stretch(from(40).going_on(Some(cursor(20))).unwrap(), None), whole);
+        assert_eq!(stretch(from(40).going_on(None).unwrap(), None), None);
     }
 
     #[test]

@@ -67,21 +67,12 @@ pub struct Context<'a> {
     pub risked: u64,
 }
 
-/// How full the disks of a group are.
-#[derive(Clone, Copy, Default)]
+/// How full a disk is, or those of a group.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fullness {
     pub room: Room,
-    /// The latest timestamp that the leader knew of when they filled.
-    pub since: Timestamp,
-}
-
-impl Fullness {
-    pub fn follow(&mut self, room: Room, issued: Timestamp) {
-        if self.room < Room::Full {
-            self.since = issued.last_step();
-        }
-        self.room = room;
-    }
+    /// It is exhausted, and has no room to store even deletions.
+    pub is_spent: bool,
 }
 
 /// From one group's leader to another's. May be lost, repeated or late.

@@ -79,11 +79,12 @@ fn cursor(text: &str) -> Result<Cursor, Error> {
 }
 
 fn settings(request: WatchRequest) -> Result<(Range, WatchOptions), Error> {
-    let WatchRequest { start, end, from, part, parts, name, keep_ms, acknowledged, .. } = request;
+    let WatchRequest { start, end, from, part, parts, name, keep_ms, acknowledged, quiet_since, .. } = request;
     // What has been sent may never be read, so only the application can acknowledge.
     let options = WatchOptions::default().part(part as usize, parts.max(1) as usize).manual_ack();
     let options = if name.is_empty() { options } else { options.name(name) };
     let options = if acknowledged.is_empty() { options } else { options.acknowledged(cursor(&acknowledged)?) };
+    let options = if quiet_since.is_empty() { options } else { options.quiet_since(cursor(&quiet_since)?) };
     let options = if keep_ms == 0 { options } else { options.keep(Duration::from_millis(keep_ms)) };
     let options = match from {
         None => options,

@@ -466,8 +466,8 @@ pub enum Response {
     },
     Commits(Commits),
     Writes(Writes),
-    /// With a new timestamp.
-    Bookmark(Box<Bookmark>, Timestamp),
+    /// With a new timestamp, and for an opening any [stretch ahead](Subscribe::AdvanceAhead) of it.
+    Bookmark(Box<Bookmark>, Timestamp, format::Since<7, Option<Box<Bookmark>>>),
 
     /// A timestamp of the past.
     Readable(Timestamp),

@@ -189,6 +189,16 @@ impl Bookmark {
     pub fn at(place: FeedPlace) -> Bookmark {
         Bookmark { place, quiet_since: place }
     }
+
+    /// Whether that is in its quiet stretch.
+    pub fn covers(&self, place: FeedPlace) -> bool {
+        (self.quiet_since..=self.place).contains(&place)
+    }
+
+    /// The two as one, if `later` covers its place.
+    pub fn joined_to(self, later: Bookmark) -> Option<Bookmark> {
+        later.covers(self.place).then(|| Bookmark { quiet_since: self.quiet_since.min(later.quiet_since), ..later })
+    }
 }
 
 /// Who follows the feed, and which share of it.
@@ -228,6 +238,9 @@ pub enum Subscribe {
     /// Opens, unless the name has been opened since this timestamp of the sender's last answer: a late copy must not undo
     /// a later run's progress. The answer is then a new timestamp, with which a sender that still wants to can try again.
     OpenUnlessStale(crate::format::New<7, (Opening, Timestamp)>),
+    /// [`Subscribe::Advance`] by one that began past commits which are not acknowledged. It adds the quiet stretch from where
+    /// it began, which keeps that cursor good and acknowledges nothing.
+    AdvanceAhead(crate::format::New<7, (Bookmark, Timestamp, Bookmark)>),
 }
 
 /// [`Subscribe::Open`] or [`Subscribe::Reopen`].

@@ -93,34 +93,6 @@ fn a_lost_range_of_verdicts_keeps_no_later_lock_on_a_sound_shard() {
     assert!(is_freed("seat"), "the lock stays");
 }
 
-/// This and the next: journal/full-disks.md.
-#[test]
-#[should_panic(expected = "the deletion is refused")]
-fn a_row_can_be_deleted_although_the_disks_have_used_up_their_reserve() {
-    let delete = |fill| {
-        tell(&format!("zed: put seat/A1 zed; zed: commit; {fill} seat; advance 2s; hal: delete seat/A1; hal: commit"))
-    };
-    assert!(delete("fill up").contains("hal: committed"));
-    let told = delete("exhaust");
-    assert!(!told.contains("hal: fails (disk full)"), "the deletion is refused");
-    assert!(told.contains("hal: committed"), "{told}");
-}
-
-#[test]
-#[should_panic(expected = "the checkout is refused at its commit")]
-fn a_checkout_that_has_its_seat_commits_although_its_orders_shard_is_full() {
-    let pay = |full| {
-        tell(&format!(
-            "ann: lock seat/A1; fill up {full}; advance 2s; ann: put seat/A1 ann; ann: put order/7 paid; ann: commit"
-        ))
-    };
-    assert!(pay("seat").contains("ann: committed"));
-    let told = pay("order");
-    assert!(told.contains("ann: holds seat/A1"), "{told}");
-    assert!(!told.contains("ann: fails (disk full)"), "the checkout is refused at its commit");
-    assert!(told.contains("ann: committed"), "{told}");
-}
-
 /// journal/bugs/refusals-after-a-burst.md. A limit on their packets stands for the clients' processor time.
 #[test]
 fn nobody_is_refused_once_a_burst_has_been_worked_off() {

@@ -232,6 +232,10 @@ impl Disk for DataFolder {
         self.space.room(&mut self.level, || self.stores.usage())
     }
 
+    fn can_store_deletions(&self) -> bool {
+        self.space.can_store_deletions()
+    }
+
     fn stop(&mut self, why: &str) {
         self.reporter.fail(&StoreError::Fatal(why.into()));
     }

@@ -6,7 +6,8 @@
 //! |---|---|---|
 //! | Under a tenth | `Low` | Nothing, but the WAL gives back what it can |
 //! | Under the reserve | `Full` | New writes, and snapshots |
-//! | Under half the reserve | `Exhausted` | All new transactions, and entries that a group can do without |
+//! | Under half the reserve | `Exhausted` | Writes of all new transactions, and entries that a group can do without |
+//! | Under a third of the reserve | `Exhausted` | Deletions and locks |
 //!
 //! Flushes and the WAL leave the last quarter of the reserve to compaction, which needs room to make more. Files are
 //! [small enough](DiskSpace::piece_bytes) for that quarter, and a compaction begins only with a [`Claim`] on all that it needs.
@@ -174,6 +175,11 @@ impl DiskSpace {
         let room = level.follow(figures, Instant::now());
         self.is_low.store(room >= Room::Low, Relaxed);
         room
+    }
+
+    pub fn can_store_deletions(&self) -> bool {
+        let figures = self.figures();
+        figures.free.saturating_sub(self.unflushed.load(Relaxed)) >= figures.reserve() / 3
     }
 
     pub fn is_low(&self) -> bool {

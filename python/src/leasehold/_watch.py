@@ -294,6 +294,8 @@ class Watch:
             self._stay = min(self._stay, 2 * before)
         if self._id is not None and self._keeper is None:
             self._keeper = asyncio.create_task(_keep_history(weakref.ref(self)))
+        if message.commits or not self._last_commit:
+            self._request.quiet_since = "" if message.commits else message.cursor
         self._last_commit = self._last_commit or message.cursor
         self._handled = self._handled or message.cursor
         self._before_ready = self._request.cursor

@@ -9,15 +9,16 @@ const ADVICE: &str = "Enlarge the disk, add nodes or delete rows. Old versions a
                       history window.";
 
 pub fn problems(survey: &Survey, nodes: &[Node]) -> Vec<Problem> {
-    let of_shards =
-        [(Room::Full, "new writes"), (Room::Exhausted, "new writes, locks and deletions")].map(|(room, refused)| {
+    let of_shards = [(Room::Full, "new writes"), (Room::Exhausted, "new writes, and perhaps locks and deletions")].map(
+        |(room, refused)| {
             let shards = survey.map.born().filter(|&shard| survey.leader(shard).is_some_and(|(_, it)| it.room == room));
             let shards = Some(Vec::from_iter(shards.map(Some))).filter(|shards| !shards.is_empty())?;
             Some(Problem {
                 what: format!("{}: refusing {refused}, because disks are full.", names(shards)),
                 advice: "Writes resume by themselves once most replicas are up and have room.".into(),
             })
-        });
+        },
+    );
     let of_node = |node: &Node| {
         let state = match node.room? {
             Room::Ample | Room::Low => return None,

@@ -45,6 +45,7 @@ pub struct WatchOptions {
     keep: Duration,
     manual_ack: bool,
     acknowledged: Option<Cursor>,
+    quiet_since: Option<Cursor>,
     page: usize,
     memory: Option<WatchMemory>,
 }
@@ -59,6 +60,7 @@ impl Default for WatchOptions {
             keep,
             manual_ack: false,
             acknowledged: None,
+            quiet_since: None,
             page: limits::CHUNK_BYTES,
             memory: None,
         }
@@ -96,6 +98,12 @@ impl WatchOptions {
     #[doc(hidden)]
     pub fn acknowledged(self, cursor: Cursor) -> Self {
         WatchOptions { acknowledged: Some(cursor), ..self }
+    }
+
+    /// It goes on for a watch that began here, and has had no commit up to `since`.
+    #[doc(hidden)]
+    pub fn quiet_since(self, cursor: Cursor) -> Self {
+        WatchOptions { quiet_since: Some(cursor), ..self }
     }
 
     /// Asks the shards for replies of about this many bytes.
@@ -191,6 +199,9 @@ impl Client {
                 };
                 match self.call_leader(META, request).await?.response {
                     Response::Timestamp(now) => return Ok(Err(now)),
+                    response if options.acknowledged.or(options.quiet_since).is_some() => {
+                        Subscription::opened(&map, who, from, response, 0)?.going_on(options.quiet_since)?
+                    }
                     response => Subscription::opened(&map, who, from, response, 0)?,
                 }
             }

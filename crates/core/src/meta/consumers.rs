@@ -6,13 +6,16 @@
 //! The history window is measured back from the oldest bookmark, not from now. That costs nothing while all consumers are
 //! current, and lets each go on from a cursor that it saved a little before its bookmark.
 //!
+//! A run may begin past commits that it has not acknowledged. Its bookmark then stays, and may be lost. The quiet stretch from
+//! where it began is kept like a second bookmark, but only for a run that asks to begin there.
+//!
 //! Once a repair may have lost names, a new one cannot be told from one of those. Unless it says where it begins, it counts as lost.
 //! A name that survives may have come further than its bookmark says, so all history that is left is kept for it. It may also
 //! have stepped back, so it too must say where it is.
 
 use super::shares::full_pool;
 use super::timeline::Timeline;
-use leasehold_proto::format::New;
+use leasehold_proto::format::{New, Since};
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +47,8 @@ pub struct Consumer {
     forgotten: bool,
     /// The end of a repair that may have lost a later bookmark, until the consumer has said where it is. Or none.
     doubted_at: Timestamp,
+    /// A quiet stretch past the bookmark.
+    ahead: Since<7, Option<Box<Bookmark>>>,
 }
 
 /// The replicated part.
@@ -118,6 +123,10 @@ impl Consumers {
     /// The timeline's latest timestamp is a new one.
     pub fn subscribe(&mut self, who: Subscriber, step: Subscribe, time: &Timeline, now_ms: u64) -> Response {
         let latest = time.latest();
+        let (step, stretch) = match step {
+            Subscribe::AdvanceAhead(New((done, heard, stretch))) => (Subscribe::Advance(done, heard), Some(stretch)),
+            step => (step, None),
+        };
         let (id, share) = ((who.name.clone(), who.part.0), who.share());
         if who.name.is_empty() || who.name.len() > limits::MAX_NAME_BYTES {
             return Response::Invalid(format!("a consumer's name has 1 to {} bytes", limits::MAX_NAME_BYTES));
@@ -141,10 +150,27 @@ impl Consumers {
             Subscribe::OpenUnlessStale(New((_, heard))) if heard < last_opened_at => {
                 return Response::Timestamp(latest);
             }
-            Subscribe::OpenUnlessStale(New((opening, _))) => return self.subscribe(who, opening.into(), time, now_ms),
+            Subscribe::OpenUnlessStale(New((opening, _))) => {
+                let mut response = self.subscribe(who, opening.into(), time, now_ms);
+                if let Response::Bookmark(.., ahead) = &mut response {
+                    ahead.clone_from(&self.bookmarks.consumers[&id].ahead);
+                }
+                return response;
+            }
             Subscribe::Open(_) | Subscribe::Reopen(_) => latest,
-            Subscribe::Advance(..) => last_opened_at,
+            Subscribe::Advance(..) | Subscribe::AdvanceAhead(_) => last_opened_at,
         };
+        let ahead = match (known.and_then(|known| known.ahead.0.as_deref().copied()), stretch, step) {
+            (old, Some(new), Subscribe::Advance(_, heard)) if heard >= opened_at => {
+                old.and_then(|old| old.joined_to(new).or(new.joined_to(old))).or(Some(new))
+            }
+            (old, ..) => old,
+        };
+        let ahead = ahead.filter(|ahead| self.has_history(ahead, who.keep_ms.max(self.window_ms), time));
+        let runs_ahead = ahead.is_some_and(|ahead| match step {
+            Subscribe::Open(Some(from)) | Subscribe::Reopen(from) => ahead.covers(from),
+            _ => matches!(step, Subscribe::Advance(..)),
+        });
         let may_be_forgotten = self.bookmarks.vacant.as_ref().is_some_and(|vacant| !vacant.contains(&who.name));
         let forgotten = step == Subscribe::Open(None) && known.map_or(may_be_forgotten, |known| known.forgotten);
         let doubted = known.filter(|known| known.doubted_at != Timestamp::NONE);
@@ -156,7 +182,7 @@ impl Consumers {
             }
             // An earlier run knows nothing of where the name is.
             (Subscribe::Advance(_, heard), Some(known)) if heard < opened_at => {
-                return Response::Bookmark(Box::new(known.bookmark), heard);
+                return Response::Bookmark(Box::new(known.bookmark), heard, Since(None));
             }
             _ => {}
         }
@@ -166,9 +192,9 @@ impl Consumers {
             (Subscribe::Open(None), known) => known.unwrap_or(Bookmark::at(began.unwrap_or(FeedPlace::after(latest)))),
             (Subscribe::Reopen(_), Some(known)) if is_kept && !is_doubted => known,
             (Subscribe::Open(Some(from)) | Subscribe::Reopen(from), known) => match known {
-                Some(known) if (known.quiet_since..=known.place).contains(&from) => known,
+                Some(known) if known.covers(from) => known,
                 // It may have been given commits that it has yet to handle.
-                Some(known) if is_kept && from > known.place => known,
+                Some(known) if (is_kept || runs_ahead) && from > known.place => known,
                 _ => Bookmark::at(from),
             },
             (Subscribe::Advance(..), None) if self.dropped_until.get(&who.name).is_some_and(|&end| now_ms < end) => {
@@ -180,15 +206,18 @@ impl Consumers {
                 Bookmark { quiet_since: new.quiet_since.min(known.quiet_since), ..new }
             }
             (Subscribe::Advance(new, _), _) => new,
-            (Subscribe::OpenUnlessStale(_), _) => unreachable!("it has been answered"),
+            (Subscribe::OpenUnlessStale(_) | Subscribe::AdvanceAhead(_), _) => unreachable!("it has been unwrapped"),
         };
+        let bookmark = ahead.and_then(|ahead| bookmark.joined_to(ahead)).unwrap_or(bookmark);
+        let ahead = ahead.filter(|ahead| ahead.place > bookmark.place);
+        let (furthest, ahead) = (ahead.unwrap_or(bookmark).place, Since(ahead.map(Box::new)));
         let (named, parts, owner, keep_ms) = (who.named, who.part.1, who.owner, who.keep_ms.max(self.window_ms));
         let (began, doubted_at) = (began.unwrap_or(bookmark.place), Timestamp::NONE);
         let consumer =
-            Consumer { named, parts, share, owner, keep_ms, bookmark, began, opened_at, forgotten, doubted_at };
-        if bookmark.place.complete_through() > latest.last_step() {
+            Consumer { named, parts, share, owner, keep_ms, bookmark, began, opened_at, forgotten, doubted_at, ahead };
+        if furthest.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
-        } else if self.is_lost(&consumer, time) {
+        } else if self.is_lost(&consumer, time) && !runs_ahead {
             // So that operators see it, and can drop it.
             if forgotten && known.is_none() && self.make_room(&consumer, time) {
                 self.heard_at.insert(id.clone(), now_ms);
@@ -200,7 +229,7 @@ impl Consumers {
         }
         self.heard_at.insert(id.clone(), now_ms);
         self.update(id, Some(consumer));
-        Response::Bookmark(Box::new(bookmark), latest)
+        Response::Bookmark(Box::new(bookmark), latest, Since(None))
     }
 
     pub fn drop_all_parts(&mut self, name: String, now_ms: u64) {
@@ -253,7 +282,8 @@ impl Consumers {
     /// The named ones, and the others while they are behind.
     pub fn list(&self, time: &Timeline, now_ms: u64) -> Vec<ConsumerInfo> {
         let info = |(id @ (name, index), consumer): (&Id, &Consumer)| {
-            let lag_ms = time.age_ms(consumer.bookmark.place.complete_through());
+            let lag_ms =
+                time.age_ms(self.first_kept(consumer, time).unwrap_or(consumer.bookmark).place.complete_through());
             let (lost, silent_ms, keep_ms) =
                 (self.kept_from(consumer, time).is_none(), self.silent_ms(id, now_ms), consumer.keep_ms);
             let (part, needs_place) = ((*index, consumer.parts), consumer.forgotten);
@@ -274,12 +304,22 @@ impl Consumers {
     fn kept_from(&self, consumer: &Consumer, time: &Timeline) -> Option<Timestamp> {
         let (floor, doubted_at) = (self.bookmarks.floor, consumer.doubted_at);
         let may_be_further = floor < doubted_at && time.age_ms(doubted_at) <= consumer.keep_ms;
-        (may_be_further || !self.is_lost(consumer, time)).then(|| consumer.bookmark.place.complete_through().max(floor))
+        let kept = may_be_further.then_some(consumer.bookmark).or(self.first_kept(consumer, time));
+        kept.map(|kept| kept.place.complete_through().max(floor))
+    }
+
+    fn first_kept(&self, consumer: &Consumer, time: &Timeline) -> Option<Bookmark> {
+        let mut both = [consumer.bookmark].into_iter().chain(consumer.ahead.0.as_deref().copied());
+        both.find(|it| !consumer.forgotten && self.has_history(it, consumer.keep_ms, time))
     }
 
     fn is_lost(&self, consumer: &Consumer, time: &Timeline) -> bool {
-        let through = consumer.bookmark.place.complete_through();
-        consumer.forgotten || through < self.bookmarks.floor || time.age_ms(through) > consumer.keep_ms
+        consumer.forgotten || !self.has_history(&consumer.bookmark, consumer.keep_ms, time)
+    }
+
+    fn has_history(&self, bookmark: &Bookmark, keep_ms: u64, time: &Timeline) -> bool {
+        let through = bookmark.place.complete_through();
+        through >= self.bookmarks.floor && time.age_ms(through) <= keep_ms
     }
 
     fn silent_ms(&self, id: &Id, now_ms: u64) -> u64 {
@@ -347,7 +387,7 @@ mod tests {
 
     fn open(consumers: &mut Consumers, name: &str, from: Option<u64>, ms: u64) -> Option<FeedPlace> {
         match consumers.subscribe(who(name), Subscribe::Open(from.map(place)), &time(ms), ms) {
-            Response::Bookmark(bookmark, _) => Some(bookmark.place),
+            Response::Bookmark(bookmark, ..) => Some(bookmark.place),
             Response::TooOld => None,
             other => panic!("{other:?}"),
         }
@@ -377,6 +417,39 @@ mod tests {
         assert_eq!(open(&mut consumers, "stopped", None, 5 * HOUR), Some(place(HOUR)));
     }
 
+    /// It has acknowledged nothing since the first hour, began again at the second, and has had no commit by the thirtieth.
+    fn ahead_of_its_bookmark() -> Consumers {
+        let mut consumers = with(&[("outbox", HOUR)]);
+        assert_eq!(open(&mut consumers, "outbox", Some(2 * HOUR), 2 * HOUR), Some(place(HOUR)));
+        for (since, now) in [(2 * HOUR, 20 * HOUR), (20 * HOUR, 30 * HOUR)] {
+            let stretch = Bookmark { quiet_since: place(since), place: place(now) };
+            let step = Subscribe::AdvanceAhead(New((Bookmark::at(place(HOUR)), at(now), stretch)));
+            assert!(matches!(consumers.subscribe(who("outbox"), step, &time(now), now), Response::Bookmark(..)));
+        }
+        consumers
+    }
+
+    #[test]
+    fn a_quiet_stretch_ahead_keeps_its_cursor_good_and_acknowledges_nothing() {
+        let (mut consumers, now) = (ahead_of_its_bookmark(), 40 * HOUR);
+        assert_eq!(consumers.window_end(&time(now), now), at(30 * HOUR));
+        for opening in [Opening::From(Some(place(2 * HOUR))), Opening::Handled(place(2 * HOUR))] {
+            let step = Subscribe::OpenUnlessStale(New((opening, at(now))));
+            let answer = consumers.subscribe(who("outbox"), step, &time(now), now);
+            assert!(matches!(answer, Response::Bookmark(.., Since(Some(it))) if it.place == place(30 * HOUR)));
+            assert_eq!(open(&mut consumers, "outbox", None, now), None);
+        }
+        assert_eq!(open(&mut consumers, "outbox", Some(2 * HOUR - 1), now), None);
+        assert_eq!(open(&mut consumers, "outbox", Some(2 * HOUR), 55 * HOUR), None);
+    }
+
+    #[test]
+    fn a_late_acknowledgement_joins_the_stretch_ahead() {
+        let mut consumers = ahead_of_its_bookmark();
+        advance(&mut consumers, "outbox", 2 * HOUR, 40 * HOUR);
+        assert_eq!(open(&mut consumers, "outbox", None, 40 * HOUR), Some(place(30 * HOUR)));
+    }
+
     #[test]
     fn a_name_is_kept_for_a_day_and_then_told_that_it_is_lost() {
         let mut consumers = with(&[("outbox", HOUR)]);
@@ -391,7 +464,7 @@ mod tests {
     fn a_stream_that_reopens_does_not_move_a_lost_name_past_what_it_never_acknowledged() {
         let mut consumers = with(&[("outbox", HOUR)]);
         let mut reopen = |ms| consumers.subscribe(who("outbox"), Subscribe::Reopen(place(HOUR - 1)), &time(ms), ms);
-        assert!(matches!(reopen(2 * HOUR), Response::Bookmark(kept, _) if kept.place == place(HOUR)));
+        assert!(matches!(reopen(2 * HOUR), Response::Bookmark(kept, ..) if kept.place == place(HOUR)));
         assert_eq!(reopen(26 * HOUR), Response::TooOld);
         assert_eq!(open(&mut consumers, "outbox", None, 26 * HOUR), None);
     }
@@ -544,7 +617,7 @@ mod tests {
         let open = |consumers: &mut Consumers, index, from: Option<u64>, ms| {
             let (who, step) = (Subscriber { part: (index, 3), ..who("outbox") }, Subscribe::Open(from.map(place)));
             match consumers.subscribe(who, step, &time(ms), ms) {
-                Response::Bookmark(bookmark, _) => Some(bookmark.place),
+                Response::Bookmark(bookmark, ..) => Some(bookmark.place),
                 Response::TooOld => None,
                 other => panic!("{other:?}"),
             }

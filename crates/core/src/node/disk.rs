@@ -159,6 +159,9 @@ pub trait Disk: Send {
     /// Called at every tick. While the disk has no room, writes wait for some.
     fn room(&mut self) -> Room;
 
+    /// Whether a deletion could still be flushed, without which it frees nothing.
+    fn can_store_deletions(&self) -> bool;
+
     /// For a [`StoreError::Fatal`]: no file changes any more, no sync is reported, and the driver stops the node before it
     /// sends the outputs of this round.
     fn stop(&mut self, why: &str);

@@ -64,8 +64,8 @@ impl Node {
             Node::empty(config, number, start, micros, rng, disk.clone(), throttle.clone())
         };
         let mut reactors: Vec<_> = (0..config.reactors).map(empty).collect();
-        let stored = reactors[0].io.stored.clone();
-        reactors.iter_mut().for_each(|reactor| reactor.io.stored = stored.clone());
+        let shared = (reactors[0].io.stored.clone(), reactors[0].io.consents.clone());
+        reactors.iter_mut().for_each(|reactor| (reactor.io.stored, reactor.io.consents) = shared.clone());
         let (dead, health) = (reactors[0].io.dead.clone(), reactors[0].io.health.sibling());
         reactors.iter_mut().for_each(|Node { io, .. }| (io.dead, io.health) = (dead.clone(), health.sibling()));
         let first = &mut reactors[0];
@@ -104,6 +104,7 @@ impl Node {
             issued: Default::default(),
             dead: Default::default(),
             stored: Default::default(),
+            consents: Default::default(),
             rng,
             transport: Transport::new(start, number),
             local: Default::default(),

@@ -1,6 +1,7 @@
 //! What the replicas of one reactor share: the node's identity and disk, the links, and the output of this round.
 
 use super::admission::Admission;
+use super::exec::full_disks::consents::Consents;
 use super::health::Health;
 use super::issued::KnownIssued;
 use super::oracle_client::{Asker, OracleClient};
@@ -58,6 +59,7 @@ pub(super) struct Io {
     pub dead: Arc<Mutex<Vec<NodeId>>>,
     /// The groups that have an open store, on any of the node's reactors.
     pub stored: Arc<Mutex<BTreeSet<GroupId>>>,
+    pub consents: Arc<Mutex<Consents>>,
 
     /// Parts that the node has sent to itself.
     pub local: VecDeque<Part>,

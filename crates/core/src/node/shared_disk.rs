@@ -116,6 +116,10 @@ impl SharedDisk {
         self.lock().disk.room()
     }
 
+    pub fn can_store_deletions(&self) -> bool {
+        self.lock().disk.can_store_deletions()
+    }
+
     pub fn stop(&self, why: &str) {
         self.lock().disk.stop(why);
     }

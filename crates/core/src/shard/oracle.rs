@@ -67,7 +67,7 @@ impl Oracle {
         std::mem::take(&mut self.wanted).then(|| {
             self.last_ticket += 1;
             // In an outage the latest stands for all that came after the first.
-            self.asked.truncate(if self.silent_ticks >= OUTAGE_TICKS { 1 } else { usize::MAX });
+            self.asked.truncate(if self.is_away() { 1 } else { usize::MAX });
             self.asked.push_back((self.last_ticket, micros));
             self.last_ticket
         })
@@ -118,6 +118,10 @@ impl Oracle {
 
     fn ask_unless_since(&mut self, micros: u64) {
         self.wanted |= self.asked.back().map(|&(_, asked)| asked).or(self.answered) < Some(micros);
+    }
+
+    pub fn is_away(&self) -> bool {
+        self.silent_ticks >= OUTAGE_TICKS
     }
 
     pub fn is_prompt(&self, micros: u64) -> bool {

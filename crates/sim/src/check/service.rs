@@ -41,7 +41,11 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                         timeline.hosts(shard).filter(|&it| !timeline.never(trouble(it), from, *when)).count()
                     };
                     let is_shaken = count(Trouble::Node) > 0 || !timeline.never(Trouble::Noise, from, *when);
-                    count(Trouble::FullDisk) + usize::from(is_shaken) < 2 && undisturbed()
+                    // Nor do any refuse the commit of one that had all its locks before they filled.
+                    let had_room = |at| timeline.hosts(shard).all(|it| timeline.never(Trouble::FullDisk(it), from, at));
+                    let last_grant = txn.grants.iter().map(|grant| grant.heard).max();
+                    let had_begun = txn.commit_began.is_some_and(|at| at <= *when) && last_grant.is_some_and(had_room);
+                    (had_begun || count(Trouble::FullDisk) + usize::from(is_shaken) < 2) && undisturbed()
                 }
                 // A transaction that lives and reaches the cluster holds its history.
                 Error::TooOld => !txn.historic && history.verdict(txn).is_none_or(|it| it.1 > *when) && undisturbed(),

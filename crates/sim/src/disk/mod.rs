@@ -40,6 +40,8 @@ pub struct Medium {
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
     pub is_nearly_full: bool,
+    /// How many faults have left it no room even for deletions.
+    pub spent: usize,
     pub free_bytes: u64,
     /// One for each fault that has filled it.
     pub filled: Vec<Room>,
@@ -216,6 +218,7 @@ impl MemoryDisk {
             stalled_checkpoints: None,
             unflushed_bytes: 0,
             is_nearly_full: false,
+            spent: 0,
             free_bytes: u64::MAX,
             filled: Vec::new(),
             stopped: None,
@@ -331,7 +334,12 @@ impl Disk for MemoryDisk {
 
     fn room(&mut self) -> Room {
         let medium = self.medium();
-        medium.filled.iter().copied().max().unwrap_or(if medium.is_nearly_full { Room::Low } else { Room::Ample })
+        let filled = medium.filled.iter().copied().chain((medium.spent > 0).then_some(Room::Exhausted));
+        filled.max().unwrap_or(if medium.is_nearly_full { Room::Low } else { Room::Ample })
+    }
+
+    fn can_store_deletions(&self) -> bool {
+        self.medium().spent == 0
     }
 
     fn free_bytes(&self) -> u64 {

@@ -11,7 +11,7 @@
 //! | `shuffled coordinators` | Leaders send coordinators to their followers at random |
 //! | `pause WHO`, `suspend WHO`, `stall [stores of] WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
 //! | `overload WHO` | Until `resume`, it refuses all the new work that it may |
-//! | `fill up WHO`, `exhaust WHO` | Until `resume`, its disk has only its reserve left, or has used that up |
+//! | `fill up WHO`, `exhaust WHO`, `use up WHO` | Until `resume`, its disk has only its reserve left, or half of that, or nothing |
 //! | `backlog at WHO` | From then on it finds that calls have waited for 1.5 s |
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
@@ -110,6 +110,7 @@ impl Story {
             ["overload", who] => self.strike(who, |host| Fault::Overload(node(host))),
             ["fill", "up", who] => self.strike(who, |host| Fault::FullDisk(node(host), Room::Full)),
             ["exhaust", who] => self.strike(who, |host| Fault::FullDisk(node(host), Room::Exhausted)),
+            ["use", "up", who] => self.strike(who, |host| Fault::SpentDisk(node(host))),
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
             ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),
             ["starve", who] => self.strike(who, |host| Fault::Sick(node(host), Sickness::Starved)),

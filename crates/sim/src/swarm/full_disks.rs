@@ -10,9 +10,10 @@ use rand::Rng;
 impl Run {
     pub(super) fn fill_disks(&mut self) {
         for node in self.group().1 {
-            let (room, lasting) = (pick(&mut self.world.rng, &[Room::Full, Room::Exhausted]), self.within(6 * SECOND));
+            let room = pick(&mut self.world.rng, &[Some(Room::Full), Some(Room::Full), Some(Room::Exhausted), None]);
+            let lasting = self.within(6 * SECOND);
             if self.world.rng.random_ratio(2, 3) {
-                self.strike(Fault::FullDisk(node, room), lasting);
+                self.strike(room.map_or(Fault::SpentDisk(node), |room| Fault::FullDisk(node, room)), lasting);
             }
         }
         let gap = self.within(12 * SECOND);

@@ -35,6 +35,8 @@ pub enum Fault {
     /// The node refuses new work, which excuses no promise.
     Overload(NodeId),
     FullDisk(NodeId, Room),
+    /// It is exhausted, and has no room even for deletions.
+    SpentDisk(NodeId),
     Noise(Noise),
 }
 
@@ -62,7 +64,7 @@ impl Fault {
             Fault::StallLog(_) | Fault::StallStores(_) => "fault: disk stalled",
             Fault::Sick(..) => "fault: node sick",
             Fault::Overload(_) => "fault: overload",
-            Fault::FullDisk(..) => "fault: disk full",
+            Fault::FullDisk(..) | Fault::SpentDisk(_) => "fault: disk full",
             Fault::Noise(_) => "fault: noise",
         }
     }
@@ -123,7 +125,9 @@ impl Fault {
             }
             Fault::Overload(_) => vec![Trouble::Overload],
             // It takes no entries, as if it were down.
-            Fault::FullDisk(node, Room::Exhausted) => vec![Trouble::FullDisk(node), Trouble::Node(node)],
+            Fault::FullDisk(node, Room::Exhausted) | Fault::SpentDisk(node) => {
+                vec![Trouble::FullDisk(node), Trouble::Node(node)]
+            }
             Fault::FullDisk(node, _) => vec![Trouble::FullDisk(node)],
             Fault::Noise(noise) => noise.excuses().then_some(Trouble::Noise).into_iter().collect(),
         }
@@ -158,6 +162,7 @@ impl World {
             Fault::Sick(node, sickness) => self.sicken(node, sickness),
             Fault::Overload(node) => self.server(node).call_wait = 2 * leasehold_proto::tolerance::BURST,
             Fault::FullDisk(node, room) => self.server(node).disk.medium().filled.push(room),
+            Fault::SpentDisk(node) => self.server(node).disk.medium().spent += 1,
             Fault::Noise(noise) => self.net.noise = noise,
         }
     }
@@ -205,6 +210,10 @@ impl World {
             Fault::Overload(node) => self.server(node).call_wait = 0,
             Fault::FullDisk(node, room) => {
                 self.server(node).disk.medium().filled.extract_if(.., |filled| *filled == room).next();
+            }
+            Fault::SpentDisk(node) => {
+                let mut medium = self.server(node).disk.medium();
+                medium.spent = medium.spent.saturating_sub(1);
             }
             Fault::Noise(_) => self.net.noise = Noise::default(),
         }

@@ -2,7 +2,7 @@
 ann: begin lease:2s
 ann: lock seat/A1
 bob: lock seat/A1
-exhaust seat
+use up seat
 pause ann
 advance 3s
 bob: put seat/A1 bob

@@ -1,7 +1,7 @@
 own machines
 # The leader's disk has no room left. It hands the shard over, and takes no more entries.
 ann: lock seat/A1=free
-exhaust seat1
+use up seat1
 advance 1s
 ann: put seat/A1 ann
 ann: commit

@@ -508,7 +508,7 @@ fn open_at(cluster: &mut Cluster, name: &str, from: Option<FeedPlace>) -> Option
     let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: DEFAULT_KEEP_MS, owner: 0 };
     let leader = cluster.leader(META).expect("a leader");
     match cluster.call(leader, META, Request::Subscribe(who.into(), Subscribe::Open(from))).expect("an answer") {
-        Response::Bookmark(bookmark, _) => Some(bookmark.place),
+        Response::Bookmark(bookmark, ..) => Some(bookmark.place),
         Response::TooOld => None,
         other => panic!("{other:?}"),
     }

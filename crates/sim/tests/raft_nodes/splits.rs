@@ -1,7 +1,7 @@
 //! A shard splits in place, whatever happens to its nodes meanwhile.
 
 mod damage;
-mod open_bugs;
+mod full_disks;
 mod repairs;
 
 use crate::cluster::{Cluster, SHARD};

@@ -60,6 +60,20 @@ fn collects_every_other_row(root: &Path, stores: u32, prefix: &str, value_bytes:
 }
 
 #[test]
+fn deletions_are_taken_for_as_long_as_they_can_be_flushed() {
+    let Some(root) = small_disk(100) else { return };
+    let options = Options { markers: root.clone(), segment_bytes: 64 << 10, ..Options::default() };
+    let mut node = Node::try_open_with(&root, "data", options).unwrap();
+    let (mut store, _) = node.open_store().unwrap();
+    std::fs::write(root.join("ballast"), vec![1; (node.disk.free_bytes() - 18 * MIB) as usize]).unwrap();
+    assert_eq!((node.disk.room(), node.disk.can_store_deletions()), (Room::Exhausted, true));
+    store.write(1, vec![Put { space: Space::Rows, key: "row".into(), value: value(true, 2, &[]) }]);
+    checkpoint(&mut *store, 1);
+    std::fs::write(root.join("more"), vec![1; 4 * MIB as usize]).unwrap();
+    assert!(!node.disk.can_store_deletions());
+}
+
+#[test]
 fn value_files_are_collected_a_few_at_a_time() {
     small_disk(100).inspect(|root| collects_every_other_row(root, 1, "row/", 64 << 10));
 }

@@ -478,7 +478,7 @@ class Outcome(_message.Message):
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., timestamp: _Optional[int] = ..., cause: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms", "message_bytes", "patient", "acknowledged", "heard")
+    __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms", "message_bytes", "patient", "acknowledged", "heard", "quiet_since")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
@@ -491,6 +491,7 @@ class WatchRequest(_message.Message):
     PATIENT_FIELD_NUMBER: _ClassVar[int]
     ACKNOWLEDGED_FIELD_NUMBER: _ClassVar[int]
     HEARD_FIELD_NUMBER: _ClassVar[int]
+    QUIET_SINCE_FIELD_NUMBER: _ClassVar[int]
     start: bytes
     end: bytes
     cursor: str
@@ -503,7 +504,8 @@ class WatchRequest(_message.Message):
     patient: bool
     acknowledged: str
     heard: int
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ..., message_bytes: _Optional[int] = ..., patient: bool = ..., acknowledged: _Optional[str] = ..., heard: _Optional[int] = ...) -> None: ...
+    quiet_since: str
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ..., message_bytes: _Optional[int] = ..., patient: bool = ..., acknowledged: _Optional[str] = ..., heard: _Optional[int] = ..., quiet_since: _Optional[str] = ...) -> None: ...
 
 class AcknowledgeRequest(_message.Message):
     __slots__ = ("watch", "last_commit", "id")

@@ -9,16 +9,19 @@
 //!
 //! Nor would it learn of deletions, and a snapshot would not fit beside its store. So it deletes a store that is out of date
 //! if the leader's would fit in its place. The others must be a majority with stores, and the leader first reads all of its own.
-//! The same goes for files that it cannot use, which would otherwise stay until it has been rebuilt.
+//! The same goes for files that it cannot use, which would otherwise stay until it has been rebuilt. Those from before a split
+//! also need the [consent](consents) of each shard that has got some of their rows.
+
+pub mod consents;
 
 use super::{Executor, State};
 use crate::machine::Fullness;
 use crate::node::io::Io;
-use crate::node::mend::lacks_store;
 use crate::node::raft::{Consensus, Follower};
 use crate::node::transport::message::Body;
 use crate::retention::Retention;
 use crate::timing::{ELECTION_TIMEOUT, MS};
+use leasehold_proto::format::Since;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 
@@ -33,10 +36,18 @@ const STUCK: u64 = 5_000 * MS;
 const SCRUB_LASTS: u64 = 60_000 * MS;
 const COPIED_BYTES_PER_MS: u64 = 10_000;
 
+/// Stands for the size of files that cannot be opened.
+const LARGE_STORE_BYTES: u64 = 8 << 30;
+
+fn scrub_lasts(bytes: u64) -> u64 {
+    SCRUB_LASTS + bytes / COPIED_BYTES_PER_MS * MS
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// To the leader, with the bytes that a new store could have in place of its own.
-    Room(Room, u64),
+    /// To the leader, with the bytes that a new store could have in place of its own, and whether it is exhausted but can still
+    /// store deletions.
+    Room(Room, u64, Since<7, bool>),
     /// From the leader, with what it has applied.
     Excused { retention: Retention, layout: Layout },
     /// From the leader: the store is to go, so that a snapshot fits.
@@ -45,7 +56,7 @@ pub enum Message {
 
 struct Report {
     from: NodeId,
-    room: Room,
+    disk: Fullness,
     replaceable_bytes: u64,
     /// It counts until this time.
     until: u64,
@@ -84,7 +95,11 @@ impl FullDisks {
     }
 
     fn room_of(&self, follower: NodeId) -> Room {
-        self.followers.iter().find(|it| it.from == follower).map_or(Room::Ample, |it| it.room)
+        self.disk_of(follower).room
+    }
+
+    fn disk_of(&self, follower: NodeId) -> Fullness {
+        self.followers.iter().find(|it| it.from == follower).map(|it| it.disk).unwrap_or_default()
     }
 
     /// For a leader whose store has this many bytes.
@@ -94,7 +109,7 @@ impl FullDisks {
         let gains = |report: &&Report| match raft.voting_followers().find(|it| it.id == report.from) {
             Some(follower) if raft.needs_snapshot(follower) => bytes < report.replaceable_bytes,
             // The log would do, were there room. Less of a difference may be only garbage.
-            Some(_) => report.room == Room::Exhausted && bytes + bytes / 4 < report.replaceable_bytes,
+            Some(_) => report.disk.room == Room::Exhausted && bytes + bytes / 4 < report.replaceable_bytes,
             None => false,
         };
         let report = self.followers.iter().filter(gains).min_by_key(|it| it.from)?;
@@ -103,9 +118,9 @@ impl FullDisks {
 
     /// A leader that has lost its majority can commit nothing, and so has nothing to refuse. A follower counts until it has
     /// kept this `silence`.
-    fn room_of_group(&self, io: &Io, raft: &Consensus, silence: u64) -> Room {
+    fn room_of_group(&self, io: &Io, raft: &Consensus, own: Fullness, silence: u64) -> Fullness {
         let live = raft.voting_followers().filter(|follower| io.now < follower.heard_at + silence);
-        let mut rooms = Vec::from_iter(live.map(|follower| self.room_of(follower.id)).chain([io.room]));
+        let mut rooms = Vec::from_iter(live.map(|follower| self.disk_of(follower.id)).chain([own]));
         rooms.sort();
         rooms.get(raft.members().majority() - 1).copied().unwrap_or_default()
     }
@@ -114,15 +129,20 @@ impl FullDisks {
 impl Executor {
     /// Called with each of Raft's heartbeats. The meta group is too small to matter, and all reads need it.
     pub fn watch_disks(&mut self, io: &Io, raft: &mut Consensus) {
-        // Their size is not known, and they serve nobody.
-        let leftover_bytes = if io.room >= Room::Full && self.has_leftovers(io, raft) { u64::MAX } else { 0 };
+        let leftover_bytes = match io.room {
+            Room::Ample | Room::Low => 0,
+            // Their size is not known, and they serve nobody.
+            _ if self.has_leftovers(raft) => u64::MAX,
+            _ => io.consents.lock().unwrap().awaited(io.now, raft.group),
+        };
         let disks = &mut self.disks;
         disks.followers.retain(|it| io.now < it.until);
         let is_tight = raft.group != META && (io.room >= Room::Full || !disks.followers.is_empty());
-        let of_group =
-            |silence| if is_tight && raft.is_leader() { disks.room_of_group(io, raft, silence) } else { Room::Ample };
-        let [room, lasting] = [ELECTION_TIMEOUT, DOWN].map(of_group);
-        disks.fullness.follow(lasting, io.issued.timestamp());
+        let still_deletes = io.room == Room::Exhausted && io.disk.can_store_deletions();
+        let own = Fullness { room: io.room, is_spent: io.room == Room::Exhausted && !still_deletes };
+        let of_group = |silence| (is_tight && raft.is_leader()).then(|| disks.room_of_group(io, raft, own, silence));
+        let [Fullness { room, .. }, lasting] = [ELECTION_TIMEOUT, DOWN].map(|it| of_group(it).unwrap_or_default());
+        disks.fullness = lasting;
         let has_excuse = disks.excuse.0 == raft.term() && io.now < disks.excuse.1;
         let excuses = is_tight && raft.is_leader() && room < Room::Exhausted;
         disks.is_excused = io.room == Room::Exhausted && (excuses || has_excuse);
@@ -133,12 +153,13 @@ impl Executor {
                 .state
                 .as_ref()
                 .map_or(leftover_bytes, |it| it.store.scrub().total_bytes + (disks.most_free - free));
-            raft.send(leader, Body::FullDisk(Box::new(Message::Room(io.room, bytes))));
+            let report = Message::Room(io.room, bytes, Since(still_deletes && io.map.format >= 7));
+            raft.send(leader, Body::FullDisk(Box::new(report)));
         }
         let stuck = disks.stuck.take();
         let (true, Ok(state)) = (excuses, &mut self.state) else { return };
         let layout = state.machine.shard().map_or(0, |shard| shard.layout());
-        for follower in disks.followers.iter().filter(|it| it.room == Room::Exhausted) {
+        for follower in disks.followers.iter().filter(|it| it.disk.room == Room::Exhausted) {
             let retention = state.machine.retention().cloned().unwrap_or_default();
             raft.send(follower.from, Body::FullDisk(Box::new(Message::Excused { retention, layout })));
         }
@@ -148,7 +169,7 @@ impl Executor {
         if io.now < since + STUCK {
             return;
         }
-        let lasts_until = io.now + SCRUB_LASTS + bytes / COPIED_BYTES_PER_MS * MS;
+        let lasts_until = io.now + scrub_lasts(bytes);
         if io.now >= disks.scrub_lasts_until {
             disks.scrub_lasts_until = lasts_until;
             state.store.scrub_now();
@@ -162,15 +183,15 @@ impl Executor {
 
     pub fn hear_of_disk(&mut self, io: &mut Io, raft: &mut Consensus, (from, term): (NodeId, u64), message: Message) {
         match message {
-            Message::Room(room, replaceable_bytes) => {
+            Message::Room(room, replaceable_bytes, Since(still_deletes)) => {
+                let disk = Fullness { room, is_spent: room == Room::Exhausted && !still_deletes };
                 self.disks.followers.retain(|it| it.from != from);
-                self.disks.followers.push(Report { from, room, replaceable_bytes, until: io.now + ELECTION_TIMEOUT });
+                self.disks.followers.push(Report { from, disk, replaceable_bytes, until: io.now + ELECTION_TIMEOUT });
             }
             _ if (Some(from), term) != (raft.leader(), raft.term()) => {}
             Message::MakeRoom { layout } => {
-                let is_stuck = io.room == Room::Exhausted || io.room == Room::Full && raft.is_behind();
-                if is_stuck && self.state_in(layout).is_some() || io.room >= Room::Full && self.has_leftovers(io, raft)
-                {
+                io.consents.lock().unwrap().give(raft.group);
+                if io.room >= Room::Full && self.may_make_room(io, raft, layout) {
                     io.tell(
                         raft.group,
                         "deletes its store, which is out of date, to make room for a snapshot".to_string(),
@@ -197,11 +218,24 @@ impl Executor {
         self.state.is_ok() || self.disks.leftovers == Leftovers::Released
     }
 
-    /// They may be from before any split, so they count only if each shard that has come of one has its own store here.
-    fn has_leftovers(&self, io: &Io, raft: &Consensus) -> bool {
-        let is_heir = |&shard: &GroupId| io.map.lineage(shard).skip(1).any(|it| it == raft.group);
-        let has_files = self.disks.leftovers == Leftovers::Kept || raft.store_id().is_some();
-        self.state.is_err() && has_files && !io.map.born().filter(is_heir).any(|heir| lacks_store(io, heir))
+    fn has_leftovers(&self, raft: &Consensus) -> bool {
+        self.state.is_err() && (self.disks.leftovers == Leftovers::Kept || raft.store_id().is_some())
+    }
+
+    /// At the word of a leader that speaks for the group's rows under `layout`.
+    fn may_make_room(&mut self, io: &Io, raft: &Consensus, layout: Layout) -> bool {
+        let (is_stuck, has_leftovers) = (io.room == Room::Exhausted || raft.is_behind(), self.has_leftovers(raft));
+        let (own, bytes, lasts) = match &mut self.state {
+            Ok(state) if is_stuck && state.ties.barrier().is_none() => {
+                let bytes = state.store.scrub().total_bytes;
+                (state.layout(), bytes, scrub_lasts(bytes))
+            }
+            // They may be from before any of its splits.
+            _ if has_leftovers => (raft.group + 1, u64::MAX, scrub_lasts(LARGE_STORE_BYTES)),
+            _ => return false,
+        };
+        let heirs = consents::needed(io, raft.group, own, layout).filter(|_| has_leftovers || own <= layout);
+        heirs.is_some_and(|heirs| io.consents.lock().unwrap().take(io.now, &heirs, bytes, io.now + lasts))
     }
 
     /// Before a split its store has the child's rows too, for which this leader cannot speak.

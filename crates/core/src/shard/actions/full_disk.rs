@@ -1,36 +1,83 @@
 //! What a shard refuses while most of its disks are full.
 //!
-//! Invariant: no transaction whose start timestamp is from before they filled has its commit refused.
+//! Invariant: no transaction whose start timestamp or first lock here is from before they filled has its commit refused.
 //!
-//! Reads, deletions and resumed holds go on. So do locks, which a deletion may need, unless they are on a row that is
-//! expected absent or on a counter. Those lead only to a write, and a buyer should hear of it before she pays. A lock is no
-//! [vote](super::vote) meanwhile, so no value arrives unasked. Once the reserve is used up, nothing new may write or lock.
+//! Reads and deletions go on. So do locks, which a deletion may need, unless they are on a row that is expected absent or on a
+//! counter. Those lead only to a write, and a buyer should hear of it before she pays. One whose first lock was on another shard
+//! cannot have heard, so her small writes are taken, like a resumer's, until half the reserve has gone. Deletions stop only when
+//! the disks could not store them. A lock is no [vote](super::vote) meanwhile, so no value arrives unasked.
 
-use super::Snapshot;
+use super::{Snapshot, holder};
+use crate::machine::Context;
+use crate::shard::oracle::Oracle;
 use crate::shard::table::Slot;
 use leasehold_proto::*;
 
+/// What a transaction of another primary may write here. That is ample for an order, and stops a bulk load.
+const ORDER_BYTES: usize = 64 << 10;
+
+/// When the disks became [`Room::Full`], and when [`Room::Exhausted`], as far as this leader knows.
+#[derive(Default)]
+pub struct Filled([Option<Moment>; 2]);
+
+/// Other shards may have begun transactions at later timestamps than this one has heard of, so it asks the oracle.
+#[derive(Clone, Copy)]
+struct Moment {
+    /// Until that is answered.
+    ticket: Option<u64>,
+    at: Timestamp,
+}
+
+impl Filled {
+    pub fn tick(&mut self, cx: &Context, oracle: &mut Oracle) {
+        for (moment, level) in self.0.iter_mut().zip([Room::Full, Room::Exhausted]) {
+            let now = || Moment { ticket: Some(oracle.ask()), at: Timestamp(u64::MAX) };
+            *moment = (cx.fullness.room >= level).then(|| moment.unwrap_or_else(now));
+            // Only this shard may be cut off, while transactions still begin.
+            if let Some(Moment { ticket: Some(_), at }) = moment.as_mut().filter(|_| oracle.is_away()) {
+                *at = cx.issued.min(*at);
+            }
+        }
+    }
+
+    pub fn oracle_answered(&mut self, ticket: u64, at: Timestamp) {
+        let answered = self.0.iter_mut().flatten().filter(|it| it.ticket.is_some_and(|own| own <= ticket));
+        answered.for_each(|moment| *moment = Moment { ticket: None, at });
+    }
+}
+
 pub(super) fn refuses(s: &Snapshot, request: &Request, slot: Option<&Slot>) -> bool {
-    let fullness = s.cx.fullness;
-    if fullness.room < Room::Full {
+    if s.cx.fullness.room < Room::Full {
         return false;
     }
-    let is_exhausted = fullness.room == Room::Exhausted;
-    let is_new = |start_ts| start_ts == Timestamp::NONE || start_ts > fullness.since;
+    let holder = holder(slot);
     let adds = |writes: &[Mutation]| writes.iter().any(|write| write.value.is_some() || write.delta.is_some());
-    let is_for_a_write = |(_, expect): &(Key, Expect)| *expect == Expect::Absent || expect.share().is_some();
-    let (start_ts, grows, is_resumer) = match request {
-        Request::Lock(lock) if slot.is_none() && s.queues.waiter(lock.txn.id).is_none() => {
-            (lock.start_ts, lock.keys.iter().any(is_for_a_write), lock.terms.resumes.is_some())
+    // A commit asks for an empty share.
+    let is_for_a_write =
+        |(_, it): &(Key, Expect)| *it == Expect::Absent || it.share().is_some() && *it != Expect::Share(0);
+    let (start_ts, grows, may_be_paid) = match request {
+        Request::Lock(it)
+            if holder.is_none_or(|holder| it.seq > holder.seq) && s.queues.waiter(it.txn.id).is_none() =>
+        {
+            (it.start_ts, it.keys.iter().any(is_for_a_write), it.terms.resumes.is_some())
         }
-        Request::Prewrite(it) => (it.start_ts, adds(&it.writes), it.terms.resumes.is_some()),
+        Request::Prewrite(it) => {
+            let earlier = holder.map_or(0, |holder| holder.locks.size().write_bytes);
+            let is_small = earlier + it.writes.iter().map(Mutation::bytes).sum::<usize>() <= ORDER_BYTES;
+            (it.start_ts, adds(&it.writes), it.terms.resumes.is_some() || it.txn.primary != s.shard && is_small)
+        }
         // Without a record, only a one-shot commit can write. Any other is a repeat, or too late.
         Request::Commit(it) if slot.is_some() || it.one_shot => {
             let loads = it.packed.iter().flat_map(|packed| packed.rows.iter()).any(|row| row.value.is_some());
             (it.start_ts, loads || adds(&it.writes), s.state.holds.hold_of(it.txn.id).is_some())
         }
-        Request::Prepare(it) => (Timestamp::NONE, true, it.terms.resumes.is_some()),
+        Request::Prepare(it) => return it.terms.resumes.is_none() || s.cx.fullness.room == Room::Exhausted,
         _ => return false,
     };
-    is_new(start_ts) && (is_exhausted || grows && !is_resumer)
+    // A later lock may have moved its start timestamp up.
+    let began_after = |Moment { at, .. }| {
+        (start_ts == Timestamp::NONE || start_ts.tick() > at.tick()) && holder.is_none_or(|holder| holder.oldest >= at)
+    };
+    let [found_full, found_exhausted] = s.filled.0.map(|moment| moment.is_some_and(began_after));
+    if grows { found_exhausted || found_full && !may_be_paid } else { found_exhausted && s.cx.fullness.is_spent }
 }

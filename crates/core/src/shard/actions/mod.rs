@@ -12,7 +12,7 @@ mod commit;
 mod counter;
 mod detach;
 mod feed;
-mod full_disk;
+pub mod full_disk;
 pub mod inspect;
 pub mod layout;
 pub mod lock;
@@ -60,6 +60,7 @@ pub struct Snapshot<'a> {
     pub timestamps: &'a Timestamps,
     pub questions: &'a Questions,
     pub oracle: &'a Oracle,
+    pub filled: &'a full_disk::Filled,
     pub withdrawn: &'a Withdrawn,
     pub out: &'a Outbox,
     pub charge: &'a Charge,

@@ -142,7 +142,7 @@ impl Leader {
         };
         // No snapshot from before a row was due may miss it.
         let at = self.timestamps.lowest_commit(Timestamp::NONE).filter(|_| self.oracle.is_recent(sweep.began));
-        let is_ready = self.state.table.is_indexed() && !self.out.is_behind() && cx.fullness.room < Room::Exhausted;
+        let is_ready = self.state.table.is_indexed() && !self.out.is_behind() && !cx.fullness.is_spent;
         let Some(at) = at.filter(|_| is_ready && !self.is_under_repair(cx)) else { return Ok(()) };
         let (mut step, mut sweep) = (Step::default(), self.expiry.sweep.take().expect("there is one"));
         let read = step.read(&self.snapshot(cx), &sweep);
@@ -181,7 +181,7 @@ impl Leader {
 
     fn keep_time(&mut self, cx: &Context) {
         let queue = self.state.expiry_queue;
-        let is_wanted = self.expiry.known != (queue.records, u64::MAX) && cx.fullness.room < Room::Exhausted;
+        let is_wanted = self.expiry.known != (queue.records, u64::MAX) && !cx.fullness.is_spent;
         if is_wanted && cx.now >= queue.last_entry_at().max(self.expiry.last_beat) + BEAT_MS {
             self.expiry.last_beat = cx.now;
             self.emit(Effect::Dequeue { records: Vec::new(), head: queue.head, in_use: Vec::new() });

@@ -18,6 +18,7 @@ mod split;
 mod status;
 
 use super::Result;
+use super::actions::full_disk::Filled;
 use super::actions::inspect::{self, Handoffs};
 use super::actions::verdict::{self, TxnStatus};
 use super::actions::{self, Effects, Outcome, Snapshot, lock, resolve, validate};
@@ -64,6 +65,7 @@ pub struct Leader {
     out: Outbox,
     timestamps: Timestamps,
     oracle: Oracle,
+    filled: Filled,
     queues: WaitQueues,
     next_prelock_review: LeaseTime,
     /// Each with what was to be refused when it arrived.
@@ -109,6 +111,7 @@ impl Leader {
             charge,
             out: Outbox::default(),
             oracle: Oracle::new(cx),
+            filled: Filled::default(),
             queues: WaitQueues::new(cx.term, cx.now),
             next_prelock_review: 0,
             intake: Vec::new(),
@@ -156,6 +159,7 @@ impl Leader {
             timestamps,
             questions: &self.questions,
             oracle,
+            filled: &self.filled,
             withdrawn,
             out,
             charge,
@@ -599,6 +603,7 @@ impl Leader {
             self.advance_oracle();
         }
         self.repair.iter_mut().for_each(|repair| repair.oracle_answered(ticket, at));
+        self.filled.oracle_answered(ticket, at);
         self.questions.errands.oracle_answered(cx.now, courier);
         self.parked.wake_all(Event::Ticket(0)..=Event::Ticket(self.oracle.answer(ticket, courier.is_some())), Some(at));
         self.parked.wake_all(Event::AnswerOrTick(0)..=Event::AnswerOrTick(u64::MAX), None);
@@ -648,6 +653,7 @@ impl Leader {
         self.expectations.tick();
         self.parked.tick(cx.micros);
         self.oracle.tick(cx.micros);
+        self.filled.tick(cx, &mut self.oracle);
         self.questions.want_debtors(cx.now, &self.state);
         self.parked.wake(Event::AnswerOrTick(self.oracle.ticks()));
         self.deadlocks.tick(Graph { state: &self.state, queues: &self.queues }, cx.now);

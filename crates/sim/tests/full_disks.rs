@@ -1,0 +1,86 @@
+//! Who is refused while a shard's disks are full.
+
+/// Commands are separated by semicolons.
+fn tell(commands: &str) -> String {
+    leasehold_sim::story::tell(&format!("{}\n---\n", commands.replace("; ", "\n")), false).script
+}
+
+#[test]
+fn a_row_can_be_deleted_although_the_disks_have_used_up_their_reserve() {
+    let delete = |fill| {
+        tell(&format!("zed: put seat/A1 zed; zed: commit; {fill} seat; advance 2s; hal: delete seat/A1; hal: commit"))
+    };
+    assert!(delete("fill up").contains("hal: committed"));
+    let told = delete("exhaust");
+    assert!(!told.contains("hal: fails (disk full)"), "the deletion is refused");
+    assert!(told.contains("hal: committed"), "{told}");
+}
+
+#[test]
+fn a_checkout_that_has_its_seat_commits_although_its_orders_shard_is_full() {
+    let pay = |full| {
+        tell(&format!(
+            "ann: lock seat/A1; fill up {full}; advance 2s; ann: put seat/A1 ann; ann: put order/7 paid; ann: commit"
+        ))
+    };
+    assert!(pay("seat").contains("ann: committed"));
+    let told = pay("order");
+    assert!(told.contains("ann: holds seat/A1"), "{told}");
+    assert!(!told.contains("ann: fails (disk full)"), "the checkout is refused at its commit");
+    assert!(told.contains("ann: committed"), "{told}");
+}
+
+#[test]
+fn a_checkout_that_began_before_its_orders_shard_ran_out_commits() {
+    for (before, after) in [("advance 1s", "use up order"), ("fill up order; advance 2s", "exhaust order")] {
+        let told = tell(&format!(
+            "{before}; ann: lock seat/A1; {after}; advance 2s; ann: put order/7 paid; ann: commit; advance 1s"
+        ));
+        assert!(told.contains("ann: committed"), "{told}");
+    }
+}
+
+#[test]
+fn a_shard_that_is_full_already_takes_an_order_but_no_bulk_write() {
+    let pay =
+        |writes| tell(&format!("fill up order; advance 2s; ann: lock seat/A1=free; {writes}; ann: commit; advance 1s"));
+    for writes in ["ann: put order/7 paid", "ann: put account/ann 5; ann: add 1 to order/count"] {
+        assert!(pay(writes).contains("ann: committed"), "{writes}");
+    }
+    assert!(pay("ann: put order/7 70000 bytes").contains("ann: fails (disk full)"));
+}
+
+#[test]
+fn a_checkout_commits_although_a_later_lock_has_moved_its_start_timestamp() {
+    let told = tell(
+        "ann: lock seat/A1=free; fill up seat; advance 2s; bob: put account/ann 5; bob: commit; ann: lock account/ann; \
+        ann: put seat/A1 ann; ann: commit",
+    );
+    assert!(told.contains("ann: committed"), "{told}");
+}
+
+#[test]
+fn a_buyer_who_has_a_record_on_the_full_shard_is_refused_before_she_pays() {
+    let told = tell("fill up seat; advance 2s; ann: lock seat/guard; ann: lock seat/A1=free");
+    assert!(told.contains("ann: holds seat/guard") && told.contains("ann: fails (disk full)"), "{told}");
+}
+
+#[test]
+fn locked_and_expired_rows_are_deleted_until_no_deletion_could_be_stored() {
+    let left_after = |fill| {
+        tell(&format!(
+            "zed: put seat/A1 zed; zed: put seat/A2 zed ttl:5s; zed: put seat/A3 zed; zed: commit; {fill} seat; advance 2s; \
+            hal: lock seat/A1; hal: delete seat/A1; hal: commit; advance 70s; joe: scan seat"
+        ))
+    };
+    assert!(left_after("exhaust").contains("joe: reads seat/A3=zed\n"));
+    assert!(left_after("use up").contains("joe: reads seat/A1=zed seat/A2=zed seat/A3=zed\n"));
+}
+
+/// An open bug: journal/bugs/checkout-refused-after-payment.md.
+#[test]
+#[should_panic(expected = "the checkout is refused at its commit")]
+fn a_checkout_is_not_refused_at_its_commit_by_a_shard_that_was_exhausted_before_it_began() {
+    let told = tell("exhaust order; advance 2s; ann: lock seat/A1=free; ann: put order/7 paid; ann: commit");
+    assert!(!told.contains("ann: holds") || told.contains("ann: committed"), "the checkout is refused at its commit");
+}

@@ -1,0 +1,56 @@
+//! A follower misses splits, and comes back with a full disk.
+
+use super::*;
+
+/// The others have deleted and collected all its rows. If a shard is `damaged`, one of its rows is left, which only node 3 can read.
+fn missing_deletions(shards: u32, damaged: Option<GroupId>) -> (Cluster, Option<String>) {
+    let mut cluster = Cluster::with_history(1, 3, 1, 5_000);
+    let keys = Vec::from_iter((0..20).map(|row| format!("row/{row:0200}")));
+    assert!(keys.iter().all(|key| cluster.put(1, key)));
+    cluster.pass(1_200);
+    if shards > 1 {
+        plan(&mut cluster, shards);
+    }
+    cluster.kill(3);
+    await_end(&mut cluster, 1, shards);
+    cluster.host(3).disk.medium().filled.push(Room::Exhausted);
+    cluster.start(3);
+    cluster.pass(2_000);
+    let map = map(&mut cluster, 1);
+    let kept = damaged.map(|shard| keys.iter().find(|key| map.shard_of(key.as_bytes()) == shard).unwrap());
+    for key in keys.iter().filter(|&key| Some(key) != kept) {
+        let Some(Response::Timestamp(start_ts)) = cluster.call(1, META, Request::Timestamp) else { panic!() };
+        let shard = map.shard_of(key.as_bytes());
+        let Request::Commit(mut commit) = cluster.writing(key) else { unreachable!() };
+        (commit.txn.primary, commit.start_ts, commit.writes[0].value) = (shard, start_ts, None);
+        let answer = cluster.call(1, shard, Request::Commit(commit));
+        assert!(matches!(answer, Some(Response::Decided(Verdict::Committed(_)))), "{answer:?}");
+    }
+    assert_eq!(stored(&mut cluster, 3, SHARD).len(), keys.len());
+    if let Some((shard, key)) = damaged.zip(kept) {
+        (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_row(shard, key));
+    }
+    let left = |cluster: &mut Cluster| (0..shards).map(|shard| stored(cluster, 1, shard).len()).sum::<usize>();
+    cluster.wait_for(60_000, |cluster| left(cluster) <= kept.iter().count());
+    cluster.pass(40_000);
+    (cluster, kept.cloned())
+}
+
+#[test]
+fn a_full_follower_deletes_a_store_from_before_a_split_once_its_rows_have_gone() {
+    for shards in [1, 2] {
+        let (mut cluster, _) = missing_deletions(shards, None);
+        assert!(stored(&mut cluster, 3, SHARD).is_empty(), "the disk stays full");
+        cluster.host(3).disk.medium().filled.clear();
+        cluster.wait_for(20_000, |cluster| (0..shards).all(|shard| cluster.replica(3, shard).unwrap().is_current));
+    }
+}
+
+#[test]
+fn it_keeps_one_that_has_the_last_sound_copy_of_a_row_of_either_half() {
+    for shard in [SHARD, CHILD] {
+        let (mut cluster, kept) = missing_deletions(2, Some(shard));
+        assert_eq!(cluster.said("deletes its store"), 0);
+        assert!(stored(&mut cluster, 3, SHARD).contains(&kept.unwrap().into()));
+    }
+}
