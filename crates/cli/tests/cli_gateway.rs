@@ -229,15 +229,19 @@ async fn resumed_holds_stay_within_a_few_times_the_gateways_memory() {
     for hold in 0..24 {
         let request = resume(hold, if hold % 3 == 0 { 768 } else { 256 }).await;
         let (mut small, mut paid) = (small.clone(), paid.clone());
+        let (mut began, mut is_repeat) = (std::time::Instant::now(), false);
         let mut hook = App::open(&mut small, request.clone()).await;
         hooks.push(tokio::spawn(async move {
             loop {
                 match hook.answer().await {
                     Kind::Resumed(_) => break,
+                    // It waits for 10 s first.
+                    Kind::Ended(error) if error.kind == "overloaded" && began.elapsed().as_secs() >= 9 => {}
                     // It may meet its own last try, which is being given back.
-                    Kind::Ended(error) if ["overloaded", "already_resumed"].contains(&&*error.kind) => {}
+                    Kind::Ended(error) if error.kind == "already_resumed" && is_repeat => {}
                     other => panic!("{other:?}"),
                 }
+                (began, is_repeat) = (std::time::Instant::now(), true);
                 hook = App::open(&mut small, request.clone()).await;
             }
             paid.wait_for(|&is_paid| is_paid).await.map(drop).unwrap();
@@ -253,6 +257,9 @@ async fn resumed_holds_stay_within_a_few_times_the_gateways_memory() {
         let answer = hook.await.unwrap();
         assert!(matches!(answer, Kind::Committed(_)), "{answer:?}");
     }
+    // That is less than their keys alone. The allocator keeps some of what earlier resumers have freed.
+    let grown = peak_kib(&process).saturating_sub(before);
+    assert!(grown < 38 << 10, "those that waited were let in together: they took {grown} KiB");
 }
 
 /// An open bug: docs/protocol.md, "Cuts that lose packets". The application's own TCP resends the lost echo after about

@@ -63,19 +63,15 @@ async fn a_call_that_fails_or_is_cancelled_keeps_nothing_and_loses_nothing() {
         let keys = [&low, &taken, &high];
         assert_eq!(txn.lock(keys).no_wait().await, Err(Error::Locked { key: key.clone(), holder: holder.clone() }));
         store.until(held, 0).await;
-        // On a busy machine the wait can end before a shard has said who is in the way. That must keep nothing either.
-        for is_last in (0..20).map(|attempt| attempt == 19) {
-            let began = std::time::Instant::now();
-            let error = txn.lock(keys).wait(brief).await.unwrap_err();
-            let is_late = began.elapsed() >= brief + Duration::from_millis(200);
-            store.until(held, 0).await;
-            let is_unanswered =
-                matches!(&error, Error::LockTimeout { key, holder: None } if *key == low || *key == taken);
-            if is_last || !(is_late && is_unanswered) {
-                assert_eq!(error, Error::LockTimeout { key: key.clone(), holder: holder.clone() });
-                break;
+        let began = std::time::Instant::now();
+        match txn.lock(keys).wait(brief).await.unwrap_err() {
+            // A shard has another 0.2 s to say who is in the way.
+            Error::LockTimeout { key, holder: None } if began.elapsed() >= brief + Duration::from_millis(200) => {
+                assert!(key == low || key == taken)
             }
+            error => assert_eq!(error, Error::LockTimeout { key: key.clone(), holder: holder.clone() }),
         }
+        store.until(held, 0).await;
         assert!(tokio::time::timeout(brief, txn.lock(keys)).await.is_err());
         store.until(held, 0).await;
         txn.lock([&low, &high]).await.unwrap();
