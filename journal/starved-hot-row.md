@@ -68,7 +68,7 @@ The remaining seed recovers 5 s after the pause, where the test wants commits wi
 
 Later two more bytes in each heartbeat and its answer made the test's own seed fail. The shorter probes had left their cause: the old leader woke, answered 22 heartbeats at once, and drew 22 equal probes.
 Those 78 kB filled the new leader's link for 0.3 s, which set off padding and the followers' trials for 2 s. A follower now gets one probe for each heartbeat that is sent.
-Before, 5 of 40 seeds failed the check, and the test's made 84 commits. Now 1 of 80 fails, which I did not trace, and the test's makes 300.
+Before, 5 of 40 seeds failed the check, and the test's made 84 commits. Now 1 of 80 fails, for [another cause](bugs/notes-fill-a-narrow-link.md), and the test's makes 300.
 
 **A wrong turn.** I first had the sender pad one message, and the receiver count paddings. While the way back was jammed too, nothing told the sender that a connection was new, and small heartbeats kept a leader in office for 3.6 s.
 One `sick` seed in 1,500 found that. Only the driver knows its connections, so it now drops the needless padding.

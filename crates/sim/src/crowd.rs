@@ -132,6 +132,14 @@ impl Crowd {
         }
     }
 
+    /// One of the meta group's followers loses power, and the other's host takes so many percent.
+    pub fn starve_only_meta_follower(&mut self, capacity: Capacity, percent: u64) {
+        let &[_, starved, dead] = self.world.map.replicas(META) else { unreachable!("it has three replicas") };
+        self.world.limit(Host::Node(starved), capacity);
+        self.world.inflict(&Fault::Sick(starved, Sickness::FullHost(percent)));
+        self.world.inflict(&Fault::Crash { node: dead, power: true, damage: None });
+    }
+
     pub fn power_off_follower(&mut self) {
         self.world.inflict(&Fault::Crash { node: self.follower(), power: true, damage: None });
     }

@@ -1,6 +1,6 @@
 //! Two hundred coordinators at one shard, on machines that carry only so many packets and bytes.
 
-use leasehold_sim::crowd::{Capacity, Crowd};
+use leasehold_sim::crowd::{Capacity, Crowd, Figures};
 
 const AMPLE: Capacity = Capacity { packets: 1_000_000, bytes: 1_000_000_000 };
 
@@ -101,16 +101,33 @@ fn splits_under_load_fail_nobody_and_pause_nobody_for_long() {
     }
 }
 
-#[test]
-fn a_hot_row_goes_on_after_a_burst_and_a_change_of_leader() {
-    let mut crowd = Crowd::new(1, 4, Capacity { bytes: 300_000, ..AMPLE });
+/// Returns what the row did in 2 s before the burst too.
+fn after_a_burst_and_a_change_of_leader(seed: u64, bytes: u64) -> (Crowd, Figures) {
+    let mut crowd = Crowd::new(seed, 4, Capacity { bytes, ..AMPLE });
     crowd.shares_a_row = true;
     let usual = crowd.run(2_000, 50, 1);
     assert!(usual.committed > 80, "{usual:?}");
     crowd.run(3_000, 4_000, 1);
     crowd.run_paused(1_000, 50, 1);
+    (crowd, usual)
+}
+
+#[test]
+fn a_hot_row_goes_on_after_a_burst_and_a_change_of_leader() {
+    let (mut crowd, usual) = after_a_burst_and_a_change_of_leader(1, 300_000);
     let after = crowd.run(4_000, 50, 1);
     assert!(after.committed > usual.committed, "the row has collapsed: {after:?}");
+}
+
+/// An open bug, which one seed in four shows: journal/bugs/notes-fill-a-narrow-link.md.
+#[test]
+#[should_panic(expected = "the row has collapsed")]
+fn a_hot_row_on_narrower_links_goes_on_eight_seconds_after_a_change_of_leader() {
+    for seed in 0..30 {
+        let (mut crowd, usual) = after_a_burst_and_a_change_of_leader(seed, 250_000);
+        let [_, after] = [8_000, 4_000].map(|ms| crowd.run(ms, 50, 1));
+        assert!(after.committed > usual.committed, "the row has collapsed: {after:?}");
+    }
 }
 
 #[test]
@@ -152,7 +169,8 @@ fn a_hot_row_goes_on_through_a_burst_that_saturates_its_client() {
     assert!(saturated.committed > 50, "the row has collapsed: {saturated:?}");
 }
 
-/// An open bug: journal/steal-time.md. What is left of the follower cannot carry the log, and three machines stand idle.
+/// This and the next two are an open bug: journal/steal-time.md.
+/// What is left of the follower cannot carry the log, and three machines stand idle.
 #[test]
 #[should_panic(expected = "the shard refuses")]
 fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
@@ -164,4 +182,27 @@ fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
     let starved = crowd.run(6_000, 1_000, 5_000);
     assert_eq!(crowd.violations(), []);
     assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
+}
+
+#[test]
+#[should_panic(expected = "the shard refuses")]
+fn a_busy_shard_refuses_nobody_until_its_leader_has_left_a_full_host() {
+    let mut crowd = Crowd::new(1, 20, Capacity { bytes: 20_000_000, ..AMPLE });
+    let usual = crowd.run(2_000, 600, 5_000);
+    crowd.steal([80, 0, 0]);
+    let [starved, after] = [10_000, 2_000].map(|ms| crowd.run(ms, 600, 5_000));
+    assert_eq!((usual.refused, starved.elections, after.refused), (0, 1, 0));
+    assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
+}
+
+#[test]
+#[should_panic(expected = "the shard stalls")]
+fn a_shard_goes_on_although_the_meta_groups_only_follower_is_on_a_full_host() {
+    let [usual, starved] = [0, 95].map(|percent| {
+        let mut crowd = Crowd::new(1, 20, AMPLE);
+        crowd.starve_only_meta_follower(Capacity { packets: 1_000, ..AMPLE }, percent);
+        crowd.run(4_000, 500, 10)
+    });
+    assert!(usual.committed > 1_500, "{usual:?}");
+    assert!(starved.committed > 1_000, "the shard stalls: {starved:?}");
 }

@@ -1,0 +1,24 @@
+# Open: forwarded heartbeats keep a narrow link full
+
+**Found by** running `a_hot_row_goes_on_after_a_burst_and_a_change_of_leader` on other seeds. It has been seen only in the simulator, whose queues have no bound.
+
+**How it shows.** Thousands wait for one row, on machines that carry 300 kB/s, and the leader pauses for a second. In 8 of 240 seeds the row then makes too few commits for 4 to 8 s.
+At 250 kB/s, 7 of 30 seeds make none for 12 s, and one of those none for 28 s.
+
+**Cause.** While commits are late, a coordinator sends each heartbeat to all three replicas. Each forwards it to both others, and a follower passes what it gets on to the leader.
+So a list of a thousand transactions crosses the replicas' links up to ten times, which keeps the commits late. In the worst seed at 300 kB/s those copies were half of all bytes. The test's own seed has none.
+
+| Tried at 300 kB/s | Seeds of 130 that fail |
+|---|---|
+| Nothing | 7 |
+| No trials of links, smaller and rarer trials, or no padding | About 8 each |
+| Sending no heartbeat back to the leader that forwarded it | About 6 |
+| Passing a peer's heartbeats on only after an election | 5 |
+| That, and forwarding only to the leader | 3 |
+| Forwarding nothing | 0 |
+
+None is in. Only the last cures it, and the last three give up what keeps a live lease when a link or a follower fails.
+
+**Not built.** Holding heartbeats back while a link is late, so that a newer one replaces an older. The leader would have to know that some are held back before it expires a lease, which needs a new message.
+
+**Test.** `a_hot_row_on_narrower_links_goes_on_eight_seconds_after_a_change_of_leader` is expected to fail. With no forwarding, 1 of its 30 seeds still fails, which was not traced.
