@@ -175,3 +175,36 @@ fn leaders_are_even_again_a_minute_after_a_node_has_paused_twice() {
     paused.pass(60_000);
     assert_eq!(leaders(&paused), leaders(&well), "the leaders stay piled");
 }
+
+/// The third replica has stood unheard, and is back while the leader waits for node 1 to catch up and take its share.
+#[test]
+fn a_leader_that_has_invited_nobody_yet_stands_again_at_once_after_a_later_term() {
+    let mut cluster = Cluster::with_shards(0, 3);
+    cluster.kill(1);
+    cluster.pass(700);
+    cluster.start(1);
+    cluster.pass(1_000);
+    let leader = cluster.leader(SHARD).unwrap();
+    let (third, term) = (5 - leader, cluster.replica(leader, SHARD).unwrap().term);
+
+    cluster.cuts.extend([(leader, 1), (leader, third), (third, leader)]);
+    let micros = cluster.now_ms * 1_000;
+    [1, third].into_iter().for_each(|id| cluster.node(id).peer_closed(micros, leader));
+    cluster.wait_for(250, |cluster| {
+        cluster.in_flight.retain(|it| it.from != 1 || !format!("{it:?}").contains("AskVote"));
+        cluster.replica(third, SHARD).unwrap().term > term
+    });
+    cluster.cuts = [1, leader].into_iter().flat_map(|id| [(id, third), (third, id)]).collect();
+
+    cluster.congested = Some((1, 20));
+    cluster.wait_for(3_000, |cluster| {
+        let write = cluster.writing(&format!("row{}", cluster.now_ms));
+        cluster.send(leader, SHARD, write);
+        cluster.leader(SHARD).is_none()
+    });
+    assert_eq!(cluster.replica(leader, SHARD).unwrap().leader, Some(leader), "it is transferring the shard");
+    cluster.congested = Some((1, 100));
+    cluster.cuts.clear();
+    let gap = cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).is_some());
+    assert!(gap < 150, "nobody led for {gap} ms");
+}
