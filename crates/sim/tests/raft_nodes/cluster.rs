@@ -55,7 +55,16 @@ impl Cluster {
     }
 
     pub fn with_history(seed: u64, count: NodeId, shards: u32, history_ms: u64) -> Cluster {
-        let mut cluster = Cluster::unborn(seed, count, |_| {});
+        Cluster::unborn(seed, count, |_| {}).founded(seed, shards, history_ms)
+    }
+
+    /// Its nodes keep no more log for a larger store, so a replica is soon too far behind to catch up.
+    pub fn with_short_logs(seed: u64, history_ms: u64) -> Cluster {
+        Cluster::unborn(seed, 3, |tuning| tuning.log_for_store = 0).founded(seed, 1, history_ms)
+    }
+
+    fn founded(self, seed: u64, shards: u32, history_ms: u64) -> Cluster {
+        let (count, mut cluster) = (self.hosts.len() as NodeId, self);
         let nodes = (1..=count).map(|id| (format!("n{id}:1"), String::new())).collect();
         let starts = (1..=count).map(|id| cluster.node(id).status().start).collect();
         let founding = Founding { map: ClusterMap::new(seed + 1, nodes, shards, 3, history_ms).unwrap(), starts };
@@ -73,7 +82,6 @@ impl Cluster {
         let mut tuning = Tuning {
             checkpoint_bytes: 4_000,
             retained_bytes: 4_000,
-            log_for_store: 0,
             cached_bytes: 1_000,
             snapshot_chunk_bytes: 300,
             dead_after_ms: 5_000,

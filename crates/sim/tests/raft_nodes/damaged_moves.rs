@@ -77,7 +77,7 @@ fn a_dead_machine_is_replaced_after_a_balancing_move_of_a_survivor() {
 #[test]
 fn a_move_away_from_an_unusable_store_ends() {
     for is_too_old in [true, false] {
-        let mut cluster = Cluster::new(27);
+        let mut cluster = Cluster::with_short_logs(27, 600_000);
         (0..100).for_each(|row| sell(&mut cluster, &key(row)));
         cluster.pass(100);
         cluster.kill(1);
@@ -100,7 +100,7 @@ fn a_move_away_from_an_unusable_store_ends() {
 
 /// Node `old` is too far behind to catch up, and has the only sound copy of row 2.
 fn with_an_old_sound_store(old: NodeId) -> Cluster {
-    let mut cluster = Cluster::new(27);
+    let mut cluster = Cluster::with_short_logs(27, 600_000);
     (0..100).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
     cluster.kill(old);

@@ -253,7 +253,7 @@ fn a_congested_node_that_is_handed_a_shard_is_replaced_on_time() {
 #[test]
 fn a_replica_that_was_away_gets_the_log_unless_that_dwarfs_the_store_or_fills_the_disk() {
     for (rows, free_bytes, snapshots) in [(100, u64::MAX, 0), (1, u64::MAX, 1), (100, 50_000, 1)] {
-        let mut cluster = tuned(1, |tuning| tuning.log_for_store = Tuning::default().log_for_store);
+        let mut cluster = Cluster::new(1);
         (1..=3).for_each(|id| cluster.host(id).disk.medium().free_bytes = free_bytes);
         (0..rows).for_each(|row| assert!(cluster.put(1, &format!("{row:0500}"))));
         cluster.pass(1_000);

@@ -678,7 +678,7 @@ fn a_replica_whose_commits_were_given_up_rejoins_beside_lost_verdicts() {
 
 /// Node 1 has lost rows 10 to 19. Node 3 is older than the change log, and node 2 is about to start from a still older copy.
 fn with_two_old_stores(seed: u64) -> Cluster {
-    let mut cluster = Cluster::with_history(seed, 3, 1, 3_000);
+    let mut cluster = Cluster::with_short_logs(seed, 3_000);
     (0..50).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
     cluster.kill(2);
