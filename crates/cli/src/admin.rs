@@ -214,7 +214,7 @@ fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, intact:
 /// the groups serve. They may still need the command on another node.
 ///
 /// Fails if a replica that was `asked` for waits all the same. A restart ends the operator's consent, and so does news
-/// that its disk is old.
+/// that its disk is old, or that the intact ones are too few.
 fn await_repair(dialler: &Dialler, address: &str, asked: Option<GroupId>, groups: &[GroupId]) -> Result<bool> {
     let mut dialler = dialler.clone();
     dialler.endpoints = vec![address.into()];
@@ -227,7 +227,8 @@ fn await_repair(dialler: &Dialler, address: &str, asked: Option<GroupId>, groups
         let of_asked = unserved.filter(|replica| asked.is_none_or(|group| group == replica.group));
         if let Some(why) = of_asked.filter_map(|replica| replica.waiting.as_deref()).find(|why| needs_consent(why)) {
             bail!(
-                "a replica on {address} has begun to wait since ({}): see `leasehold status`, and repeat this",
+                "a replica on {address} still waits ({}). It has begun to since, or --intact needs a silent node for a \
+                 majority: see `leasehold status`",
                 spell(why)
             );
         }

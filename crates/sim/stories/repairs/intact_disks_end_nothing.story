@@ -23,6 +23,8 @@ wipe seat2
 restart seat2
 advance 2s
 accept risk at seat2 intact
+advance 1s
+accept risk at seat2
 advance 3s
 bob: commit
 ---

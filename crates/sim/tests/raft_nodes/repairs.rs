@@ -567,6 +567,15 @@ fn vouch_for_an_old_meta_disk(it_knows: bool) -> (Cluster, Timestamp) {
     (cluster, hour_later)
 }
 
+/// Node 4 is silent, and might yet make a majority of intact disks.
+fn give_node_4_up(cluster: &mut Cluster, waiting: &[u64]) {
+    assert_eq!(cluster.leader(META), None, "a word for intact disks has begun an unsafe recovery");
+    for &id in waiting {
+        assert_eq!(cluster.command(id, Command::AcceptRisk(Risk::default())), Some(Response::Done));
+    }
+    cluster.pass(3_000);
+}
+
 #[test]
 fn vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timestamp_back() {
     let (mut cluster, hour_later) = vouch_for_an_old_meta_disk(false);
@@ -576,6 +585,7 @@ fn vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timest
 #[test]
 fn vouching_for_a_meta_disk_that_is_known_to_be_old_spares_no_name_and_turns_no_timestamp_back() {
     let (mut cluster, hour_later) = vouch_for_an_old_meta_disk(true);
+    give_node_4_up(&mut cluster, &[5]);
     assert_eq!(open(&mut cluster, "new"), None);
     let answer = cluster.call(cluster.leader(META).unwrap(), META, Request::Timestamp);
     assert!(matches!(answer, Some(Response::Timestamp(now)) if now > hour_later), "{answer:?}");
@@ -603,6 +613,7 @@ fn an_old_disk_stays_old_after_a_repair_that_gave_nothing_up() {
     assert_eq!(cluster.command(6, intact.clone()), Some(Response::Done));
     assert_eq!(cluster.command(5, intact), Some(Response::Done));
     cluster.pass(3_000);
+    give_node_4_up(&mut cluster, &[6, 5]);
     assert_eq!(open(&mut cluster, "outbox"), None);
 }
 

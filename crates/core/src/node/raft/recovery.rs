@@ -320,11 +320,16 @@ impl Recovery {
         logs.len() >= members.majority() && logs.iter().any(|&log| log != LogEnd::default())
     }
 
-    /// The replicas that may have yet to be born, if the disks that an operator has vouched for are too few without them.
-    fn unborn(&self, own: &Own) -> Option<Vec<NodeId>> {
-        let is_short = self.is_splitting && self.consent?.intact && !self.has_most_disks(own);
+    /// The replicas that have not answered, if the disks that an operator has vouched for are too few without them.
+    fn needed_for_a_majority(&self, own: &Own) -> Option<Vec<NodeId>> {
+        let is_short = self.consent?.intact && !self.has_most_disks(own);
         let unheard = own.listed.iter().copied().filter(|id| *id != own.id && !self.reports.contains_key(id));
         Some(Vec::from_iter(unheard)).filter(|unheard| is_short && !unheard.is_empty())
+    }
+
+    /// Such replicas that may have yet to be born. The operator's word waits for them.
+    fn unborn(&self, own: &Own) -> Option<Vec<NodeId>> {
+        self.needed_for_a_majority(own).filter(|_| self.is_splitting)
     }
 
     /// Returns the term to rejoin in, once.
@@ -348,6 +353,11 @@ impl Recovery {
         }
         let may_give_up = weighed.is_ok() || self.consent.is_some() && self.unborn(own).is_none();
         if !is_sure && (!may_give_up || now < *self.give_up_at.get_or_insert(now + LAST_CALL)) {
+            return None;
+        }
+        // Who says "intact" means to lose nothing, which is still possible.
+        if weighed.is_err() && self.needed_for_a_majority(own).is_some() {
+            (self.consent, self.give_up_at) = (None, None);
             return None;
         }
         let mut term = self.highest_term(own.term);
