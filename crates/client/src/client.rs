@@ -52,7 +52,12 @@ impl Client {
     /// Notes an attempt's failure. Gives the microseconds to pause before the next, or `None` if there must be none.
     #[doc(hidden)]
     pub fn pause_after(&self, error: &Error, retry: &mut Retry) -> Option<u64> {
-        self.shared.retries.after(self.pool().drivers[0].update(|_, now| now), retry, error, crate::runtime::random())
+        self.shared.retries.after(
+            self.pool().drivers[0].update_urgently(|_, now| now),
+            retry,
+            error,
+            crate::runtime::random(),
+        )
     }
 
     pub(crate) fn new(pool: Pool, settings: ClientBuilder) -> Client {

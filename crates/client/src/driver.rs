@@ -17,7 +17,7 @@ use crate::runtime::Threads;
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, InLine, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
 use leasehold_proto::wire::{Lane, STALL};
-use leasehold_proto::{ClusterMap, GroupId, META, Request, Response};
+use leasehold_proto::{ClusterMap, GroupId, META, NodeId, Notice, Request, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
@@ -107,6 +107,19 @@ pub(crate) struct State {
     armed: Option<Micros>,
 }
 
+impl State {
+    /// Each notice may set off a large step, so those that do not fit into the slice are the next input.
+    pub fn receive(&mut self, now: Micros, from: NodeId, mut notices: std::vec::IntoIter<Notice>) {
+        while let Some(notice) = notices.next() {
+            self.coordinator.receive(now, from, notice);
+            if notices.len() > 0 && self.clock.now() > now + SLICE {
+                self.served -= 1;
+                return self.taken.push_front(Box::new(move |state, now| state.receive(now, from, notices)));
+            }
+        }
+    }
+}
+
 /// Those to wake once the state has been released.
 #[derive(Default)]
 struct Wakeups {
@@ -178,10 +191,6 @@ impl Driver {
                 () = driver.engine.deputize() => {}
             }
         });
-    }
-
-    pub fn status(self: &Arc<Self>, handle: Handle) -> Option<Status> {
-        self.update(|state, now| state.coordinator.status(now, handle))
     }
 
     /// As it is now, whatever waits in the inbox.
@@ -261,7 +270,7 @@ impl Driver {
     }
 
     /// Like [`Driver::update`], for what a lease waits for. It passes the inbox.
-    fn update_urgently<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
+    pub fn update_urgently<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Micros) -> T) -> T {
         self.slice(&mut Some(0), &mut Some(input)).expect("nothing has a place before it")
     }
 
@@ -439,7 +448,7 @@ mod tests {
     use super::*;
     use leasehold_coordinator::{Op, Options};
     use leasehold_proto::wire::{self, Hello};
-    use leasehold_proto::{Call, Expect, Issued, LeaseTime, Notice, Reply, Ways};
+    use leasehold_proto::{Call, Expect, Issued, LeaseTime, Reply, Ways};
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     use std::sync::mpsc;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -574,6 +583,20 @@ mod tests {
         driver.vouch(handle, Duration::ZERO);
         assert!(driver.present_status(handle).is_some());
         assert!(backlog.try_recv().is_err(), "they have waited for it");
+    }
+
+    #[test]
+    fn a_batch_of_notices_ends_with_its_slice_and_keeps_its_place() {
+        let idle = Builder::new_current_thread().build().unwrap();
+        let driver = unserved(&idle);
+        let (mut news, (served, later)) = (driver.feed_news.subscribe(), mpsc::channel());
+        // To the batch, it looks as if the first had taken two slices.
+        driver.post(|state, now| state.receive(now - 2 * SLICE, 1, vec![Notice::Committed; 2].into_iter()));
+        driver.post(move |_, _| served.send(()).unwrap());
+        driver.post_urgent(|state, _| state.clock.shift += 2 * SLICE as i64);
+        assert_eq!(driver.slice(&mut None, &mut Some(|_: &mut State, _| {})), None);
+        assert!(news.borrow_and_update().has_changed() && later.try_recv().is_err());
+        driver.update(|_, _| assert!(news.has_changed().unwrap() && later.try_recv().is_ok(), "it took one step"));
     }
 
     /// The client has one thread, and `load` gives it a minute of [`work`].

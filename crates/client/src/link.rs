@@ -200,11 +200,12 @@ fn note(state: &mut State, now: Micros, change: impl FnOnce(&mut Causes)) {
 
 async fn read(driver: &Arc<Driver>, id: LinkId, mut frames: Frames) -> io::Result<()> {
     loop {
-        let notices = frames.notices(&driver.dialer).await?;
-        let receive = move |state: &mut State, now| {
-            notices.into_iter().for_each(|notice| state.coordinator.receive(now, id.0, notice))
-        };
-        if id.1 == Lane::Pulse { driver.post_urgent(receive) } else { driver.post_in_turn(receive).await }
+        let notices = frames.notices(&driver.dialer).await?.into_iter();
+        if id.1 == Lane::Pulse {
+            driver.post_urgent(move |state, now| notices.for_each(|it| state.coordinator.receive(now, id.0, it)));
+        } else {
+            driver.post_in_turn(move |state, now| state.receive(now, id.0, notices)).await;
+        }
     }
 }
 

@@ -3,18 +3,21 @@
 //! Invariant: dropping a call cancels it, and dropping the session ends its transaction, so neither
 //! leaves a lock behind.
 
-use crate::driver::News;
+use crate::driver::{News, State};
 use crate::trace::{self, Trace};
 use crate::{Client, Key, Page, Range, Result, Value};
-use leasehold_coordinator::{Answer, Handle, Op, Options, PAGE_BYTES, Status};
+use leasehold_coordinator::{Answer, Handle, Micros, Op, Options, PAGE_BYTES, Status};
 use leasehold_proto::{Order, Ttl};
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::sync::oneshot;
 
 pub(crate) struct Session {
     pub client: Client,
     pub handle: Handle,
     pub trace: Trace,
+    /// Some of its input may still be in the inbox.
+    has_posted: AtomicBool,
 }
 
 /// Runs an operation, and unpacks the answer that the coordinator promises for it.
@@ -33,20 +36,33 @@ impl Session {
         options.check()?;
         let (handle, options) =
             (client.pool().new_handle(), Options { permissions: client.permissions.clone(), ..options });
-        client.driver(handle).post(move |state, _| state.coordinator.begin_as(handle, options));
-        Ok(Session { client: client.clone(), handle, trace: Trace::default() })
+        client.driver(handle).post_urgent(move |state, _| state.coordinator.begin_as(handle, options));
+        Ok(Session { client: client.clone(), handle, trace: Trace::default(), has_posted: false.into() })
+    }
+
+    pub fn post(&self, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
+        self.has_posted.store(true, Relaxed);
+        self.client.driver(self.handle).post(input);
+    }
+
+    /// It blocks the caller's thread, so it works off other transactions' input only if some of its own is behind that.
+    pub fn update<T>(&self, input: impl FnOnce(&mut State, Micros) -> T) -> T {
+        let driver = self.client.driver(self.handle);
+        let value = if self.has_posted.load(Relaxed) { driver.update(input) } else { driver.update_urgently(input) };
+        self.has_posted.store(false, Relaxed);
+        value
     }
 
     /// `None` once a test has abandoned the transaction.
     pub fn status(&self) -> Option<Status> {
-        self.client.driver(self.handle).status(self.handle)
+        self.update(|state, now| state.coordinator.status(now, self.handle))
     }
 
     pub async fn run(&mut self, op: Op) -> Result<Answer> {
         let span = self.trace.begin_call(&op);
         let runtime = self.client.pool().before_call()?;
         let (handle, (caller, result)) = (self.handle, oneshot::channel());
-        self.client.driver(handle).post(move |state, now| {
+        self.post(move |state, now| {
             state.callers.insert(handle, caller);
             runtime.into_iter().for_each(|runtime| state.coordinator.calls_from(now, handle, runtime));
             state.coordinator.submit(now, handle, op);
@@ -60,6 +76,7 @@ impl Session {
             }
         };
         std::mem::forget(running);
+        self.has_posted = false.into();
         self.trace.waited = waited;
         self.trace.end_call(span, result.as_ref().err());
         result
@@ -98,7 +115,7 @@ impl crate::Transaction {
     #[doc(hidden)]
     pub fn continue_read(&mut self) {
         let handle = self.session.handle;
-        self.session.client.driver(handle).post(move |state, _| state.coordinator.continue_read(handle));
+        self.session.post(move |state, _| state.coordinator.continue_read(handle));
     }
 
     /// After such a failure.
@@ -114,7 +131,7 @@ struct Running<'a>(&'a Session);
 impl Drop for Running<'_> {
     fn drop(&mut self) {
         let handle = self.0.handle;
-        self.0.client.driver(handle).post(move |state, now| {
+        self.0.post(move |state, now| {
             state.coordinator.cancel(now, handle);
             state.callers.remove(&handle);
             state.stopped.remove(&handle);
@@ -126,7 +143,7 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.trace.end(|| self.status().and_then(|status| status.hold.or(status.identity.map(|txn| txn.id))));
         let handle = self.handle;
-        self.client.driver(handle).post(move |state, now| state.coordinator.end(now, handle));
+        self.post(move |state, now| state.coordinator.end(now, handle));
     }
 }
 
@@ -136,4 +153,38 @@ pub(crate) fn owned(bytes: impl AsRef<[u8]>) -> Key {
 
 pub(crate) fn owned_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<Key> {
     keys.into_iter().map(owned).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::dial::Dialer;
+    use crate::pool::Pool;
+    use crate::runtime::Threads;
+    use crate::{Client, Error};
+    use leasehold_coordinator::Config;
+    use leasehold_proto::ClusterMap;
+    use std::task::{Context, Poll, Waker};
+    use std::time::Duration;
+
+    /// They are those that a gateway makes on the thread of its pings. No task serves this client's inbox.
+    #[test]
+    fn a_blocking_call_waits_only_for_its_own_transactions_input() {
+        let idle = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 600_000).unwrap();
+        let (dialer, threads) = (Dialer::new(&Client::builder()).unwrap(), Threads::of(idle.handle(), idle.handle()));
+        let pool = Pool::start(Config::new(1), map, dialer.into(), Vec::new(), threads, Duration::MAX).unwrap();
+        let (db, (served, backlog)) = (Client::new(pool, Client::builder()), std::sync::mpsc::channel());
+        db.pool().drivers[0].post(move |_, _| served.send(()).unwrap());
+
+        let begun = std::pin::pin!(db.begin()).poll(&mut Context::from_waker(Waker::noop()));
+        let Poll::Ready(Ok(mut txn)) = begun else { panic!("it has not begun") };
+        assert_eq!(txn.lease_length(), Duration::from_secs(5));
+        txn.on_behalf()(Duration::ZERO);
+        txn.try_put("seat", "ann").unwrap();
+        db.pause_after(&Error::Overloaded, &mut Default::default());
+        assert!(backlog.try_recv().is_err(), "it has worked off the backlog");
+
+        txn.put("count", "no number");
+        assert!(txn.try_add("count", 1).is_err(), "it has passed its own write");
+    }
 }

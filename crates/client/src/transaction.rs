@@ -232,16 +232,13 @@ impl Transaction {
     pub fn add(&mut self, key: impl AsRef<[u8]>, amount: i64) {
         self.failures.carry_on();
         let (handle, key) = (self.session.handle, owned(key));
-        self.session
-            .client
-            .driver(handle)
-            .post(move |state, _| state.coordinator.add_or_fail_commit(handle, key, amount));
+        self.session.post(move |state, _| state.coordinator.add_or_fail_commit(handle, key, amount));
     }
 
     /// Like [`Transaction::add`], but what can be refused without asking a shard is refused now.
     pub fn try_add(&mut self, key: impl AsRef<[u8]>, amount: i64) -> Result<()> {
         let (handle, key) = (self.session.handle, owned(key));
-        let result = self.session.client.driver(handle).update(|state, _| state.coordinator.add(handle, key, amount));
+        let result = self.session.update(|state, _| state.coordinator.add(handle, key, amount));
         self.note(result)
     }
 
@@ -259,16 +256,15 @@ impl Transaction {
 
     fn write(&mut self, key: Key, value: Option<Value>, ttl: Option<Duration>) {
         self.failures.carry_on();
-        let (handle, driver) = (self.session.handle, self.session.client.driver(self.session.handle));
+        let handle = self.session.handle;
         let small = key.len() + value.as_ref().map_or(0, Value::len) <= MAX_POSTED_BYTES;
         let write = move |state: &mut State, _| state.coordinator.write_or_fail_commit(handle, key, value, ttl);
-        if small { driver.post(write) } else { driver.update(write) }
+        if small { self.session.post(write) } else { self.session.update(write) }
     }
 
     fn try_write(&mut self, key: Key, value: Option<Value>, ttl: Option<Duration>) -> Result<()> {
         let handle = self.session.handle;
-        let result =
-            self.session.client.driver(handle).update(|state, _| state.coordinator.write_for(handle, key, value, ttl));
+        let result = self.session.update(|state, _| state.coordinator.write_for(handle, key, value, ttl));
         self.note(result)
     }
 
@@ -369,7 +365,7 @@ impl Transaction {
         async move {
             while client
                 .driver(handle)
-                .status(handle)
+                .present_status(handle)
                 .is_some_and(|status| matches!(status.lease, Lease::None | Lease::Held))
             {
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -399,8 +395,6 @@ impl Transaction {
     /// the age of each such sign, at least five times a lease. This call is the first.
     pub fn on_behalf(&self) -> impl Fn(Duration) + Send + Sync + use<> {
         let (client, handle) = (self.session.client.clone(), self.session.handle);
-        // Signs pass the inbox, where the transaction's beginning may still be.
-        client.driver(handle).update(|_, _| {});
         let vouch = move |ago| client.driver(handle).vouch(handle, ago);
         vouch(Duration::ZERO);
         vouch

@@ -7,6 +7,9 @@
 //! does that. The application's is always ready to. The other one, the *deputy*, listens only while the first has taken no
 //! turn lately, so a call to a prompt application's client wakes no other thread.
 //!
+//! One step of a large transaction can make a turn long. The application then gets a break before the next, whoever takes
+//! that, since it may be waiting for the thread or for the coordinator.
+//!
 //! While it is *batching*, the sockets wake nobody, and are read at each tick of the runtime's timer.
 
 mod stream;
@@ -35,6 +38,8 @@ use tokio::sync::oneshot;
 const PATIENCE: Duration = Duration::from_millis(20);
 /// No task begins later in a turn, so that the sockets and the application's own tasks get theirs.
 const LONGEST_TURN: Duration = Duration::from_millis(2);
+/// The length of that break on the application's runtime: more than the tasks between a timer and a socket.
+const FREE_ROUNDS: usize = 8;
 /// A turn that has no sign of an event looks for some all the same, unless another has within this time.
 const RECHECK: Duration = Duration::from_micros(500);
 /// Tokio rounds this up to its next millisecond.
@@ -73,6 +78,23 @@ enum Taker {
     Application,
     /// Until the application has taken more than this many.
     Deputy(u64),
+}
+
+impl Taker {
+    async fn take_break(self) {
+        if self != Taker::Application {
+            return tokio::time::sleep(PATIENCE).await;
+        }
+        for _ in 0..FREE_ROUNDS {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+struct Turn {
+    /// It has left nothing to do.
+    is_done: bool,
+    was_long: bool,
 }
 
 impl Queue {
@@ -200,8 +222,11 @@ impl Engine {
         let (mut alarm, mut set_for) = (pin!(tokio::time::sleep(Duration::ZERO)), None);
         // A forked child must not touch its parent's connections.
         while !self.process.is_ancestor()
-            && let Some(is_done) = self.turn(taker, has_events)
+            && let Some(Turn { is_done, was_long }) = self.turn(taker, has_events)
         {
+            if was_long {
+                taker.take_break().await;
+            }
             if !is_done {
                 tokio::task::yield_now().await;
                 has_events = true;
@@ -238,9 +263,10 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns whether it has left nothing to do, or `None` if `taker` is to take no more.
-    fn turn(&self, taker: Taker, has_events: bool) -> Option<bool> {
-        let (mut events, _own, began) = (self.events.lock(), self.own.enter(), Instant::now());
+    /// Returns `None` if `taker` is to take no more.
+    fn turn(&self, taker: Taker, has_events: bool) -> Option<Turn> {
+        // A wait for the other taker's turn counts as part of this one.
+        let (began, mut events, _own) = (Instant::now(), self.events.lock(), self.own.enter());
         let mut queue = Some(self.queue.lock()).filter(|queue| queue.has_use_for(taker))?;
         queue.is_turning = true;
         queue.applications_turns += u64::from(taker == Taker::Application);
@@ -255,10 +281,13 @@ impl Engine {
             (has_all_events, *looked_at) = (self.sockets.lock().wake_ready(events), began);
         }
         loop {
-            let mut queue = self.queue.lock();
-            let Some(task) = queue.ready.pop_front_if(|_| began.elapsed() < LONGEST_TURN) else {
+            let (mut queue, took) = (self.queue.lock(), began.elapsed());
+            let Some(task) = queue.ready.pop_front_if(|_| took < LONGEST_TURN) else {
+                let was_long = took > PATIENCE;
+                // Or the deputy would take it for the application's absence, and fill the break.
+                queue.applications_turns += u64::from(was_long && taker == Taker::Application);
                 queue.is_turning = false;
-                return Some(queue.ready.is_empty() && has_all_events);
+                return Some(Turn { is_done: queue.ready.is_empty() && has_all_events, was_long });
             };
             drop(queue);
             task.poll();
@@ -374,6 +403,30 @@ mod tests {
             node.write_all(b"y").unwrap();
         };
         finish(&application, async { tokio::join!(reads, writes) });
+    }
+
+    /// A message passes five tasks, as a gateway's ping does on its way to the socket.
+    #[test]
+    fn the_application_does_not_wait_for_a_long_step_in_each_round() {
+        let ((engine, application, _own), steps) = (engine(), Arc::new(AtomicU8::new(0)));
+        let counted = steps.clone();
+        let busy = engine.run(async move {
+            loop {
+                counted.fetch_add(1, Relaxed);
+                std::thread::sleep(2 * PATIENCE);
+                yield_now().await;
+            }
+        });
+        let ping = async {
+            while steps.load(Relaxed) == 0 {
+                tokio::task::yield_now().await;
+            }
+            for _ in 0..5 {
+                tokio::task::yield_now().await;
+            }
+        };
+        finish(&application, async { tokio::select!(() = busy => unreachable!(), () = ping => {}) });
+        assert_eq!(steps.load(Relaxed), 1);
     }
 
     #[test]
