@@ -10,6 +10,9 @@
 
 A `scan_iter` reads a row that is written ahead of it, and that still counts: the row is in the scan's range, and the iterator yields it.
 
+A second tester, also a model, found two gaps. The shell joins a scan's pages too, and now marks them as one read (`a_shells_scan_that_shows_no_row_is_no_read_of_its_resumer`).
+And asyncio ends a generator only some turns after a `break`, so a scan that had been left still read ahead of writes. The iterator is now a plain object (`test_a_scan_that_asyncio_has_left_does_not_read_the_row_that_a_resumer_then_writes`).
+
 **Cost.** A resumer keeps one more reference to each key of its last read.
 
 **Why the tests missed it.** It takes a cancel at the very answer, of a row that the basket had read, that has changed, and that is then written without a lock.

@@ -135,3 +135,24 @@ async fn held_lists_the_locked_keys_of_a_range_as_they_come_and_go() {
         bob.rollback().await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_shells_scan_that_shows_no_row_is_no_read_of_its_resumer() {
+    let store = Store::small().await;
+    let mut setup = store.db.begin().await.unwrap();
+    (0..3_000).for_each(|number| setup.put(format!("order/{number:04}"), "open"));
+    setup.commit().await.unwrap();
+    let mut basket = store.db.begin().await.unwrap();
+    basket.get("order/0000").await.unwrap();
+    basket.lock(["seat"]).await.unwrap();
+    let handle = basket.detach(10 * MINUTE).await.unwrap();
+    let mut support = store.db.begin().await.unwrap();
+    support.put("order/0000", "cancelled");
+    support.commit().await.unwrap();
+
+    let mut webhook = store.db.resume(handle).await.unwrap();
+    let scan = webhook.scan_whole(Range::prefix("order/"), leasehold::proto::Order::Ascending, 20_000);
+    assert_eq!(scan.await, Ok(None));
+    webhook.put("order/0000", "paid");
+    assert!(matches!(webhook.commit().await, Err(Error::StaleWrite { .. })));
+}

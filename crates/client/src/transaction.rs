@@ -158,6 +158,34 @@ impl Transaction {
         self.note(result)
     }
 
+    /// For the shell: every row, or `None` if they are over `max_bytes`. Pages count as read only if all are returned.
+    #[doc(hidden)]
+    pub async fn scan_whole(
+        &mut self,
+        range: Range,
+        order: Order,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<(Key, Value)>>> {
+        const PAGE_ROWS: usize = 1_000;
+        let first = self.session.scan_page(range, PAGE_ROWS, order).await;
+        let (mut page, mut rows, mut bytes) = (self.note(first)?, Vec::new(), 0);
+        let unseen = loop {
+            bytes += page.rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
+            if bytes > max_bytes {
+                break Ok(None);
+            }
+            rows.extend(page.rows);
+            let Some(rest) = page.rest else { return Ok(Some(rows)) };
+            self.continue_read();
+            match self.session.scan_page(rest, PAGE_ROWS, order).await {
+                Ok(next) => page = next,
+                Err(error) => break Err(error),
+            }
+        };
+        self.cancel_read();
+        self.note(unseen)
+    }
+
     /// Locks all the keys or none, and gives their values in the order asked. Absent keys lock too.
     pub fn lock(&mut self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Locking<'_> {
         self.lock_if(keys.into_iter().map(|key| (key, Expect::Any)))

@@ -6,10 +6,10 @@
 //! and a transaction does not commit without a line that was refused, unless that only read, or its keys have been locked since.
 
 use super::syntax::{HELP, Statement};
-use crate::data::{PAGE_ROWS, one_write};
-use anyhow::{Result, bail, ensure};
+use crate::data::one_write;
+use anyhow::{Context, Result, bail, ensure};
 use leasehold::proto::Order;
-use leasehold::{Client, Error, Expect, HoldHandle, Key, Page, Range, Timestamp, Transaction, TxnOptions, Value};
+use leasehold::{Client, Error, Expect, HoldHandle, Key, Range, Timestamp, Transaction, TxnOptions, Value};
 use std::collections::BTreeSet;
 
 /// A scan's answer is held in memory.
@@ -273,20 +273,10 @@ async fn held(db: &Client, range: Range) -> Result<Answer> {
     Ok(Answer::Keys(keys))
 }
 
-async fn scan(txn: &mut Transaction, mut range: Range, order: Order) -> Result<Answer> {
-    let (mut rows, mut bytes) = (Vec::new(), 0);
-    loop {
-        let Page { rows: page, rest } = match order {
-            Order::Ascending => txn.scan_page(range, PAGE_ROWS).await?,
-            Order::Descending => txn.scan_page_reverse(range, PAGE_ROWS).await?,
-        };
-        bytes += page.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
-        ensure!(
-            bytes <= MAX_SCAN_BYTES,
-            "the rows are over {MAX_SCAN_BYTES} bytes: narrow the range, or use `leasehold scan`"
-        );
-        rows.extend(page.into_iter().map(|(key, value)| (key, Some(value))));
-        let Some(rest) = rest else { return Ok(Answer::Rows(rows)) };
-        range = rest;
-    }
+async fn scan(txn: &mut Transaction, range: Range, order: Order) -> Result<Answer> {
+    let rows = txn.scan_whole(range, order, MAX_SCAN_BYTES).await?;
+    let rows = rows.with_context(|| {
+        format!("the rows are over {MAX_SCAN_BYTES} bytes: narrow the range, or use `leasehold scan`")
+    })?;
+    Ok(Answer::Rows(rows.into_iter().map(|(key, value)| (key, Some(value))).collect()))
 }
