@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-from harness.remote import tries
+from harness.remote import fails, tries
 from harness.world import World, case, later
 
 T = TypeVar("T")
@@ -57,6 +57,17 @@ def a_late_acknowledgement_does_not_undo_a_replay(w: World) -> None:
     job.db.close()
     w.db.watch(prefix=w.key, name=w.key, since=start, manual_ack=True).close()
     job.catch_up()
+    assert w.db.watch(prefix=w.key, name=w.key).values(1) == ["a"]
+
+
+@case()
+def a_closed_watch_acknowledges_nothing_once_another_has_opened(w: World) -> None:
+    with w.client().watch(prefix=w.key, name=w.key, since=put_abc(w), manual_ack=True) as watch:
+        first = watch.next()
+    w.db.watch(prefix=w.key, name=w.key).close()
+    for _ in range(2):
+        with fails("invalid", saying="closed"):
+            watch.call("acknowledge", cursor=first["cursor"])
     assert w.db.watch(prefix=w.key, name=w.key).values(1) == ["a"]
 
 

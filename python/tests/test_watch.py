@@ -5,6 +5,7 @@ import contextlib
 import gc
 import os
 import re
+import subprocess
 import sys
 import time
 from collections.abc import Iterator
@@ -13,7 +14,7 @@ from typing import Any
 
 import pytest
 from harness.proxy import Proxy
-from harness.servers import Cluster, Gateway, Spawn, eventually, read_line, start_cluster
+from harness.servers import BINARY, Cluster, Gateway, Spawn, eventually, read_line, start_cluster
 
 import leasehold
 
@@ -173,18 +174,20 @@ def test_a_watch_goes_on_in_the_next_loop_and_closed_loops_leave_no_connections(
 
 
 def test_the_manuals_consumer_gets_a_commit_again_if_its_handler_was_unavailable(
-    db: leasehold.Client, key: str
+    cluster: Cluster, db: leasehold.Client, key: str
 ) -> None:
     def handle(commit: leasehold.Committed) -> None:
         seen.append(commit.writes[0][1])
         if len(seen) == 2:
+            # A recovery may lose the name too.
+            subprocess.check_call([BINARY, "drop-consumer", key, "--endpoints", cluster.endpoints])
             raise leasehold.Unavailable("the handler's own call has failed")
         if seen[-1] == b"c":
             raise EOFError
 
     seen: list[bytes | None] = []
     manual = (Path(__file__).parents[2] / "docs/feed.md").read_text()
-    [consumer] = re.findall(r"```python\n(while True:.*?)```", manual, re.DOTALL)
+    [consumer] = re.findall(r"```python\n(cursor = None\n.*?)```", manual, re.DOTALL)
     db.watch(prefix=f"{key}/", name=key).close()
     for value in "abc":
         db.put(f"{key}/", value)

@@ -3,7 +3,7 @@
  *
  * Invariant: no acknowledgement is past a commit that the application has yet to be done with.
  *
- * Invariant: a watch that is closing repeats no stale acknowledgement by itself, since that could undo a later replay.
+ * Invariant: a watch that is closing repeats no stale acknowledgement, since that could undo a later replay.
  */
 
 import { Forbidden, Invalid, LeaseholdError, Unavailable } from "./errors.js";
@@ -20,6 +20,7 @@ const ACKNOWLEDGE_MS = 250;
 const LAST_ACKNOWLEDGEMENT_MS = 2000;
 /** gRPC shows only whole messages, so one must arrive within the timeout even on a slow link. */
 const MESSAGE_BYTES = 16 << 10;
+const SUPERSEDED = "the watch is closed, and another has opened under its name, so it can no longer acknowledge";
 
 /** One transaction. */
 export interface Commit {
@@ -224,6 +225,7 @@ export class Watch implements AsyncIterableIterator<Commit> {
     for (let calls = 1; ; calls++) {
       const { stale, againMs } = await this.#reportOnce(position, signal);
       if (!stale) return againMs;
+      if (this.#stop.signal.aborted) throw new Invalid(SUPERSEDED);
       checkStaleCalls(calls);
     }
   }
@@ -238,7 +240,7 @@ export class Watch implements AsyncIterableIterator<Commit> {
       if (error) throw errorOf(error);
     };
     const answer = await this.#gateways.ask(pb.GatewayService.acknowledge, request, { signal, check });
-    this.#feed.hear(answer.heard);
+    if (!this.#stop.signal.aborted) this.#feed.hear(answer.heard);
     if (!answer.stale) this.#reported = lastCommit;
     return answer;
   }

@@ -116,6 +116,27 @@ async fn a_saved_cursor_stays_good_on_a_quiet_range_and_acknowledges_nothing() {
     assert_eq!(db.watch_with(.., options).await.err(), Some(Error::TooOld));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_watch_acknowledges_only_until_another_has_opened() {
+    let site = site(Vec::new());
+    let db = Client::connect(site.cluster.endpoints()).await.unwrap();
+    let options = WatchOptions::default().name("outbox").manual_ack();
+    let mut watch = db.watch_with(.., options.clone()).await.unwrap();
+    let mut cursors = Vec::new();
+    for buyer in ["ann", "bob", "cat"] {
+        site.ok(&["put", "seat", buyer]);
+        cursors.push(watch.next().await.unwrap().cursor);
+    }
+    let consumer = watch.consumer();
+    drop(watch);
+    consumer.acknowledge(cursors[0]).await.unwrap();
+    drop(db.watch_with(.., options.clone()).await.unwrap());
+    for _ in 0..2 {
+        assert!(matches!(consumer.acknowledge(cursors[1]).await, Err(Error::Invalid(_))));
+    }
+    assert_eq!(next_value(&mut db.watch_with(.., options).await.unwrap()).await, "bob");
+}
+
 async fn until_collected(db: &Client, at: Timestamp) {
     use leasehold::proto::{Get, Request, Response};
     let read = async |shard| db.call_leader(shard, Request::Get(Get { at, keys: Vec::new() })).await.unwrap().response;

@@ -27,6 +27,8 @@ pub struct Subscription {
     /// What the meta group last confirmed.
     confirmed: Option<Bookmark>,
     confirmed_at: Timestamp,
+    /// It then hears of no later run of its name, whose replay it could undo.
+    pub is_closed: bool,
     /// A quarter of the history window, or less.
     period: Micros,
     called_at: Option<Micros>,
@@ -63,6 +65,7 @@ impl Subscription {
             given: None,
             confirmed: None,
             confirmed_at: Timestamp::NONE,
+            is_closed: false,
             period: (map.history_ms / 4).clamp(50, 10_000) * MS,
             called_at: None,
             has_failed: false,
@@ -216,7 +219,10 @@ impl Subscription {
             self.skipped_to = self.skipped_to.max(Some(self.bookmark.quiet_since));
             self.bookmark = *bookmark;
         }
-        (self.confirmed, self.confirmed_at, self.has_failed) = (Some(*bookmark), confirmed_at, false);
+        (self.confirmed, self.has_failed) = (Some(*bookmark), false);
+        if !self.is_closed {
+            self.confirmed_at = confirmed_at;
+        }
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 It outlives its watch, so that closing the client also acknowledges for one that was only dropped.
 
-Invariant: a flush repeats no stale acknowledgement, since that could undo the replay of the name's next run.
+Invariant: a flush or a closed watch repeats no stale acknowledgement, since that could undo the name's next replay.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ class Bookmark:
     def __init__(self, gateways: "Gateways", watch: pb.WatchRequest) -> None:
         self._gateways, self._watch = gateways, watch
         self.name = watch.name
+        self.is_closed = False
         self._unreported = ""
         """The cursor of the last commit that was handled."""
         self._flushing: asyncio.Task[None] | None = None
@@ -44,7 +45,8 @@ class Bookmark:
     async def send(self, request: pb.AcknowledgeRequest) -> bool:
         """Says whether it took effect. It does not if the name has been opened since the watch last heard of it."""
         answer = await self._gateways.acknowledge(request, math.inf)
-        self._watch.heard = max(self._watch.heard, answer.heard)
+        if not self.is_closed:
+            self._watch.heard = max(self._watch.heard, answer.heard)
         if not answer.stale and request.last_commit == self._unreported:
             self._unreported = ""
         return not answer.stale

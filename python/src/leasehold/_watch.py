@@ -29,6 +29,7 @@ _ACKNOWLEDGE_QUIET_SECONDS = 2.0
 _KEEPER_PATIENCE_SECONDS = 3.0
 _MOST_STALE_CALLS = 100
 _ALWAYS_STALE = "other watches keep opening under this name"
+_SUPERSEDED = "the watch is closed, and another has opened under its name, so it can no longer acknowledge"
 _MESSAGE_BYTES = 16 << 10
 """gRPC shows only whole messages, so one must arrive within the timeout even on a slow link."""
 
@@ -132,6 +133,8 @@ class Watch:
                 request.watch.heard = self._request.heard
                 if await self._bookmark.send(request):
                     return
+                if self._closed:
+                    raise errors.Invalid(_SUPERSEDED)
             raise errors.Unavailable(_ALWAYS_STALE)
         except errors.Unavailable:
             if self._is_idle():
@@ -158,7 +161,7 @@ class Watch:
         await self.close()
 
     async def close(self) -> None:
-        self._closed = True
+        self._closed = self._bookmark.is_closed = True
         try:
             await self._bookmark.flush()
         finally:

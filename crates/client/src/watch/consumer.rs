@@ -54,6 +54,10 @@ impl Consumer {
         self
     }
 
+    pub(super) fn close(&self) {
+        self.0.subscription.lock().is_closed = true;
+    }
+
     /// One call, whose answer is not taken: a repeat that had heard of a later run would undo that run's replay.
     pub(super) async fn flush(self) {
         let request = Some(self.0.subscription.lock()).filter(|it| it.has_news()).map(|it| it.advance());
@@ -63,7 +67,7 @@ impl Consumer {
     }
 
     /// Says that all up to `cursor` has been handled, and returns once the cluster has recorded that. If it fails, an open
-    /// watch goes on trying.
+    /// watch goes on trying. Once the watch has been dropped and another has opened under its name, it fails as [`Error::Invalid`].
     pub async fn acknowledge(&self, cursor: Cursor) -> Result<()> {
         self.handled(cursor, Some(cursor))?;
         self.report_until(|subscription| subscription.is_confirmed(cursor)).await
@@ -121,7 +125,10 @@ impl Consumer {
         let (began, mut calls) = (BootInstant::now(), 0);
         while !is_done(&self.0.subscription.lock()) {
             calls += 1;
-            if calls > 2 {
+            if calls > 1 && self.0.subscription.lock().is_closed {
+                let why = "the watch is closed, and another has opened under its name, so it can no longer acknowledge";
+                return Err(Error::Invalid(why.into()));
+            } else if calls > 2 {
                 if began.elapsed() >= self.0.client.settings().timeout {
                     let why = "the name takes no acknowledgement: after a repair, open its watch from a cursor";
                     return Err(Error::Unavailable(why.into()));

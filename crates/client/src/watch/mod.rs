@@ -64,6 +64,7 @@ impl fmt::Display for Stall {
 
 impl Drop for Watch {
     fn drop(&mut self) {
+        self.consumer.close();
         self.reader.client.pool().drivers[0].threads.work.spawn(self.consumer.clone().flush());
     }
 }
