@@ -30,7 +30,7 @@ def a_commit_that_no_gateway_can_settle_is_unknown_and_nothing_invites_a_retry(w
 
     way, attempts = w.proxy(), list[Transaction]()
     app = w.client(way, lease_ms=LONG_MS, timeout_ms=6000)
-    with fails("unknown", transient=False) as unknown:
+    with fails("unknown", transient=False, saying="gateway") as unknown:
         app.run(work)
     with fails("unknown"):
         attempts[0].put(w.key, "twice")

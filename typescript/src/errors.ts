@@ -78,7 +78,10 @@ export class HandleReplaced extends LeaseholdError {}
 
 /** The commit may have happened. Ask `Client.settle(error.token)` before doing the work again. */
 export class CommitUnknown extends LeaseholdError {
-  constructor(readonly token: string) {
-    super(`the commit's outcome is unknown; ask for the outcome of ${token}`);
+  constructor(
+    readonly token: string,
+    why = "",
+  ) {
+    super(`the commit's outcome is unknown${why && ` (${why})`}; ask for the outcome of ${token}`);
   }
 }

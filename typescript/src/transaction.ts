@@ -53,6 +53,8 @@ export class Transaction {
   #failure: { error: unknown } | undefined;
   #committing: Promise<void> | undefined;
   #commitTs: bigint | null = null;
+  /** Why no gateway could tell what became of its commit. */
+  #doubt = "";
 
   /** @internal */
   constructor(link: Link) {
@@ -285,7 +287,10 @@ export class Transaction {
       this.#conclude(await this.#exchange({ commit: {}, after: lastCommit() }).catch(() => undefined));
       this.#link.close();
     }
-    if (this.#state === "inDoubt") this.#conclude(await this.#link.finish("commit").catch(() => undefined));
+    const noteDoubt = (cause: unknown): undefined => {
+      if (cause instanceof Error) this.#doubt = cause.message;
+    };
+    if (this.#state === "inDoubt") this.#conclude(await this.#link.finish("commit").catch(noteDoubt));
   }
 
   /** Takes the answer to its commit. */
@@ -315,7 +320,7 @@ export class Transaction {
 
   async #finishRollback(): Promise<void> {
     const answer = await this.#link.finish("rollback").catch((cause: unknown) => {
-      if (this.#state === "inDoubt") throw new CommitUnknown(this.#link.token);
+      if (this.#state === "inDoubt") throw new CommitUnknown(this.#link.token, this.#doubt);
       if (!(cause instanceof Unavailable)) throw cause;
       throw new Unavailable(`the hold may not have ended: ${cause.message}`, { transient: cause.transient, cause });
     });
@@ -452,7 +457,7 @@ export class Transaction {
         if (this.#failure) throw this.#failure.error;
         return;
       case "inDoubt":
-        throw new CommitUnknown(this.#link.token);
+        throw new CommitUnknown(this.#link.token, this.#doubt);
       case "detached":
         throw new Detached("the transaction has been detached, and only its handle can resume it");
       default:

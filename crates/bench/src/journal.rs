@@ -45,6 +45,8 @@ struct TokenFields {
     opened: bool,
     #[serde(skip)]
     hold: Option<TxnId>,
+    #[serde(skip)]
+    doubt: leasehold::Doubt,
 }
 
 pub struct Journal {

@@ -43,9 +43,9 @@ mod watchdog;
 
 pub use builder::ClientBuilder;
 pub use client::Client;
-#[doc(hidden)]
-pub use leasehold_coordinator::Retry;
 pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Outcome, Stats, Token};
+#[doc(hidden)]
+pub use leasehold_coordinator::{Doubt, Retry};
 pub use leasehold_proto as proto;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, NamedSnapshot, Timestamp, Value, limits};
 pub use load::Loader;

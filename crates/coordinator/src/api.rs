@@ -204,7 +204,6 @@ pub enum Outcome {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-#[expect(clippy::large_enum_variant, reason = "most are calls, and a box would cost each an allocation")]
 pub enum Output {
     /// May be lost. If there is no connection, make one or report [`crate::Coordinator::disconnected`].
     Send { node: NodeId, lane: Lane, call: Call },

@@ -549,7 +549,10 @@ impl Coordinator {
                 if let (Some(error), Some(_)) = (&entry.refused_write, entry.txn.committed_at()) {
                     result = Err(Error::clone(error));
                 }
-                let result = result.map_err(|error| entry.txn.commit_error().unwrap_or(entry.txn.of_hold(error)));
+                result = result.map_err(|error| entry.txn.commit_error().unwrap_or(entry.txn.of_hold(error)));
+                if let (Err(Error::Unknown { token }), Some(cause)) = (&mut result, &self.shut_out) {
+                    token.doubt = Doubt::of(cause);
+                }
                 world.router.outputs.push_back(Output::Done { handle, result });
             }
             None => {}

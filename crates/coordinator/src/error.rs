@@ -65,7 +65,7 @@ pub enum Error {
     #[error("{} is damaged on every replica of shard {shard} that answers, or awaits a restore; see `leasehold status`", lost(.key))]
     Damaged { shard: GroupId, key: Option<Key> },
     /// The commit may or may not have happened. Ask for the token's outcome before doing the work again.
-    #[error("the commit's outcome is unknown; ask for the outcome of {token}")]
+    #[error("the commit's outcome is unknown{}; ask for the outcome of {token}", .token.doubt)]
     Unknown { token: Token },
     /// The transaction has been detached, and is no longer this owner's.
     #[error("the transaction has been detached, and only its handle can resume it")]

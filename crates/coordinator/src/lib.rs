@@ -38,7 +38,7 @@ pub use memory::{Memory, ResumeMemory};
 pub use offers::Offers;
 pub use retry::{Retry, RetryBudget};
 pub use subscription::Subscription;
-pub use token::Token;
+pub use token::{Doubt, Token};
 
 /// Most transactions have so few that they need no allocation.
 type Shards = smallvec::SmallVec<[leasehold_proto::GroupId; 4]>;

@@ -3,7 +3,9 @@
 use crate::Error;
 use leasehold_proto::{GroupId, Timestamp, TxnId};
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::str::FromStr;
+use std::sync::Mutex;
 
 /// Prints as one word, and parses back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -18,6 +20,41 @@ pub struct Token {
     pub opened: bool,
     /// The hold that the transaction has resumed. If it detaches that again, the outcome is the hold's.
     pub hold: Option<TxnId>,
+    #[doc(hidden)]
+    pub doubt: Doubt,
+}
+
+/// Why the outcome is unknown, for the message of an [`Error::Unknown`]. Applications match that error by its one field, and
+/// copy tokens, so this is in the token and its text is interned. It is no part of the token's identity.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Doubt(&'static str);
+
+impl Doubt {
+    /// Only for what shuts a client out, of which a process meets few.
+    pub(crate) fn of(cause: &Error) -> Doubt {
+        static TEXTS: Mutex<Vec<&str>> = Mutex::new(Vec::new());
+        let (text, mut texts) = (format!(" ({cause})"), TEXTS.lock().expect("nothing panics under this lock"));
+        Doubt(texts.iter().copied().find(|known| **known == text).unwrap_or_else(|| *texts.push_mut(text.leak())))
+    }
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
+impl PartialEq for Doubt {
+    fn eq(&self, _: &Doubt) -> bool {
+        true
+    }
+}
+
+impl Eq for Doubt {}
+
+impl Hash for Doubt {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
 impl Token {
@@ -66,6 +103,7 @@ fn parse(text: &str) -> Option<Token> {
         start_ts: Timestamp(start_ts.parse().ok()?),
         opened: kind == "r",
         hold,
+        doubt: Doubt::default(),
     })
 }
 
@@ -78,7 +116,15 @@ mod tests {
         for (cluster, opened, resumes) in [(Some(9), true, true), (Some(u64::MAX), false, false), (None, true, false)] {
             let txn = TxnId { coordinator: 0xab, number: 7 };
             let hold = resumes.then_some(TxnId { coordinator: 0xcd, number: 5 });
-            let token = Token { cluster, txn, primary: 3, start_ts: Timestamp(1 << 50), opened, hold };
+            let token = Token {
+                cluster,
+                txn,
+                primary: 3,
+                start_ts: Timestamp(1 << 50),
+                opened,
+                hold,
+                doubt: Doubt::of(&Error::TooOld),
+            };
             let text = token.to_string();
             assert_eq!(text.parse(), Ok(token));
             assert!((0..text.len()).all(|cut| text[..cut].parse::<Token>().is_err()));

@@ -299,9 +299,7 @@ fn a_sign_of_life_after_a_silence_adds_nothing_to_the_heartbeats_before_it() {
     }
 }
 
-/// An open bug: journal/bugs/shut-out-commit.md.
 #[test]
-#[should_panic(expected = "the cause is hidden")]
 fn a_commit_that_is_under_way_says_why_its_client_is_shut_out() {
     let Rig { mut coordinator, handle, now, .. } = Rig::holding(Options::default());
     coordinator.write(handle, "seat".into(), Some("ann".into())).unwrap();

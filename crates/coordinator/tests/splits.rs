@@ -59,7 +59,15 @@ fn a_token_is_foreign_only_under_a_map_as_new_as_the_meta_leaders() {
     for primary in [CHILD, CHILD + 1] {
         let (mut coordinator, planned) = before_the_plan();
         let (handle, old) = (coordinator.begin(Options::default()).unwrap(), ClusterMap::clone(coordinator.map()));
-        let token = Token { cluster: Some(1), txn: TXN, primary, start_ts: Timestamp(1), opened: true, hold: None };
+        let token = Token {
+            cluster: Some(1),
+            txn: TXN,
+            primary,
+            start_ts: Timestamp(1),
+            opened: true,
+            hold: None,
+            doubt: Default::default(),
+        };
         coordinator.submit(0, handle, Op::Outcome(token));
         let checked = Response::Missing { calls: Vec::new(), in_line: Vec::new(), epoch: planned.epoch };
         for response in [Response::Map(Some(old)), checked.clone(), Response::Map(Some(planned))] {

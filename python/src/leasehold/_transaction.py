@@ -97,6 +97,8 @@ class Transaction:
         self._failure: errors.Error | None = None
         """While it is open, why it cannot commit. Afterwards, why its commit failed."""
         self._commit_ts: int | None = None
+        self._doubt = ""
+        """Why no gateway could tell what became of its commit."""
 
     async def __aenter__(self) -> Self:
         return self
@@ -251,8 +253,10 @@ class Transaction:
             if self._state is _State.OPEN:
                 await self._send_commit()
             if self._state is _State.IN_DOUBT:
-                with contextlib.suppress(errors.Error):
+                try:
                     self._conclude(await self._link.finish("commit"))
+                except errors.Error as error:
+                    self._doubt = str(error)
         if self._state is _State.ROLLED_BACK and self._failure is not None:
             raise copy.copy(self._failure)
         if self._state is not _State.COMMITTED:
@@ -491,7 +495,7 @@ class Transaction:
         elif self._state is _State.DETACHED:
             raise errors.Detached("the transaction has been detached, and only its handle can resume it")
         elif self._state is _State.IN_DOUBT:
-            raise errors.CommitUnknown(self._link.token)
+            raise errors.CommitUnknown(self._link.token, self._doubt)
         else:
             raise errors.Invalid(f"the transaction has ended{': it has committed' if self._commit_ts else ''}")
 

@@ -129,12 +129,12 @@ class HandleReplaced(AlreadyResumed):
 class CommitUnknown(Error):
     """The commit may have happened. Ask `Client.outcome(error.token)` before doing the work again."""
 
-    def __init__(self, token: str) -> None:
+    def __init__(self, token: str, why: str = "") -> None:
         super().__init__(token)
-        self.token = token
+        self.token, self._why = token, why and f" ({why})"
 
     def __str__(self) -> str:
-        return f"the commit's outcome is unknown; ask for the outcome of {self.token}"
+        return f"the commit's outcome is unknown{self._why}; ask for the outcome of {self.token}"
 
 
 _KINDS: dict[str, type[Error]] = {

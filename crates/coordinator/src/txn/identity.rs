@@ -119,7 +119,15 @@ impl Transaction {
     pub fn token(&self) -> Token {
         let Identity { txn, cluster, opened, .. } = *self.identity.as_ref().expect("a token names an identity");
         let hold = self.turn().map(|turn| turn.hold);
-        Token { cluster: Some(cluster), txn: txn.id, primary: txn.primary, start_ts: self.start_ts, opened, hold }
+        Token {
+            cluster: Some(cluster),
+            txn: txn.id,
+            primary: txn.primary,
+            start_ts: self.start_ts,
+            opened,
+            hold,
+            doubt: Default::default(),
+        }
     }
 
     pub fn turn(&self) -> Option<Turn> {

@@ -215,7 +215,15 @@ fn the_format_samples_hold() {
     });
 
     let (cluster, txn, at) = (0xc1, TxnId { coordinator: 0xc2, number: 30 }, Timestamp(40));
-    let token = Token { cluster: Some(cluster), txn, primary: 50, start_ts: at, opened: false, hold: None };
+    let token = Token {
+        cluster: Some(cluster),
+        txn,
+        primary: 50,
+        start_ts: at,
+        opened: false,
+        hold: None,
+        doubt: Default::default(),
+    };
     leasehold_samples::check("words", |samples| {
         samples
             .add_word("a token", token)
