@@ -111,6 +111,6 @@ With a small `--memory-mib` it still stayed full. The replay had begun a flush, 
 
 - Below a third of the reserve, [deletions are refused too](bugs/deletion-refused-on-a-full-disk.md). Only expiring history or an operator then makes room.
 - Files from a release that did not size them are collected only once there is room for one.
-- A checkout whose seats are on a shard with room, and whose order is on an exhausted one, is [refused only at its commit](bugs/checkout-refused-after-payment.md).
+- A checkout whose seats are on a shard with room, and whose order is on one that was full already, is [refused only at its commit](bugs/checkout-refused-after-payment.md).
 
 A follower's store from before a split [came later](bugs/full-follower-missed-a-split.md).

@@ -41,13 +41,12 @@ fn a_checkout_that_began_before_its_orders_shard_ran_out_commits() {
 }
 
 #[test]
-fn a_shard_that_is_full_already_takes_an_order_but_no_bulk_write() {
-    let pay =
-        |writes| tell(&format!("fill up order; advance 2s; ann: lock seat/A1=free; {writes}; ann: commit; advance 1s"));
-    for writes in ["ann: put order/7 paid", "ann: put account/ann 5; ann: add 1 to order/count"] {
-        assert!(pay(writes).contains("ann: committed"), "{writes}");
-    }
-    assert!(pay("ann: put order/7 70000 bytes").contains("ann: fails (disk full)"));
+fn other_buyers_orders_do_not_take_the_reserve_from_a_paid_hold() {
+    let told = tell(
+        "ann: lock order/1=free; ann: detach 60s; fill up order; advance 2s; bob: lock seat/A1; bob: put order/7 paid; \
+        bob: commit; hook: resume ann; hook: put order/1 paid; hook: commit",
+    );
+    assert!(told.contains("bob: fails (disk full)") && told.contains("hook: committed"), "{told}");
 }
 
 #[test]
@@ -80,7 +79,7 @@ fn locked_and_expired_rows_are_deleted_until_no_deletion_could_be_stored() {
 /// An open bug: journal/bugs/checkout-refused-after-payment.md.
 #[test]
 #[should_panic(expected = "the checkout is refused at its commit")]
-fn a_checkout_is_not_refused_at_its_commit_by_a_shard_that_was_exhausted_before_it_began() {
-    let told = tell("exhaust order; advance 2s; ann: lock seat/A1=free; ann: put order/7 paid; ann: commit");
+fn a_checkout_is_not_refused_at_its_commit_by_a_shard_that_was_full_before_it_began() {
+    let told = tell("fill up order; advance 2s; ann: lock seat/A1=free; ann: put order/7 paid; ann: commit");
     assert!(!told.contains("ann: holds") || told.contains("ann: committed"), "the checkout is refused at its commit");
 }

@@ -15,16 +15,16 @@ ann: holds seat/A1=free account.ann=free
 bob: holds seat/B1=free
 bob: detached
 
-# A new buyer hears of it before she pays. Blind writes, large writes and new holds are refused too.
+# A new buyer hears of it before she pays. No other way adds a row either.
 cat: lock seat/C1=free
 dan: put seat/D1 dan
 dan: commit
 eve: lock account.eve
-eve: put seat/E1 70000 bytes
+eve: put seat/E1 eve
 eve: commit
 fay: lock account.fay
 fay: lock seat.fay
-fay: put seat.fay 70000 bytes
+fay: put seat.fay fay
 fay: commit
 gus: lock seat/old
 gus: detach 60s

@@ -2,19 +2,16 @@
 //!
 //! Invariant: no transaction whose start timestamp or first lock here is from before they filled has its commit refused.
 //!
-//! Reads and deletions go on. So do locks, which a deletion may need, unless they are on a row that is expected absent or on a
-//! counter. Those lead only to a write, and a buyer should hear of it before she pays. One whose first lock was on another shard
-//! cannot have heard, so her small writes are taken, like a resumer's, until half the reserve has gone. Deletions stop only when
-//! the disks could not store them. A lock is no [vote](super::vote) meanwhile, so no value arrives unasked.
+//! Reads, deletions and resumed holds go on. So do locks, which a deletion may need, unless they are on a row that is
+//! expected absent or on a counter. Those lead only to a write, and a buyer should hear of it before she pays. A lock is no
+//! [vote](super::vote) meanwhile, so no value arrives unasked. Once half the reserve has gone, new resumers cannot write
+//! either. Deletions stop only when the disks could not store them.
 
 use super::{Snapshot, holder};
 use crate::machine::Context;
 use crate::shard::oracle::Oracle;
 use crate::shard::table::Slot;
 use leasehold_proto::*;
-
-/// What a transaction of another primary may write here. That is ample for an order, and stops a bulk load.
-const ORDER_BYTES: usize = 64 << 10;
 
 /// When the disks became [`Room::Full`], and when [`Room::Exhausted`], as far as this leader knows.
 #[derive(Default)]
@@ -52,20 +49,14 @@ pub(super) fn refuses(s: &Snapshot, request: &Request, slot: Option<&Slot>) -> b
     }
     let holder = holder(slot);
     let adds = |writes: &[Mutation]| writes.iter().any(|write| write.value.is_some() || write.delta.is_some());
-    // A commit asks for an empty share.
-    let is_for_a_write =
-        |(_, it): &(Key, Expect)| *it == Expect::Absent || it.share().is_some() && *it != Expect::Share(0);
-    let (start_ts, grows, may_be_paid) = match request {
+    let is_for_a_write = |(_, expect): &(Key, Expect)| *expect == Expect::Absent || expect.share().is_some();
+    let (start_ts, grows, is_resumer) = match request {
         Request::Lock(it)
             if holder.is_none_or(|holder| it.seq > holder.seq) && s.queues.waiter(it.txn.id).is_none() =>
         {
             (it.start_ts, it.keys.iter().any(is_for_a_write), it.terms.resumes.is_some())
         }
-        Request::Prewrite(it) => {
-            let earlier = holder.map_or(0, |holder| holder.locks.size().write_bytes);
-            let is_small = earlier + it.writes.iter().map(Mutation::bytes).sum::<usize>() <= ORDER_BYTES;
-            (it.start_ts, adds(&it.writes), it.terms.resumes.is_some() || it.txn.primary != s.shard && is_small)
-        }
+        Request::Prewrite(it) => (it.start_ts, adds(&it.writes), it.terms.resumes.is_some()),
         // Without a record, only a one-shot commit can write. Any other is a repeat, or too late.
         Request::Commit(it) if slot.is_some() || it.one_shot => {
             let loads = it.packed.iter().flat_map(|packed| packed.rows.iter()).any(|row| row.value.is_some());
@@ -79,5 +70,5 @@ pub(super) fn refuses(s: &Snapshot, request: &Request, slot: Option<&Slot>) -> b
         (start_ts == Timestamp::NONE || start_ts.tick() > at.tick()) && holder.is_none_or(|holder| holder.oldest >= at)
     };
     let [found_full, found_exhausted] = s.filled.0.map(|moment| moment.is_some_and(began_after));
-    if grows { found_exhausted || found_full && !may_be_paid } else { found_exhausted && s.cx.fullness.is_spent }
+    if grows { found_exhausted || found_full && !is_resumer } else { found_exhausted && s.cx.fullness.is_spent }
 }
