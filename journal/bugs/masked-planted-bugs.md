@@ -1,4 +1,4 @@
-# Four planted bugs were no longer caught
+# Planted bugs were no longer caught
 
 **Found by** the last run of all planted bugs. Later fixes had hidden each from its story, and no fault of the product was behind it.
 
@@ -7,3 +7,27 @@
 | `silent_shard_loses_its_verdicts`, `unreported_shard_loses_its_verdicts` | [The window stays behind](pins-in-a-long-cut.md) while a shard is away | Two more stories wait until it has passed the verdict |
 | `absent_shard_loses_its_holds_snapshots` | The same | It is planted in both places that prevent it |
 | `oracle_only_through_meta` | [Clients carry timestamps](shard-cut-from-meta.md) | One more story cuts the client off too |
+
+## Five more
+
+Independent testers, which are models, found that four more got through in 0.4.0. A run of the whole list then found the last one below.
+
+| Planted bug | Why its story passed | The new test |
+|---|---|---|
+| `log_dropped_after_a_snapshot` | The bug needs an acknowledged entry, and all were held back | Lets one append through |
+| `removed_replica_stands` | The leader tells a replica of its removal | Mutes that link |
+| `transferee_is_being_removed` | No transfer was due | Stops the leader during the removal |
+| `any_term_is_the_transferees` | A replica that rejoins raises no term | Has one stand unheard, and waits for the transfer and not for a time |
+| `ignored_follower_is_no_voter` | The bond [ends at its holder](../cancelling-at-the-holder.md) first | Holds the cancellation back |
+
+**Why it kept happening.** Each bug took a build of its own and all the stories, which alone take 90 s of processor time. So the whole list took hours, and was seldom run.
+
+**Now** one build has every bug, each in a second body of its function, and a variable turns one on. `caught.txt` remembers the test that caught each, and the others are tried only when that one passes.
+A test counts only if it passes with the bug off.
+
+## Seeds that had been set aside
+
+| Seed | What became of it |
+|---|---|
+| `listing` 25 without packed rows, on 117d19a9 | Replayed there. A replica was back for 1.3 s while the meta group was down, and was still ignored when another stopped. Cancelling at the holder has fixed that case, and `bond_ends_only_at_the_meta_group` undoes the fix |
+| `sick` 91002330 and 93002153 | They run again, in `sick_nodes_break_no_promise` |
