@@ -34,6 +34,7 @@ use super::waits::graph::Graph;
 use super::waits::parked::Parked;
 use crate::machine::{Caller, Context, GroupMessage, Output, Route};
 use crate::prefetch::BATCH;
+use leasehold_proto::format::New;
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,8 @@ pub enum Need {
     Promise { above: Timestamp, demote: bool },
     /// From its primary, which keeps values for it: has the verdict been carried out?
     Delivery,
+    /// As `Verdict`, which has gone unanswered. No commit below this timestamp can write what the asker has of it.
+    VerdictSince(New<7, Timestamp>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +102,8 @@ pub enum Status {
     },
     /// For the keys that it has under this layout, which is zero if it has had no part in a split.
     Delivered(Layout),
+    /// It has no verdict from this timestamp on, and will not commit. An earlier verdict may be lost.
+    NoneSince(New<7, Timestamp>),
 }
 
 struct Guest {
@@ -259,6 +264,7 @@ pub struct Questions {
     deliveries: Vec<LeaseTime>,
     /// The rounds that it takes to ask them all.
     rounds: usize,
+    format: format::Format,
 }
 
 impl Questions {
@@ -271,6 +277,7 @@ impl Questions {
 
     /// It may have values for any shard that is new to it.
     pub fn follow_map(&mut self, cx: &Context) {
+        self.format = cx.map.format;
         self.list_shards(cx.now, cx.map);
     }
 
@@ -534,7 +541,9 @@ impl Questions {
         if guest.ask_at <= now {
             guest.is_watched = true;
             guest.forget_old_rivals(now, graph);
-            asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, Need::Verdict));
+            let since = holder.filter(|_| guest.is_unanswered && self.format >= 7).map(|holder| New(holder.oldest));
+            let need = since.map_or(Need::Verdict, Need::VerdictSince);
+            asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, need));
             (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));
             guest.is_relayed = std::mem::replace(&mut guest.is_unanswered, true);
             if guest.is_relayed && guest.is_wanted {

@@ -1,6 +1,7 @@
 //! One good disk is left, and its store is damaged.
 
 use crate::cluster::{Cluster, SHARD};
+use crate::lost_ranges::now;
 use crate::repairs::sell;
 use leasehold_core::node::Tuning;
 use leasehold_core::rows::{Space, verdict_key};
@@ -326,6 +327,74 @@ fn a_verdict_that_no_replica_can_read_blocks_only_its_rows_and_is_kept() {
     cluster.host(2).disk.medium().heal(SHARD);
     cluster.pass(15_000);
     assert_eq!(read(&mut cluster, &seat), Some(Some("ann".into())));
+}
+
+/// One of her lock requests. That to her primary has a fresh reading.
+fn ann_locks(cluster: &mut Cluster, shard: GroupId, key: &Key, start_ts: Timestamp) -> Option<Response> {
+    ask(cluster, SHARD, Request::Activity);
+    let open = (shard == SHARD).then(|| Open { reading: cluster.reading, ..Open::default() });
+    let (keys, terms) = (vec![(key.clone(), Expect::Any)], Terms::default());
+    let lock =
+        Lock { txn: ANN, seq: 1, open, start_ts, pinned: Pinned::No, keys, wait: Wait::No, yielding: false, terms };
+    ask(cluster, shard, Request::Lock(lock))
+}
+
+/// Long after the damage she locks a key on the other shard. It comes free within 2 s of her lease.
+fn lose_a_late_lock(cluster: &mut Cluster, start_ts: Timestamp) -> Key {
+    let guard = key_on(cluster, OTHER, "guard");
+    cluster.pass(6_000);
+    assert!(matches!(ann_locks(cluster, OTHER, &guard, start_ts), Some(Response::Granted(_))));
+    cluster.wait_for(7_000, |cluster| {
+        let listing = ask(cluster, OTHER, Request::Locks { prefix: Key::new(), limit: 10 });
+        !format!("{:?}", listing.unwrap()).contains("guard")
+    });
+    guard
+}
+
+#[test]
+fn a_transaction_that_has_lost_a_lock_cannot_open_in_a_lost_range_of_verdicts() {
+    let mut cluster = Cluster::with_shards(24, 2);
+    damage_anns_verdict_everywhere(&mut cluster);
+    let (order, start_ts) = (key_on(&mut cluster, SHARD, "order"), now(&mut cluster));
+    lose_a_late_lock(&mut cluster, start_ts);
+    let assert_refused = |cluster: &mut Cluster| {
+        cluster.pass(3_000);
+        let answer = ann_locks(cluster, SHARD, &order, start_ts);
+        assert!(matches!(answer, Some(Response::Decided(Verdict::RolledBack { .. }))), "{answer:?}");
+    };
+    assert_refused(&mut cluster);
+    force_checkpoint(&mut cluster, SHARD);
+    cluster.pass(100);
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=3).for_each(|id| cluster.start(id));
+    assert_refused(&mut cluster);
+    (1..=3).for_each(|id| cluster.host(id).disk.medium().heal(SHARD));
+    assert_refused(&mut cluster);
+}
+
+#[test]
+fn freeing_the_late_lock_of_a_commit_whose_verdict_is_lost_does_not_roll_it_back() {
+    let mut cluster = Cluster::with_shards(25, 2);
+    let start_ts = now(&mut cluster);
+    let seat = die_in_commit(&mut cluster, false, |_| {});
+    assert_eq!(read(&mut cluster, &seat), Some(Some("ann".into())));
+    let outcome = Request::Outcome { txn: ANN.id, unopened: Some(start_ts) };
+    let Some(Response::Decided(Verdict::Committed(at))) = ask(&mut cluster, SHARD, outcome.clone()) else { panic!() };
+    damage_anns_verdict_everywhere(&mut cluster);
+    let guard = lose_a_late_lock(&mut cluster, start_ts);
+    assert_eq!(ask(&mut cluster, SHARD, outcome.clone()), Some(Response::Damaged { shard: SHARD, key: None }));
+
+    // Her commit may have held that key, so its next holder must see it.
+    let txn = Txn { id: TxnId { coordinator: 8, number: 1 }, ..ANN };
+    let (keys, terms) = (vec![(guard, Expect::Any)], Terms::default());
+    let lock =
+        Lock { txn, seq: 1, open: None, start_ts, pinned: Pinned::No, keys, wait: Wait::No, yielding: false, terms };
+    let answer = ask(&mut cluster, OTHER, Request::Lock(lock));
+    assert!(matches!(&answer, Some(Response::Granted(granted)) if granted.start_ts >= at), "{answer:?}");
+
+    cluster.host(2).disk.medium().heal(SHARD);
+    cluster.pass(15_000);
+    assert_eq!(ask(&mut cluster, SHARD, outcome), Some(Response::Decided(Verdict::Committed(at))));
 }
 
 #[test]

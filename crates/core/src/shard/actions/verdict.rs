@@ -6,7 +6,8 @@
 //! one even where there was no record, or a delayed request could open the transaction afterwards.
 //! A verdict is collected only once `Retention::verdicts` has passed its timestamp, so a caller whose start
 //! timestamp is below that is told "too old" rather than given a guess. Likewise a hole in the store hides
-//! nothing of a transaction that is newer than all that was lost.
+//! nothing of a transaction that is newer than all that was lost. Another shard knows only when the transaction came to
+//! it, so at its question the transaction is merely *barred*: it counts as rolled back wherever it would have had no verdict.
 
 use super::resolve::decide;
 use super::{Act, Effects, OVERLOADED, Outcome, Snapshot, invalid};
@@ -30,6 +31,10 @@ pub enum TxnStatus {
     Unknown,
 }
 
+pub fn stand_in(floor: Timestamp) -> Verdict {
+    Verdict::RolledBack { reason: AbortReason::NeverOpened, floor }
+}
+
 /// A verdict that was made up for want of a record, and may stand where a real one was collected.
 pub fn is_stand_in(verdict: Verdict) -> bool {
     matches!(verdict, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. })
@@ -41,7 +46,7 @@ pub fn status(s: &Snapshot, txn: TxnId) -> Result<TxnStatus> {
 
 pub(super) fn status_of(s: &Snapshot, txn: TxnId, slot: Option<&Slot>) -> Result<TxnStatus> {
     let Some(Slot { lease, state: holder, .. }) = slot else {
-        return Ok(s.rows.verdict(txn)?.map_or(TxnStatus::Unknown, TxnStatus::Decided));
+        return Ok(s.rows.verdict(txn)?.map_or_else(|| without_verdict(s, txn), TxnStatus::Decided));
     };
     let Some(record) = &holder.record else { return Ok(TxnStatus::Unknown) };
     match (holder.verdict, lease) {
@@ -58,11 +63,19 @@ pub(super) fn status_since(
     slot: Option<&Slot>,
     since: impl Fn() -> Timestamp,
 ) -> Result<TxnStatus> {
-    let may_be_lost = || s.cx.rows.may_have_lost_verdict(&verdict_key(txn), since(), s.timestamps.inherited());
     match status_of(s, txn, slot) {
-        Err(StoreError::Hole { .. }) if slot.is_none() && !may_be_lost() => Ok(TxnStatus::Unknown),
+        Err(StoreError::Hole { .. }) if slot.is_none() && !may_be_lost(s, txn, since()) => Ok(without_verdict(s, txn)),
         status => status,
     }
+}
+
+/// After a read of its verdict has met a hole: whether that can have been one of `since` or later.
+pub fn may_be_lost(s: &Snapshot, txn: TxnId, since: Timestamp) -> bool {
+    s.cx.rows.may_have_lost_verdict(&verdict_key(txn), since, s.timestamps.inherited())
+}
+
+fn without_verdict(s: &Snapshot, txn: TxnId) -> TxnStatus {
+    s.state.barred.get(&txn).map_or(TxnStatus::Unknown, |&floor| TxnStatus::Decided(stand_in(floor)))
 }
 
 impl TxnStatus {

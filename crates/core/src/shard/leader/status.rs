@@ -6,12 +6,14 @@
 use super::Leader;
 use crate::machine::{Caller, Context};
 use crate::prefetch::BATCH;
+use crate::rows::StoreError;
 use crate::shard::Result;
 use crate::shard::actions::resolve;
 use crate::shard::actions::verdict::{self, TxnStatus};
 use crate::shard::status::{Need, Question, Status};
 use crate::shard::table::effect::{Change, Effect};
 use crate::shard::waits::parked::Event;
+use leasehold_proto::format::New;
 use leasehold_proto::*;
 
 impl crate::shard::Shard {
@@ -46,6 +48,10 @@ impl Leader {
                 Need::Delivery => Ok(Some(Status::Delivered(self.state.lineage.layout))),
                 Need::Promise { above, demote } => self.promise(cx, txn, above, demote).map(Some),
                 Need::Verdict => self.verdict_for_shard(cx, txn, asked_at),
+                Need::VerdictSince(since) => match self.verdict_for_shard(cx, txn, asked_at) {
+                    Err(StoreError::Hole { .. }) if self.bar(cx, txn, since.0) => Ok(Some(Status::NoneSince(since))),
+                    status => status,
+                },
             };
             let status = self.unless_damaged(status)?.unwrap_or_else(|| self.carried_verdict(cx, from, txn));
             status.into_iter().for_each(|status| self.answers.tell(from, route, txn, status));
@@ -71,6 +77,15 @@ impl Leader {
             }
             TxnStatus::Unknown => return Ok(None),
         }))
+    }
+
+    /// For a transaction whose verdict cannot be read. Returns false if it may have one of `since` or later.
+    fn bar(&mut self, cx: &Context, txn: TxnId, since: Timestamp) -> bool {
+        let has_none = self.state.table.get(txn).is_none() && !self.act(cx, |s, _| verdict::may_be_lost(s, txn, since));
+        if has_none && !self.state.barred.contains_key(&txn) {
+            self.emit(Effect::Bar(New((txn, self.timestamps.max_read_ts()))));
+        }
+        has_none
     }
 
     /// One that has no record commits above `max_read_ts`, if ever. Its votes cannot be demoted, since its opening request
@@ -111,6 +126,13 @@ impl Leader {
                         self.salvage(cx, from, txn, at, &carried)?;
                     }
                 }
+                // A deposed leader may have asked, and known of a later arrival.
+                Status::NoneSince(since)
+                    if self.state.table.get(txn).is_some_and(|holder| holder.oldest >= since.0) =>
+                {
+                    self.emit(Effect::UnknownHolder(since));
+                    self.act(cx, |s, effects| resolve::from_primary(s, txn, verdict::stand_in(since.0), &[], effects));
+                }
                 Status::OpenUntil(end) => self.questions.open_until(cx.now, txn, end),
                 Status::CommitsAbove { at, demoted, has_record } => {
                     if !has_record && self.state.table.get(txn).is_some() {
@@ -124,7 +146,7 @@ impl Leader {
                     self.keep_for_heirs(cx, from, layout, txn)?;
                     delivered.push(txn);
                 }
-                Status::Delivered(_) => {}
+                Status::Delivered(_) | Status::NoneSince(_) => {}
             }
         }
         self.questions.delivered(from, delivered.len());

@@ -39,6 +39,7 @@ enum Item<'a, T, L> {
     Missing(New<7, Missing>),
     KeysElsewhere(New<7, u32>),
     Upkeep(New<7, Box<Upkeep>>),
+    Barred(New<7, (TxnId, Timestamp)>),
 }
 
 /// A state that is being divided is copied, and whoever asks for the first piece divides the rest of that copy.
@@ -96,7 +97,9 @@ fn pieces(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
     ];
     let missing = (state.missing != Missing::default()).then(|| Item::Missing(New(state.missing.clone())));
     let upkeep = state.upkeep.clone().map(|upkeep| Item::Upkeep(New(upkeep.into())));
-    let (mut items, step_bytes) = (holds.chain(last).chain(missing).chain(upkeep), state.table.txns().step_bytes);
+    let barred = state.barred.clone().into_iter().map(|barred| Item::Barred(New(barred)));
+    let (mut items, step_bytes) =
+        (holds.chain(last).chain(missing).chain(upkeep).chain(barred), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
         let mut piece = Vec::new();
         while piece.len() < step_bytes
@@ -149,6 +152,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             Item::ExpiryQueue(queue) => state.expiry_queue = queue,
             Item::Missing(missing) => state.missing = missing.0,
             Item::Upkeep(upkeep) => state.upkeep = Some(*upkeep.0),
+            Item::Barred(New((txn, floor))) => _ = state.barred.insert(txn, floor),
             Item::Ttl(of_next) => ttl = Some(of_next),
             Item::Lock(lock) => {
                 let txn = txn.ok_or_else(|| format::malformed("a lock has no holder"))?;

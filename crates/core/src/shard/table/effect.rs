@@ -84,6 +84,10 @@ pub enum Effect<'a> {
     /// The first makes the state note from then on what the expiry queue is owed.
     Chore(New<7, Chore>),
     Replay(New<7, leasehold_proto::Replay>),
+    /// A transaction that has no record is [barred](super::state::State::barred), with this floor.
+    Bar(New<7, (TxnId, Timestamp)>),
+    /// A commit below this, whose verdict is lost, may have held some key here.
+    UnknownHolder(New<7, Timestamp>),
     #[cfg(feature = "next-format")]
     Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }

@@ -26,6 +26,7 @@ use crate::shard::mvcc::expiry_queue::ExpiryQueue;
 use crate::shard::mvcc::upkeep::Upkeep;
 use crate::shard::mvcc::versions::Puts;
 use crate::{format, migrate};
+use leasehold_proto::format::New;
 use leasehold_proto::*;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,8 @@ pub struct State {
     pub repairs: Repairs,
     /// An operator has given up some verdicts below this.
     pub verdicts_erased: Timestamp,
+    /// The floors of stand-in verdicts that are not in the store, where they could hide a lost commit's.
+    pub barred: imbl::OrdMap<TxnId, Timestamp>,
     pub missing: Missing,
     pub table: LockTable,
     pub carried: Carried,
@@ -96,6 +99,7 @@ impl State {
             header: Header::default(),
             repairs: Repairs::default(),
             verdicts_erased: Timestamp::NONE,
+            barred: Default::default(),
             missing: Missing::default(),
             table: LockTable::new(step_bytes),
             carried: Carried::default(),
@@ -124,6 +128,7 @@ impl State {
             header: self.header.clone(),
             repairs: self.repairs.clone(),
             verdicts_erased: self.verdicts_erased,
+            barred: self.barred.clone(),
             missing: self.missing.clone(),
             table,
             carried: self.carried.clone(),
@@ -208,6 +213,8 @@ impl State {
             Effect::Retain { ref retention, max_read_ts } => {
                 header.retention.clone_from(retention);
                 self.unwritten.drop_before(retention.oldest);
+                self.barred =
+                    self.barred.clone().into_iter().filter(|&(_, floor)| floor >= retention.verdicts).collect();
                 self.missing.forget_before(retention.snapshots.iter().copied().fold(retention.safe_point, Ord::min));
                 header.high = header.high.max(max_read_ts);
             }
@@ -235,6 +242,11 @@ impl State {
             }
             Effect::Missing(ref range) => self.missing.add(&range.0),
             Effect::Replay(replay) => self.missing.superseded.apply(replay.0),
+            Effect::Bar(New((txn, floor))) => {
+                self.barred.insert(txn, floor);
+                header.high = header.high.max(floor);
+            }
+            Effect::UnknownHolder(below) => self.unwritten.note_unknown(below.0),
             Effect::Reopen(at) => self.missing.reopen(at.0),
             Effect::Split(ref split) => self.split(split, puts),
             Effect::CommitLayout(layout) => self.lineage.commit_layout = layout,

@@ -68,6 +68,10 @@ impl Unwritten {
         }
     }
 
+    pub fn note_unknown(&mut self, below: Timestamp) {
+        self.dropped = self.dropped.max(below);
+    }
+
     fn insert(&mut self, key: &[u8], at: Timestamp, most: usize) {
         if self.generations[0].keys.len() >= most {
             self.age();
