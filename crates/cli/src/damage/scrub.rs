@@ -184,7 +184,7 @@ impl Scrub {
         report.total_bytes += total_bytes;
         report.damaged += u64::from(holes);
         if survey.older_copy(group) == Some(node) {
-            return Some(("it has older copies of lost rows, and cannot catch up while it keeps them".into(), false));
+            return Some(("it has older copies of lost rows, in a store that cannot catch up".into(), false));
         }
         let waiting = status.waiting.as_ref().map(|why| (format!("it is recovering: {}", spell(why)), is_led));
         let Some(pass) = self.passes.get_mut(&(node, group)) else {

@@ -47,7 +47,7 @@ pub fn unrestored(group: &Group) -> Option<(String, String)> {
 /// What a replica that is too old to catch up has of the lost rows, and how to keep that.
 pub fn older_copy(address: &str) -> (String, String) {
     (
-        format!("{address} has older copies of them, but is too far behind to catch up while it keeps those."),
+        format!("{address} has older copies of them, in a store that is too far behind to catch up."),
         format!(
             "Giving the rows up deletes those copies: first stop that node, copy the folder of {address} aside, and start it."
         ),

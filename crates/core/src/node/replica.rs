@@ -145,7 +145,7 @@ impl Replica {
         self.raft.persist(io);
         self.react(io);
         self.exec.apply(io, &mut self.raft);
-        if !self.mender.sets_store_aside(io, &self.raft, &mut self.exec, &self.receiver)
+        if !self.mender.sets_store_aside(io, &self.raft, &mut self.exec, &mut self.receiver)
             && let Some(snapshot) = self.receiver.finish(io, &mut self.raft)
         {
             self.exec.install(io, &mut self.raft, snapshot);
@@ -209,7 +209,7 @@ impl Replica {
         let (group, members) = (self.raft.group, self.raft.members());
         let members = LogEnd { term: members.term, index: members.index };
         let (in_doubt, congestion, risked) = (self.raft.is_in_doubt(io), self.raft.congestion(), self.raft.risked());
-        let wants_log = self.mender.wants_log(io.now, &self.raft);
+        let wants_log = self.mender.wants_log(io, &self.raft);
         let (clock, mut outbox) = (self.exec.reading(io.now), std::mem::take(&mut self.raft.outbox));
         for Outgoing { to, term, body } in outbox.drain(..) {
             let free_mib = (io.tuning.lock_table.budget.free() >> 20).try_into().unwrap_or(u16::MAX);

@@ -782,9 +782,7 @@ fn an_old_store_gives_an_unchanged_row_however_many_others_have_changed() {
     }
 }
 
-/// An open bug: docs/damage.md, "What is beyond any promise".
 #[test]
-#[should_panic(expected = "the shard has no majority")]
 fn a_replica_whose_old_store_is_kept_counts_towards_a_majority() {
     let serves = |history_ms, away_ms| {
         let mut cluster = with_an_old_store(Cluster::with_history(9, 3, 1, history_ms), away_ms);
@@ -796,6 +794,40 @@ fn a_replica_whose_old_store_is_kept_counts_towards_a_majority() {
     };
     assert!(serves(600_000, 0));
     assert!(serves(3_000, 30_000), "the shard has no majority");
+}
+
+/// Those of its stores of the shard that are on its disk.
+fn store_count(cluster: &mut Cluster, id: NodeId) -> usize {
+    cluster.host(id).disk.medium().folder.stores.keys().filter(|store| store.group == SHARD).count()
+}
+
+#[test]
+fn an_old_store_that_is_set_aside_outlasts_restarts_and_a_drain_until_its_rows_are_given_up() {
+    let mut cluster = with_an_old_store(Cluster::with_history(9, 3, 1, 3_000), 30_000);
+    cluster.kill(2);
+    cluster.wait_for(2_000, |cluster| has_rejoined(cluster, 3));
+    let assert_kept = |cluster: &mut Cluster| {
+        cluster.pass(10_000);
+        assert_eq!((integrity(cluster, 3).older_copy, store_count(cluster, 3)), (Some(3), 2));
+        assert!((10..20).all(|row| matches!(get(cluster, Timestamp::NONE, row), Some(Response::Damaged { .. }))));
+    };
+    cluster.start(2);
+    assert_kept(&mut cluster);
+    cluster.add_node();
+    assert_eq!(cluster.command(1, Command::Drain { node: 3 }), Some(Response::Done));
+    assert_kept(&mut cluster);
+    for ids in [3..=3, 1..=3] {
+        ids.clone().for_each(|id| cluster.kill(id));
+        ids.for_each(|id| cluster.start(id));
+        assert_kept(&mut cluster);
+    }
+    let last = cluster.replica(1, SHARD).unwrap().last_index;
+    (1_000..1_200).for_each(|row| overwrite(&mut cluster, row, Some("sold")));
+    assert!(cluster.replica(1, SHARD).unwrap().first_index > last, "no log is kept for it");
+
+    let leader = cluster.leader(SHARD).unwrap();
+    assert_eq!(command(&mut cluster, leader, Command::GiveUp(rows(10..20))), Some(Response::Done));
+    cluster.wait_for(15_000, |cluster| store_count(cluster, 3) == 0);
 }
 
 fn write_with_a_ttl(cluster: &mut Cluster, row: usize, secs: u32) {

@@ -48,7 +48,8 @@ impl Referral {
 }
 
 fn report(applied: Option<u64>, prospect: Prospect, edition: u64) -> Message {
-    Message::Report(Report { applied, is_behind: true, replays: false, prospect, edition, cleared: None })
+    let (cleared, sets_aside) = Default::default();
+    Message::Report(Report { applied, is_behind: true, replays: false, prospect, edition, cleared, sets_aside })
 }
 
 /// Whether this store of `group` is from before the split that took the rows of `heir` from it.
@@ -143,7 +144,7 @@ impl Mender {
     pub(super) fn give_to_heirs(&mut self, io: &mut Io, raft: &Consensus, state: &mut State) -> Result<(), StoreError> {
         self.heirs.retain(|&heir, source| !source.is_idle() && has_rows_of(io, raft.group, state, heir));
         for (&heir, source) in &mut self.heirs {
-            for (peer, message) in source.poll(io, raft, state)? {
+            for (peer, message) in source.poll(io, raft, state.applied_entry(raft), state)? {
                 Referral { heir, peer, message }.answer(io);
             }
         }

@@ -7,6 +7,7 @@ use crate::node::record::LogEnd;
 use crate::node::transport::message::Body;
 use crate::rows::Hole;
 use crate::shard::WriteMark;
+use leasehold_proto::format::Since;
 use leasehold_proto::{Move, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -56,13 +57,15 @@ pub struct Report {
     pub applied: Option<u64>,
     /// Its log does not lead to where its leader's begins.
     pub is_behind: bool,
-    /// It has a [replaced](super::replaced) store that may yet give more, which `prospect` is then about.
+    /// It has a [replaced](super::replaced) store, which `prospect` is then about.
     pub replays: bool,
     pub prospect: Prospect,
     /// Changes when its store can read more than before.
     pub edition: u64,
     /// It has scrubbed its store since this move began, and needs nothing from the replica that leaves.
     pub cleared: Option<Move>,
+    /// It would set its store aside for a snapshot that has holes.
+    pub sets_aside: Since<7, bool>,
 }
 
 /// Whether a peer's log can bring a replica up to date, if its leader's cannot.

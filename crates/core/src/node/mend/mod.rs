@@ -32,6 +32,7 @@ use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part, StoreError};
 use fetch::{End, Fetch};
 use kept_log::KeptLog;
+use leasehold_proto::format::Since;
 use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId, Room};
 use message::{Prospect, Report};
 use old_log::{Borrower, Lender};
@@ -76,6 +77,8 @@ pub(super) struct Mender {
     pub kept_log: KeptLog,
     vetting: Vetting,
     replaced: Option<Box<Replaced>>,
+    /// Setting this store aside has failed.
+    cannot_fork: bool,
     /// The move for which it has begun to scrub.
     scrubs_for: Option<Move>,
     /// The move that may let its old replica go.
@@ -105,18 +108,18 @@ impl Mender {
     /// Whether to keep the log up to `spare` after all, so that a peer which can mend a hole does not become too old.
     pub fn keeps_log(&mut self, io: &Io, raft: &Consensus, state: &mut State, spare: u64) -> bool {
         // After a start it has yet to look at the store.
-        let is_wanted = self.store.is_none() || self.awaits_store() || self.kept_log.is_kept(raft);
+        let is_wanted = self.store.is_none() || self.awaits_store(io) || self.kept_log.is_kept(raft);
         // A scrub needs room to end.
         is_wanted || io.room != Room::Exhausted && !self.vetting.allows(raft, state, spare)
     }
 
     /// Whether the others should keep theirs.
-    pub fn wants_log(&self, now: u64, raft: &Consensus) -> bool {
-        self.awaits_store() || self.kept_log.passes_on(now, raft)
+    pub fn wants_log(&self, io: &Io, raft: &Consensus) -> bool {
+        self.awaits_store(io) || self.kept_log.passes_on(io.now, raft)
     }
 
-    fn awaits_store(&self) -> bool {
-        self.replaced.is_some() || self.peers.may_cover(&self.holes)
+    fn awaits_store(&self, io: &Io) -> bool {
+        self.replaced.is_some() && !self.peers.is_stranded(io.id) || self.peers.may_cover(&self.holes)
     }
 
     /// For a leader: whether the group's move must wait.
@@ -148,7 +151,12 @@ impl Mender {
                 let (applied, edition) = (exec.execution().applied, self.edition);
                 let cleared = exec.opened().and_then(|state| self.cleared(io, raft, state));
                 let is_behind = raft.is_behind() || self.borrower.as_ref().is_some_and(|it| it.is_behind(raft));
-                Message::Report(Report { applied, is_behind, replays, prospect, edition, cleared }).send(raft, from);
+                // A shard that is split off would know nothing of that store.
+                let may_split = io.map.planned().is_some_and(|child| io.map.parent(child) == Some(raft.group));
+                let can_fork = applied.is_some() && !replays && !self.cannot_fork;
+                let sets_aside = Since(can_fork && !may_split && io.map.format >= 7);
+                let report = Report { applied, is_behind, replays, prospect, edition, cleared, sets_aside };
+                Message::Report(report).send(raft, from);
             }
             Message::Report(report) => {
                 self.peers.hear(io.now, raft, from, report);
@@ -200,24 +208,35 @@ impl Mender {
         }
     }
 
-    /// Whether a snapshot must wait to be installed, while the store is set aside for a log that may come back.
+    /// Whether a snapshot must wait to be installed, while the store is set aside.
     pub fn sets_store_aside(
         &mut self,
         io: &mut Io,
         raft: &Consensus,
         exec: &mut Executor,
-        receiver: &Receiver,
+        receiver: &mut Receiver,
     ) -> bool {
         if !receiver.is_receiving() {
             self.replaced.take_if(|it| it.origin == raft.store_id()).into_iter().for_each(|it| it.discard(io));
         } else if let (None, Some(old)) = (&self.replaced, exec.state())
-            // A new leader's snapshot can overtake its probe.
-            && self.borrower.as_ref().map_or(receiver.has_holes(), |it| it.prospect(io, raft) != Prospect::Stranded)
+            && (receiver.has_holes()
+                || self.borrower.as_ref().is_some_and(|it| it.prospect(io, raft) != Prospect::Stranded))
         {
             if !old.has_replayed() {
                 return true;
             }
-            self.replaced = Replaced::fork(io, raft, old).ok().map(Box::new);
+            match Replaced::fork(io, raft, old) {
+                Ok(mut replaced) => {
+                    replaced.refused.extend(self.borrower.iter().flat_map(|it| &it.refused));
+                    self.replaced = Some(Box::new(replaced));
+                }
+                // The leader may have counted on it. Its next snapshot will not.
+                Err(error) if !std::mem::replace(&mut self.cannot_fork, true) => {
+                    io.tell(raft.group, format!("its old store could not be set aside: {error}"));
+                    receiver.abandon(io);
+                }
+                Err(_) => {}
+            }
         }
         self.replaced.as_ref().is_some_and(|it| it.is_syncing())
     }
@@ -240,14 +259,16 @@ impl Mender {
     fn poll_replaced(&mut self, io: &mut Io, raft: &mut Consensus, state: &State) {
         let Some(mut replaced) = self.replaced.take_if(|it| it.origin != self.store) else { return };
         let is_spent = replaced.poll(io, raft).is_err()
-            || self.is_due && replaced.prospect(io, raft) == Prospect::Stranded
             || self.is_due && !self.may_fill_later(io.id) && !self.needs_store_of(io.id, state, &RangeSet::default());
         if is_spent { replaced.discard(io) } else { self.replaced = Some(replaced) }
     }
 
     /// Returns whether the calls that have met damage should try again.
     fn advance(&mut self, io: &mut Io, raft: &mut Consensus, state: &mut State) -> Result<bool, StoreError> {
-        self.source.poll(io, raft, state)?.into_iter().for_each(|(to, message)| message.send(raft, to));
+        self.source
+            .poll(io, raft, state.applied_entry(raft), state)?
+            .into_iter()
+            .for_each(|(to, message)| message.send(raft, to));
         self.give_to_heirs(io, raft, state)?;
         if let Some(fetch) = &mut self.fetch
             && let Poll::Ready(end) = fetch.poll(io, raft, state, self.wanted.as_ref())
@@ -382,23 +403,30 @@ impl Mender {
             true => self.cleared(io, raft, state) == Some(under_way),
             false => self.peers.has_cleared(io.now, id, under_way),
         };
-        self.releases = (stay.iter().any(has_cleared) || peers::is_given_up(io, from)).then_some(under_way);
+        let is_spent = stay.iter().any(has_cleared) && !self.peers.has_replaced_store(from);
+        self.releases = (is_spent || peers::is_given_up(io, from)).then_some(under_way);
     }
 
     fn cleared(&self, io: &Io, raft: &Consensus, state: &State) -> Option<Move> {
         let is_scrubbed = |_: &Move| !state.store.scrub().is_hurried && !raft.is_behind();
-        let is_needed = |id| self.needs_store_of(id, state, &self.forgone) || self.may_fill_later(id);
+        let is_needed = |id| {
+            self.needs_store_of(id, state, &self.forgone)
+                || self.may_fill_later(id)
+                || self.peers.has_replaced_store(id)
+        };
         let may_lend = |id| self.peers.may_need_log_of(io, id, &RangeSet::from_iter(state.store.holes()));
         self.scrubs_for.filter(is_scrubbed).filter(|under_way| !is_needed(under_way.from) && !may_lend(under_way.from))
     }
 
     /// For a leader: whether no snapshot may replace that follower's store yet. A shard with no majority does not wait for a
-    /// log that is away, since it has taken all that the old store has. Of two old copies of a row it keeps only the newer.
+    /// log that is away, since it has taken all that the old store has. Nor does it wait for older copies that will be set aside,
+    /// or that a newer old store has too.
     pub fn keeps_store_of(&self, io: &Io, raft: &Consensus, id: NodeId, state: &State) -> bool {
         if peers::has_majority_without(io.now, raft, id) {
             return self.needs_store_of(id, state, &self.forgone) || self.may_fill_later(id);
         }
-        let mut spare = self.peers.superseded(io.now, id);
+        let mut spare =
+            if self.peers.sets_aside(io.now, id) { self.holes.clone() } else { self.peers.superseded(io.now, id) };
         spare.add(&self.forgone);
         self.needs_store_of(id, state, &spare)
     }

@@ -22,7 +22,7 @@ pub struct Borrower {
     term: u64,
     goal: LogEnd,
     others: Vec<NodeId>,
-    refused: BTreeSet<NodeId>,
+    pub refused: BTreeSet<NodeId>,
     progress_at: u64,
 }
 

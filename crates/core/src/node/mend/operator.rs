@@ -141,8 +141,8 @@ impl Mender {
         };
         let older = |id| {
             format!(
-                "node {id} has older copies of those rows, so it keeps its store and cannot catch up or leave until they \
-                 are given up{meanwhile}"
+                "node {id} has older copies of those rows, so it keeps its old store and cannot leave until they are \
+                 given up{meanwhile}"
             )
         };
         let more = self.wait_for_peer(io, &self.lost).or(self.peers.with_older_rows(&self.lost).map(older));

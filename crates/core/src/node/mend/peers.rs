@@ -298,6 +298,20 @@ impl Peers {
         self.peers.get(&id).is_some_and(Peer::may_return)
     }
 
+    pub fn is_stranded(&self, id: NodeId) -> bool {
+        self.peers.get(&id).and_then(Peer::prospect) == Some(Prospect::Stranded)
+    }
+
+    pub fn has_replaced_store(&self, id: NodeId) -> bool {
+        self.peers.get(&id).and_then(|peer| peer.report).is_some_and(|report| report.replays)
+    }
+
+    /// Only a fresh report counts: one that is older than the pause between two snapshots may have been taken back.
+    pub fn sets_aside(&self, now: u64, id: NodeId) -> bool {
+        let recent = self.peers.get(&id).filter(|peer| now < peer.heard_at + QUIET);
+        recent.and_then(|peer| peer.report).is_some_and(|report| report.sets_aside.0)
+    }
+
     pub fn has_cleared(&self, now: u64, id: NodeId, under_way: Move) -> bool {
         let recent = self.peers.get(&id).filter(|peer| !peer.is_away(now) && !peer.is_old);
         recent.and_then(|peer| peer.report?.cleared) == Some(under_way)

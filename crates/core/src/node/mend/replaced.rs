@@ -1,10 +1,12 @@
-//! Keeps an old store beside the snapshot that replaces it, until the log that it lacks is back.
+//! Keeps an old store beside the snapshot that replaces it, for as long as it may have the last copy of a row.
 //!
 //! Invariant: it applies only entries that lead to this replica's own log, so what it gives is what a current peer would.
 //!
 //! A shard with no majority cannot wait for a [lender](super::old_log) that is away. So the old store is forked, with the
 //! end of its log, before the snapshot is installed. Once the lender answers, the fork catches up, and the replica mends from
 //! it as from a peer that has its own node's number. No record names it, and a restart knows it by its checkpoint.
+//!
+//! If no log reaches it, it answers as any old store does. It then stays while it has older copies of lost rows.
 
 use super::message::{Message, Prospect, Report};
 use super::peers::{AWAY, is_given_up};
@@ -46,7 +48,7 @@ pub struct Replaced {
     /// They are known to be committed up to this one.
     committed: u64,
     risked: u64,
-    refused: BTreeSet<NodeId>,
+    pub refused: BTreeSet<NodeId>,
     /// Who has lent last, until it is asked for more.
     lender: Option<NodeId>,
     progress_at: u64,
@@ -118,12 +120,17 @@ impl Replaced {
         }
     }
 
+    /// Whether it has come as far as it will.
+    fn gives(&self, io: &Io, raft: &Consensus) -> bool {
+        if self.prospect(io, raft) == Prospect::Stranded { self.state.has_replayed() } else { self.has_caught_up(raft) }
+    }
+
     fn ask(&self, io: &Io, raft: &mut Consensus, lenders: Vec<NodeId>) {
         let (goal, lenders) = match raft.log().at(raft.committed()).filter(|_| self.has_caught_up(raft)) {
             Some(committed) => (committed, vec![io.id]),
             None => (raft.log().base(), lenders),
         };
-        if self.committed == self.at.index && goal != self.at {
+        if self.committed == self.at.index && goal != self.at && self.risked == raft.risked() {
             let mut has = Vec::from_iter(self.entries.iter().rev().map(end_of).chain([self.at]));
             has.dedup_by_key(|end| end.term);
             lenders.into_iter().for_each(|id| Message::Borrow { goal, has: has.clone() }.send(raft, id));
@@ -152,16 +159,13 @@ impl Replaced {
         let answer = match message {
             Message::Probe { fetching, .. } => {
                 self.source.hear_probe(io.now, io.id, fetching);
-                let (applied, prospect) = (self.has_caught_up(raft).then_some(self.at.index), self.prospect(io, raft));
-                let replays = applied.is_none();
-                Some(Message::Report(Report {
-                    applied,
-                    is_behind: false,
-                    replays,
-                    prospect,
-                    edition: 0,
-                    cleared: None,
-                }))
+                let (applied, prospect) = (self.gives(io, raft).then_some(self.at.index), self.prospect(io, raft));
+                let (is_behind, replays) = (prospect == Prospect::Stranded, applied.is_none());
+                let (edition, cleared, sets_aside) = Default::default();
+                Some(Message::Report(Report { applied, is_behind, replays, prospect, edition, cleared, sets_aside }))
+            }
+            Message::Fetch(ask, _) if ask.since.is_some() && self.prospect(io, raft) == Prospect::Stranded => {
+                Some(Message::Refused(ask.id))
             }
             Message::Fetch(ask, number) => self.source.hear_fetch(io.now, io.id, ask, number),
             _ => None,
@@ -185,8 +189,11 @@ impl Replaced {
         } else if let Some(lender) = self.lender.take() {
             self.ask(io, raft, vec![lender]);
         }
-        if self.has_caught_up(raft) {
-            self.source.poll(io, raft, &mut self.state)?.into_iter().for_each(|(to, piece)| piece.send(raft, to));
+        if self.gives(io, raft) {
+            self.source
+                .poll(io, raft, self.at, &mut self.state)?
+                .into_iter()
+                .for_each(|(to, piece)| piece.send(raft, to));
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use crate::node::exec::State;
 use crate::node::holes::Batches;
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
+use crate::node::record::LogEnd;
 use crate::node::transport::encoded_size;
 use crate::range_set::RangeSet;
 use crate::rows::StoreError;
@@ -68,24 +69,31 @@ impl Source {
         None
     }
 
-    /// Returns what to send to whom.
+    /// Returns what to send to whom. `state` has applied the entry `at`.
     pub fn poll(
         &mut self,
         io: &mut Io,
         raft: &Consensus,
+        at: LogEnd,
         state: &mut State,
     ) -> Result<Vec<(NodeId, Message)>, StoreError> {
         self.0.retain(|_, giving| io.now < giving.heard_at + SILENCE);
         let mut answers = Vec::new();
         for (&to, giving) in &mut self.0 {
-            answers.extend(giving.poll(io, raft, state)?.map(|message| (to, message)));
+            answers.extend(giving.poll(io, raft, at, state)?.map(|message| (to, message)));
         }
         Ok(answers)
     }
 }
 
 impl Giving {
-    fn poll(&mut self, io: &mut Io, raft: &Consensus, state: &mut State) -> Result<Option<Message>, StoreError> {
+    fn poll(
+        &mut self,
+        io: &mut Io,
+        raft: &Consensus,
+        at: LogEnd,
+        state: &mut State,
+    ) -> Result<Option<Message>, StoreError> {
         let (Ask { id, ranges, since, .. }, Some(number)) = (&self.ask, self.asked) else { return Ok(None) };
         let reading = match &mut self.reading {
             Some(reading) => reading,
@@ -94,8 +102,7 @@ impl Giving {
                 let ranges = RangeSet::from_iter(ranges.iter().cloned());
                 let shard = state.machine.shard().filter(|_| since.is_none());
                 let mark = shard.zip(ranges.span()).map(|(shard, span)| shard.write_mark(&span));
-                let (at, reading) = (state.applied_entry(raft), io.rng.random());
-                let piece = Piece { id: *id, reading, number: 0, at, mark, batch: None };
+                let piece = Piece { id: *id, reading: io.rng.random(), number: 0, at, mark, batch: None };
                 let batches = state.store.read_out(Some(ranges), io.tuning.snapshot_chunk_bytes);
                 self.reading.insert(Reading { batches, count: 0, piece })
             }
