@@ -66,10 +66,7 @@ But every such request already bounds its verdict from below, for the sake of co
 
 For about a second a new leader cannot turn a lease-clock value into a timestamp that is high enough. It holds such a request for 200 ms and calls it stale, and the coordinator opens a new identity.
 
-Another shard's question has no such bound. Its own read timestamp would do only if the transaction writes there. So if a client in the range dies between locking a row elsewhere and opening its record, that lock stays until the range is given up.
-
-Two fixes were worked out on paper, and not built. The primary could log a rollback on the strength of the asker's read timestamp. But a late lock request can come after its transaction has committed, and `outcome` would then call that lost commit rolled back.
-Or it could answer without logging one, once any opening would be stale. That needs the timestamp in the question, and so a new format, and a proof that nothing else can still commit without a record.
+Another shard's question had no such bound, so [a dead client's lock there stayed](bugs/lock-in-a-lost-range-of-verdicts.md).
 
 ## Thousands of small holes
 

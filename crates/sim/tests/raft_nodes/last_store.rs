@@ -344,11 +344,38 @@ fn lose_a_late_lock(cluster: &mut Cluster, start_ts: Timestamp) -> Key {
     let guard = key_on(cluster, OTHER, "guard");
     cluster.pass(6_000);
     assert!(matches!(ann_locks(cluster, OTHER, &guard, start_ts), Some(Response::Granted(_))));
-    cluster.wait_for(7_000, |cluster| {
-        let listing = ask(cluster, OTHER, Request::Locks { prefix: Key::new(), limit: 10 });
-        !format!("{:?}", listing.unwrap()).contains("guard")
-    });
+    assert!(is_guard_held(cluster));
+    cluster.wait_for(7_000, |cluster| !is_guard_held(cluster));
     guard
+}
+
+fn is_guard_held(cluster: &mut Cluster) -> bool {
+    format!("{:?}", ask(cluster, OTHER, Request::Locks { prefix: Key::new(), limit: 10 }).unwrap()).contains("guard")
+}
+
+/// An open bug: journal/bugs/lock-in-a-lost-range-of-verdicts.md.
+#[test]
+#[should_panic(expected = "the lock stays")]
+fn a_rebuilt_leader_frees_a_lock_from_before_its_election() {
+    let is_freed = |rebuilt: &[NodeId]| {
+        let mut cluster = Cluster::with_shards(26, 2);
+        damage_anns_verdict_everywhere(&mut cluster);
+        force_checkpoint(&mut cluster, SHARD);
+        for &id in rebuilt {
+            cluster.pass(3_000);
+            cluster.wipe(id);
+        }
+        cluster.pass(6_000);
+        let (guard, start_ts) = (key_on(&mut cluster, OTHER, "guard"), now(&mut cluster));
+        ann_locks(&mut cluster, OTHER, &guard, start_ts);
+        assert!(is_guard_held(&mut cluster) && cluster.leader(SHARD) == Some(1));
+        force_checkpoint(&mut cluster, SHARD);
+        cluster.kill(1);
+        cluster.pass(15_000);
+        !is_guard_held(&mut cluster)
+    };
+    assert!(is_freed(&[]));
+    assert!(is_freed(&[2, 3]), "the lock stays");
 }
 
 #[test]

@@ -77,6 +77,8 @@ pub(super) struct Mender {
     pub kept_log: KeptLog,
     vetting: Vetting,
     replaced: Option<Box<Replaced>>,
+    /// Since its first tick, in which the node offers it any store that it had set aside.
+    has_ticked: bool,
     /// Setting this store aside has failed.
     cannot_fork: bool,
     /// The move for which it has begun to scrub.
@@ -97,6 +99,7 @@ fn move_of(io: &Io, raft: &Consensus) -> Option<Move> {
 impl Mender {
     pub fn tick(&mut self, now: u64) {
         self.is_due |= now >= self.look_at;
+        self.has_ticked = true;
     }
 
     /// A call waits for this key.
@@ -130,6 +133,7 @@ impl Mender {
     pub fn receive(&mut self, io: &mut Io, raft: &mut Consensus, exec: &Executor, from: NodeId, message: Message) {
         let fetch = self.fetch.as_mut().filter(|fetch| fetch.from == from);
         match message {
+            Message::Probe { .. } if !self.has_ticked => {}
             Message::Probe { .. } | Message::Fetch(..) if from == io.id => {
                 _ = self.replaced.as_mut().map(|it| it.answer(io, raft, message))
             }
@@ -142,8 +146,9 @@ impl Mender {
                 if raft.leader() == Some(from) {
                     Borrower::hear_leader(&mut self.borrower, io, raft, goal.filter(|_| exec.opened().is_some()));
                 }
-                let replaced =
-                    self.replaced.as_ref().filter(|it| exec.opened().is_some() && it.origin != raft.store_id());
+                // It cannot catch up beside a replica that has no store.
+                let matters = |it: &&Replaced| exec.opened().is_some() || it.prospect(io, raft) == Prospect::Stranded;
+                let replaced = self.replaced.as_deref().filter(|it| it.origin != raft.store_id()).filter(matters);
                 let (replays, later) =
                     (replaced.is_some(), replaced.map_or(Prospect::Open, |it| it.prospect(io, raft)));
                 let prospect = self.borrower.as_ref().map_or(later, |it| it.prospect(io, raft));
@@ -185,8 +190,9 @@ impl Mender {
             let mut stored = io.stored.lock().unwrap();
             _ = if store.is_some() { stored.insert(raft.group) } else { stored.remove(&raft.group) };
             let (edition, mended, replaced) = (io.start ^ io.now, self.mended, self.replaced.take());
-            let kept_log = std::mem::take(&mut self.kept_log);
-            *self = Mender { store, edition, mended, replaced, kept_log, is_due: true, ..Mender::default() };
+            let (kept_log, has_ticked) = (std::mem::take(&mut self.kept_log), self.has_ticked);
+            *self =
+                Mender { store, edition, mended, replaced, kept_log, has_ticked, is_due: true, ..Mender::default() };
         }
         self.lender.poll(io, raft, self.borrower.as_ref());
         let Some(state) = exec.state() else { return };

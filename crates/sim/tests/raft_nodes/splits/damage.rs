@@ -148,6 +148,28 @@ fn a_parents_old_store_is_kept_until_a_childs_row_that_nothing_vouches_for_is_gi
     cluster.wait_for(10_000, |cluster| [SHARD, CHILD].iter().all(|&it| cluster.replica(3, it).unwrap().is_current));
 }
 
+/// An open bug: journal/bugs/old-store-costs-a-majority.md.
+#[test]
+#[should_panic(expected = "the parent has no majority")]
+fn a_parent_serves_beside_a_dead_node_although_an_old_store_is_kept_for_its_child() {
+    let serves = |without_change_log: &[NodeId]| {
+        let mut cluster = patient(12);
+        strand_the_last_copy_in_a_parent(&mut cluster);
+        for &id in without_change_log {
+            let range = Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 25].into() };
+            cluster.host(id).disk.medium().damage_range(CHILD, Rot { range, spared: 0, found_at: 0 });
+        }
+        cluster.pass(10_000);
+        cluster.kill(2);
+        cluster.pass(10_000);
+        let row = rows().find(|key| map(&mut cluster, 1).owner(key, 2) == SHARD).unwrap();
+        let get = Request::Get(Get { at: Timestamp::NONE, keys: vec![row] });
+        matches!(cluster.call(1, SHARD, get), Some(Response::Values { .. }))
+    };
+    assert!(serves(&[]));
+    assert!(serves(&[1, 2]), "the parent has no majority");
+}
+
 #[test]
 fn a_parent_that_has_moved_away_still_gives_the_last_copy_of_a_childs_row() {
     let mut cluster = loaded(13);
