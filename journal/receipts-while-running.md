@@ -47,7 +47,7 @@ The model raises an old disk's floor to the receipt. Here a receipt is used only
 
 | Case | Rule | Test |
 |---|---|---|
-| The third voter is replaced, and the giver commits with the newcomer | A receipt is for one entry of members, with none proposed | `p1_a_change_of_members_voids_a_receipt` |
+| The third voter is replaced, and the giver commits with the newcomer | A receipt ends with any change of voters, even a proposed one | `p1_a_change_of_members_voids_a_receipt` |
 | A repair of the meta group loses a cancellation | Each receipt has the epoch of its giver's map. A repair leaps that, and voids all below | `p1_a_repair_of_the_meta_group_voids_all_receipts` |
 | That repair waits for every shard's leader | It takes cancellations meanwhile | `a_repair_of_the_meta_group_takes_cancellations` |
 | `accept-risk` lets the giver rejoin unheard by the holder | It then cancels all its earlier bonds. It does not wait for the answer, since the meta group may be repaired later | `p1_an_accepted_risk_cancels_earlier_receipts` |
@@ -81,5 +81,7 @@ Of 6,000 `rebooting` seeds and 7,200 of six other shapes, 12 failed, none by a r
 ## What still waits
 
 - The two machines both have a replica of the meta group, as always on three nodes. With no witness, the survivors see the same as if one had been cut off while the other committed with the third, and then went back.
-- The power fails within about a second of the death, or while the members are changing.
+- The power fails within about a second of the death, or while the voters are changing.
 - The holder restarts while the machine is down, or the machine boots again before it has caught up.
+
+[Why these stay](bugs/power-cut-in-a-move.md#what-still-waits).

@@ -15,7 +15,7 @@ fn sells_after(faults: &str) -> bool {
     has_sold
 }
 
-/// This and the next three: journal/receipts-while-running.md.
+/// This and the next four: journal/receipts-while-running.md.
 #[test]
 #[should_panic(expected = "the shard waits")]
 fn a_power_cut_just_after_a_peers_death_needs_no_operator() {
@@ -25,13 +25,20 @@ fn a_power_cut_just_after_a_peers_death_needs_no_operator() {
 }
 
 #[test]
-#[should_panic(expected = "the shard waits")]
 fn a_power_cut_while_a_dead_peer_is_being_replaced_needs_no_operator() {
-    let sells = |until| {
-        sells_after(&format!("dead after 3s; add spare; power off seat3; {until}; power off seat2; restart seat2"))
-    };
-    assert!(sells("advance 2s"));
-    assert!(sells("await seat1 learners [13]"), "the shard waits");
+    assert!(sells_after_a_cut_in_a_move("advance 2s"));
+    assert!(sells_after_a_cut_in_a_move("await seat1 learners [13]"), "the shard waits");
+}
+
+#[test]
+#[should_panic(expected = "the shard waits")]
+fn a_power_cut_as_a_dead_peers_replacement_becomes_a_voter_needs_no_operator() {
+    assert!(sells_after_a_cut_in_a_move("await seat1 13] and the learners; advance 1s"));
+    assert!(sells_after_a_cut_in_a_move("await seat1 13] and the learners &"), "the shard waits");
+}
+
+fn sells_after_a_cut_in_a_move(until: &str) -> bool {
+    sells_after(&format!("dead after 3s; add spare; power off seat3; {until}; power off seat2; restart seat2"))
 }
 
 #[test]
@@ -76,9 +83,8 @@ fn a_power_cut_beside_a_dead_peer_needs_no_operator_although_a_link_to_the_meta_
     assert_eq!(sells("meta1"), [true; 2], "the shard waits");
 }
 
-/// journal/mending-ranges.md. Ann begins after the damage, and dies before her primary has heard of her.
+/// journal/bugs/lock-in-a-lost-range-of-verdicts.md. Ann begins after the damage, and dies before her primary has heard of her.
 #[test]
-#[should_panic(expected = "the lock stays")]
 fn a_lost_range_of_verdicts_keeps_no_later_lock_on_a_sound_shard() {
     let is_freed = |damaged| {
         let told = tell(&format!(

@@ -112,6 +112,7 @@ impl Consensus {
             self.raft.apply_conf_change(&change).expect("one member changes, and a voter remains");
         }
         io.tell(self.group, format!("the voters are {:?} and the learners {:?}", new.voters, new.learners));
+        self.receipts.members_changed(&self.members.current, &new);
         (self.members.current, self.stable.changed) = (new, true);
         self.members.recorded_in = io.wal.next_write();
         self.incarnations.retain(|id| self.members.names(id) || io.map.replicas(self.group).contains(&id));

@@ -16,7 +16,7 @@ use super::bond::BondId;
 use super::incarnation::Incarnation;
 use crate::machine::is_leap;
 use crate::node::io::Io;
-use crate::node::record::LogEnd;
+use crate::node::record::{LogEnd, Members};
 use crate::node::transport::message::Body;
 use crate::timing::MS;
 use leasehold_proto::NodeId;
@@ -30,7 +30,7 @@ const LEADER_FIRST: u64 = 100 * MS;
 pub(in crate::node) struct Receipt {
     pub(super) term: u64,
     pub(super) log: LogEnd,
-    /// The index of the giver's members. Under others, it might have rejoined without the holder.
+    /// The index of the giver's members. Under other voters, it might have rejoined without the holder.
     pub(super) members: u64,
     /// As the giver has recorded it.
     holder: Incarnation,
@@ -62,6 +62,8 @@ pub(super) struct Receipts {
     /// The rank of each giver's last cancelled bond. Its receipts may still be on their way.
     cancelled: BTreeMap<NodeId, [u64; 3]>,
     given: Option<Given>,
+    /// The indexes of the first and the last members in a run of changes that have left the voters alone.
+    same_voters: (u64, u64),
 }
 
 impl Receipts {
@@ -78,17 +80,31 @@ impl Receipts {
         *rank = bond.rank().max(*rank);
     }
 
+    pub fn members_changed(&mut self, old: &Members, new: &Members) {
+        self.same_voters = (if old.voters == new.voters { self.voters_since(old) } else { new.index }, new.index);
+    }
+
+    /// A snapshot changes the members unseen.
+    fn voters_since(&self, members: &Members) -> u64 {
+        if self.same_voters.1 == members.index { self.same_voters.0 } else { members.index }
+    }
+
     fn is_cancelled(&self, giver: NodeId, bond: BondId) -> bool {
         self.cancelled.get(&giver).is_some_and(|&rank| rank >= bond.rank())
     }
 }
 
 impl Consensus {
-    /// Whether it has proof, and the same two other voters for as far as its log goes.
+    /// Whether it [has fixed voters](Self::has_fixed_voters), and no change of learners is under way either.
     pub(super) fn is_settled_with(&self, peer: NodeId) -> bool {
+        self.has_fixed_voters(peer) && self.members.proposed.is_empty()
+    }
+
+    /// Whether it has proof, and the same two other voters for as far as its log goes.
+    fn has_fixed_voters(&self, peer: NodeId) -> bool {
         let voters = &self.members().voters;
         let are_voters = voters.len() == 3 && voters.contains(&self.raft.id) && voters.contains(&peer);
-        self.recovery.is_proven() && are_voters && self.members.proposed.is_empty()
+        self.recovery.is_proven() && are_voters && self.members.proposed.iter().all(|it| it.voters == *voters)
     }
 
     pub(super) fn receipt(&self, io: &Io, holder: NodeId, bond: Option<BondId>) -> Receipt {
@@ -157,13 +173,29 @@ impl Consensus {
         self.receipts.given.iter_mut().for_each(|given| given.is_kept = true);
     }
 
-    /// For a report to `giver`.
+    /// For a report to `giver`. It outlasts changes of learners, who can commit nothing with the giver.
     pub(super) fn receipt_for(&self, giver: NodeId) -> Option<Receipt> {
         let Held { receipt, .. } = self.receipts.held.get(&giver).filter(|held| held.starts == 1)?;
+        let same_voters = self.receipts.voters_since(self.members())..=self.members().index;
         let is_unchanged =
-            (receipt.members, receipt.holder) == (self.members().index, self.incarnations.of(self.raft.id));
+            same_voters.contains(&receipt.members) && receipt.holder == self.incarnations.of(self.raft.id);
         let is_repaired = receipt.log.term < self.risked() || is_leap(receipt.term, self.term());
         let is_void = receipt.bond.is_some_and(|bond| is_repaired || self.receipts.is_cancelled(giver, bond));
-        (is_unchanged && !is_void && self.is_settled_with(giver)).then_some(*receipt)
+        let members = self.members.proposed.last().unwrap_or(self.members()).index;
+        (is_unchanged && !is_void && self.has_fixed_voters(giver)).then_some(Receipt { members, ..*receipt })
     }
+}
+
+#[test]
+fn a_receipt_outlasts_changes_of_learners_but_no_change_of_voters_that_is_undone() {
+    let members = |index, voters: &[NodeId]| Members { index, voters: voters.into(), ..Members::default() };
+    let (three, four) = (&[1, 2, 3][..], &[1, 2, 3, 4][..]);
+    let history = [(1, three), (5, three), (6, three), (7, four), (8, three)].map(|(at, voters)| members(at, voters));
+    let mut receipts = Receipts::default();
+    let since = history.windows(2).map(|change| {
+        receipts.members_changed(&change[0], &change[1]);
+        receipts.voters_since(&change[1])
+    });
+    assert_eq!(Vec::from_iter(since), [1, 1, 7, 8]);
+    assert_eq!(receipts.voters_since(&members(20, three)), 20, "a snapshot has brought these");
 }
