@@ -1,13 +1,18 @@
-# Open: `drain-node` waits for ever on a copy that gets nowhere
+# `drain-node` waits for ever on a copy that gets nowhere
 
 **Found by** two independent testers, both models, who checked [the deadlines of commands](status-hangs-in-a-cut.md).
 
-**How it shows.** The node that is to take a replica crashes every 5 s, or its copy stalls while it still hears its leader. The command should fail after 30 s, and was still waiting after 130.
+**How it showed.** The node that was to take a replica crashed every 5 s, or its copy stalled while it still heard its leader. The command should fail after 30 s, and was still waiting after 130.
 
-**Cause.** A replica's status does not say how much of a snapshot it has. So the command counts every replica that says it is catching up as progress.
+**Cause.** A replica's status did not say how much of a snapshot it had. So the command counted every replica that said it was catching up as progress.
 
 **Failed attempt.** Telling a stuck copy by the words of its status misses both cases.
 
-**Not tried.** The status could give the number of the last chunk, in format 7. The command would have to forgive a large copy that begins anew once, and the time that it takes to sync.
+**Fix.** In format 7 the status names the snapshot and counts its chunks. A copy advances if its log is longer than ever, or if its first or second snapshot has grown.
+Counting any attempt that gets further than the earlier ones would let a node that keeps crashing put the end off by chance.
 
-**Test.** `a_drain_whose_copy_keeps_beginning_anew_ends_its_command` is expected to fail.
+**Cost.** The command can fail while a third attempt at a large copy is doing well. The drain goes on, and the command may be repeated. Before `finalize` it waits as it did.
+
+**Why the tests missed it.** Their copies either never began or ran to the end.
+
+**Tests.** `a_drain_whose_copy_keeps_beginning_anew_ends_its_command` and `a_snapshot_advances_while_its_first_two_attempts_grow`.

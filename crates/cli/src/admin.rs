@@ -1,5 +1,7 @@
 //! The commands that change a cluster's nodes and consumers. Each is harmless when repeated.
 
+mod copies;
+
 use crate::inspect::formats::describe;
 use crate::inspect::health::{names, needs_consent};
 use crate::inspect::survey::{Survey, node_status};
@@ -9,7 +11,6 @@ use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags as flags;
 use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response, Risk, Role};
-use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -127,7 +128,7 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
     if no_wait {
         return Ok(format!("Draining {address}: see `leasehold status`."));
     }
-    let (mut shown, mut moved_at, mut reached) = (None, Instant::now(), BTreeMap::new());
+    let (mut shown, mut moved_at, mut copies) = (None, Instant::now(), copies::Copies::default());
     loop {
         let survey = Survey::take(dialler)?;
         let left = Vec::from_iter(survey.map.groups().filter(|&group| survey.map.replicas(group).contains(&node)));
@@ -137,7 +138,7 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
         if shown.replace(left.len()) != Some(left.len()) {
             output::note(format_args!("{} left on {address}", count(left.len(), "replica")));
             moved_at = Instant::now();
-        } else if is_copying(&survey, &mut reached) {
+        } else if copies.have_advanced(survey.nodes.values().flatten(), survey.map.format) {
             moved_at = Instant::now();
         }
         ensure!(
@@ -149,19 +150,6 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
         );
         std::thread::sleep(POLL);
     }
-}
-
-/// Any copy counts, since a node's replicas may wait behind it. `reached` has how far each one's log had come.
-fn is_copying(survey: &Survey, reached: &mut BTreeMap<(NodeId, GroupId), u64>) -> bool {
-    let is_rebuilt = |why: &str| !why.contains("waits");
-    let mut is_copying = false;
-    for node in survey.nodes.values().flatten() {
-        for replica in node.replicas.iter().filter(|replica| !replica.is_current) {
-            is_copying |= reached.insert((node.node, replica.group), replica.last_index) < Some(replica.last_index)
-                || replica.leader.is_some() && replica.waiting.as_deref().is_some_and(is_rebuilt);
-        }
-    }
-    is_copying
 }
 
 fn remove(dialler: &Dialler, address: &str) -> Result<String> {

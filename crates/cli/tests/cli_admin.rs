@@ -107,9 +107,7 @@ fn a_drain_waits_for_a_slow_copy() {
     site.ok(&["drain-node", site.report(&["status"])["shards"][0]["replicas"][0]["address"].as_str().unwrap()]);
 }
 
-/// An open bug: journal/bugs/drain-waits-on-a-restarting-copy.md.
 #[test]
-#[should_panic(expected = "the command still waits")]
 fn a_drain_whose_copy_keeps_beginning_anew_ends_its_command() {
     let mut site = with_a_slow_copy();
     let (status, addresses) = (site.report(&["status"]), site.cluster.endpoints());

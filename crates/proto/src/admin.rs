@@ -208,6 +208,8 @@ pub struct ReplicaStatus {
     /// Leaders that it has seen take office since the node started.
     pub elections: u64,
     pub activity: Activity,
+    /// The id of the snapshot that it is receiving, and how many chunks of that it has.
+    pub snapshot: crate::format::Since<7, Option<(u64, u64)>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -59,6 +59,11 @@ impl Receiver {
         self.receiving.is_some()
     }
 
+    /// The transfer, and how many of its chunks have been taken.
+    pub fn progress(&self) -> Option<(u64, u64)> {
+        self.receiving.as_ref().map(|it| (it.transfer, it.number))
+    }
+
     /// Whether all of a snapshot has arrived, and some rows cannot be read in it.
     pub fn has_holes(&self) -> bool {
         matches!(&self.receiving, Some(Receiving { stage: Stage::Syncing(state), .. }) if !state.store.holes().is_empty())

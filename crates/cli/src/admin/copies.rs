@@ -1,0 +1,61 @@
+//! Tells whether the replicas that are being copied are getting anywhere.
+
+use leasehold_proto::format::Format;
+use leasehold_proto::{GroupId, NodeId, NodeStatus, ReplicaStatus};
+use std::collections::BTreeMap;
+
+/// A copy may begin anew once, as after an election. Later attempts are no progress.
+const ATTEMPTS: u32 = 2;
+
+#[derive(Default)]
+pub struct Copies(BTreeMap<(NodeId, GroupId), Progress>);
+
+impl Copies {
+    /// Since the last call. Any copy counts, since a node's replicas may wait behind it.
+    pub fn have_advanced<'a>(&mut self, nodes: impl Iterator<Item = &'a NodeStatus>, format: Format) -> bool {
+        let mut have_advanced = false;
+        for node in nodes {
+            for replica in &node.replicas {
+                let progress = self.0.entry((node.node, replica.group)).or_default();
+                if replica.is_current {
+                    *progress = Progress { last_index: replica.last_index, ..Progress::default() };
+                } else {
+                    have_advanced |= progress.advance(replica.last_index, replica.snapshot.0);
+                    // Earlier formats do not say how far a snapshot has come.
+                    have_advanced |= format < 7 && is_being_rebuilt(replica);
+                }
+            }
+        }
+        have_advanced
+    }
+}
+
+fn is_being_rebuilt(replica: &ReplicaStatus) -> bool {
+    replica.leader.is_some() && replica.waiting.as_ref().is_some_and(|why| !why.contains("waits"))
+}
+
+#[derive(Default)]
+struct Progress {
+    last_index: u64,
+    snapshot: Option<(u64, u64)>,
+    attempts: u32,
+}
+
+impl Progress {
+    fn advance(&mut self, last_index: u64, snapshot: Option<(u64, u64)>) -> bool {
+        let has_more_log = last_index > self.last_index;
+        self.last_index = self.last_index.max(last_index);
+        let Some((id, _)) = snapshot else { return has_more_log };
+        let before = std::mem::replace(&mut self.snapshot, snapshot);
+        self.attempts += u32::from(before.is_none_or(|(earlier, _)| earlier != id));
+        has_more_log || before != snapshot && self.attempts <= ATTEMPTS
+    }
+}
+
+#[test]
+fn a_snapshot_advances_while_its_first_two_attempts_grow() {
+    let mut progress = Progress::default();
+    let seen = [Some((7, 1)), Some((7, 1)), Some((7, 9)), None, Some((8, 0)), Some((8, 1)), Some((9, 0)), Some((9, 1))];
+    assert_eq!(seen.map(|it| progress.advance(0, it)), [true, false, true, false, true, true, false, false]);
+    assert_eq!([5, 5, 0, 5, 6].map(|index| progress.advance(index, None)), [true, false, false, false, true]);
+}
