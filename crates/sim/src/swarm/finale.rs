@@ -267,7 +267,7 @@ mod tests {
     use crate::world::{Filter, Packet, Setup, World};
     use leasehold_core::node::Tuning;
     use leasehold_core::rows::{Hole, Part, Space};
-    use leasehold_proto::{Cut, Lock, META, Pinned, Terms, Timestamp, Txn, TxnId, Wait, slot};
+    use leasehold_proto::{Cut, Get, Lock, META, Pinned, Terms, Timestamp, Txn, TxnId, Wait, slot};
     use rand::{SeedableRng, rngs::SmallRng};
 
     fn with_short_logs(setup: Setup) -> Run {
@@ -305,11 +305,19 @@ mod tests {
 
     /// Node 3 is down and too old for any log, and the others have damage in shard 0.
     fn leave_an_old_store(mut run: Run, range: impl Fn(&Run) -> Hole) -> Run {
+        strand_node_3(&mut run);
+        damage_the_others(run, range)
+    }
+
+    fn strand_node_3(run: &mut Run) {
         run.strike(Fault::Crash { node: 3, power: false, damage: None }, 15 * SECOND);
         for _ in 0..10 {
             run.audit().unwrap();
             run.run_until(run.world.now + SECOND);
         }
+    }
+
+    fn damage_the_others(run: Run, range: impl Fn(&Run) -> Hole) -> Run {
         for node in [1, 2] {
             let range = range(&run);
             run.world.medium(node).damage_range(0, Rot { range, spared: 0, found_at: run.world.now });
@@ -392,15 +400,11 @@ mod tests {
 
     #[test]
     fn a_lock_whose_verdict_may_be_lost_stays_until_the_range_is_given_up() {
-        let mut run =
-            with_an_old_store(|_| Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 15].into() });
-        let key = key_of(&run, 1);
+        let mut run = with_short_logs(Setup::default());
+        strand_node_3(&mut run);
+        let (key, txn) = (key_of(&run, 1), TxnId { number: 0, ..run.world.history.txns[0].identities[0].0 });
         let lock = Lock {
-            txn: Txn {
-                id: TxnId { number: 0, ..run.world.history.txns[0].identities[0].0 },
-                primary: 0,
-                lease_ms: 2_000,
-            },
+            txn: Txn { id: txn, primary: 0, lease_ms: 2_000 },
             seq: 1,
             open: None,
             start_ts: Timestamp::NONE,
@@ -410,7 +414,15 @@ mod tests {
             yielding: false,
             terms: Terms::default(),
         };
-        run.world.ask(run.world.leader(1).unwrap(), 1, 1, Request::Lock(lock));
+        // The read makes the verdict newer than the lock.
+        let read = Request::Get(Get { at: Timestamp::NONE, keys: vec![key_of(&run, 0)] });
+        let rollback = Request::Rollback { txn, start_ts: Timestamp::NONE };
+        for (shard, request) in [(1, Request::Lock(lock)), (0, read), (0, rollback)] {
+            run.world.ask(run.world.leader(shard).unwrap(), 1, shard, request);
+            run.run_until(run.world.now + 20 * MS);
+        }
+        let mut run =
+            damage_the_others(run, |_| Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 15].into() });
 
         let audit = run.recover().unwrap();
         assert_eq!((run.locks().unwrap().len(), audit.written.len()), (1, 11));

@@ -63,11 +63,13 @@ impl Cluster {
         Cluster::unborn(seed, 3, |tuning| tuning.log_for_store = 0).founded(seed, 1, history_ms)
     }
 
-    fn founded(self, seed: u64, shards: u32, history_ms: u64) -> Cluster {
+    pub fn founded(self, seed: u64, shards: u32, history_ms: u64) -> Cluster {
         let (count, mut cluster) = (self.hosts.len() as NodeId, self);
         let nodes = (1..=count).map(|id| (format!("n{id}:1"), String::new())).collect();
         let starts = (1..=count).map(|id| cluster.node(id).status().start).collect();
-        let founding = Founding { map: ClusterMap::new(seed + 1, nodes, shards, 3, history_ms).unwrap(), starts };
+        let mut map = ClusterMap::new(seed + 1, nodes, shards, 3, history_ms).unwrap();
+        map.format = map.format.min(cluster.tuning.newest_format);
+        let founding = Founding { map, starts };
         for id in 1..=count {
             assert_eq!(cluster.command(id, Command::Init(founding.clone())), Some(Response::Done));
         }

@@ -678,12 +678,8 @@ fn a_replica_whose_commits_were_given_up_rejoins_beside_lost_verdicts() {
 
 /// Node 1 has lost rows 10 to 19. Node 3 is older than the change log, and node 2 is about to start from a still older copy.
 fn with_two_old_stores(seed: u64, format: format::Format) -> Cluster {
-    let mut cluster = Cluster::unborn(seed, 3, |_| {});
-    let nodes = (1..=3).map(|id| (format!("n{id}:1"), String::new())).collect();
-    let map = ClusterMap { format, ..ClusterMap::new(seed + 1, nodes, 1, 3, 3_000).unwrap() };
-    let founding = Founding { map, starts: (1..=3).map(|id| cluster.node(id).status().start).collect() };
-    (1..=3).for_each(|id| assert_eq!(cluster.command(id, Command::Init(founding.clone())), Some(Response::Done)));
-    cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
+    let unborn = Cluster::unborn(seed, 3, |tuning| (tuning.log_for_store, tuning.newest_format) = (0, format));
+    let mut cluster = unborn.founded(seed, 1, 3_000);
     (0..50).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
     cluster.kill(2);
