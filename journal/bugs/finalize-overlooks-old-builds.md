@@ -7,6 +7,7 @@
 **Fix.** A node lists a command as silent for 5 s after it has hung up. `finalize` waits that out and looks again, so a command that has ended is no obstacle. A client that has lost its last connection dials the meta group's replicas, once a second until one answers or the nodes shut it out.
 
 **Cost.** `finalize` takes 5 s longer just after an old command. An idle client keeps up to three connections.
+The first version began a new series of dials after each failed call, so they grew through an outage. A tester found that; `calls_that_failed_in_an_outage_leave_no_dials_behind` shows it.
 
 **What no fix can reach.** The second half is in the client, so it protects the upgrades after this one. An idle Rust client of 0.4.0 sends nothing, and the 0.4.0 nodes that knew it wrote nothing down. No later build can tell it from one that has ended.
 

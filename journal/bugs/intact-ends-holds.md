@@ -13,4 +13,4 @@ If every replica has answered and most disks are known to be bad, `--intact` sti
 
 **Why the tests missed it.** Their operator acts only once every machine that will return is up, or on one shard.
 
-**Tests.** The story `intact_gives_up_no_disk_that_a_majority_needs`. The second half of `intact_disks_end_nothing` and two tests in `raft_nodes/repairs.rs` now need a word without `intact`.
+**Tests.** The story `intact_gives_up_no_disk_that_a_majority_needs`. The second half of `intact_disks_end_nothing` and three tests of old disks now need a word without `intact`.

@@ -103,6 +103,7 @@ pub(crate) struct State {
     served: u64,
     closed: bool,
     is_seeking_map: bool,
+    is_coming_back: bool,
     /// When the timer will next fire.
     armed: Option<Micros>,
 }
@@ -165,6 +166,7 @@ impl Driver {
             served: 0,
             closed: false,
             is_seeking_map: false,
+            is_coming_back: false,
             armed: None,
         };
         Ok(Arc::new(Driver {
@@ -374,6 +376,18 @@ impl Driver {
                 }
             }
         });
+    }
+
+    /// `leasehold finalize` knows of a client only by its connections, so an idle one that has lost all makes new ones.
+    pub fn come_back(self: &Arc<Self>, state: &mut State, pause: Duration) {
+        if !std::mem::replace(&mut state.is_coming_back, true) {
+            let driver = self.clone();
+            self.threads.work.spawn(async move {
+                sleep(pause).await;
+                driver.update(|state, _| state.is_coming_back = false);
+                driver.connect_to_replicas(META);
+            });
+        }
     }
 
     /// A dial to `address` has failed. If no node of the map is connected either, all may have been replaced, and only the

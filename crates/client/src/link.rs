@@ -11,7 +11,7 @@ use crate::dial::{Connection, Frames, stalled};
 use crate::driver::{Driver, State};
 use leasehold_coordinator::Micros;
 use leasehold_proto::wire::{self, Hello, Lane, Refusal, STALL};
-use leasehold_proto::{Call, META, NodeId};
+use leasehold_proto::{Call, NodeId};
 use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::io;
@@ -79,7 +79,7 @@ impl Link {
                     state.links.retain(|_, link| !Arc::ptr_eq(&link.outbox, &outbox));
                     state.coordinator.disconnected(now, id.0, id.1);
                     if state.links.is_empty() && state.causes.shut_out(state.coordinator.map().nodes.len()).is_none() {
-                        driver.threads.work.spawn(come_back(driver.clone(), pause));
+                        driver.come_back(state, pause);
                     }
                 });
                 end.await;
@@ -110,12 +110,6 @@ impl Drop for Link {
     fn drop(&mut self) {
         self.task.abort();
     }
-}
-
-/// `leasehold finalize` knows of a client only by its connections, so an idle one keeps some too.
-async fn come_back(driver: Arc<Driver>, pause: Duration) {
-    tokio::time::sleep(pause).await;
-    driver.connect_to_replicas(META);
 }
 
 /// Has the link send on one that the node has already accepted, if there is any. A client would otherwise lose a node that

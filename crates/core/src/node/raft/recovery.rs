@@ -690,6 +690,10 @@ mod tests {
             };
             recovery.hear(2, recovery.nonce, report);
             recovery.accept_risk(Risk { intact: true, ..Risk::default() });
+            if may_have_lost {
+                assert!([0, LAST_CALL].into_iter().all(|now| recovery.try_to_rejoin(now, &own, rng).is_none()));
+                recovery.accept_risk(Risk::default());
+            }
             assert!([0, LAST_CALL].into_iter().any(|now| recovery.try_to_rejoin(now, &own, rng).is_some()));
             assert_eq!(recovery.risked() > 0, may_have_lost, "{disk:?}");
         }
