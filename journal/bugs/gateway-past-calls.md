@@ -30,3 +30,4 @@ Only the last part tells a hold's size, so one of several parts counts as the la
 **Test.** `resumed_holds_stay_within_a_few_times_the_gateways_memory`.
 
 **Cost.** While other large holds' resumers keep the room full for 10 s, a large resume fails as `overloaded`, and must be repeated, there or at another gateway, before its time runs out. Those that wait are not served in order.
+That could cost a paid hold, so [the wait was changed](waiting-resume-keeps-its-turn.md).

@@ -156,3 +156,46 @@ async fn a_shells_scan_that_shows_no_row_is_no_read_of_its_resumer() {
     webhook.put("order/0000", "paid");
     assert!(matches!(webhook.commit().await, Err(Error::StaleWrite { .. })));
 }
+
+/// Its client has no memory for resumes while the returned transaction lives. The second hold has `ttl` left.
+async fn crowded_out(
+    store: &Store,
+    ttl: Duration,
+) -> (leasehold::Client, leasehold::Transaction, leasehold::HoldHandle) {
+    let basket = async |seat, ttl| {
+        let mut txn = store.db.begin().await.unwrap();
+        txn.put(seat, [7; 100_000]);
+        txn.detach(ttl).await.unwrap()
+    };
+    let full = store.connect(leasehold::Client::builder().resume_memory(1).timeout(Duration::from_secs(5))).await;
+    let other = full.resume(basket("another seat", MINUTE).await).await.unwrap();
+    (full, other, basket("seat", ttl).await)
+}
+
+#[tokio::test]
+async fn a_resume_that_waits_for_memory_lets_its_repeat_commit_elsewhere() {
+    let store = Store::small().await;
+    let (full, _other, handle) = crowded_out(&store, MINUTE).await;
+    let repeat = async {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            match store.db.resume(handle).await {
+                Err(error) if error.is_transient() => {}
+                resumed => return resumed.unwrap().commit().await.unwrap(),
+            }
+        }
+    };
+    let (first, _) = tokio::join!(full.resume(handle), repeat);
+    assert!(matches!(first.map(drop).unwrap_err().kind(), "committed" | "already_resumed"));
+}
+
+#[tokio::test]
+async fn a_resume_that_waits_for_memory_keeps_a_hold_whose_time_runs_out() {
+    let store = Store::small().await;
+    let (full, other, handle) = crowded_out(&store, Duration::from_secs(7)).await;
+    let leave = async {
+        tokio::time::sleep(Duration::from_secs(11)).await;
+        drop(other);
+    };
+    tokio::join!(full.resume(handle), leave).0.unwrap().commit().await.unwrap();
+}

@@ -11,6 +11,7 @@
 //! If it detaches, each shard gives the hold what it has prepared there, on hearing that verdict.
 
 use super::acquire::Acquire;
+use super::resume_queue::{Next, Queued};
 use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
 use crate::heartbeats;
 use crate::router::{Owner, Reading, Target};
@@ -23,12 +24,6 @@ use std::collections::BTreeMap;
 
 /// More than a lock adds to what is saved, beside its key. It may be the first on its shard.
 const SAVED_LOCK_BYTES: usize = 16;
-
-/// A hold of up to this size is resumed however many others are.
-const SMALL_HOLD_BYTES: usize = 64 << 10;
-
-/// How often a larger one looks whether there is [memory](ResumeMemory) for it.
-const LOOK_FOR_MEMORY: Micros = 20 * MS;
 
 enum Stage {
     /// The keys that are written, and neither held nor just taken from.
@@ -202,8 +197,7 @@ pub(crate) struct Resuming {
     saved: Vec<u8>,
     parts: u32,
     is_whole: bool,
-    /// It has its turn, and asks for the hold again once it has this much memory.
-    needs: Option<usize>,
+    queued: Option<Queued>,
     /// The turn that it has won is being given back, for another.
     starts_over: bool,
     failure: Option<Error>,
@@ -228,7 +222,7 @@ impl Resuming {
             saved,
             parts: 0,
             is_whole: false,
-            needs: None,
+            queued: None,
             starts_over: false,
             failure: None,
             give_up_at,
@@ -237,7 +231,8 @@ impl Resuming {
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, reply: Reply) {
         match reply.response {
-            _ if std::mem::take(&mut self.starts_over) => self.id = world.next_txn(&txn.options),
+            _ if std::mem::take(&mut self.starts_over) => (self.id, self.sent) = (world.next_txn(&txn.options), None),
+            response if let Some(queued) = &mut self.queued => queued.reply(response),
             Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, start_ts, saved, is_last }) => {
                 if let (None, Some((sent_at, reading))) = (&txn.identity, self.sent) {
                     if heartbeats::clock_has_jumped(
@@ -245,10 +240,7 @@ impl Resuming {
                         reading.clock..reply.clock,
                         world.now() - reading.heard_at,
                     ) {
-                        self.starts_over = true;
-                        txn.let_go_unanswered(world);
-                        txn.call(world, Target::Leader(self.handle.primary), self.give_back());
-                        return;
+                        return self.start_over(txn, world);
                     }
                     let since = sent_at.min(reading.heard_at + heartbeats::interval(lease_ms));
                     txn.take_over(world, Txn { id: self.id, primary: self.handle.primary, lease_ms }, turn, since);
@@ -256,8 +248,8 @@ impl Resuming {
                 }
                 // Only the last part tells how large it is.
                 let most = if is_last { saved.len() } else { MAX_DETACHED_BYTES };
-                if most > SMALL_HOLD_BYTES && !take_memory(txn, world, most) {
-                    self.needs = Some(most);
+                self.queued = Queued::new(txn, world, self.handle, most);
+                if self.queued.is_some() {
                     return;
                 }
                 self.start_ts = start_ts;
@@ -277,10 +269,12 @@ impl Resuming {
         if let Some(error) = self.failure.take().or(txn.verdict().map(ended)) {
             return Err(error);
         }
-        if self.needs.is_some_and(|bytes| !take_memory(txn, world, bytes)) {
-            let has_time = world.now() < self.give_up_at;
-            return has_time.then_some(Progress::Until(world.now() + LOOK_FOR_MEMORY)).ok_or(Error::Overloaded);
-        } else if self.needs.take().is_some() {
+        if let Some(queued) = self.queued.as_mut().filter(|_| !self.starts_over) {
+            match queued.advance(txn, world)? {
+                Next::Wait(until) => return Ok(Progress::Until(until)),
+                Next::GiveTurnBack => self.start_over(txn, world),
+                Next::AskAgain => self.queued = None,
+            }
             self.give_up_at = world.give_up_at();
         }
         if self.is_whole {
@@ -297,7 +291,7 @@ impl Resuming {
             let resume = Resume { hold, secret, txn: id, nonce, reading, part, address, prefixes };
             txn.call(world, Target::Leader(primary), Request::Resume(resume));
         }
-        if txn.identity.is_none() {
+        if txn.identity.is_none() && !self.starts_over {
             if world.now() < self.renew_from {
                 return Ok(Progress::Until(self.renew_from.min(self.give_up_at)));
             }
@@ -317,14 +311,13 @@ impl Resuming {
         }
     }
 
+    fn start_over(&mut self, txn: &mut Transaction, world: &mut World) {
+        txn.let_go(world);
+        (self.starts_over, txn.identity) = (true, None);
+        txn.call(world, Target::Leader(self.handle.primary), self.give_back());
+    }
+
     fn give_back(&self) -> Request {
         Request::Rollback { txn: self.id, start_ts: Timestamp::NONE }
     }
-}
-
-/// Returns whether the resumer has its share, or needs none.
-fn take_memory(txn: &mut Transaction, world: &World, bytes: usize) -> bool {
-    let Some(memory) = &world.config.memory.resumed else { return true };
-    txn.share = txn.share.take().or_else(|| memory.take(bytes));
-    txn.share.is_some()
 }

@@ -16,6 +16,7 @@ mod locate;
 mod prewrite;
 mod read;
 mod refresh;
+mod resume_queue;
 mod scan;
 mod skip;
 mod stamp;

@@ -1,0 +1,93 @@
+//! A large resume's wait for [memory](ResumeMemory).
+//!
+//! Invariant: the wait neither keeps a hold from other resumers while it has time, nor lets it run out.
+//!
+//! So the resumer asks how long the hold has left, and gives its turn back. It takes another shortly before the end, and
+//! keeps that for as long as it must. It gives up only if the hold will outlast a repeat of the webhook.
+
+use super::Progress;
+use super::extend::Extending;
+use crate::txn::Transaction;
+use crate::world::World;
+use crate::*;
+use leasehold_proto::*;
+
+/// A hold of up to this size is resumed however many others are.
+const SMALL_HOLD_BYTES: usize = 64 << 10;
+
+const LOOK_FOR_MEMORY: Micros = 20 * MS;
+
+/// The last turn is taken this long before the hold's end, which allows for a failover.
+const LAST_TURN: Micros = 3_000 * MS;
+
+const TIME_FOR_A_REPEAT: Micros = 60_000 * MS;
+
+pub(super) struct Queued {
+    bytes: usize,
+    stage: Stage,
+}
+
+enum Stage {
+    /// The shortest extension tells the time that is left.
+    Asking(Extending),
+    Aside {
+        ends_at: Micros,
+        until: Micros,
+    },
+    InTurn,
+}
+
+pub(super) enum Next {
+    Wait(Micros),
+    GiveTurnBack,
+    AskAgain,
+}
+
+impl Queued {
+    /// `None` if the resumer need not wait.
+    pub fn new(txn: &mut Transaction, world: &World, handle: HoldHandle, bytes: usize) -> Option<Queued> {
+        (bytes > SMALL_HOLD_BYTES && !take_memory(txn, world, bytes))
+            .then(|| Queued { bytes, stage: Extending::new(world, handle, MS).map_or(Stage::InTurn, Stage::Asking) })
+    }
+
+    pub fn reply(&mut self, response: Response) {
+        if let Stage::Asking(question) = &mut self.stage {
+            question.reply(response);
+        }
+    }
+
+    pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Result<Next, Error> {
+        if take_memory(txn, world, self.bytes) {
+            txn.close_calls(world);
+            return Ok(Next::AskAgain);
+        }
+        let now = world.now();
+        match self.stage {
+            Stage::Asking(ref mut question) => match question.advance(txn, world) {
+                Ok(Progress::Until(_)) => {}
+                Ok(Progress::Done(left)) if left > LAST_TURN + LAST_TURN / 3 => {
+                    let ends_at = now + left;
+                    self.stage = Stage::Aside { ends_at, until: world.give_up_at().min(ends_at - LAST_TURN) };
+                    return Ok(Next::GiveTurnBack);
+                }
+                // If the hold has ended, the next heartbeat says so.
+                Ok(Progress::Done(_)) | Err(_) => {
+                    txn.close_calls(world);
+                    self.stage = Stage::InTurn;
+                }
+            },
+            Stage::Aside { ends_at, until } if now >= until => {
+                return if now + TIME_FOR_A_REPEAT < ends_at { Err(Error::Overloaded) } else { Ok(Next::AskAgain) };
+            }
+            Stage::Aside { .. } | Stage::InTurn => {}
+        }
+        Ok(Next::Wait(now + LOOK_FOR_MEMORY))
+    }
+}
+
+/// Returns whether the resumer has its share, or needs none.
+fn take_memory(txn: &mut Transaction, world: &World, bytes: usize) -> bool {
+    let Some(memory) = &world.config.memory.resumed else { return true };
+    txn.share = txn.share.take().or_else(|| memory.take(bytes));
+    txn.share.is_some()
+}
