@@ -171,6 +171,8 @@ struct Shard {
     /// No renewal has come since the last heartbeat was sent.
     silent: bool,
     renewed: Beat,
+    /// If that one went to several replicas: through which the renewal came first.
+    quickest: Option<NodeId>,
     /// When to repeat a piggybacked heartbeat that has brought no renewal.
     repeat_at: Option<Micros>,
     /// The messages of the last heartbeat, and when to send them again to each replica whose connection has broken.
@@ -303,6 +305,8 @@ pub(crate) struct Heartbeats {
     /// No shard is due before this.
     due: Option<Micros>,
     pub hangs: Hangs,
+    /// Those that a test has frozen. What they have proven stays true.
+    frozen: FxHashMap<TxnId, Member>,
     /// See [`crate::Coordinator::pressed_for`].
     pub pressed_until: Micros,
 }
@@ -315,6 +319,7 @@ impl Heartbeats {
             epoch: 0,
             due: None,
             hangs: Hangs::default(),
+            frozen: FxHashMap::default(),
             pressed_until: 0,
         }
     }
@@ -340,7 +345,7 @@ impl Heartbeats {
                 interval,
                 since,
                 renewed_from: 0,
-                noted: None,
+                noted: self.frozen.remove(&txn.id).and_then(|member| member.noted),
                 listed_from,
                 owner,
                 named_from,
@@ -445,7 +450,12 @@ impl Heartbeats {
         }
     }
 
+    pub fn freeze(&mut self, txn: Txn) {
+        self.frozen.extend(self.shards.entry(txn.primary).members.remove_entry(&txn.id));
+    }
+
     pub fn leave(&mut self, txn: Txn) {
+        self.frozen.remove(&txn.id);
         self.shards.entry(txn.primary).members.remove(&txn.id);
     }
 
@@ -551,7 +561,8 @@ impl Heartbeats {
             self.pressed_until = self.pressed_until.max(now + interval * 3 / 2);
         }
         let nodes = match way.or_else(|| router.heartbeat_way(group)) {
-            Some(node) if !shard.silent => vec![node],
+            // The router tries its ways on the lane for work, and so may take seconds to find that this one is cut.
+            Some(node) if !shard.silent => [node].into_iter().chain(shard.quickest.filter(|&it| it != node)).collect(),
             _ => {
                 router.look_elsewhere(group);
                 router.map.replicas(group).to_vec()
@@ -603,6 +614,7 @@ impl Heartbeats {
             let members = std::mem::take(members);
             shard.unanswered.drain(..=index);
             (shard.silent, shard.repeat_at) = (false, None);
+            shard.quickest = beat.to_all.then_some(from);
             shard.note_renewal(beat, members, reply.clock);
             if !stale {
                 router.check_map(reply.group);
@@ -636,6 +648,37 @@ mod tests {
     use super::*;
     use crate::Output;
     use std::sync::Arc;
+
+    /// Only node 3 is within reach. It is congested, so its renewals take 0.6 s and the router's checks get no answer.
+    #[test]
+    fn heartbeats_keep_to_the_follower_that_has_brought_a_renewal_until_the_leader_is_quicker() {
+        let nodes = (1..=3).map(|node| (format!("n:{node}"), String::new())).collect();
+        let map = Arc::new(ClusterMap::new(1, nodes, 1, 3, 600_000).unwrap());
+        let (mut router, mut heartbeats) = (Router::new(map, 1, 1_000 * MS), Heartbeats::new(1));
+        let txn = Txn { id: TxnId { coordinator: 1, number: 1 }, primary: 0, lease_ms: 2_000 };
+        heartbeats.join(router.now, Handle(1), txn, router.now, None);
+        let mut beats = |answering: NodeId, after_ms: u64| {
+            let mut sent = BTreeMap::<u64, (u64, Vec<NodeId>)>::new();
+            for ms in 0..4_000 {
+                router.now += MS;
+                heartbeats.tick(&mut router);
+                for output in router.outputs.drain(..) {
+                    if let Output::Send { node, call: Call { id, request: Request::Heartbeat(_), .. }, .. } = output {
+                        sent.entry(id).or_insert((ms, Vec::new())).1.push(node);
+                    }
+                }
+                for (&id, _) in sent.iter().filter(|(_, (at, to))| at + after_ms == ms && to.contains(&answering)) {
+                    let (issued, response) = (Issued::default(), Response::Renewed { ended: Vec::new() });
+                    let reply = Reply { id, group: 0, term: 1, clock: 0, issued, ways: None, response };
+                    heartbeats.reply(&mut router, answering, &reply);
+                }
+            }
+            Vec::from_iter(sent.into_values().map(|(_, to)| to))
+        };
+        let in_the_cut = beats(3, 600);
+        assert!(in_the_cut.len() >= 9 && in_the_cut[1..].iter().all(|to| to.contains(&3)), "{in_the_cut:?}");
+        assert_eq!(beats(1, 1)[2..9], [[1]; 7]);
+    }
 
     #[test]
     fn a_node_takes_the_heartbeats_of_any_number_of_transactions() {

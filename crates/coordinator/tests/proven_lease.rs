@@ -325,3 +325,24 @@ fn a_commit_says_why_its_client_is_shut_out() {
     assert_eq!(of_read, cause);
     assert_eq!((of_commit, coordinator.commit_error(handle)), (cause, None));
 }
+
+/// The simulator does so to aim a fault at a step.
+#[test]
+fn freezing_a_transaction_for_no_time_loses_none_of_its_noted_heartbeats() {
+    let last_heartbeat = |freezes| {
+        let mut rig = Rig::holding(Options::default());
+        rig.run_until(SECOND * 65 / 10, |rig| {
+            let beats = rig.take(|request| matches!(request, Request::Heartbeat(_)));
+            beats.iter().for_each(|(node, call)| rig.answer(*node, call, Response::Noted));
+        });
+        if freezes {
+            rig.coordinator.freeze(rig.handle);
+            rig.coordinator.thaw(rig.now, rig.handle);
+        }
+        rig.run_until(8 * SECOND, |_| {});
+        let (_, call) = rig.take(|request| matches!(request, Request::Heartbeat(_))).pop().unwrap();
+        if let Request::Heartbeat(beat) = call.request { beat.noted } else { unreachable!() }
+    };
+    assert_eq!(last_heartbeat(false).len(), 1);
+    assert_eq!(last_heartbeat(true), last_heartbeat(false));
+}

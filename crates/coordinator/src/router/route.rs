@@ -401,6 +401,10 @@ impl Router {
         let route = self.route(group);
         // The search has spent the budget, and a new leader may at once need its coordinators to move.
         (route.leader, route.term, route.successor, route.budget) = (leader, term, None, Budget::default());
+        // The old way may have been left for being slow.
+        if to != via {
+            route.round_trip = 0;
+        }
         self.take(Target::Leader(group), to);
     }
 

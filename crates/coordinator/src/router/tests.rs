@@ -540,3 +540,22 @@ fn no_answer_counts_from_before_a_repair_that_it_has_seen() {
         assert_eq!(rig.router.calls.len(), unanswered, "term {term}");
     }
 }
+
+#[test]
+fn a_successor_that_is_cut_off_is_gone_round_as_soon_after_a_slow_leader_as_after_a_quick_one() {
+    let millis = |round_trip| {
+        let mut rig = Rig::with_calls(1);
+        rig.run(100);
+        (0..50).for_each(|_| rig.router.route(SHARD).timed(round_trip));
+        (rig.leader, rig.term) = (2, 3);
+        rig.says = |node, _| (node != 3).then_some(None);
+        rig.router.hint(3, SHARD, 3, Some(2));
+        rig.open(get(1));
+        let answered = (0..5_000).position(|_| {
+            rig.run(1);
+            rig.answered_by == 3
+        });
+        answered.unwrap()
+    };
+    assert_eq!(millis(150 * MS), millis(MS));
+}

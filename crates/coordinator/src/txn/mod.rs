@@ -289,7 +289,7 @@ impl Transaction {
         self.let_go_unanswered(world);
         let Some(identity) = &mut self.identity else { return };
         identity.since = world.heartbeats.counts_from(identity.txn).unwrap_or(identity.since);
-        world.heartbeats.leave(identity.txn);
+        world.heartbeats.freeze(identity.txn);
     }
 
     pub fn thaw(&mut self, world: &mut World) {
