@@ -1,19 +1,41 @@
-# What the judges excuse of P4
+# What the judges excuse of P4 to P6
 
-**The problem.** Some excuses had been added as seeds failed. One that matches no condition of P4 and no known issue hides a bug. So I read each against [the promises](../docs/promises.md).
+**The problem.** Some excuses had been added as seeds failed. One that matches no condition of its promise and no known issue hides a bug. So I read each against [the promises](../docs/promises.md).
 
-| The simulator does not judge | It matches | Change |
+## The simulator
+
+| Of | It does not judge | That matches | Change |
+|---|---|---|---|
+| P4 to P6 | Beside a node whose processor, disk or network is merely slow, and one more in trouble | Nothing | Deleted |
+| P5, P6 | Likewise for a congested node, whose heartbeats wait 0.3 s at most | Nothing | Deleted, which [found a bug](bugs/heartbeats-go-back-to-a-cut-leader.md) |
+| P4 | After two failures at one shard near the lease's end | At most one lost leader | A follower's failure no longer counts |
+| P4 | While two of a shard's nodes are in trouble, or up to 1 s after | A majority that has caught up | |
+| P4 | With a congested node as one of those two | Its entries wait up to 5 s, so it is no part of a majority | |
+| P4 | Lost messages within 0.3 s of each other | A majority whose members reach each other | |
+| P4 | A lock from before its request arrived | The details of P4 | |
+| P4 | A replica that a bond ignores | "A replica that returns", and a known issue | [A change that shortened it was undone](bugs/bonds-outlast-the-meta-group.md) |
+| P4 | Two changes of leader on disks that take 0.2 s to sync | A known issue | One change is judged |
+| P4 | Starved and stuttering nodes, which only stories have | Two known issues | |
+| An election's 0.7 s | For 0.7 s after a congested link's queue has filled | The leader has failed only then. Locks are judged all the same | |
+| P4 to P6 | After a node's clock has leapt or stood still | The rate of `CLOCK_BOOTTIME` | |
+| P5 | When noise spoilt round trips in two fifths of one lease | A round trip in each fifth | |
+| P5 | When every replica was out of reach, cut from a peer or in trouble, unless one stopped only briefly | A replica that has not been left behind, and the row on stalls | |
+| P5 | A coordinator that gave up, or was silent for a lease | "Unless it asks", and P6 | |
+| P5 | An expiry in a recovery that may lose commits | "Or an operator" | |
+| P6 | One interval more, and 0.4 s without a majority | The details of P6 | |
+
+A slow resume has no excuse. Its lease is judged from its call on, and the planted bug `slow_resume_is_not_renewed` stands for it.
+
+**Still wider than the promise.** A group that has moved counts every node that it has ever had. A node with a stalled disk counts as out of reach for P5, although it notes heartbeats.
+An election is not timed beside a slow node and one more in trouble, since the look for a leader allows only 50 ms for its answer.
+
+## `leasehold check`
+
+| Of | It does not judge | That matches |
 |---|---|---|
-| While two of a shard's nodes are in trouble, or up to 1 s after | A majority that has caught up | |
-| After two failures at one shard near the lease's end | At most one lost leader | |
-| Lost messages within 0.3 s of each other | A majority whose members reach each other | |
-| After a node's clock has leapt | The rate of `CLOCK_BOOTTIME` | |
-| A lock from before its request arrived | The details of P4 | |
-| A replica that a bond ignores | "A replica that returns", and a known issue | It stays. [A change that shortened it was undone](bugs/bonds-outlast-the-meta-group.md) |
-| Any change of leader on disks that take 0.2 s to sync | A known issue, but only for two changes | One change is now judged |
-| An election, for 0.7 s after a congested link's queue has filled | The leader has failed only then. Locks are judged all the same | |
+| P4 | Unless every three nodes have a majority. A fault counts until 2 s after its end, and a lost disk until 5 s have passed without another | A majority that has caught up |
+| P5 | Unless the client reached such a majority, or one of three nodes had no fault | A round trip with a replica that has not been left behind |
+| P4, P5 | With a node or client that is `slow` counted as absent | `chaos` records that only for a stall: 0.4 s of the machine or its disk, or 0.3 s of a client. Nothing merely slow is recorded, so it is judged |
+| P6 | A silence under the lease plus 2 s | Nothing. The simulator judges the exact bound |
 
-`leasehold check` judges wherever every three nodes have a majority. A fault counts until 2 s after its end, and a lost disk until 5 s have passed without another. That is the same majority, and nothing there is needless.
-
-**Wider than the promise.** The simulator counts a follower's failure like a leader's, and a node that is only slow or congested as absent. `leasehold check` also counts a slow node as absent, and takes any two nodes to share a shard.
-So neither judges a shard with two sick nodes. The known issues on starved and stuttering nodes lie there, and only scripts show them.
+Nothing there was changed. **It is wider than the promise** in that last row, in taking any two nodes to share a shard, and in excusing P5 for stalls that a lease should survive.

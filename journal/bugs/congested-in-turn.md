@@ -38,4 +38,16 @@ I traced two more `sick` seeds, and swept a story over 90 rates, queues and mome
 
 **Not tried.** The reluctance of followers that were congested twice, and the transfer on a link that loses large packets. Neither has a test.
 
-**Open.** In `sick` seed 56000289 an election is late after a transfer to a node whose link has just filled. `an_election_is_on_time_after_a_transfer_to_a_newly_congested_node` is expected to fail.
+## A transfer to a node whose link has just filled
+
+In `sick` seed 56000289 a leader offered its shard to a node whose link had filled 0.4 s before. The transfer timed out, and that node then won the election.
+
+**Cause.** A leader went by the delay that a follower reports of itself. That is a median of 1.75 s, and then waits in the same queue.
+
+**Fix.** A follower does not count as having kept up while two of the leader's own last round trips with it would not fit into a transfer. It can still succeed a leader that must go.
+
+**Tests.** `a_node_whose_link_has_just_filled_is_not_given_its_shard_back`, and that seed in `an_election_is_on_time_after_a_transfer_to_a_newly_congested_node`.
+
+**Cost.** A node that is over 75 ms away gets no shard just to even the load, or over 150 ms where commits are slow.
+
+**Left.** A link that fills within one round trip of the transfer is not seen.

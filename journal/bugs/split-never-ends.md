@@ -32,6 +32,23 @@ This is the processor time on the leader's thread, in a build with little optimi
 
 A step takes at least one transaction, which has up to 100,000 locks. A replica that replays two splits in a row does what is left of the first at once.
 
+**Looked at again,** for that lock. These are processor times of an optimised build with assertions, in one run on a busy machine, with half of the keys moving:
+
+| Table | Until the child is whole | Of that, the parent's steps | To copy the parent's table and index instead |
+|---|---:|---:|---:|
+| 300,000 holds of one seat | 0.3 s | 0.08 s | 19 ms |
+| 1,000,000 holds of one seat | 1.35 s | 0.4 s | 30 ms |
+| 3,000 holds of 1,000 seats | 0.8 s | 0.3 s | 15 ms |
+
+So with a core to itself the pause fits into P4's 2 s, but a large one leaves no room for two failovers. Holding the parent's steps back would save a third at most.
+
+No child can grant a key before it knows who holds it, so it needs either a whole pass or the parent's index. Copying that is quick enough, and only the copy was built. Neither way to use it was:
+
+- The child serves from the copy, as the parent does. It then has the records and leases of transactions whose primary it is not. Over twenty places read those, and one that is missed frees a live holder's row.
+- The child keeps the copy aside, and fetches a transaction when a request or a verdict needs it. A key that is missed is then granted twice. And the safe point, the feed and the questions to primaries all take the table for whole.
+
+The second is the one to build. Either also needs the index handed over from the leader's speculative state, since the applied one has none.
+
 **Why the tests missed it.** A step takes no time in the simulator, and the largest split on real nodes had 25,000 transactions. Seeds with small steps now divide over many rounds.
 
 **Tests.** `no_step_of_a_split_goes_through_the_whole_table`, and the four after it.
