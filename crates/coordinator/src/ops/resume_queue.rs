@@ -29,7 +29,7 @@ pub(super) struct Queued {
 
 enum Stage {
     /// The shortest extension tells the time that is left.
-    Asking(Extending),
+    Asking(Box<Extending>),
     Aside {
         ends_at: Micros,
         until: Micros,
@@ -46,8 +46,10 @@ pub(super) enum Next {
 impl Queued {
     /// `None` if the resumer need not wait.
     pub fn new(txn: &mut Transaction, world: &World, handle: HoldHandle, bytes: usize) -> Option<Queued> {
-        (bytes > SMALL_HOLD_BYTES && !take_memory(txn, world, bytes))
-            .then(|| Queued { bytes, stage: Extending::new(world, handle, MS).map_or(Stage::InTurn, Stage::Asking) })
+        (bytes > SMALL_HOLD_BYTES && !take_memory(txn, world, bytes)).then(|| Queued {
+            bytes,
+            stage: Extending::new(world, handle, MS).map(Box::new).map_or(Stage::InTurn, Stage::Asking),
+        })
     }
 
     pub fn reply(&mut self, response: Response) {
