@@ -13,5 +13,5 @@ Transactions were rolled back by a first list that named only a client, if a dia
 
 **Cost.** Behind a balancer with several certificates, the first try fails more often. Later tries trust all that the address has shown, and end with any of them.
 
-**TypeScript** had the second case too, since its channel does not say which of its connections are open. A channel that has lost its connection is now replaced at the next call, and its certificates are forgotten once its last call has ended.
+**TypeScript** had the second case too, since its channel does not say which of its connections are open. A channel that has lost its connection is now replaced at the next call, and its certificates are forgotten once its last call has ended. Until then a revocation ends only its own calls, which a second tester found missing.
 Only clearing the channel's list was rejected: gRPC can take up a spare connection without a new handshake. `typescript/test/tls.test.ts` shows it.

@@ -6,6 +6,7 @@ import datetime
 import gc
 import shutil
 import socket
+import ssl
 import subprocess
 import time
 from collections.abc import Iterator
@@ -146,6 +147,37 @@ def test_the_check_of_certificates_takes_the_names_that_grpc_takes(
     address = theft.honest("new", "*.shop.test").address.replace("127.0.0.1", host)
     if error := asyncio.run(Endpoint(address, Tls(theft.client)).check_certificates(1)):
         raise error
+
+
+def test_a_near_gateway_with_an_expired_certificate_hides_no_far_sound_one(
+    theft: Theft, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def resolve(_: str) -> set[str]:
+        return {"near", "far"}
+
+    async def greet(endpoint: Endpoint, host: str, context: ssl.SSLContext | None, passed: set[bytes]) -> str | None:
+        await asyncio.sleep(0.3 if host == "far" else 0)
+        endpoint = endpoint if host == "far" else Endpoint(expired, endpoint.tls)
+        return await real_greet(endpoint, "127.0.0.1", context, passed)
+
+    real_greet = Endpoint._greet
+    monkeypatch.setattr("leasehold._endpoint._resolve", resolve)
+    monkeypatch.setattr(Endpoint, "_greet", greet)
+    with (
+        showing(expired_copy(theft.stolen, "gateway")) as expired,
+        leasehold.Client(theft.honest("new").address, tls=theft.client) as db,
+    ):
+        assert db.get("seat") is None
+
+
+@pytest.mark.xfail(strict=True, raises=leasehold.Unavailable, reason="journal/bugs/python-question-in-a-cut.md")
+def test_an_extension_gets_round_a_stuck_connection(cluster: Cluster, key: str) -> None:
+    with Proxy(cluster.gateway) as way, leasehold.Client(way.address) as db:
+        with db.transaction() as txn:
+            txn.lock([key])
+            handle = txn.detach(600)
+        way.stick()
+        assert db.extend(handle, 600) > 0
 
 
 def test_without_a_list_only_grpc_judges_the_name(theft: Theft, monkeypatch: pytest.MonkeyPatch) -> None:

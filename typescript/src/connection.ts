@@ -49,6 +49,8 @@ export class Connection {
   #review: NodeJS.Timeout | undefined;
   /** The certificates that the channel has taken. It does not say which of those connections are still open. */
   #peers = new Map<string, Buffer>();
+  /** The calls that were open when the channel with these peers was replaced. */
+  readonly #left = new WeakMap<Map<string, Buffer>, grpc.Call[]>();
 
   constructor(readonly endpoint: Endpoint) {}
 
@@ -147,6 +149,7 @@ export class Connection {
   /** The calls that are open go on, as they do at a gateway that is stopping. */
   #replaceChannel(): void {
     const [client, review] = [this.#client, this.#review];
+    this.#left.set(this.#peers, [...this.#calls]);
     const ends = [...this.#calls].map((call) => new Promise((ended) => call.on("status", ended)));
     void Promise.all(ends).then(() => this.#closeChannel(client, review));
     this.#client = undefined;
@@ -161,7 +164,10 @@ export class Connection {
       tls.revoked.refresh();
       if (tls.revoked.size === reviewed) return;
       reviewed = tls.revoked.size;
-      if ([...peers.values()].some((peer) => tls.revoked.has(peer))) this.#startAfresh();
+      if (![...peers.values()].some((peer) => tls.revoked.has(peer))) return;
+      const left = this.#left.get(peers);
+      if (left) for (const call of left) call.cancel();
+      else this.#startAfresh();
     }, REVIEW_MS).unref();
     return grpc.ChannelCredentials.createFromSecureContext(secureContext, {
       checkServerIdentity(host, peer) {

@@ -106,6 +106,10 @@ export class Proxy {
     return proxy;
   }
 
+  get accepted(): number {
+    return this.#pairs.length;
+  }
+
   /** The present connections lose the gateway's messages. */
   loseAnswers(): void {
     for (const [near, far] of this.#pairs) far.unpipe(near);

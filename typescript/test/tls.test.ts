@@ -3,11 +3,12 @@ import { execFileSync } from "node:child_process";
 import { mkdtempSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { BINARY, open, Proxy, serve } from "./support.js";
 
-test("revoking a replaced certificate ends no transaction", async (t) => {
+/** A client that has used one gateway, at an address that now leads to another with a new certificate. */
+async function renewal(t: TestContext) {
   const folder = mkdtempSync(join(tmpdir(), "leasehold-"));
   const certs = (...words: string[]) => execFileSync(BINARY, ["certs", "--dir", join(folder, "certs"), ...words]);
   const tls = (name: string) => ["--tls", join(folder, "certs", name)];
@@ -17,11 +18,36 @@ test("revoking a replaced certificate ends no transaction", async (t) => {
   const node = await serve(t, ["node", "--dir", join(folder, "node"), ...listen, ...tls("node")]);
   execFileSync(BINARY, ["init", "--nodes", node.address, "--replicas", "1", ...tls("operator")]);
   const gateway = (name: string) => serve(t, ["gateway", "--endpoints", node.address, ...listen, ...tls(name)]);
-  const way = await Proxy.to(t, (await gateway("gateway")).address);
+  const old = await gateway("gateway");
+  const way = await Proxy.to(t, old.address);
   const db = open(t, way.address, { tls: join(folder, "certs", "client"), leaseMs: 60_000, timeoutMs: 60_000 });
   await db.put("seat", "free");
 
   way.target = (await gateway("renewed")).address;
+  return { certs, old, way, db };
+}
+
+test("revoking a stopping gateway's certificate ends only the transactions there", async (t) => {
+  const { certs, old, way, db } = await renewal(t);
+  const atTheOldOne = db.transaction(async (first) => {
+    await first.lock(["other"]);
+    const accepted = way.accepted;
+    old.child.kill("SIGTERM");
+    while (way.accepted === accepted) await sleep(500).then(() => db.get("seat").catch(() => undefined));
+    await db.transaction(async (second) => {
+      await second.lock(["seat"]);
+      certs("--revoke", "gateway");
+      await sleep(3000);
+      second.put("seat", "ann");
+    });
+    await first.get("price");
+  });
+  await assert.rejects(atTheOldOne);
+  assert.equal(String(await db.get("seat")), "ann");
+});
+
+test("revoking a replaced certificate ends no transaction", async (t) => {
+  const { certs, way, db } = await renewal(t);
   way.reset();
   // The idle client must see the close by itself. A call that failed would give it a new channel.
   for (let turn = 0; turn < 20; turn++) await sleep(25);

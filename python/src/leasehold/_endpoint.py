@@ -73,11 +73,12 @@ class Endpoint:
             return [asyncio.create_task(self._examine(host, context, passed)) for host in hosts * times]
 
         first = latest = dial(dials)
-        dialled_at = now()
+        # A later try waits for the far ones, since gRPC may have refused all that the near ones show.
+        enough_at = (dialled_at := now()) + (_REDIAL_SECONDS if dials > 1 else 0)
         try:
             while True:
                 await asyncio.wait(latest, timeout=_STRAGGLER_SECONDS)
-                if passed:
+                if passed and now() >= enough_at:
                     return []
                 if all(probe.done() and probe.result() for probe in first):
                     return [probe.result() for probe in first]
