@@ -72,7 +72,7 @@ The builds took turns. Each cell is the checkout's p50 / p99 in ms, over 4 to 11
 
 So the p99 grows 1.55 and 1.2 times, where it grew 1.7 and 1.9 times. The aim was 1.5. Two pairs on an uneven host are thin evidence.
 
-All consumers that are behind share that quarter. At a sixth each, two would not gain on a full reactor. That is arithmetic: a trial with eight overloaded its node with and without pacing. So the pacing was [taken out again](bugs/consumers-fall-further-behind.md).
+All consumers that are behind share that quarter. At a sixth each, two would not gain on a full reactor. That is arithmetic: a trial with eight overloaded its node with and without pacing. The share was [later doubled](bugs/consumers-fall-further-behind.md).
 
 My first measurement said that pacing was useless. With `scripts/beside plain,catch-up`, the p99 was 575, 297 and 388 ms without it, and 391, 362 and 494 with it. The median grew 30, 2.5 and 3.0 times without,
 and 1.1, 1.4 and 4.4 times with, where the largest of each came in a run that lost minutes to the host. Unless `TO` says otherwise, that script copies and deletes a backup of a gigabyte on the nodes' disk before each catching up.

@@ -1,17 +1,22 @@
-# Consumers that were behind fell further behind
+# Consumers that were behind fell further behind (partly fixed)
 
 **Found by** arithmetic, when [pacing](../feed-speed.md#beside-the-checkout) was added. Reading a commit costs about a sixth of making it, and all consumers shared a quarter of a core for each busy reactor. So two never gained on one that was full.
-The threads also slept to pay, so a node's eight could never do more than two cores' work.
 
-**Fix.** The pacing is gone. The threads still have half the priority of a reactor, and a reactor holds at most 128 of their pages.
+**Fix.** They share half a core. That is enough for two, such as an outbox and a continuous backup. Three only keep up, and a node's eight threads do at most four cores' work.
 
-| Not chosen | Why |
-|---|---|
-| A share for each connection | All of a gateway's consumers have one, and the sleeping threads would still be the limit |
-| A wait in proportion to the time that a page covers | It needs timers in the reactor, and a page that is read is not always used whole |
+**Tried, and undone: no pacing.** Six consumers that were 18 s behind caught up in 11 s, with it or without, at 2,300 checkouts a second. Then 64 tried, on a machine whose load average was over 100:
 
-**Cost.** In the earlier comparison the checkout's p99 grew 1.7 and 1.9 times beside a consumer that caught up, against 1.55 and 1.2 with pacing.
+| | Runs | A bystander's longest wait | Its errors | The checkout's p99 | Leases lost |
+|---|---|---|---|---|---|
+| A quarter of a core | 2 | 0.6–0.7 s | 0 | 0.5 s, in one | 0 |
+| No pacing | 3 | 2.9–5.8 s | 7–35 | 1.5–2.0 s | 0 |
+
+They gained in neither, and both had 4 to 18 elections. So a low priority alone does not protect the checkouts, which come first.
+
+A share for each connection would have the same fault, and all of a gateway's consumers have one connection. What might work is a share that grows while the reactor's queue stays short.
+
+**Cost.** Consumers that catch up can take twice the processor time from a busy node.
 
 **Why the tests missed it.** They had one consumer.
 
-**Test.** `two_consumers_that_are_behind_gain_on_a_reactor_that_is_full`. It used to check the pacer's sums. It now has a real thread read pages beside many commits, and counts how often that sleeps.
+**Tests.** `two_consumers_that_are_behind_gain_on_a_reactor_that_is_full`. The same for four is expected to fail.

@@ -4,10 +4,9 @@
 //!
 //! Unlike the others in [`super::read_ahead`], such a call takes what was read along to its shard. A page has thousands of
 //! rows, and looking them up a second time would cost the reactor as much as the transactions did.
-//!
-//! The threads give way to the reactors only by their priority. With a fixed share of a core, enough consumers never catch up.
 
 use super::Schedulers;
+use super::feed_share::FeedShare;
 use super::lookups;
 use super::part::Part;
 use super::read_ahead::Held;
@@ -24,6 +23,7 @@ use leasehold_core::shard::{Tables, feed_start, prefetch_feed};
 use leasehold_proto::{GroupId, Order, Request, Timestamp};
 use std::cmp::Reverse;
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 const THREADS: usize = 8;
 
@@ -43,6 +43,7 @@ pub(super) struct FeedAhead {
     held: usize,
     /// To which the shards now cut their pages.
     pub page_bytes: usize,
+    pub share: FeedShare,
 }
 
 impl FeedAhead {
@@ -61,6 +62,7 @@ impl FeedAhead {
             lines: Reorder::default(),
             held: 0,
             page_bytes: usize::MAX,
+            share: FeedShare::new(Instant::now()),
         }
     }
 
@@ -75,10 +77,17 @@ impl FeedAhead {
         self.held += 1;
         let (ticket, mut held, page_bytes) = (self.lines.join(caller), Some(held), self.page_bytes);
         let (schedulers, finished, wake) = (self.schedulers.clone(), self.finished.clone(), self.wake.clone());
+        let mut bill = self.share.bill(Instant::now());
         self.workers.queue.push(Box::new(move || {
             let mut held = held.take().expect("the task runs once");
-            if let Some(tables) = tables_of(&schedulers, held.request().0) {
-                prefetch_feed(&tables, held.request_mut(), page_bytes);
+            let mut read = || {
+                if let Some(tables) = tables_of(&schedulers, held.request().0) {
+                    prefetch_feed(&tables, held.request_mut(), page_bytes);
+                }
+            };
+            match bill.take() {
+                Some(bill) => bill.pay_for(read),
+                None => read(),
             }
             let _ = finished.send((ticket, held));
             wake();

@@ -8,6 +8,7 @@ mod disk_waits;
 mod examiner;
 mod export;
 mod feed_ahead;
+mod feed_share;
 mod fitting;
 mod flush_plan;
 mod flusher;

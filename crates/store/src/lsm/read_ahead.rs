@@ -121,6 +121,9 @@ impl ReadAhead {
 
     /// Returns the call, or keeps it for [`ReadAhead::next_ready`]. `micros` is a monotonic clock.
     pub fn admit(&mut self, micros: u64, caller: Caller, connection: u64, call: Call) -> Option<Call> {
+        if let Request::Commit(_) | Request::Resolve { .. } = call.request {
+            self.feed.share.note_commit();
+        }
         let is_cold = self.takes_more(micros);
         if !self.wants(is_cold, call.group, &call.request) {
             return Some(call);
