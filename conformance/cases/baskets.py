@@ -78,4 +78,5 @@ def an_unlock_that_fails_partway_lets_no_part_of_its_writes_commit(w: World, key
                 basket.unlock([*seats, stock])
 
     tries(buy, "invalid")
-    assert [w.db.get(key) for key in (seats[0], seats[-1], stock)] in (["ann", "ann", "0"], [None, None, "1"])
+    rows = [w.db.get(key) for key in (seats[0], seats[-1], stock)]
+    assert rows == ["ann", "ann", "0"] or (key_bytes > 1 and rows == [None, None, "1"])

@@ -184,11 +184,13 @@ fn the_promises_hold_through_an_upgrade_under_faults() {
 }
 
 fn assert_finalize_keeps_refusing(site: &Site) {
-    let began = std::time::Instant::now();
-    while began.elapsed() < Duration::from_secs(42) {
-        assert_ne!(site.run(&["finalize", "--dry-run"]).code, 0, "the old build is overlooked");
-        std::thread::sleep(Duration::from_millis(700));
-    }
+    // Each may wait for seconds, so they overlap.
+    std::thread::scope(|scope| {
+        for _ in 0..60 {
+            scope.spawn(|| assert_ne!(site.run(&["finalize", "--dry-run"]).code, 0, "the old build is overlooked"));
+            std::thread::sleep(Duration::from_millis(700));
+        }
+    });
 }
 
 #[test]
