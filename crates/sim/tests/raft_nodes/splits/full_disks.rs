@@ -3,13 +3,19 @@
 use super::*;
 
 /// The others have deleted and collected all its rows. If a shard is `damaged`, one of its rows is left, which only node 3 can read.
-fn missing_deletions(shards: u32, damaged: Option<GroupId>) -> (Cluster, Option<String>) {
+fn missing_deletions(shards: u32, damaged: Option<GroupId>, has_entry: bool) -> (Cluster, Option<String>) {
     let mut cluster = Cluster::with_history(1, 3, 1, 5_000);
     let keys = Vec::from_iter((0..20).map(|row| format!("row/{row:0200}")));
     assert!(keys.iter().all(|key| cluster.put(1, key)));
     cluster.pass(1_200);
     if shards > 1 {
         plan(&mut cluster, shards);
+    }
+    if has_entry {
+        // For lack of room, its fork never becomes durable.
+        cluster.host(3).disk.medium().stalled_checkpoints = Some(CHILD);
+        cluster.wait_for(5_000, |cluster| cluster.replica(3, CHILD).is_some());
+        cluster.pass(300);
     }
     cluster.kill(3);
     await_end(&mut cluster, 1, shards);
@@ -38,10 +44,11 @@ fn missing_deletions(shards: u32, damaged: Option<GroupId>) -> (Cluster, Option<
 
 #[test]
 fn a_full_follower_deletes_a_store_from_before_a_split_once_its_rows_have_gone() {
-    for shards in [1, 2] {
-        let (mut cluster, _) = missing_deletions(shards, None);
+    for (shards, has_entry) in [(1, false), (2, false), (2, true)] {
+        let (mut cluster, _) = missing_deletions(shards, None, has_entry);
         assert!(stored(&mut cluster, 3, SHARD).is_empty(), "the disk stays full");
         cluster.host(3).disk.medium().filled.clear();
+        cluster.host(3).disk.medium().stalled_checkpoints = None;
         cluster.wait_for(20_000, |cluster| (0..shards).all(|shard| cluster.replica(3, shard).unwrap().is_current));
     }
 }
@@ -49,7 +56,7 @@ fn a_full_follower_deletes_a_store_from_before_a_split_once_its_rows_have_gone()
 #[test]
 fn it_keeps_one_that_has_the_last_sound_copy_of_a_row_of_either_half() {
     for shard in [SHARD, CHILD] {
-        let (mut cluster, kept) = missing_deletions(2, Some(shard));
+        let (mut cluster, kept) = missing_deletions(2, Some(shard), false);
         assert_eq!(cluster.said("deletes its store"), 0);
         assert!(stored(&mut cluster, 3, SHARD).contains(&kept.unwrap().into()));
     }
