@@ -19,3 +19,28 @@ Letting the share grow faster was not tried: its slowness is what keeps a satura
 **Why the tests missed it.** They allowed two seconds for recovery, after a smaller overload.
 
 **Test.** `nobody_is_refused_once_a_burst_has_been_worked_off`.
+
+## A second cause: the gates stayed cut
+
+On busy cores `scripts/saturate clients 20 200 8000` still refused for up to 26 s. I logged the reason for each refusal. None came from the share above, or from a node. The 1,230 after the burst came from the gates at which new transactions wait for a leader's window.
+
+**Cause.** A gate tolerates a wait of 2 s, and an overload cuts that to 0.1 s. It rises again only after a second without a refusal, or five if a gate of the same node has refused much.
+On a busy machine the usual load waits for over 0.2 s every second or so. Before the burst that cost only time. After it, each such wait was refused, which kept the gates cut.
+
+**Fix.** While a node's gates are cut, the coordinator counts the transactions that want it (`router/bursts.rs`). Once those are a third of the burst's rate, the gates start afresh. If the burst is back within 2 s they are cut at once.
+Transactions now count as they arrive, and the burst's rate is an average. It was the last count, so one that spanned the burst's end could hide the lull.
+
+| Not taken | Why |
+|---|---|
+| Letting the tolerance rise while little is refused | A mild overload would then have a queue of 2 s for good |
+| Comparing arrivals with what was admitted during the burst | In the traced run that was 933 a second, and the usual load 1,000 |
+
+In the test, the old code refuses 16% of the usual load for as long as it runs, and the new none after the first second.
+
+**What is left.** A burst of under three times the usual load is not seen to end. A node's own tolerance has the same rule, and cannot count arrivals, since coordinators refuse for it. Neither was seen on real processes.
+
+**Cost.** If the load after a burst is an overload too, it begins again with waits of up to 2 s.
+
+**Why the tests missed it.** Their machines had a steady speed.
+
+**Tests.** `a_load_that_only_waited_before_a_burst_only_waits_after_it` and `a_pause_in_a_burst_does_not_let_its_queue_grow_again`. `nothing_is_refused_after_a_mild_burst` is expected to fail.

@@ -27,6 +27,7 @@ struct Rig {
     capacity: u32,
     round_trip: Micros,
     shed: Shed,
+    window: Option<u32>,
     /// Locks are told that they stand in line, and never granted.
     held: bool,
 }
@@ -37,8 +38,16 @@ impl Rig {
         let map = Arc::new(ClusterMap::new(1, nodes, 1, 3, 600_000).unwrap());
         let coordinator = Coordinator::new(Config::new(1), map, 0);
         let queue = VecDeque::new();
-        let mut rig =
-            Rig { coordinator, now: 0, queue, capacity: 8, round_trip: 2 * MS, shed: Shed::NONE, held: false };
+        let mut rig = Rig {
+            coordinator,
+            now: 0,
+            queue,
+            capacity: 8,
+            round_trip: 2 * MS,
+            shed: Shed::NONE,
+            window: None,
+            held: false,
+        };
         rig.run(100, 1);
         rig
     }
@@ -102,7 +111,7 @@ impl Rig {
             };
             tally.refused_by_shard += u32::from(response == Response::Overloaded);
             let is_local = matches!(response, Response::Leader { .. } | Response::Noted);
-            let ways = (!is_local).then(|| Ways { shed: self.shed, ..Ways::straight_to(leader) });
+            let ways = (!is_local).then(|| Ways { shed: self.shed, window: self.window, ..Ways::straight_to(leader) });
             let reply =
                 Reply { id, group, term: 1, clock: 1 + self.now / MS, issued: Issued::default(), ways, response };
             self.coordinator.receive(self.now, node, Notice::Reply(reply));
@@ -210,4 +219,43 @@ fn a_delay_that_refusing_does_not_shorten_is_put_up_with() {
     assert!(slowing.sum::<u32>() > 0);
     rig.run(15_000, 1);
     assert_eq!(rig.run(10_000, 1).refused, 0);
+}
+
+/// The leader grants a window, and is slow for half of each second.
+fn run_on_a_busy_machine(rig: &mut Rig, seconds: u32, rate: u32) -> Vec<u32> {
+    rig.window = Some(20 * CALL_BYTES);
+    let mut half_a_second = |capacity| {
+        rig.capacity = capacity;
+        rig.run(500, rate).refused
+    };
+    (0..seconds).map(|_| half_a_second(1) + half_a_second(8)).collect()
+}
+
+#[test]
+fn a_load_that_only_waited_before_a_burst_only_waits_after_it() {
+    for last_ms in [0, 20, 40, 60, 80] {
+        let mut rig = Rig::new();
+        assert_eq!(run_on_a_busy_machine(&mut rig, 5, 2), [0; 5]);
+        assert!(run_on_a_busy_machine(&mut rig, 6, 12)[5] > 5_000);
+        rig.run(last_ms, 12);
+        assert_eq!(run_on_a_busy_machine(&mut rig, 10, 2)[1..], [0; 9], "{last_ms}");
+    }
+}
+
+#[test]
+fn a_pause_in_a_burst_does_not_let_its_queue_grow_again() {
+    let mut rig = Rig::new();
+    run_on_a_busy_machine(&mut rig, 6, 12);
+    run_on_a_busy_machine(&mut rig, 1, 0);
+    assert!(run_on_a_busy_machine(&mut rig, 1, 12)[0] > 4_000);
+}
+
+/// An open bug: journal/bugs/refusals-after-a-burst.md.
+#[test]
+#[should_panic(expected = "the gate stays cut")]
+fn nothing_is_refused_after_a_mild_burst() {
+    let mut rig = Rig::new();
+    assert_eq!(run_on_a_busy_machine(&mut rig, 3, 2), [0; 3]);
+    assert!(run_on_a_busy_machine(&mut rig, 30, 5)[29] > 0);
+    assert_eq!(run_on_a_busy_machine(&mut rig, 10, 2)[5..], [0; 5], "the gate stays cut");
 }

@@ -91,6 +91,11 @@ impl Tolerance {
         self.share() > 0.5 && self.limit() < BURST * 7 / 8
     }
 
+    /// Whether an overload has left it tolerating much less than at first.
+    pub fn is_cut(&self) -> bool {
+        self.limit() < BURST / 2
+    }
+
     pub fn refuses_all_at(&self, wait: u64) -> bool {
         wait >= self.limit() + SPAN
     }

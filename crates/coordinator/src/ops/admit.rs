@@ -11,6 +11,7 @@ use leasehold_proto::*;
 
 pub(crate) fn holds_back(op: &Op, txn: &mut Transaction, world: &mut World) -> bool {
     let shards = shards_to_enter(op, txn, world);
+    world.router.count_newcomer(txn.handle, &shards);
     !shards.is_empty()
         && !is_refused(op, &shards, txn, world)
         && world.router.holds_back(txn.handle, &shards, world.give_up_at())
@@ -22,7 +23,6 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         within("a range's bound", request.longest_bound(), limits::MAX_BOUND_BYTES)?;
     }
     let shards = shards_to_enter(op, txn, world);
-    shards.iter().for_each(|&shard| world.router.count_newcomer(shard));
     if shards.is_empty() || !is_refused(op, &shards, txn, world) {
         return Ok(());
     }

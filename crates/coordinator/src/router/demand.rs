@@ -9,13 +9,16 @@ const PERIOD: Micros = 100 * MS;
 const ENOUGH: f64 = 48.0;
 /// In a lull, the burst's rate is at least this many times the present one.
 const LULL: f64 = 3.0;
+/// How far one count moves the burst's rate. One that spans the burst's end, or a stall's backlog, must not replace it.
+const WEIGHT: f64 = 0.1;
 
 #[derive(Default)]
 pub(super) struct Demand {
     since: Micros,
     count: u32,
-    /// In the last count that was no lull, in a microsecond.
+    /// In the last counts that were no lull, in a microsecond.
     burst_rate: f64,
+    counts: u32,
     /// In the last count, if that was a lull.
     lull_rate: Option<f64>,
 }
@@ -40,11 +43,16 @@ impl Demand {
         }
         let rate = count.max(1.0) / elapsed as f64;
         if count * LULL > expected {
-            self.burst_rate = rate;
+            self.counts = self.counts.saturating_add(1);
+            self.burst_rate += (rate - self.burst_rate) * WEIGHT.max(1.0 / f64::from(self.counts));
         } else {
             self.lull_rate = Some(rate);
         }
         (self.since, self.count) = (now, 0);
+    }
+
+    pub fn is_in_lull(&self) -> bool {
+        self.lull_rate.is_some()
     }
 
     /// How many times as many came during the burst as now.
@@ -68,7 +76,7 @@ mod tests {
             }
             demand.slack().round()
         };
-        let slacks = [(50, 100), (50, 60), (10, 3), (100, 3), (2, 60)].map(|(ticks, each)| slack_after(ticks, each));
+        let slacks = [(50, 100), (250, 60), (10, 3), (100, 3), (2, 60)].map(|(ticks, each)| slack_after(ticks, each));
         assert_eq!(slacks, [1.0, 1.0, 20.0, 20.0, 1.0]);
     }
 }

@@ -7,6 +7,7 @@
 
 mod backlog;
 mod budget;
+mod bursts;
 mod demand;
 mod gate;
 mod layout;

@@ -7,6 +7,7 @@
 //! replies therefore says what it refuses. That word fades, and a few transactions are always sent to fetch the next.
 
 use super::backlog::{Backlog, SLOW, Unanswered};
+use super::bursts::Burst;
 use super::gate::{Gate, Turn};
 use super::route::{LONG, Route, State};
 use super::{OpenCall, Router, Target};
@@ -44,6 +45,8 @@ pub(super) struct Throttle {
     turn: Option<(Handle, Turn)>,
     /// Only of the nodes whose calls are slow, or have lately been.
     backlogs: FxHashMap<NodeId, Backlog>,
+    /// Only of the nodes whose gates are cut, or have lately been.
+    bursts: FxHashMap<NodeId, Burst>,
     /// The current period, and its answers so far.
     period: (Micros, usize),
     /// The most answers of a period, which fades by half in about five seconds of work.
@@ -72,6 +75,7 @@ impl Throttle {
             turn: None,
             all_clear_at: 0,
             backlogs: FxHashMap::default(),
+            bursts: FxHashMap::default(),
             period: (0, 0),
             best_pace: 0,
         }
@@ -120,10 +124,18 @@ impl Router {
             && self.throttle.held_back.is_empty()
             && self.throttle.turn.is_none()
             && self.throttle.backlogs.is_empty()
+            && self.throttle.bursts.is_empty()
     }
 
-    pub fn count_newcomer(&mut self, shard: GroupId) {
-        self.throttle.backlogs.get_mut(&self.routes[shard as usize].leader).into_iter().for_each(Backlog::wanted);
+    /// It counts as it arrives, and not again after a wait.
+    pub fn count_newcomer(&mut self, handle: Handle, shards: &[GroupId]) {
+        if self.turn_of(handle).is_some() || self.throttle.held_back.contains(&handle) {
+            return;
+        }
+        for leader in shards.iter().map(|&shard| self.routes[shard as usize].leader) {
+            self.throttle.backlogs.get_mut(&leader).into_iter().for_each(Backlog::wanted);
+            self.throttle.bursts.get_mut(&leader).into_iter().for_each(|burst| burst.demand.add());
+        }
     }
 
     /// The share of the new transactions for this shard that should not be sent.
@@ -181,6 +193,18 @@ impl Router {
         let full = Vec::from_iter(gates.filter(|(it, _)| it.gate.tolerance.is_overloaded()).map(|(_, it)| it.leader));
         let gates = self.throttle.shards.iter_mut().zip(&self.routes);
         gates.filter(|(_, it)| full.contains(&it.leader)).for_each(|(it, _)| it.gate.tolerance.exhaust(self.now));
+        self.watch_bursts();
+    }
+
+    fn watch_bursts(&mut self) {
+        let Throttle { shards, bursts, .. } = &mut self.throttle;
+        for (_, route) in shards.iter().zip(&self.routes).filter(|(it, _)| it.gate.tolerance.is_cut()) {
+            bursts.entry(route.leader).or_insert_with(|| Burst::new(self.now));
+        }
+        bursts.retain(|&node, burst| {
+            let gates = shards.iter_mut().zip(&self.routes).filter(|(_, route)| route.leader == node);
+            burst.tick(self.now, gates.map(|(shard, _)| &mut shard.gate.tolerance))
+        });
     }
 
     pub(super) fn watch_backlogs(&mut self) {
