@@ -27,5 +27,5 @@ Its cost is that a node which is really slow gets groups back, and loses them ag
 
 ## What is left
 
-Below saturation, leaders stay uneven for the five minutes. Loading a night's accounts moved leaders in two runs of three, mostly for "its disk has stalled", although all nodes shared that disk.
+Below saturation, leaders stay uneven while the node is suspect, which after two outages is [now 45 s](bugs/uneven-leaders.md). Loading a night's accounts moved leaders in two runs of three, mostly for "its disk has stalled", although all nodes shared that disk.
 Two such stalls make a suspect. That may be why [two nights at 30,000](nights-of-0.4.md#the-last-builds) had a higher median with more idle cores.

@@ -164,9 +164,7 @@ fn a_group_does_not_go_back_while_its_other_follower_is_catching_up() {
     cluster.wait_for(5_000, |cluster| cluster.leader(SHARD) == Some(1));
 }
 
-/// An open bug: journal/piled-leaders.md.
 #[test]
-#[should_panic(expected = "the leaders stay piled")]
 fn leaders_are_even_again_a_minute_after_a_node_has_paused_twice() {
     let leaders = |cluster: &Cluster| [0, 1, 2].map(|shard| cluster.leader(shard).unwrap());
     let [mut well, mut paused] = [returned(Cluster::with_shards(22, 3)), with_lead_lost_twice()];

@@ -1,7 +1,8 @@
 //! Remembers that a node has failed as a leader, since a sick machine looks well once it is idle.
 //!
 //! A penalty is a number of seconds, and runs down with the clock. One outage is [`FORGIVEN`], so a zone that returns gets
-//! its groups back. Above that a node is *suspect*: it gets no group just to even the load.
+//! its groups back. Above that a node is *suspect*: it gets no group just to even the load. Each further outage doubles
+//! the time for which it is.
 
 use crate::timing::{FAILOVER, MS};
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,9 @@ const FORGIVEN: u16 = 300;
 /// A queue that fills at a stroke looks like a cut. So for this long after an outage, a node ranks behind the others,
 /// and relieves no leader that is only slow.
 const DOUBT: u16 = 60;
+
+/// A second outage makes a node suspect for this long.
+const FIRST_REST: u16 = 45;
 
 /// A node that was slow is suspect for five minutes.
 const SLOW: u16 = 2 * FORGIVEN;
@@ -68,6 +72,8 @@ pub(super) struct Penalties {
     clear_at: u64,
     /// When it last lost a group, and the worst cause among those that it lost together.
     last: Option<(u64, Failure)>,
+    /// The longest that another outage makes it suspect.
+    next_rest: u16,
 }
 
 impl Penalties {
@@ -79,7 +85,11 @@ impl Penalties {
     pub fn add(&mut self, now: u64, failure: Failure) {
         let counted = self.last.filter(|&(at, _)| now < at + FAILOVER).map(|(_, worst)| worst);
         if counted < Some(failure) {
-            self.clear_at = now + u64::from(self.at(now).after(failure).0) * SECOND;
+            let before = self.at(now);
+            let most = if failure == Failure::Outage { before.0.max(FORGIVEN + self.next_rest) } else { MOST };
+            let seconds = before.after(failure).0.min(most);
+            self.next_rest = FIRST_REST.max(2 * (seconds - FORGIVEN));
+            self.clear_at = now + u64::from(seconds) * SECOND;
         }
         self.last = Some((now, counted.map_or(failure, |worst| worst.max(failure))));
     }
@@ -100,7 +110,19 @@ mod tests {
         let once = [0, 10, 400, 900].map(|ms| (ms, Failure::Outage));
         assert!(!after(&once).at(SECOND).is_suspect());
         let twice = after(&[(0, Failure::Outage), (10_000, Failure::Outage)]);
-        assert_eq!([10, 299, 300].map(|second| twice.at(second * SECOND).is_suspect()), [true, true, false]);
+        assert_eq!([10, 54, 55].map(|second| twice.at(second * SECOND).is_suspect()), [true, true, false]);
+    }
+
+    #[test]
+    fn a_node_that_fails_whenever_it_leads_again_rests_twice_as_long_each_time() {
+        let (mut penalties, mut now) = (Penalties::default(), 0);
+        let rests = [(); 6].map(|()| {
+            penalties.add(now * SECOND, Failure::Outage);
+            let rest = (now..).take_while(|second| penalties.at(second * SECOND).is_suspect()).count() as u64;
+            now += rest + 5;
+            rest
+        });
+        assert_eq!(rests, [0, 45, 90, 180, 295, 295]);
     }
 
     #[test]
