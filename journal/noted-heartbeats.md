@@ -40,4 +40,4 @@ On real processes: one shard on three nodes, 30 coordinators, and two nodes stop
 | 300,000 | One election, no lease lost | Two elections within 0.8 s, no lease lost |
 | 600,000 | Two runs, at a lower priority: still changing leaders after 29 and 49 s, and neither had finished by its time limit | 14 elections in 14 s, and then steady. No lease lost |
 
-So the lost leases were shown only by the unit test, and not on processes. At 600,000, which is 240 times the sale night's load on a shard, leaders still stall as they start and their links fill. My guess is that the notes fill them, and that pacing the followers' slices would help. I did not try it.
+So the lost leases were shown only by the unit test, and not on processes. At 600,000, which is 240 times the sale night's load on a shard, leaders still stalled as they started, which was [fixed later](bugs/elections-after-an-outage.md).

@@ -47,6 +47,8 @@ pub struct Context<'a> {
     pub follows_outage: bool,
     /// Some heartbeats that were noted around its election have yet to be given to the machine.
     pub has_unread_notes: bool,
+    /// When the earliest noted heartbeat arrived that the machine has yet to be given, whenever it was noted.
+    pub first_unread: Option<LeaseTime>,
     /// The node's monotonic clock.
     pub micros: u64,
     /// The log index that the next batch's entry will have.

@@ -82,6 +82,7 @@ fn context<'a>(now: LeaseTime, rows: &'a Accounts, map: &'a ClusterMap) -> Conte
         collected: 0,
         follows_outage: false,
         has_unread_notes: false,
+        first_unread: None,
         micros: now * 1_000,
         next_index: rows.applied + 1,
         rows,

@@ -568,6 +568,7 @@ mod tests {
             collected: 0,
             follows_outage: false,
             has_unread_notes: false,
+            first_unread: None,
             issued: Timestamp::NONE,
             term,
             risked: 0,

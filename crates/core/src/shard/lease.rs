@@ -41,6 +41,8 @@ const STALL_MS: u64 = 150;
 const REPLACED_MS: u64 = FAILOVER / MS;
 /// Renewals are logged once in each period of this length.
 const RENEWAL_ENTRY_MS: u64 = 100;
+/// Further renewals go in another entry. A replica applies an entry at once, and a renewal is much work for its few bytes.
+const RENEWALS_IN_ENTRY: usize = 8_192;
 /// A handoff is near from so long before a lease may end, and for so long after its expiry.
 const NEAR_MS: (u64, u64) = (1_000, 500);
 /// Deadlines are swept no more often than this.
@@ -60,6 +62,8 @@ pub struct Leases {
     /// Until then the grace lasts for the leases that ran until `collected`.
     outage_grace_until: LeaseTime,
     collected: LeaseTime,
+    /// See [`Context::first_unread`].
+    first_unread: Option<LeaseTime>,
     /// No lease ends before this, but for those in `fixed_ends`.
     next_sweep: LeaseTime,
     last_sweep: LeaseTime,
@@ -69,7 +73,8 @@ pub struct Leases {
     last_expiry: LeaseTime,
     /// Some are of transactions that have ended, or have been extended.
     fixed_ends: BTreeSet<(LeaseTime, TxnId)>,
-    renewals: Vec<Effect<'static>>,
+    /// Each coordinator's transactions, with where their leases now count from.
+    renewals: Vec<((u64, LeaseTime), Vec<u64>)>,
     answers: Vec<(ReplyTo, Response)>,
     last_turn: Option<u64>,
     /// The present turn, whether or not it has renewals, and when it began.
@@ -138,6 +143,10 @@ impl Leases {
         self.grace_until = self.grace_until.max(now + GRACE_MS);
     }
 
+    pub fn await_notes(&mut self, first_unread: Option<LeaseTime>) {
+        self.first_unread = first_unread;
+    }
+
     pub fn in_grace(&self, now: LeaseTime) -> bool {
         self.horizon(now) < now
     }
@@ -145,13 +154,11 @@ impl Leases {
     /// No heartbeat is still to come for a lease that ended before this.
     fn horizon(&self, now: LeaseTime) -> LeaseTime {
         if now < self.grace_until || now > self.last_tick + STALL_MS {
-            0
-        } else if now < self.outage_grace_until {
-            // Past the deadline of a revoked lease.
-            self.collected.max(1)
-        } else {
-            now
+            return 0;
         }
+        let collected = if now < self.outage_grace_until { self.collected } else { now };
+        // Past the deadline of a revoked lease.
+        collected.min(self.first_unread.unwrap_or(now)).max(1)
     }
 
     /// Whose expiry must be logged before anything is said of `txn`: its own, or that of its resumer.
@@ -213,9 +220,7 @@ impl Leases {
                 renewed.entry((txn.coordinator, from)).or_default().push(txn.number);
             }
         }
-        let effects =
-            renewed.into_iter().map(|((coordinator, from), numbers)| Effect::Renew { coordinator, numbers, from });
-        self.renewals.extend(effects);
+        self.renewals.extend(renewed);
         others
     }
 
@@ -240,7 +245,15 @@ impl Leases {
 
     /// The speculative state has had them since they arrived.
     pub fn log_now(&mut self, out: &mut Outbox) {
-        self.renewals.drain(..).for_each(|effect| out.entry().add(&effect));
+        let mut in_entry = 0;
+        for ((coordinator, from), numbers) in self.renewals.drain(..) {
+            if in_entry >= RENEWALS_IN_ENTRY {
+                out.end_entry();
+                in_entry = 0;
+            }
+            in_entry += numbers.len();
+            out.entry().add(&Effect::Renew { coordinator, numbers, from });
+        }
     }
 
     pub fn tick(&mut self, now: LeaseTime, collected: LeaseTime) {

@@ -73,6 +73,7 @@ struct Rig {
     most_puts: usize,
     page_bytes: usize,
     has_unread_notes: bool,
+    first_unread: Option<LeaseTime>,
 }
 
 const SEAT: Key = Key::from_static(b"seat");
@@ -129,6 +130,7 @@ impl Rig {
             most_puts: 0,
             page_bytes: limits::CHUNK_BYTES,
             has_unread_notes: false,
+            first_unread: None,
         };
         rig.with(|shard, cx| shard.lead(cx));
         rig.settle();
@@ -150,6 +152,7 @@ impl Rig {
             collected: 0,
             follows_outage: false,
             has_unread_notes: self.has_unread_notes,
+            first_unread: self.first_unread,
             issued: self.timestamp(),
             term: 1,
             risked: 0,

@@ -1,5 +1,7 @@
 //! A leader with more calls than a round takes. Here each round lasts a millisecond.
 
+mod heartbeats;
+
 use crate::cluster::{Cluster, SHARD};
 use leasehold_proto::*;
 

@@ -7,15 +7,16 @@
 //! until the log has got well past it, and send it again to every new leader. A replica that hears no peer forwards
 //! nothing meanwhile: its coordinators can neither commit nor roll back, so a leader must be free to expire them.
 //!
-//! [Notes] are passed on a slice in each round, or a new leader that got many would stall and be replaced.
+//! [Notes] are passed on a slice in each round, or a new leader that got many would stall and be replaced. And a follower
+//! lets its leader read one burst of them before it sends the next, since its answers to Raft's heartbeats wait behind them.
 
 use super::notes::Notes;
 use super::{Executor, State};
 use crate::machine::ReplyTo;
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
-use crate::node::transport::message::{Body, LeaseHeartbeat};
-use crate::timing::{FAILOVER, MS, OUTAGE, OUTAGE_GRACE};
+use crate::node::transport::message::{Body, LeaseHeartbeat, Work};
+use crate::timing::{FAILOVER, MS, OUTAGE, OUTAGE_GRACE, TICK};
 use leasehold_proto::*;
 use std::collections::VecDeque;
 
@@ -26,11 +27,24 @@ const LATE: u64 = 300 * MS;
 const MOMENT: u64 = 100 * MS;
 const MOMENTS: usize = (OUTAGE_GRACE / MOMENT) as usize;
 
+/// A leader reads about so many transactions' noted heartbeats in a round. Each costs it a lookup in its table.
+const SLICE_TXNS: usize = 8_192;
+
+/// A burst of notes is this large, or larger if there would be more bursts than the grace after an outage has time for.
+const BURST_BYTES: usize = 1 << 20;
+const MOST_BURSTS: usize = 12;
+
 #[derive(Default)]
 pub(super) struct Forwarded {
     notes: Notes,
-    /// When it last heard of a new leader.
-    elected_at: u64,
+    /// When the last burst ended, until the leader has read it.
+    burst_ended_at: Option<u64>,
+    /// See [`crate::machine::Context::first_unread`]. As of the last slice.
+    pub first_unread: Option<LeaseTime>,
+    /// When it last heard of a new leader, or from its peers after a stall or a cut. Their notes follow.
+    collects_since: u64,
+    /// The first unread note had reached some replica by about then, however late it came here.
+    is_catching_up: bool,
     /// When a peer was last heard.
     heard_at: u64,
     /// When it began to hear them again, until one has echoed a later message. What it sends before that may well be lost.
@@ -78,7 +92,7 @@ impl Forwarded {
     /// `age`: that of the message which the peer echoes.
     pub fn hear_peer(&mut self, now: u64, age: Option<u64>) {
         if now > std::mem::replace(&mut self.heard_at, now) + FAILOVER {
-            self.back_at = Some(now);
+            (self.back_at, self.collects_since) = (Some(now), now);
         }
         self.back_at.take_if(|at| age.is_some_and(|age| age <= now - *at));
     }
@@ -89,7 +103,30 @@ impl Forwarded {
 
     /// See [`crate::machine::Context::has_unread_notes`]. Later notes do not count, so no flood of them can put off expiry.
     pub fn has_unread_notes(&self) -> bool {
-        self.notes.has_unsent(self.elected_at + OUTAGE_GRACE)
+        self.is_catching_up || self.notes.has_unsent(self.collects_since + OUTAGE_GRACE)
+    }
+
+    /// Whether its leader has yet to read the last burst. What goes round a silent link gets no echo, and waits for none.
+    fn awaits_leader(&mut self, io: &Io, leader: Option<NodeId>) -> bool {
+        let leader = leader.filter(|&it| it != io.id && !io.transport.is_silent(io.now, it));
+        self.burst_ended_at.take_if(|at| leader.is_none_or(|it| io.transport.lag_of(io.now, it) < io.now - *at));
+        self.burst_ended_at.is_some_and(|at| io.now < at + LATE)
+    }
+
+    fn find_first_unread(&mut self, micros: u64, now: LeaseTime) {
+        self.first_unread = self.notes.first_unsent(micros, now);
+        let since = now.saturating_sub((micros - self.collects_since) / MS);
+        self.is_catching_up = self.first_unread.is_some_and(|arrived| arrived <= since + OUTAGE_GRACE / MS);
+    }
+
+    fn next_slice(&mut self, io: &Io, now: LeaseTime, is_serving: bool) -> Vec<(LeaseHeartbeat, bool)> {
+        let most = if is_serving { SLICE_TXNS * size_of::<u64>() } else { BURST_BYTES };
+        let slice = self.notes.next_slice(io.now, now, io.tuning.lock_table.step_bytes.min(most));
+        self.find_first_unread(io.now, now);
+        if self.notes.sent_bytes >= BURST_BYTES.max(self.notes.bytes / MOST_BURSTS) {
+            (self.notes.sent_bytes, self.burst_ended_at) = (0, Some(io.now));
+        }
+        slice
     }
 }
 
@@ -99,11 +136,35 @@ impl Executor {
         if self.is_serving() && self.commit_delay(io.now) < LATE {
             self.with_machine(io, raft, |machine, cx| machine.heartbeat(cx, from, beat, cx.now));
         } else {
-            self.forwarded.notes.add(io.now, from, beat, None);
-            io.reply(from, raft.group, self.term_and_clock(io, raft), Response::Noted);
+            self.note(io, raft, from, beat);
             // The round's other work may judge its leases.
             if self.is_serving() {
                 self.forward_heartbeats(io, raft);
+            }
+        }
+    }
+
+    fn note(&mut self, io: &mut Io, raft: &Consensus, from: ReplyTo, beat: Heartbeat) {
+        self.forwarded.notes.add(io.now, from, beat, None);
+        io.reply(from, raft.group, self.term_and_clock(io, raft), Response::Noted);
+    }
+
+    /// Those that came while the leader was starting. Beyond a slice they are noted, and read in later rounds.
+    pub(super) fn take_up_heartbeats(
+        &mut self,
+        io: &mut Io,
+        raft: &mut Consensus,
+        calls: impl IntoIterator<Item = Work>,
+    ) {
+        let mut listed = 0;
+        for call in calls {
+            let Work::Call(from, Request::Heartbeat(beat), _) = call else { continue };
+            if listed < SLICE_TXNS {
+                listed += beat.listed().count();
+                self.heartbeat(io, raft, from, beat);
+            } else {
+                self.note(io, raft, from, beat);
+                io.wake_at(io.now, raft.group);
             }
         }
     }
@@ -133,7 +194,7 @@ impl Executor {
     }
 
     pub fn forward_again(&mut self, now: u64) {
-        self.forwarded.elected_at = now;
+        self.forwarded.collects_since = now;
         self.forwarded.notes.send_again();
     }
 
@@ -141,11 +202,15 @@ impl Executor {
     pub fn forward_heartbeats(&mut self, io: &mut Io, raft: &mut Consensus) {
         let now = self.clock.now(io.now);
         let is_apart = !self.is_serving() && !self.forwarded.is_in_touch(io.now);
-        if !self.forwarded.notes.has_unsent(io.now) || now == 0 || self.is_starting() || is_apart {
+        if !self.forwarded.notes.has_unsent(io.now) {
+            return self.forwarded.find_first_unread(io.now, now);
+        } else if now == 0 || self.is_starting() || is_apart {
             return;
+        } else if self.forwarded.awaits_leader(io, raft.leader()) {
+            return io.wake_at(io.now + TICK, raft.group);
         }
         let (others, leader) = (raft.others(io), raft.leader());
-        for (heartbeat, elsewhere) in self.forwarded.notes.next_slice(io.now, now, io.tuning.lock_table.step_bytes) {
+        for (heartbeat, elsewhere) in self.forwarded.next_slice(io, now, self.is_serving()) {
             for &to in others.iter().filter(|&&to| !elsewhere || leader == Some(to)) {
                 raft.send(to, Body::LeaseHeartbeat(Box::new(heartbeat.clone())));
             }

@@ -41,6 +41,10 @@ struct Note {
 }
 
 impl Note {
+    fn arrival(&self, micros: u64, now: LeaseTime) -> LeaseTime {
+        self.arrived.unwrap_or(now.saturating_sub((micros - self.noted_at) / MS))
+    }
+
     fn size(&self) -> usize {
         let capped = self.beat.capped.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
         let noted = self.beat.noted.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
@@ -53,7 +57,9 @@ pub struct Notes {
     notes: BTreeMap<NoteId, Note>,
     /// Some may have gone.
     unsent: VecDeque<NoteId>,
-    bytes: usize,
+    pub bytes: usize,
+    /// What has been sent since this was last reset.
+    pub sent_bytes: usize,
     transactions: usize,
     /// When the last applied entry was written, as it was last looked up, and when that was.
     logged: (u64, u64),
@@ -131,9 +137,14 @@ impl Notes {
         self.unsent.iter().any(|id| self.notes.get(id).is_some_and(|note| note.noted_at <= noted_by))
     }
 
+    /// When the earliest arrived that has yet to be sent.
+    pub fn first_unsent(&self, micros: u64, now: LeaseTime) -> Option<LeaseTime> {
+        self.unsent.iter().filter_map(|id| Some(self.notes.get(id)?.arrival(micros, now))).min()
+    }
+
     /// About so many bytes of those not yet sent, in order of arrival, each with whether it came to another replica.
     pub fn next_slice(&mut self, micros: u64, now: LeaseTime, mut bytes: usize) -> Vec<(LeaseHeartbeat, bool)> {
-        let arrival = |note: &mut Note| *note.arrived.get_or_insert(now.saturating_sub((micros - note.noted_at) / MS));
+        let arrival = |note: &mut Note| *note.arrived.insert(note.arrival(micros, now));
         // Each renews only a lease that the one before it kept alive.
         self.unsent.make_contiguous().sort_by_cached_key(|id| self.notes.get_mut(id).map(arrival));
         let mut slice = Vec::new();
@@ -142,6 +153,7 @@ impl Notes {
         {
             let Some(note) = self.notes.get_mut(&id) else { continue };
             (bytes, note.was_sent) = (bytes.saturating_sub(note.size()), true);
+            self.sent_bytes += note.size();
             let heartbeat = LeaseHeartbeat { from: note.from, beat: note.beat.clone(), arrived: arrival(note) };
             slice.push((heartbeat, note.elsewhere));
         }

@@ -198,7 +198,7 @@ impl Executor {
         let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
         let (followers_free, collected) = (self.room.least(io.now), self.forwarded.collected(io.now, now));
         let (follows_outage, has_unread_notes) = (self.forwarded.follows_outage(), self.forwarded.has_unread_notes());
-        let fullness = self.disks.fullness;
+        let (fullness, first_unread) = (self.disks.fullness, self.forwarded.first_unread);
         let State { machine, store, .. } = self.serving()?;
         let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
         let cx = Context {
@@ -206,6 +206,7 @@ impl Executor {
             collected,
             follows_outage,
             has_unread_notes,
+            first_unread,
             micros,
             next_index,
             rows: &**store,
@@ -415,7 +416,7 @@ impl Executor {
         io.elected.push(Leadership { group, term, leader: io.id });
         raft.send_heartbeats(io.now);
         self.forward_heartbeats(io, raft);
-        heartbeats.into_iter().for_each(|work| self.take_up(io, raft, work));
+        self.take_up_heartbeats(io, raft, heartbeats);
         if let (Some(Leader { queued, newcomers, readers, .. }), Ok(state)) = (&mut self.leader, &self.state)
             && queued.len() > QUEUED_IN_ROUND
         {

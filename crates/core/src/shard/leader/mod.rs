@@ -640,6 +640,7 @@ impl Leader {
 
     pub fn tick(&mut self, cx: &Context) {
         self.leases.tick(cx.now, cx.collected);
+        self.leases.await_notes(cx.first_unread);
         if cx.has_unread_notes {
             self.leases.renew_grace(cx.now);
         }

@@ -44,3 +44,15 @@ fn no_lease_is_judged_while_noted_heartbeats_are_unread() {
     });
     assert_eq!(is_open, [true, false]);
 }
+
+#[test]
+fn an_unread_heartbeat_puts_off_only_the_leases_that_it_may_renew() {
+    let is_open = [4_000, 6_000].map(|arrived| {
+        let (mut rig, holder) = (Rig::new(), txn(1, 0));
+        rig.lock(holder, Expect::Any);
+        rig.first_unread = Some(rig.now + arrived);
+        rig.advance(7_000);
+        rig.shard.applied.table.get(holder.id).is_some()
+    });
+    assert_eq!(is_open, [true, false]);
+}
