@@ -38,9 +38,17 @@ Transactions now count as they arrive, and the burst's rate is an average. It wa
 In the test, the old code refuses 16% of the usual load for as long as it runs, and the new none after the first second.
 
 **What is left.** A burst of under three times the usual load is not seen to end. A node's own tolerance has the same rule, and cannot count arrivals, since coordinators refuse for it. Neither was seen on real processes.
+On those the fix is not proven: in three pairs of runs, at a load average of 130 to 200, both builds stopped refusing within 2 s in one, and both went on in two, the new one at about 60% of the rate. Those runs were not traced.
 
 **Cost.** If the load after a burst is an overload too, it begins again with waits of up to 2 s.
 
 **Why the tests missed it.** Their machines had a steady speed.
 
 **Tests.** `a_load_that_only_waited_before_a_burst_only_waits_after_it` and `a_pause_in_a_burst_does_not_let_its_queue_grow_again`. `nothing_is_refused_after_a_mild_burst` is expected to fail.
+
+## A third: a share that had sunk to 2%
+
+Two traced runs of the new build had no refusal at a gate after the burst. In one, answers still took seconds, so the refusals were right. In the other the link had drained after 3 s, and refusals went on for 4 s more.
+The share had sunk to 2% while the link carried what had been admitted earlier, so the lull raised it only to a sixth. In a lull with prompt answers it now grows five times as fast, until nothing is refused. That was not measured on real processes.
+
+**Test.** `a_network_that_has_drained_after_a_burst_is_soon_used_in_full`.

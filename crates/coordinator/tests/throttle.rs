@@ -259,3 +259,14 @@ fn nothing_is_refused_after_a_mild_burst() {
     assert!(run_on_a_busy_machine(&mut rig, 30, 5)[29] > 0);
     assert_eq!(run_on_a_busy_machine(&mut rig, 10, 2)[5..], [0; 5], "the gate stays cut");
 }
+
+#[test]
+fn a_network_that_has_drained_after_a_burst_is_soon_used_in_full() {
+    let mut rig = Rig::new();
+    // What was admitted earlier takes most of it.
+    rig.capacity = 1;
+    rig.run(25_000, 12);
+    rig.capacity = 8;
+    rig.run(1_000, 3);
+    assert_eq!(rig.run(3_000, 3).refused, 0);
+}

@@ -23,6 +23,8 @@ const AIM: std::ops::Range<Micros> = 50 * MS..120 * MS;
 const SPAN: Micros = 300 * MS;
 /// The time in which the admitted share grows by a factor of e, while nothing waits.
 const PACE: Micros = 1_500 * MS;
+/// The same after a burst. Its share may have been tiny only because the link was busy with what had been admitted before.
+const LULL_PACE: Micros = 300 * MS;
 const FIRST_ADMITTED: f64 = 0.3;
 const LEAST_ADMITTED: f64 = 0.02;
 /// Throttling ends once it has refused nothing for this long.
@@ -93,7 +95,9 @@ impl Throttled {
         let room = (1.0 - (wait as f64 - aim) / SPAN as f64).clamp(0.0, 1.0);
         // A cut that lasts becomes part of the share. But with no room at all, the queue is of the past.
         let error = (aim - wait as f64) / (aim + wait as f64) - 2.0 * (1.0 - room);
-        let step = room * error * (elapsed as f64 / PACE as f64).min(0.5);
+        let is_over = self.demand.is_in_lull() && wait < AIM.start && self.admits * self.demand.slack() < 1.0;
+        let pace = if is_over { LULL_PACE } else { PACE };
+        let step = room * error * (elapsed as f64 / pace as f64).min(0.5);
         self.admits = (self.admits * (1.0 + step)).clamp(LEAST_ADMITTED, 1.0);
         self.demand.tick(now);
         let slack = if room < 1.0 { 1.0 } else { self.demand.slack() };
