@@ -43,6 +43,16 @@ def test_commits_come_whole_and_a_cursor_goes_on_after_its_own(db: leasehold.Cli
         db.watch(since=start[:-1])
 
 
+def test_a_batch_waits_for_the_rest_of_a_large_commit(db: leasehold.Client, key: str) -> None:
+    with db.watch(prefix=key) as commits:
+        db.put(key, bytes(2**20))
+        began, empty = time.monotonic(), 0
+        while not (batch := commits.next_batch()):
+            empty += bool(commits._inner._value_parts)
+        assert empty <= (time.monotonic() - began) / 0.4
+        assert [commit.writes for commit in batch] == [[(key.encode(), bytes(2**20))]]
+
+
 def test_an_unread_watch_does_not_hold_up_transactions(db: leasehold.Client, key: str) -> None:
     with db.watch(prefix=key) as commits:
         for row in range(48):

@@ -326,7 +326,7 @@ class Watch:
 
     def next_batch(self) -> list[Committed]:
         """The commits that are at hand, or none after about half a second without one."""
-        _finish(self._inner._fill())
+        _finish(self._inner._fill_batch())
         return self._inner._pop_all()
 
     def acknowledge(self, cursor: str | None = None) -> None:

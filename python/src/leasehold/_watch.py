@@ -26,6 +26,7 @@ from leasehold.v1 import gateway_pb2 as pb
 
 _ACKNOWLEDGE_COMMITS_SECONDS = 0.25
 _ACKNOWLEDGE_QUIET_SECONDS = 2.0
+_BATCH_SECONDS = 0.5
 _KEEPER_PATIENCE_SECONDS = 3.0
 _MOST_STALE_CALLS = 100
 _ALWAYS_STALE = "other watches keep opening under this name"
@@ -114,7 +115,7 @@ class Watch:
 
     async def next_batch(self) -> list[Committed]:
         """The commits that are at hand, or none after about half a second without one."""
-        await self._fill()
+        await self._fill_batch()
         return self._pop_all()
 
     async def acknowledge(self, cursor: str | None = None) -> None:
@@ -214,6 +215,13 @@ class Watch:
             self._acknowledged = (now(), self._last_commit)
             request = self._acknowledgement(self.cursor, self._last_commit)
             self._acknowledging = asyncio.create_task(self._bookmark.report(request))
+
+    async def _fill_batch(self) -> None:
+        """A large commit takes many messages."""
+        deadline = now() + _BATCH_SECONDS
+        await self._fill()
+        while (self._partial or self._value_parts) and not self._ready and now() < deadline:
+            await self._fill()
 
     async def _fill(self) -> None:
         """Takes in one message, unless commits are at hand. Tries each gateway in turn until the timeout."""
