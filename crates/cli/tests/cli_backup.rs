@@ -205,6 +205,21 @@ fn a_backup_whose_snapshot_has_gone_begins_anew() {
     }
 }
 
+/// As when a node wrote parts to a folder that it had not mounted.
+#[test]
+fn an_unfinished_backup_that_lacks_a_part_begins_anew() {
+    let site = Site::start(1, 1);
+    site.ok(&["put", "seat", "ann"]);
+    let (url, folder) = (shared(&site, "night"), site.folder.path().join("night"));
+    site.ok(&["backup", &url]);
+    std::fs::remove_file(folder.join("manifest")).unwrap();
+    folder.join("base/parts").read_dir().unwrap().for_each(|part| std::fs::remove_file(part.unwrap().path()).unwrap());
+    site.ok(&["put", "seat", "bob"]);
+    let ran = site.run(&["backup", &url]);
+    assert!(ran.code == 0 && ran.err.contains("begins anew"), "{}", ran.err);
+    assert_eq!(restored(&url, &[]), "seat\tbob\n");
+}
+
 #[test]
 fn the_nodes_save_every_row_once_through_a_split_and_a_kill() {
     let mut site = Site::start(3, 1);

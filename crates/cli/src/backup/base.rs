@@ -66,7 +66,9 @@ impl Writer {
             return Err(why.context(format!("unless another backup is writing to it, delete its unfinished {name}")));
         }
         let is_alike = |it: &Begun| it.cluster == self.db.map().cluster && it.skipped == self.skipped;
-        if let Some(begun) = begun.filter(|it| is_alike(it) && it.at >= self.not_before) {
+        if let Some(begun) = begun.filter(|it| is_alike(it) && it.at >= self.not_before)
+            && self.has_parts(&name, &begun).await?
+        {
             let Summary { timestamp, rows, .. } = begun.summary();
             output::note(format_args!("Going on with the snapshot at timestamp {timestamp}, after {rows} rows."));
             match this.finish(&Journal::open(&self.archive, &name, end)?, &mut end, begun).await {
@@ -81,6 +83,21 @@ impl Writer {
         }
         // A bucket's journal goes on, so that a writer which still runs finds out.
         self.write_after(if self.archive.store.is_shared() { end } else { Position::default() }).await
+    }
+
+    /// A node may have written some to a folder that it had not mounted.
+    async fn has_parts(&self, name: &str, begun: &Begun) -> Result<bool> {
+        let take_stock = || self.archive.take_stock(name, begun.parts.iter().map(|it| &it.part).collect());
+        match self.outage.repeat(take_stock).await {
+            Err(error) if is_damage(&error) => {
+                output::note(format_args!(
+                    "The last run's copy lacks a part ({}), so this begins anew.",
+                    output::message(&error)
+                ));
+                Ok(false)
+            }
+            outcome => outcome.map(|_| true),
+        }
     }
 
     /// Takes a new snapshot, and reads nothing of the store, which may be a pipe.
