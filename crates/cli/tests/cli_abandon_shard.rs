@@ -96,3 +96,35 @@ fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given
     let scanned = eventually(|| site.run(&["scan"]), |ran| ran.code == 0).out;
     assert_eq!(scanned, rows(&all, &[(sound[0], "refunded"), (lost[0], "newer"), (lost[3], "imported")]));
 }
+
+/// journal/bugs/restore-needs-a-snapshot-name.md.
+#[test]
+#[should_panic(expected = "the restore has no room for its snapshot")]
+fn a_shard_is_restored_although_every_snapshot_name_is_taken() {
+    let mut site = Site::start(1, 1);
+    site.ok(&["put", "seat", "ann"]);
+    site.ok(&["backup", "night"]);
+    site.cluster.kill(0);
+    let list = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let store = list(site.cluster.node(0).dir.join("stores"))
+        .find(|it| it.file_name().unwrap().to_str().unwrap().starts_with("0-"));
+    list(store.unwrap()).for_each(|file| fs::write(file, "garbage").unwrap());
+    site.cluster.restart(0).unwrap();
+    eventually(|| site.run(&["abandon-shard", "--shard", "0", "--yes"]), |ran| ran.code == 0);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let db = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap();
+        let snapshot = db.snapshot().await.unwrap();
+        for number in 0..leasehold_proto::MAX_NAMED_SNAPSHOTS {
+            snapshot.keep(&format!("day-{number}"), None).await.unwrap();
+        }
+    });
+
+    let ran = site.run(&["restore", "night", "--shard", "0"]);
+    if ran.code != 0 {
+        assert!(ran.err.contains("too many named snapshots"), "{}", ran.err);
+        site.ok(&["drop-snapshot", "day-0"]);
+        site.ok(&["restore", "night", "--shard", "0"]);
+    }
+    assert_eq!(site.ok(&["scan"]), "seat\tann\n");
+    assert!(ran.code == 0, "the restore has no room for its snapshot");
+}
