@@ -18,7 +18,11 @@ fn issue(dir: PathBuf) -> PathBuf {
 
 /// As 0.2.0 did, whose authorities all have the same name.
 fn issue_as_before(dir: PathBuf) -> PathBuf {
-    let (mut params, key) = (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+    issue_under(dir, rcgen::CertificateParams::default())
+}
+
+fn issue_under(dir: PathBuf, mut params: rcgen::CertificateParams) -> PathBuf {
+    let key = rcgen::KeyPair::generate().unwrap();
     params.distinguished_name.push(rcgen::DnType::CommonName, "Leasehold authority");
     params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
     params.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign, rcgen::KeyUsagePurpose::CrlSign];
@@ -624,4 +628,31 @@ async fn a_certificate_with_equal_limits_cannot_move_anothers_consumer() {
     order("order/2").await;
     let first = mailer.watch_with(orders(), outbox()).await.unwrap().next().await.unwrap();
     assert_eq!(first.writes[0].0, "order/1", "the consumer has skipped a commit");
+}
+
+#[test]
+fn an_ending_authority_is_reported_to_the_holders_of_its_certificates() {
+    let (dir, metrics) = (tempfile::tempdir().unwrap(), free_address());
+    let mut params = rcgen::CertificateParams::default();
+    params.not_after = (std::time::SystemTime::now() + std::time::Duration::from_secs(100 * 3600)).into();
+    let ends = params.not_after.unix_timestamp();
+    let (old, new) = (issue_under(dir.path().join("old"), params), issue_as_before(dir.path().join("new")));
+    let both = [&old, &new].map(|it| std::fs::read_to_string(it.join("authority/ca.pem")).unwrap()).concat();
+    _ = [&old, &new].map(|it| std::fs::write(it.join("operator/ca.pem"), &both).unwrap());
+    let (node_args, data) = (vec!["--metrics".into(), metrics.clone()], dir.path().join("data"));
+    let cluster = Cluster::start(Options { certs: Some(old.clone()), node_args, ..options(&data, 1) }).unwrap();
+    let status = |certs: &Path| {
+        let flags = ["status", "--endpoints", &cluster.node(0).address, "--tls"];
+        String::from_utf8(run(&[&flags[..], &[certs.join("operator").to_str().unwrap()]].concat()).stdout).unwrap()
+    };
+
+    let (report, warning) = (status(&old), "certificate authority expires in 4 days");
+    assert!(report.contains(warning), "{report}");
+    eventually(warning, || std::fs::read_to_string(&cluster.node(0).log).unwrap().contains(warning));
+    let page = https_get(&metrics, load(&old, "monitor").client_config(), "/metrics");
+    assert!(page.contains(&format!("leasehold_certificate_expiry_timestamp_seconds {ends}")), "{page}");
+
+    std::fs::write(old.join("node/ca.pem"), &both).unwrap();
+    hang_up(cluster.node(0).pid);
+    eventually("the new authority's certificates get no warning", || status(&new).contains("is healthy"));
 }

@@ -18,6 +18,8 @@ pub struct Credential {
     pub name: String,
     pub access: Access,
     pub expires: SystemTime,
+    /// Known only of a process's own certificate. rustls ignores an authority's end, but other TLS libraries do not.
+    pub authority_expires: Option<SystemTime>,
     /// The names and addresses under which it may accept connections.
     hosts: Vec<String>,
     withdrawn: AtomicBool,
@@ -46,6 +48,7 @@ impl Credential {
             name,
             access: Access::from_names(&dns_names, &uris)?,
             expires: certificate.validity().not_after.to_system_time(),
+            authority_expires: None,
             hosts,
             withdrawn: AtomicBool::new(false),
         })
@@ -84,15 +87,23 @@ impl Credential {
 
     /// Such as `certificate "checkout" expires in 3 days`, once it is time to renew it.
     pub fn expiry_warning(&self) -> Option<String> {
-        let when = match self.expires.duration_since(SystemTime::now()) {
-            Ok(left) if left > NOTICE => return None,
-            Ok(left) if left.as_secs() >= 2 * DAY => format!("expires in {} days", left.as_secs() / DAY),
-            Ok(left) if left.as_secs() >= 2 * 3600 => format!("expires in {} hours", left.as_secs() / 3600),
-            Ok(left) => format!("expires in {} minutes", left.as_secs() / 60),
-            Err(_) => "has expired".to_owned(),
-        };
-        Some(format!("certificate {:?} {when}", self.name))
+        Some(format!("certificate {:?} {}", self.name, notice(self.expires)?))
     }
+
+    /// The same for its authority.
+    pub fn authority_warning(&self) -> Option<String> {
+        Some(format!("certificate authority {}", notice(self.authority_expires?)?))
+    }
+}
+
+fn notice(expires: SystemTime) -> Option<String> {
+    Some(match expires.duration_since(SystemTime::now()) {
+        Ok(left) if left > NOTICE => return None,
+        Ok(left) if left.as_secs() >= 2 * DAY => format!("expires in {} days", left.as_secs() / DAY),
+        Ok(left) if left.as_secs() >= 2 * 3600 => format!("expires in {} hours", left.as_secs() / 3600),
+        Ok(left) => format!("expires in {} minutes", left.as_secs() / 60),
+        Err(_) => "has expired".to_owned(),
+    })
 }
 
 fn ip_address(bytes: &[u8]) -> Option<IpAddr> {

@@ -69,9 +69,15 @@ pub fn watch(tls: Option<Tls>) -> Result<()> {
 /// Registers when the process's own certificate ends, which is read anew at each scrape.
 pub fn register_expiry(registry: &Registry, tls: Option<&Tls>) -> prometheus::Result<()> {
     let Some(tls) = tls.cloned() else { return Ok(()) };
-    let expires = move || tls.own().expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-    let (name, help) =
-        ("certificate_expiry_timestamp_seconds", "When this process's certificate expires, in Unix time");
+    let expires = move || {
+        let own = tls.own();
+        let ends = own.authority_expires.map_or(own.expires, |authority| authority.min(own.expires));
+        ends.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+    };
+    let (name, help) = (
+        "certificate_expiry_timestamp_seconds",
+        "When this process's certificate or its authority expires, in Unix time",
+    );
     registry.register(Box::new(PullingGauge::new(name, help, Box::new(expires))?))
 }
 
@@ -91,11 +97,12 @@ impl Watcher {
             _ => {}
         }
         self.failure = reloaded.err();
-        if self.warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY)
-            && let Some(warning) = self.tls.own().expiry_warning()
-        {
-            tracing::warn!("this process's {warning}: renew it");
-            self.warned_at = Some(Instant::now());
+        if self.warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+            let own = self.tls.own();
+            for warning in own.expiry_warning().into_iter().chain(own.authority_warning()) {
+                tracing::warn!("this process's {warning}: renew it");
+                self.warned_at = Some(Instant::now());
+            }
         }
     }
 }

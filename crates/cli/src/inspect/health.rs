@@ -119,6 +119,9 @@ pub struct Group {
     /// The address of its [`Survey::reserve`].
     #[serde(skip)]
     pub reserve: Option<String>,
+    /// Old disks may know of voters whose replicas have moved away.
+    #[serde(skip)]
+    pub unlisted_voters: usize,
 }
 
 #[derive(Serialize)]
@@ -157,6 +160,12 @@ pub enum State {
     Unknown,
 }
 
+impl Replica {
+    fn says(&self, words: &str) -> bool {
+        self.waiting.as_ref().is_some_and(|why| why.contains(words))
+    }
+}
+
 impl Group {
     /// The replicas that are running, proven and current.
     pub fn ready(&self) -> usize {
@@ -174,6 +183,19 @@ impl Group {
     fn having(&self, state: State) -> impl Iterator<Item = &Replica> {
         self.replicas.iter().filter(move |replica| replica.state == state)
     }
+
+    /// Whether it is one of a majority of voters whose disks are not known to be bad.
+    fn may_be_intact(&self, replica: &Replica) -> bool {
+        let has_disk = |it: &&Replica| it.votes && it.state != State::Down && !it.says("empty or old");
+        let voters = self.replicas.iter().filter(|it| it.votes).count() + self.unlisted_voters;
+        has_disk(&replica) && 2 * self.replicas.iter().filter(has_disk).count() > voters
+    }
+
+    /// Whether it waits at that address for more than `--intact` can give.
+    fn needs_more_than_intact(&self, address: &str) -> bool {
+        let mut waiting = self.having(State::Recovering).filter(|it| it.address == address);
+        self.leader.is_none() && waiting.any(|it| !self.may_be_intact(it))
+    }
 }
 
 impl Health {
@@ -187,7 +209,8 @@ impl Health {
         let mut problems = Vec::from_iter(formats::problems(survey).chain(super::disks::problems(survey, &nodes)));
         let mut alike: BTreeMap<_, Vec<&Group>> = BTreeMap::new();
         for group in groups() {
-            let found = [group_problem(group), super::damage::problem(group), super::damage::unrestored(group)];
+            let found =
+                [group_problem(group, groups()), super::damage::problem(group), super::damage::unrestored(group)];
             for problem in found.into_iter().flatten() {
                 alike.entry((group.leader.is_some(), problem)).or_default().push(group);
             }
@@ -315,6 +338,11 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         hot_tags: tags.map(|&(ref tag, calls_per_sec)| HotTag { tag: spell(tag), calls_per_sec }).collect(),
         lost: Lost::in_group(survey, id),
         reserve: survey.reserve(id).map(|node| spell(survey.address(node))),
+        unlisted_voters: best_informed
+            .iter()
+            .flat_map(|it| &it.voters)
+            .filter(|it| !survey.map.replicas(id).contains(it))
+            .count(),
         awaits_restore: activity.is_some_and(|activity| activity.loss.0.is_some()),
     }
 }
@@ -325,25 +353,26 @@ pub fn needs_consent(why: &str) -> bool {
 }
 
 /// What is wrong with a group beyond its nodes being down, and what to do.
-fn group_problem(group: &Group) -> Option<(String, String)> {
+fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) -> Option<(String, String)> {
     let addresses = |state| group.addresses(|replica| replica.state == state);
     let [down, behind, cut_off] = [State::Down, State::CatchingUp, State::CutOff].map(addresses);
     // The other replicas wait only because there is no leader.
     let is_cause = |it: &Replica| group.leader.is_none() && it.waiting.as_deref().is_some_and(needs_consent);
-    let has_disk =
-        |it: &Replica| it.state != State::Down && !it.waiting.as_ref().is_some_and(|why| why.contains("empty or old"));
     // An operator who vouches for a rebooted machine's disk spares the cluster a repair.
-    let voters = || group.replicas.iter().filter(|it| it.votes);
-    let has_most_disks = 2 * voters().filter(|it| has_disk(it)).count() > voters().count();
-    let can_vouch = |it: &Replica| is_cause(it) && it.votes && has_disk(it) && has_most_disks;
+    let can_vouch = |it: &Replica| is_cause(it) && group.may_be_intact(it);
     let recovering = group.having(State::Recovering).min_by_key(|it| (!is_cause(it), !can_vouch(it), &it.address));
     let mut reasons = group.replicas.iter().filter_map(|replica| replica.waiting.as_deref());
     let repair = reasons.find(|why| why.starts_with("after accept-risk"));
     let why = |replica: &Replica| {
         format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
     };
-    let has_no_store = group.replicas.iter().all(|it| it.state == State::Recovering && !it.has_store);
-    let saying = |words| group.replicas.iter().find(|it| it.waiting.as_ref().is_some_and(|why| why.contains(words)));
+    let is_empty = |it: &Replica| it.state == State::Recovering && !it.has_store;
+    let has_no_store = group.replicas.iter().all(is_empty);
+    let needs_absent_store = group.replicas.iter().all(|it| it.state == State::Down || is_empty(it) && !is_cause(it));
+    let last_resort = group.id.map_or("restore a backup to a new cluster".into(), |shard| {
+        format!("give up all its rows with `leasehold abandon-shard --shard {shard}`, and restore them from a backup")
+    });
+    let saying = |words| group.replicas.iter().find(|it| it.says(words));
     let unopened = saying("store is damaged");
     Some(match (&group.leader, recovering) {
         (None, Some(replica)) if let Some(reserve) = &group.reserve => (
@@ -355,11 +384,13 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
         ),
         (None, _) if let Some(replica) = unopened.or(recovering).filter(|_| has_no_store) => (
             format!("not serving, because no replica has a store that opens: {}.", why(replica)),
+            format!("If this lasts, start a node on a folder that has one. Otherwise {last_resort}."),
+        ),
+        (None, Some(replica)) if needs_absent_store => (
+            format!("not serving, because no replica that answers has a store that opens: {}.", why(replica)),
             format!(
-                "If this lasts, start a node on a folder that has one. Otherwise {}.",
-                group.id.map_or("restore a backup to a new cluster".into(), |shard| format!(
-                    "give up all its rows with `leasehold abandon-shard --shard {shard}`, and restore them from a backup"
-                ))
+                "Start {down}, on an empty folder where the disk is gone, even if that node had been removed. If no \
+                 replica then has a store, {last_resort}."
             ),
         ),
         (_, Some(replica)) if replica.has_older_copy => return None,
@@ -392,6 +423,11 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
             "not serving, because no leader has been elected.".into(),
             "An election takes under a second. If this lasts, check the network between the nodes.".into(),
         ),
+        // It follows a leader, so `accept-risk` would change nothing. A parent's snapshot may wait for its child.
+        (None, Some(replica)) if replica.says("it is catching up") => (
+            format!("not serving yet, because {}.", why(replica)),
+            "Wait. If this lasts, see first to any other shard that is not serving, and then to the network.".into(),
+        ),
         (None, Some(replica)) => (
             format!("not serving, because {}.", why(replica)),
             format!(
@@ -399,9 +435,13 @@ fn group_problem(group: &Group) -> Option<(String, String)> {
                 if down.is_empty() { "Check the network between the nodes.".into() } else { format!("Start {down}.") },
                 replica.address,
                 if can_vouch(replica) {
-                    " --intact --yes` goes on and loses nothing. Leave out --intact if a disk may be an old copy."
+                    let only = match all.into_iter().any(|it| it.needs_more_than_intact(&replica.address)) {
+                        true => format!(" --shard {}", group.id.map_or("meta".into(), |shard| shard.to_string())),
+                        false => String::new(),
+                    };
+                    only + " --intact --yes` goes on and loses nothing. Leave out --intact if a disk may be an old copy."
                 } else {
-                    "` goes on without the commits that only they held."
+                    "` goes on without the commits that only they held.".into()
                 }
             ),
         ),
@@ -463,10 +503,15 @@ fn expiry_problems(survey: &Survey, nodes: &[Node]) -> impl Iterator<Item = Prob
             holders.entry(warning).or_default().push(holder);
         }
     }
-    holders.into_iter().map(|(warning, holders)| Problem {
+    let authority = survey.credential.as_ref().and_then(|own| own.authority_warning()).map(|warning| Problem {
+        what: format!("The {warning}. Past its end, clients other than Rust's may be unable to connect."),
+        advice: "Follow \"Changing the authority\" in docs/tls.md.".into(),
+    });
+    let certificates = holders.into_iter().map(|(warning, holders)| Problem {
         what: format!("The {warning}. It is used by {}.", holders.join(", ")),
         advice: "Issue another with `leasehold certs`, and copy it over the old one. No restart is needed.".into(),
-    })
+    });
+    certificates.chain(authority)
 }
 
 /// "Shards 0-3, 7 and the meta group".
@@ -493,7 +538,7 @@ mod tests {
         let other =
             |address| Replica { has_store: others_have_stores, ..recovering(address, "it waits for a snapshot") };
         let replicas = vec![first, other("b"), other("c")];
-        group_problem(&Group { id: Some(0), leader: None, term: 0, replicas, ..Group::default() }).unwrap().1
+        group_problem(&Group { id: Some(0), leader: None, term: 0, replicas, ..Group::default() }, []).unwrap().1
     }
 
     fn recovering(address: &str, why: &str) -> Replica {
@@ -518,7 +563,7 @@ mod tests {
         let old = Replica { has_store: true, has_older_copy: true, ..old };
         let (leader, replicas) = (Some("b".into()), vec![copy("a", State::Follower), copy("b", State::Leader), old]);
         let group = Group { id: Some(0), leader, term: 0, replicas, ..Group::default() };
-        assert_eq!(group_problem(&group), None, "it does not catch up by itself");
+        assert_eq!(group_problem(&group, []), None, "it does not catch up by itself");
         let (what, advice) = crate::inspect::damage::problem(&group).unwrap();
         assert!(what.contains("c has older copies") && what.contains("too far behind"), "{what}");
         assert!(advice.contains("the folder of c aside") && advice.contains("abandon-range"), "{advice}");
@@ -535,7 +580,7 @@ mod tests {
                 let third = Replica { state: State::Candidate, waiting: None, ..recovering("c", "") };
                 let replicas = vec![recovering("a", first), recovering("b", second), third];
                 let group = Group { id: Some(0), leader: None, term: 0, replicas, ..Group::default() };
-                let (what, advice) = group_problem(&group).unwrap();
+                let (what, advice) = group_problem(&group, []).unwrap();
                 assert!(what.contains(second) && advice.contains("accept-risk b"), "{what} {advice}");
             }
         }
@@ -549,11 +594,53 @@ mod tests {
                 ..recovering(address, &format!("{disk}; so it waits for an operator"))
             };
             let replicas = ["a", "b", "c"].into_iter().zip(disks).map(waiting).collect();
-            group_problem(&Group { id: Some(0), leader: None, term: 1, replicas, ..Group::default() }).unwrap().1
+            group_problem(&Group { id: Some(0), leader: None, term: 1, replicas, ..Group::default() }, []).unwrap().1
         };
         let (old, booted) = ("its disk is empty or old", "it cannot prove that its disk is current");
         assert!(advice([old, booted, booted]).contains("`leasehold accept-risk b --intact --yes`"));
         assert!(advice([old, old, booted]).contains("`leasehold accept-risk a`"));
+    }
+
+    #[test]
+    fn advice_that_loses_nothing_leaves_out_the_nodes_shards_that_would_lose() {
+        let shard = |id, disks: [&str; 3]| {
+            let waiting = |(address, disk)| Replica {
+                has_store: true,
+                ..recovering(address, &format!("{disk}; so it waits for an operator"))
+            };
+            Group { id, replicas: ["a", "b", "c"].into_iter().zip(disks).map(waiting).collect(), ..Group::default() }
+        };
+        let (old, booted) = ("its disk is empty or old", "it cannot prove that its disk is current");
+        for (id, other, command) in [
+            (Some(0), [old, booted, booted], "accept-risk b --intact"),
+            (Some(0), [old, booted, old], "accept-risk b --shard 0 --intact"),
+            (None, [old, old, booted], "accept-risk b --shard meta --intact"),
+        ] {
+            let groups = [shard(id, [old, booted, booted]), shard(Some(1), other)];
+            let advice = group_problem(&groups[0], &groups).unwrap().1;
+            assert!(advice.contains(command), "{advice}");
+        }
+    }
+
+    #[test]
+    fn empty_replicas_that_wait_for_no_proof_are_not_sent_to_accept_risk() {
+        let empty = |address| recovering(address, "it has no copy of the data yet; it waits for a snapshot");
+        let advice = advice(Replica { state: State::Down, waiting: None, ..empty("a") }, false);
+        assert!(advice.starts_with("Start a, on an empty folder") && advice.contains("abandon-shard"), "{advice}");
+    }
+
+    #[test]
+    fn one_disk_is_no_majority_although_its_other_voters_have_moved_away() {
+        let replicas = vec![Replica { has_store: true, ..recovering("a", "so it waits for an operator") }];
+        let advice = group_problem(&Group { replicas, unlisted_voters: 2, ..Group::default() }, []).unwrap().1;
+        assert!(advice.contains("`leasehold accept-risk a`"), "{advice}");
+    }
+
+    #[test]
+    fn a_replica_that_follows_a_leader_is_not_sent_to_accept_risk() {
+        let why = "it cannot prove that its disk is current; it is catching up to entry 20";
+        let advice = advice(recovering("a", why), true);
+        assert!(advice.contains("other shard") && !advice.contains("accept-risk"), "{advice}");
     }
 
     #[test]
@@ -565,7 +652,7 @@ mod tests {
             Replica { state: State::Candidate, waiting: None, has_store: true, ..recovering("c", "") },
             Replica { votes: false, ..waiting("d", "its disk is empty or old") },
         ];
-        let advice = group_problem(&Group { id: Some(0), replicas, ..Group::default() }).unwrap().1;
+        let advice = group_problem(&Group { id: Some(0), replicas, ..Group::default() }, []).unwrap().1;
         assert!(advice.contains("`leasehold accept-risk b --intact --yes`"), "{advice}");
     }
 
@@ -577,7 +664,7 @@ mod tests {
         for third in [State::Down, State::Follower] {
             let stopped = Replica { has_store: true, ..recovering("a", why) };
             let replicas = vec![stopped, other("b", State::Follower), other("c", third)];
-            let (what, advice) = group_problem(&Group { replicas, ..Group::default() }).unwrap();
+            let (what, advice) = group_problem(&Group { replicas, ..Group::default() }, []).unwrap();
             assert!(what.contains(why), "{what}");
             assert!(advice.contains("that the recovery went on from") && !advice.contains("accept-risk"), "{advice}");
         }

@@ -34,6 +34,8 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
 use verifier::InTurn;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
 
 /// Names a folder for [`Tls::load`].
 pub const TLS_VARIABLE: &str = "LEASEHOLD_TLS";
@@ -230,7 +232,7 @@ impl fmt::Debug for Tls {
 
 impl Loaded {
     fn new(files: Files) -> Result<Loaded, Box<dyn std::error::Error>> {
-        let own = Credential::read(&files.chain[0])?;
+        let mut own = Credential::read(&files.chain[0])?;
         let mut roots = RootCertStore::empty();
         files.authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let (roots, provider) = (Arc::new(roots), provider()?);
@@ -245,6 +247,10 @@ impl Loaded {
             root.add(authority.clone())?;
             // While the authority changes, one of the two may have no list.
             let (root, lists) = (Arc::new(root), files.lists_for(authority)?);
+            if verify(&*clients(root.clone()).build()?, &files.chain, &own).is_ok() {
+                let ends = Certificate::from_der(authority)?.tbs_certificate().validity().not_after;
+                own.authority_expires = own.authority_expires.max(Some(ends.to_system_time()));
+            }
             of_servers
                 .each
                 .push(servers(root.clone()).with_crls(lists.clone()).allow_unknown_revocation_status().build()?);
