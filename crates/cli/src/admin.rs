@@ -215,8 +215,8 @@ fn await_repair(dialler: &Dialler, address: &str, asked: Option<GroupId>, groups
         let of_asked = unserved.filter(|replica| asked.is_none_or(|group| group == replica.group));
         if let Some(why) = of_asked.filter_map(|replica| replica.waiting.as_deref()).find(|why| needs_consent(why)) {
             bail!(
-                "a replica on {address} still waits ({}). It has begun to since, or --intact needs a silent node for a \
-                 majority: see `leasehold status`",
+                "a replica on {address} still waits ({}). It has begun to since, or the intact disks that answer are \
+                 no majority: see `leasehold status`",
                 spell(why)
             );
         }

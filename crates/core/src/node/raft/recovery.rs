@@ -332,6 +332,16 @@ impl Recovery {
         self.needed_for_a_majority(own).filter(|_| self.is_splitting)
     }
 
+    /// Who says "intact" means to lose nothing, so that word begins no repair. Once every replica has answered, it may join one
+    /// that has begun. It then still begins one on a bad disk, or beside one that is known to be old, which may be a true folder
+    /// that was put back: journal/bugs/intact-ends-holds.md.
+    fn lacks_consent_to_lose(&self, own: &Own, has_begun: bool) -> bool {
+        let has_old_log = |it: &Report| it.disk == RecoveryState::Bad && it.log != LogEnd::default();
+        let is_old = self.state == RecoveryState::Bad || self.reports.values().any(has_old_log);
+        let is_short = self.consent.is_some_and(|risk| risk.intact) && !self.has_most_disks(own);
+        is_short && !is_old && !has_begun || self.needed_for_a_majority(own).is_some()
+    }
+
     /// Returns the term to rejoin in, once.
     fn try_to_rejoin(&mut self, now: u64, own: &Own, rng: &mut SmallRng) -> Option<u64> {
         let (weighed, members) = (self.weigh(own), self.newest_members(own));
@@ -340,7 +350,8 @@ impl Recovery {
         let best_of = |ids: &[NodeId]| ids.iter().filter_map(|id| Some(self.reports.get(id)?.log)).max();
         let mut best = best_of(&members.voters).unwrap_or_default();
         let is_intact = self.consent.is_some_and(|risk| risk.intact) && self.has_most_disks(own);
-        let is_repair = weighed.is_err() && !is_intact || best.max(own.log).term < self.risked;
+        let has_begun = best.max(own.log).term < self.risked;
+        let is_repair = weighed.is_err() && !is_intact || has_begun;
         if is_repair {
             best = best.max(best_of(&members.learners).unwrap_or_default());
         }
@@ -355,8 +366,7 @@ impl Recovery {
         if !is_sure && (!may_give_up || now < *self.give_up_at.get_or_insert(now + LAST_CALL)) {
             return None;
         }
-        // Who says "intact" means to lose nothing, which is still possible.
-        if weighed.is_err() && self.needed_for_a_majority(own).is_some() {
+        if weighed.is_err() && self.lacks_consent_to_lose(own, has_begun) {
             (self.consent, self.give_up_at) = (None, None);
             return None;
         }
@@ -697,6 +707,36 @@ mod tests {
             assert!([0, LAST_CALL].into_iter().any(|now| recovery.try_to_rejoin(now, &own, rng).is_some()));
             assert_eq!(recovery.risked() > 0, may_have_lost, "{disk:?}");
         }
+    }
+
+    /// For a rebooted replica whose third peer is empty. If `risked`, the second has begun that repair.
+    fn goes_on_as_intact(second: (RecoveryState, LogEnd), risked: u64) -> bool {
+        let members = Members { index: 1, term: 1, voters: vec![1, 2, 3], ..Members::default() };
+        let known = Membership { current: members.clone(), proposed: Vec::new(), recorded_in: 0 };
+        let own = Own { id: 1, term: 1, log: LogEnd { term: 1, index: 10 }, members: &known, listed: &[1, 2, 3] };
+        let rng = &mut SmallRng::seed_from_u64(1);
+        let mut recovery = Recovery::new(RecoveryState::Unproven, risked, rng);
+        for (from, term, (disk, log)) in [(2, risked.max(1), second), (3, 0, (RecoveryState::Bad, LogEnd::default()))] {
+            let (gave_up, members) = (term > 1, members.clone());
+            let floor = gave_up.then_some(own.log);
+            let report = Report { term, log, disk, gave_up, floor, receipt: None, members, proposed: vec![] };
+            recovery.hear(from, recovery.nonce, report);
+        }
+        recovery.accept_risk(Risk { intact: true, ..Risk::default() });
+        [0, LAST_CALL].into_iter().any(|now| recovery.try_to_rejoin(now, &own, rng).is_some())
+    }
+
+    /// `status` cannot tell that the peer's empty disk is no intact one, and advises that word.
+    #[test]
+    fn a_word_for_intact_disks_joins_a_repair_that_has_begun() {
+        assert!(!goes_on_as_intact((RecoveryState::Bad, LogEnd::default()), 0));
+        assert!(goes_on_as_intact((RecoveryState::Unproven, LogEnd::default()), LEAP));
+    }
+
+    #[test]
+    #[should_panic(expected = "a repair has begun")]
+    fn a_word_for_intact_disks_begins_no_repair_beside_a_disk_that_is_known_to_be_old() {
+        assert!(!goes_on_as_intact((RecoveryState::Bad, LogEnd { term: 1, index: 5 }), 0), "a repair has begun");
     }
 
     #[test]
