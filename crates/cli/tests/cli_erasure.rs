@@ -196,15 +196,17 @@ fn a_hold_keeps_no_key_that_it_has_unlocked() {
     assert_eq!(shop.files_with("passport"), [""; 0], "the deleted key stays");
 }
 
-/// An open bug: journal/bugs/deleted-rows-that-stay.md.
 #[test]
-#[should_panic(expected = "the deleted key stays")]
 fn a_named_snapshot_keeps_no_key_of_a_row_that_it_never_had() {
     let shop = Shop::start(1);
+    shop.write(&[("ticket".into(), Some("valid".into()))]);
     shop.call(async |db| db.snapshot().await?.keep("night", None).await);
+    shop.write(&[("ticket".into(), None)]);
     shop.write(&[("passport".into(), Some("its-number".into()))]);
     eventually(|| shop.files_with("its-number"), |files| files.iter().any(|it| it.ends_with(".table")));
     shop.write(&[("passport".into(), None)]);
     eventually(|| shop.files_with("its-number"), Vec::is_empty);
-    assert_eq!(shop.files_with("passport"), [""; 0], "the deleted key stays");
+    // The client's own pin of that snapshot may outlast the value.
+    eventually(|| shop.files_with("passport"), Vec::is_empty);
+    assert_eq!([&["scan"][..], &["scan", "--snapshot=night"]].map(|scan| shop.site.ok(scan)), ["", "ticket\tvalid\n"]);
 }

@@ -15,7 +15,7 @@ pub struct Retention {
     /// The timestamps that stay readable once it has passed them, in order.
     pub snapshots: Vec<Timestamp>,
     /// No open transaction began before this. A row's last deletion is kept from here on, so that one which writes the
-    /// row still conflicts.
+    /// row still conflicts. A named snapshot may be older.
     pub oldest: Timestamp,
     /// Verdicts are kept from here on. It is under the safe point while another shard has yet to hear an old one.
     pub verdicts: Timestamp,
@@ -44,9 +44,14 @@ impl Retention {
     /// Deletions, or verdicts, may go below this.
     pub fn expiry(&self, space: Space) -> Timestamp {
         match space {
-            Space::Rows => self.oldest,
+            Space::Rows => self.snapshots.first().map_or(self.oldest, |&first| first.min(self.oldest)),
             Space::Verdicts => self.verdicts,
         }
+    }
+
+    /// And below this if no older version of their key is left, which they would have to hide.
+    pub fn lone_expiry(&self, space: Space) -> Timestamp {
+        if space == Space::Rows { self.oldest } else { self.verdicts }
     }
 
     /// What remains of `wanted` once it follows this, unless it is out of date. Nothing that has gone can come back.

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// Limited certificates get half of these, and those with the same limits a quarter.
 pub const MAX_NAMED_SNAPSHOTS: usize = 256;
 
+/// A restore's names begin with this. It asks which rows have been deleted since, so they keep deletions as a transaction does.
+pub const RESTORE_SNAPSHOT: &str = "leasehold-restore";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Past {
     Timestamp(Timestamp),

@@ -57,7 +57,11 @@ impl Named {
     }
 
     pub fn timestamps(&self) -> impl Iterator<Item = Timestamp> {
-        self.all.values().filter(|kept| !kept.lost).map(|kept| kept.at)
+        self.timestamps_of(|_| true)
+    }
+
+    pub fn timestamps_of(&self, is_wanted: impl Fn(&str) -> bool) -> impl Iterator<Item = Timestamp> {
+        self.all.iter().filter(move |(name, kept)| !kept.lost && is_wanted(name)).map(|(_, kept)| kept.at)
     }
 
     pub fn note_broken(&mut self, snapshots: &[Timestamp]) {

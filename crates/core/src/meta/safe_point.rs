@@ -178,7 +178,9 @@ impl SafePoint {
         let safe_point = live.filter_map(|pins| pins.from).chain(from).fold(window, Ord::min);
         let unreported = (!all_reported).then_some(Timestamp::NONE);
         let verdicts = all().filter_map(|pins| pins.from).chain(unreported).fold(safe_point, Ord::min);
-        let oldest = snapshots.first().map_or(verdicts, |&at| at.min(verdicts));
+        // A store of format 6 drops every deletion below this, also one that hides a version which a name keeps.
+        let named = self.named.timestamps_of(|name| map.format < 7 || name.starts_with(RESTORE_SNAPSHOT));
+        let oldest = all().flat_map(|pins| &pins.snapshots).copied().chain(named).fold(verdicts, Ord::min);
         Some(Retention { safe_point, snapshots, oldest, verdicts })
     }
 

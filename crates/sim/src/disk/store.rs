@@ -37,6 +37,9 @@ fn collect(versions: &mut Versions, space: Space, retention: &Retention) {
     versions.retain(|&at, value| {
         successors.next().is_none_or(|next| retention.needs(at, next)) && !expired(value, retention.expiry(space))
     });
+    while versions.first_key_value().is_some_and(|(_, oldest)| expired(oldest, retention.lone_expiry(space))) {
+        versions.pop_first();
+    }
 }
 
 #[derive(Clone, Default)]

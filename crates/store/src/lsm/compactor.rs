@@ -198,17 +198,19 @@ impl Compactor {
     ) -> Result<()> {
         let Compaction { below, inputs, ref mut merge, residence, ref victims, sweeps, .. } = compaction;
         // An expired entry may go only if no older run is left for it to uncover.
-        let (settled, expiry) = match below {
-            0 => (retention.safe_point, retention.expiry(self.part.space())),
-            _ => (Timestamp::NONE, Timestamp::NONE),
+        let [settled, expiry, lone_expiry] = match (below, self.part.space()) {
+            (0, space) => [retention.safe_point, retention.expiry(space), retention.lone_expiry(space)],
+            _ => [Timestamp::NONE; 3],
         };
+        // The present key's deletions that stay only if an older version does.
+        let mut hiding = Vec::new();
         let (version, table_bytes) = (tree.version(), tree.site.table_bytes);
         let (runs, holes) = (&version.runs[self.part as usize], &version.holes[self.part as usize]);
         let mut writer = RunWriter::new(&tree.site, self.part, residence, std::mem::take(&mut self.tail))
             .above(&runs[runs.len() - below..], &version.values);
         let (mut values, mut kept, mut read) = (ValueReader::new(version.values.clone()), Vec::new(), 0);
         // Where much is garbage it reads on for a while, so as not to leave tiny tables.
-        while !writer.is_full() && read < 2 * table_bytes && may_go_on() {
+        while !hiding.is_empty() || !writer.is_full() && read < 2 * table_bytes && may_go_on() {
             let keeps = |table: &&Arc<Table>| {
                 let Summary { bytes, first_expiry, values, .. } = &table.summary;
                 *bytes >= table_bytes / 2
@@ -229,10 +231,16 @@ impl Compactor {
             if is_foreign(&version.owned, self.part.space(), entry.key()) {
                 continue;
             }
-            let is_over = expired(&entry.value, expiry)
-                && (holes.0.is_empty()
-                    || uncovers_nothing(self.part, holes, &spanning(entry.key(), entry.key()).into()));
-            if entry.replaced.is_none_or(|at| retention.needs(entry.version, at)) && !is_over {
+            let is_over = |expiry| {
+                expired(&entry.value, expiry)
+                    && (holes.0.is_empty()
+                        || uncovers_nothing(self.part, holes, &spanning(entry.key(), entry.key()).into()))
+            };
+            let is_needed = entry.replaced.is_none_or(|at| retention.needs(entry.version, at)) && !is_over(expiry);
+            if is_needed && is_over(lone_expiry) {
+                hiding.push(entry);
+            } else if is_needed {
+                hiding.drain(..).try_for_each(|deletion| writer.add(deletion))?;
                 // A damaged value stays where it is, until its key has gone to a hole.
                 if !victims.is_empty()
                     && Pointer::of(&entry)?.is_some_and(|pointer| victims.contains(&pointer.file))
@@ -243,6 +251,7 @@ impl Compactor {
                     writer.add(entry)?;
                 }
             }
+            hiding.retain(|deletion| merge.key() == Some(deletion.key()));
         }
         let mut written = Run::default();
         let extent = writer.end_tables(&mut written)?;

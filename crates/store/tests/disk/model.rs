@@ -67,7 +67,7 @@ impl StoreModel {
         let Ok(found) = scan(store, space, start, end) else { return false };
         if space == Space::Rows {
             let (backward, Ok(())) = scan_back(store, start, end) else { return false };
-            let stays = |(_, value): &&(Bytes, Bytes)| !expired(value, self.retention.expiry(space));
+            let stays = |(_, value): &&(Bytes, Bytes)| !expired(value, self.retention.lone_expiry(space));
             assert!(
                 backward.iter().filter(stays).eq(found.iter().filter(stays)),
                 "{start:?}..{end:?} differs backwards"
@@ -79,7 +79,7 @@ impl StoreModel {
             let check = |seen: Option<Bytes>, at| {
                 let value = versions.range(..=at).next_back().map(|(_, value)| value);
                 let may_be_gone =
-                    seen.is_none() && value.is_some_and(|value| expired(value, self.retention.expiry(space)));
+                    seen.is_none() && value.is_some_and(|value| expired(value, self.retention.lone_expiry(space)));
                 assert!(seen.as_ref() == value || may_be_gone, "{space:?} {key:?} is wrong at {at:?}");
             };
             check(found.next_if(|(other, _)| other == key).map(|(_, value)| value), NEWEST);
@@ -102,7 +102,7 @@ impl StoreModel {
                 let recent = versions.keys().filter(|&&at| at > self.retention.safe_point);
                 for at in recent.map(|at| Timestamp(at.0 - 1)).chain([NEWEST]) {
                     let value = versions.range(..=at).next_back().map(|(_, value)| value);
-                    let may_be_gone = value.is_some_and(|value| expired(value, self.retention.expiry(space)));
+                    let may_be_gone = value.is_some_and(|value| expired(value, self.retention.lone_expiry(space)));
                     match store.get(space, key, at) {
                         Ok(got) => assert!(got.as_ref() == value || got.is_none() && may_be_gone, "{key:?} at {at:?}"),
                         Err(StoreError::Hole { .. }) if at != NEWEST || may_be_gone => {}
@@ -113,7 +113,7 @@ impl StoreModel {
             }
             for start in std::iter::once(Bytes::new()).chain(store.holes().into_iter().map(|hole| hole.end)) {
                 let mut wanted = keys.range(start.clone()..).map(|(key, it)| (key, it.values().last().unwrap()));
-                let is_gone = |value: &Bytes| expired(value, self.retention.expiry(space));
+                let is_gone = |value: &Bytes| expired(value, self.retention.lone_expiry(space));
                 let mut next_key = start.to_vec();
                 let scanned = store.scan(space, &start, None, &mut |key, value| {
                     next_key = [key, &[0]].concat();
@@ -147,7 +147,7 @@ impl StoreModel {
                     let was_put = |put: &Put| self.overwritten.contains(&(space, key.clone(), put.value.clone()));
                     let is_right = |put: &Put| put.value == value || !is_read && was_put(put);
                     assert!(put.is_none_or(is_right), "{key:?} is wrong at {at:?}");
-                    let is_needed = is_read && !expired(value, self.retention.expiry(space));
+                    let is_needed = is_read && !expired(value, self.retention.lone_expiry(space));
                     (has_lacked, until) = (has_lacked || put.is_none() && is_needed, at);
                 }
                 assert!(!has_lacked || holes.any(|hole| hole.contains(Part::of(space, key), key)), "{key:?} is lost");

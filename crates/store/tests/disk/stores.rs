@@ -60,8 +60,9 @@ fn reads_match_a_model_through_merges_expiry_and_restarts() {
                 snapshots.retain(|_| !rng.random_ratio(1, 400));
                 snapshots.extend(rng.random_ratio(1, 200).then_some(model.retention.safe_point));
                 let kept = Retention::at(Timestamp(last.saturating_sub(150)));
-                model.retention =
-                    Retention { oldest: snapshots.first().map_or(kept.oldest, |&at| at), snapshots, ..kept };
+                // With an odd seed they are named ones.
+                let oldest = snapshots.first().filter(|_| seed % 2 == 0).map_or(kept.oldest, |&at| at);
+                model.retention = Retention { oldest, snapshots, ..kept };
                 store.set_retention(&model.retention);
                 if rng.random_ratio(1, 100) {
                     checkpoint(&mut *store, last);

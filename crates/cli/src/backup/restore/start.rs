@@ -13,7 +13,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 /// Of a restore into an empty cluster. Those of `--shard` begin with it.
-pub const NAME: &str = "leasehold-restore";
+pub const NAME: &str = leasehold_proto::RESTORE_SNAPSHOT;
 
 /// What has become of an earlier run's snapshot.
 #[derive(PartialEq)]
