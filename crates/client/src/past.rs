@@ -3,8 +3,11 @@
 use crate::{Client, Error, NamedSnapshot, Result, Snapshot, Timestamp};
 use leasehold_coordinator::Op;
 use leasehold_proto::limits::MAX_NAME_BYTES;
-use leasehold_proto::{DEFAULT_KEEP_MS, META, Past, Request, Response, SnapshotCall};
+use leasehold_proto::{DEFAULT_KEEP_MS, META, NameChange, Past, Request, Response, SnapshotCall};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+/// Each further try of a `keep` takes an election, or a drop of the same name.
+const MOST_TRIES: usize = 16;
 
 /// Which snapshot to read. Also made from a [`Timestamp`] or a [`SystemTime`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,20 +57,24 @@ impl Client {
     pub async fn drop_snapshot(&self, name: &str) -> Result<bool> {
         let found = self.snapshots().await?.into_iter().find(|snapshot| snapshot.name == name);
         let Some(NamedSnapshot { name, at, .. }) = found else { return Ok(false) };
-        self.drop_snapshot_at(name, at).await.map(|()| true)
+        self.drop_snapshot_at(name, at, self.timestamp().await?).await.map(|()| true)
     }
 
-    /// Frees the name only if it has this snapshot, so a call that comes late leaves the name's next one alone.
+    /// Frees the name only if it has this snapshot, and has not been kept since `heard`. So a call that comes late does no harm.
     #[doc(hidden)]
-    pub async fn drop_snapshot_at(&self, name: String, at: Timestamp) -> Result<()> {
-        self.change_names(SnapshotCall::Drop { name, at }).await
+    pub async fn drop_snapshot_at(&self, name: String, at: Timestamp, heard: Timestamp) -> Result<()> {
+        self.change_name(NameChange { name, at, keep_ms: None, heard }).await
     }
 
-    async fn change_names(&self, call: SnapshotCall) -> Result<()> {
-        match self.snapshot_call(call).await? {
-            Response::Done => Ok(()),
-            refusal => Err(refusal.into()),
+    async fn change_name(&self, mut change: NameChange) -> Result<()> {
+        for _ in 0..MOST_TRIES {
+            match self.snapshot_call(change.clone().in_format(self.map().format)).await? {
+                Response::Done => return Ok(()),
+                Response::Timestamp(heard) => change.heard = heard,
+                refusal => return Err(refusal.into()),
+            }
         }
+        Err(Error::Unavailable("others keep dropping that name".into()))
     }
 
     async fn snapshot_call(&self, call: SnapshotCall) -> Result<Response> {
@@ -84,6 +91,7 @@ impl Snapshot {
             return Err(Error::Invalid(format!("a snapshot's name has 1 to {MAX_NAME_BYTES} bytes")));
         }
         let keep_ms = keep.map_or(DEFAULT_KEEP_MS, |keep| keep.as_millis().try_into().unwrap_or(u64::MAX));
-        self.pin.client.change_names(SnapshotCall::Keep { name: name.into(), at: self.timestamp(), keep_ms }).await
+        let (db, at) = (&self.pin.client, self.timestamp());
+        db.change_name(NameChange { name: name.into(), at, keep_ms: Some(keep_ms), heard: db.timestamp().await? }).await
     }
 }

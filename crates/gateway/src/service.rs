@@ -199,7 +199,10 @@ impl Gateway for Methods {
         let db = self.on_behalf_of(&request)?.db;
         let api::DropSnapshotRequest { name, timestamp } = request.into_inner();
         let existed = match timestamp {
-            Some(at) => db.drop_snapshot_at(name, leasehold::Timestamp(at)).await.map(|()| true),
+            Some(at) => {
+                let heard = db.timestamp().await.map_err(unanswered)?;
+                db.drop_snapshot_at(name, leasehold::Timestamp(at), heard).await.map(|()| true)
+            }
             None => db.drop_snapshot(&name).await,
         };
         Ok(tonic::Response::new(api::SnapshotDropped { existed: existed.map_err(unanswered)? }))

@@ -1,6 +1,7 @@
 //! Snapshots of the past, and those that the meta group keeps under a name.
 
 use crate::Timestamp;
+use crate::format::New;
 use serde::{Deserialize, Serialize};
 
 /// Limited certificates get half of these, and those with the same limits a quarter.
@@ -27,6 +28,30 @@ pub enum SnapshotCall {
     Drop { name: String, at: Timestamp },
     /// [`crate::Response::Snapshots`].
     List,
+    /// `Keep` or `Drop`, of which a late copy undoes no later call.
+    Change(New<7, NameChange>),
+}
+
+/// A drop spares a name that has been kept since `heard`. A keep is answered with a newer [`crate::Response::Timestamp`] if the
+/// name may have been dropped since, so only a caller who still waits can have it carried out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NameChange {
+    pub name: String,
+    pub at: Timestamp,
+    /// `None` drops it.
+    pub keep_ms: Option<u64>,
+    /// Issued after the application made its call.
+    pub heard: Timestamp,
+}
+
+impl NameChange {
+    pub fn in_format(self, format: crate::Format) -> SnapshotCall {
+        match self {
+            change if format >= 7 => SnapshotCall::Change(New(change)),
+            NameChange { name, at, keep_ms: Some(keep_ms), .. } => SnapshotCall::Keep { name, at, keep_ms },
+            NameChange { name, at, .. } => SnapshotCall::Drop { name, at },
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,9 +6,10 @@
 
 use super::shares::full_pool;
 use super::timeline::Timeline;
+use leasehold_proto::format::Since;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// While a disk is nearly full, the oldest are given up this often.
 const BETWEEN_CUTS_MS: u64 = 10_000;
@@ -20,6 +21,8 @@ struct Kept {
     /// On the timeline.
     until_ms: u64,
     lost: bool,
+    /// The latest [`NameChange::heard`] of the calls that have kept it.
+    heard: Since<7, Timestamp>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +39,9 @@ pub struct Named {
     /// Those that some shard cannot read. The others still keep them, and it tells each leader again.
     #[serde(skip)]
     broken: Vec<Timestamp>,
+    /// This leader's latest drops, in order, and a timestamp after all earlier ones.
+    #[serde(skip)]
+    dropped: (VecDeque<(String, Timestamp)>, Option<Timestamp>),
 }
 
 impl Named {
@@ -77,7 +83,15 @@ impl Named {
     }
 
     /// `at` must be readable.
-    pub fn keep(&mut self, owner: u64, name: String, at: Timestamp, keep_ms: u64, now_ms: u64) -> Result<(), String> {
+    pub fn keep(
+        &mut self,
+        owner: u64,
+        name: String,
+        at: Timestamp,
+        keep_ms: u64,
+        now_ms: u64,
+        heard: Timestamp,
+    ) -> Result<(), String> {
         if name.is_empty() || name.len() > limits::MAX_NAME_BYTES {
             return Err(format!("a snapshot's name has 1 to {} bytes", limits::MAX_NAME_BYTES));
         } else if name.bytes().all(|byte| byte.is_ascii_digit()) {
@@ -90,18 +104,37 @@ impl Named {
                 return Err(format!("another snapshot is named {name:?}: choose another name, or drop it"));
             }
             Some(kept) => kept,
-            None if self.has_room(owner) => Kept { at, owner, until_ms: 0, lost: false },
+            None if self.has_room(owner) => Kept { at, owner, until_ms: 0, lost: false, heard: Since(heard) },
             None => return Err("the cluster, or this certificate, has too many named snapshots: drop some".into()),
         };
-        self.log(Update(name, Some(Kept { until_ms: kept.until_ms.max(now_ms + keep_ms), lost: false, ..kept })));
+        let (until_ms, heard) = (kept.until_ms.max(now_ms + keep_ms), Since(heard.max(kept.heard.0)));
+        self.log(Update(name, Some(Kept { until_ms, heard, lost: false, ..kept })));
         Ok(())
     }
 
-    pub fn remove(&mut self, owner: u64, name: String, at: Timestamp) -> Result<(), String> {
-        if self.owned(owner, &name)?.is_some_and(|kept| kept.at == at) {
+    pub fn remove(
+        &mut self,
+        owner: u64,
+        name: String,
+        at: Timestamp,
+        heard: Timestamp,
+        now: Timestamp,
+    ) -> Result<(), String> {
+        if self.owned(owner, &name)?.is_some_and(|kept| kept.at == at && kept.heard.0 <= heard) {
+            let (latest, earlier) = &mut self.dropped;
+            if latest.len() == MAX_NAMED_SNAPSHOTS {
+                *earlier = latest.pop_front().map(|(_, at)| at).max(*earlier);
+            }
+            latest.push_back((name.clone(), now));
             self.log(Update(name, None));
         }
         Ok(())
+    }
+
+    /// The name has not been dropped after this.
+    pub fn last_drop(&mut self, name: &str, now: Timestamp) -> Timestamp {
+        let (latest, earlier) = &mut self.dropped;
+        latest.iter().rfind(|(dropped, _)| dropped == name).map_or(*earlier.get_or_insert(now), |&(_, at)| at)
     }
 
     fn owned(&self, owner: u64, name: &str) -> Result<Option<Kept>, String> {
@@ -162,10 +195,10 @@ mod tests {
     #[test]
     fn a_name_lasts_for_its_longest_time_under_the_next_leader_too() {
         let (mut old, mut next) = (Named::default(), Named::default());
-        old.keep(0, "midnight".into(), at(1), 2 * HOUR, 0).unwrap();
-        old.keep(0, "midnight".into(), at(1), 1, 5).unwrap();
-        assert!(old.keep(0, "midnight".into(), at(2), HOUR, 5).unwrap_err().contains("drop it"));
-        old.remove(0, "midnight".into(), at(2)).unwrap();
+        old.keep(0, "midnight".into(), at(1), 2 * HOUR, 0, at(0)).unwrap();
+        old.keep(0, "midnight".into(), at(1), 1, 5, at(0)).unwrap();
+        assert!(old.keep(0, "midnight".into(), at(2), HOUR, 5, at(0)).unwrap_err().contains("drop it"));
+        old.remove(0, "midnight".into(), at(2), at(9), at(9)).unwrap();
         old.take_updates().into_iter().for_each(|update| next.apply(update));
         next.forget_lapsed(2 * HOUR);
         assert_eq!(next.find("midnight"), Response::Readable(at(1)));
@@ -176,7 +209,7 @@ mod tests {
     #[test]
     fn a_full_disk_costs_the_oldest_first_and_says_so() {
         let mut named = Named::default();
-        [1, 8, 9].into_iter().for_each(|hour| named.keep(0, format!("n{hour}"), at(hour), HOUR, 0).unwrap());
+        [1, 8, 9].into_iter().for_each(|hour| named.keep(0, format!("n{hour}"), at(hour), HOUR, 0, at(0)).unwrap());
         (0..2).for_each(|_| named.disk_nearly_full(&time(9), 600_000));
         assert_eq!(Vec::from_iter(named.timestamps()), [at(8), at(9)]);
         assert!(named.find("n1") == Response::TooOld && named.list(0, &time(9))[0].lost);
@@ -186,12 +219,13 @@ mod tests {
     fn a_limited_certificate_neither_touches_nor_crowds_out_other_names() {
         let mut named = Named::default();
         let [seats, shows] = ["seat/", "show/"].map(|prefix| Permissions::new(false, vec![prefix.into()]).owner());
-        let accepted = (0..).take_while(|name: &u32| named.keep(seats, format!("n{name}"), at(1), HOUR, 0).is_ok());
+        let accepted =
+            (0..).take_while(|name: &u32| named.keep(seats, format!("n{name}"), at(1), HOUR, 0, at(0)).is_ok());
         assert_eq!(accepted.count(), MAX_NAMED_SNAPSHOTS / 4);
-        named.keep(shows, "own".into(), at(1), HOUR, 0).unwrap();
+        named.keep(shows, "own".into(), at(1), HOUR, 0, at(0)).unwrap();
         for other in [shows, Permissions::new(true, Vec::new()).owner()] {
-            assert!(named.remove(other, "n0".into(), at(1)).is_err());
-            assert!(named.keep(other, "n0".into(), at(1), 2 * HOUR, 0).is_err());
+            assert!(named.remove(other, "n0".into(), at(1), at(9), at(9)).is_err());
+            assert!(named.keep(other, "n0".into(), at(1), 2 * HOUR, 0, at(0)).is_err());
         }
         assert_eq!([shows, 0].map(|owner| named.list(owner, &time(2)).len()), [1, MAX_NAMED_SNAPSHOTS / 4 + 1]);
     }
@@ -200,7 +234,9 @@ mod tests {
     fn two_limited_certificates_leave_a_third_a_name() {
         let mut named = Named::default();
         let fill = |owner| {
-            (0..).take_while(|name: &u32| named.keep(owner, format!("{owner}-{name}"), at(1), HOUR, 0).is_ok()).count()
+            (0..)
+                .take_while(|name: &u32| named.keep(owner, format!("{owner}-{name}"), at(1), HOUR, 0, at(0)).is_ok())
+                .count()
         };
         assert_eq!([2, 4, 6, 0].map(fill), [64, 64, 1, 128]);
     }

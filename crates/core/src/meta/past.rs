@@ -20,7 +20,7 @@ impl Leader {
 
     /// The timeline's latest timestamp is a new one.
     pub(super) fn snapshot_call(&mut self, cx: &Context, owner: u64, call: SnapshotCall) -> Response {
-        let done = |result: Result<(), String>| result.map_or_else(Response::Invalid, |()| Response::Done);
+        let heard = self.timeline.latest();
         match call {
             SnapshotCall::Find(Past::Timestamp(at)) => self.unless_unreadable(at),
             SnapshotCall::Find(Past::Name(name)) => self.safe_point.named.find(&name),
@@ -35,15 +35,30 @@ impl Leader {
                     .place(wall, self.timeline.latest())
                     .map_or(Response::TooOld, |at| self.unless_unreadable(at)),
             },
-            SnapshotCall::Keep { name, at, keep_ms } => match self.unless_unreadable(at) {
-                Response::Readable(_) => {
-                    done(self.safe_point.named.keep(owner, name, at, keep_ms, self.timeline.now_ms()))
-                }
-                refusal => refusal,
-            },
-            SnapshotCall::Drop { name, at } => done(self.safe_point.named.remove(owner, name, at)),
+            SnapshotCall::Keep { name, at, keep_ms } => {
+                self.change_name(cx, owner, NameChange { name, at, keep_ms: Some(keep_ms), heard })
+            }
+            SnapshotCall::Drop { name, at } => {
+                self.change_name(cx, owner, NameChange { name, at, keep_ms: None, heard })
+            }
+            SnapshotCall::Change(change) => self.change_name(cx, owner, change.0),
             SnapshotCall::List => Response::Snapshots(self.safe_point.named.list(owner, &self.timeline)),
         }
+    }
+
+    fn change_name(&mut self, cx: &Context, owner: u64, change: NameChange) -> Response {
+        let NameChange { name, at, keep_ms, heard } = change;
+        let (found, latest, named) = (self.unless_unreadable(at), self.timeline.latest(), &mut self.safe_point.named);
+        let changed = match keep_ms {
+            None => named.remove(owner, name, at, heard, latest),
+            Some(_) if found != Response::Readable(at) => return found,
+            Some(_) if heard < named.last_drop(&name, latest) => return Response::Timestamp(latest),
+            Some(keep_ms) => {
+                let heard = if cx.map.format >= 7 { heard.min(latest) } else { Timestamp::NONE };
+                named.keep(owner, name, at, keep_ms, self.timeline.now_ms(), heard)
+            }
+        };
+        changed.map_or_else(Response::Invalid, |()| Response::Done)
     }
 
     pub(super) fn pin(&mut self, cx: &Context, pins: Pins) -> Response {

@@ -13,6 +13,7 @@ mod garbled;
 mod given_up;
 mod greetings;
 mod last_store;
+mod late_calls;
 mod lock_memory;
 mod look_alikes;
 mod lost_ranges;

@@ -1,0 +1,55 @@
+//! A copy of a call to the meta group arrives after its caller has gone on, and undoes nothing.
+
+use crate::cluster::Cluster;
+use crate::last_store::ask;
+use crate::lost_ranges::now;
+use leasehold_proto::*;
+
+fn started() -> Cluster {
+    let mut cluster = Cluster::new(1);
+    assert!(cluster.put(1, "seat"));
+    cluster
+}
+
+fn elect_another(cluster: &mut Cluster) {
+    let old = cluster.leader(META).unwrap();
+    cluster.kill(old);
+    cluster.wait_for(5_000, |cluster| cluster.leader(META).is_some());
+    cluster.start(old);
+    cluster.pass(3_000);
+}
+
+fn change(cluster: &mut Cluster, at: Timestamp, keep_ms: Option<u64>) -> Request {
+    let change = NameChange { name: "night".into(), at, keep_ms, heard: now(cluster) };
+    let request = Request::Snapshot(0, change.in_format(7).into());
+    match ask(cluster, META, request.clone()) {
+        Some(Response::Timestamp(_)) => self::change(cluster, at, keep_ms),
+        Some(Response::Done) => request,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn is_named(cluster: &mut Cluster) -> bool {
+    let list = ask(cluster, META, Request::Snapshot(0, SnapshotCall::List.into()));
+    let Some(Response::Snapshots(names)) = list else { panic!("no list") };
+    !names.is_empty()
+}
+
+#[test]
+fn a_name_stays_as_the_last_keep_or_drop_has_left_it() {
+    for changes_leader in [false, true] {
+        let (cluster, mut earlier) = (&mut started(), Vec::new());
+        let at = now(cluster);
+        for keep_ms in [Some(DEFAULT_KEEP_MS), None, Some(DEFAULT_KEEP_MS), None] {
+            let last = change(cluster, at, keep_ms);
+            if changes_leader {
+                elect_another(cluster);
+            }
+            earlier.push(last);
+            for copy in &earlier {
+                assert!(ask(cluster, META, copy.clone()).is_some());
+                assert_eq!(is_named(cluster), keep_ms.is_some(), "after {copy:?}");
+            }
+        }
+    }
+}
