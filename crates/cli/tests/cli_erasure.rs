@@ -179,16 +179,33 @@ fn deleted_rows_leave_every_file_whatever_has_copied_them() {
     });
 }
 
+#[test]
+fn a_hold_keeps_no_key_that_it_has_unlocked() {
+    erase_after(async |txn| {
+        txn.lock(["passport"]).await?;
+        txn.unlock(["passport"]).await
+    });
+}
+
+#[test]
+fn nor_one_that_it_has_read() {
+    erase_after(async |txn| txn.get("passport").await.map(drop));
+}
+
 /// An open bug: journal/bugs/deleted-rows-that-stay.md.
 #[test]
 #[should_panic(expected = "the deleted key stays")]
-fn a_hold_keeps_no_key_that_it_has_unlocked() {
+fn a_hold_keeps_no_key_at_which_its_scan_has_stopped() {
+    erase_after(async |txn| txn.scan("p".."q", 1).await.map(drop));
+}
+
+fn erase_after(basket: impl AsyncFn(&mut leasehold::Transaction) -> Result<()>) {
     let shop = Shop::start(1);
     shop.write(&[("passport".into(), Some("1".into()))]);
     shop.call(async |db| {
         let mut txn = db.begin().await?;
-        txn.lock(["seat", "passport"]).await?;
-        txn.unlock(["passport"]).await?;
+        txn.lock(["seat"]).await?;
+        basket(&mut txn).await?;
         txn.detach(HOUR).await
     });
     shop.write(&[("passport".into(), None)]);

@@ -12,17 +12,20 @@
 //! for a deletion that has been collected.
 //!
 //! Each owner has those limits to itself. If all owners' reads together exceed them at a detach, the oldest are forgotten.
+//!
+//! A hold may outlast the rows that it has read, whose keys must then leave the disks. So it saves their hashes.
 
 use super::Transaction;
 use super::read_set::ReadSet;
 use crate::Error;
 use crate::world::World;
+use leasehold_proto::format::Since;
 use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
 use leasehold_proto::{Expect, Key, Ranges, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// Stands for the present owner's start timestamp, which may yet move.
 const OWN: Timestamp = Timestamp(u64::MAX);
@@ -45,6 +48,11 @@ pub(crate) struct Footprint {
     ranges: Vec<Range>,
     /// When the reads began that did not fit.
     forgotten: Option<Timestamp>,
+    /// More of `keys`, by their hashes. Each costs [`ITEM_BYTES`].
+    hashed: Since<7, BTreeMap<u128, (Timestamp, bool)>>,
+    /// The next [`Footprint::hand_on`] moves all keys there.
+    #[serde(skip)]
+    hashes_keys: bool,
     #[serde(skip)]
     pub bytes: usize,
     /// How much the earlier owners have left.
@@ -195,6 +203,9 @@ impl Footprint {
         let keys = self.keys.values_mut().map(|(at, _)| at);
         let all = keys.chain(self.ranges.iter_mut().map(|range| &mut range.at)).chain(&mut self.forgotten);
         all.filter(|at| **at == OWN).for_each(|at| *at = start_ts);
+        if self.hashes_keys {
+            self.hashed.0.extend(self.keys.drain().map(|(key, read)| (xxh3_128(&key), read)));
+        }
         self.keep_latest();
         (self.inherited_bytes, self.inherited_ranges) = (self.bytes, self.ranges.len());
         (self.is_full, self.is_incomplete) = (false, false);
@@ -204,6 +215,7 @@ impl Footprint {
     fn keep_latest(&mut self) {
         let mut sizes = BTreeMap::<Timestamp, (usize, usize)>::new();
         self.keys.iter().for_each(|(key, &(at, _))| sizes.entry(at).or_default().0 += key.len() + ITEM_BYTES);
+        self.hashed.0.values().for_each(|&(at, _)| sizes.entry(at).or_default().0 += ITEM_BYTES);
         for range in &self.ranges {
             let size = sizes.entry(range.at).or_default();
             *size = (size.0 + range.bytes(), size.1 + 1);
@@ -217,6 +229,7 @@ impl Footprint {
             self.forgotten = Some(self.forgotten.map_or(at, |since| since.min(at)));
         }
         self.keys.retain(|_, (at, _)| sizes.contains_key(at));
+        self.hashed.0.retain(|_, (at, _)| sizes.contains_key(at));
         self.ranges.retain(|range| sizes.contains_key(&range.at));
     }
 
@@ -224,7 +237,8 @@ impl Footprint {
     fn guard(&self, key: &Key) -> Expect {
         let range = self.ranges.iter().rfind(|range| range.covers(key));
         let in_range = range.map(|range| (range.at, range.present.binary_search(&hash(key)).is_ok()));
-        match self.keys.get(key).copied().max(in_range).or(self.forgotten.map(|at| (at, false))) {
+        let by_key = self.keys.get(key).or_else(|| self.hashed.0.get(&xxh3_128(key)));
+        match by_key.copied().max(in_range).or(self.forgotten.map(|at| (at, false))) {
             Some((since, was_present)) if since != OWN => Expect::Unchanged { since, was_present },
             _ => Expect::Any,
         }
@@ -245,6 +259,14 @@ impl Transaction {
                 self.footprint.is_full = true;
             }
         }
+    }
+
+    /// Before a detach. An owner who may read more than the hold's first leaves its keys whole, so that a node can keep them
+    /// from the next.
+    pub fn save_reads_as_hashes(&mut self, world: &World) {
+        let permissions = self.options.permissions();
+        let is_as_limited = self.turn().is_none_or(|turn| permissions.number(turn.hold.number) == turn.hold.number);
+        self.footprint.hashes_keys = world.router.map.format >= 7 && is_as_limited;
     }
 
     /// The keys and the ranges that its present owner has read without a lock.
@@ -300,6 +322,21 @@ mod tests {
         assert_eq!(guards(&footprint)[..2], [Expect::Any, unchanged(10, false)]);
         footprint.hand_on(Timestamp(20));
         assert_eq!(guards(&footprint)[..2], [unchanged(20, false), unchanged(10, false)]);
+    }
+
+    #[test]
+    fn a_hashed_key_is_guarded_as_a_whole_one_is() {
+        let (mut footprint, keys) = (Footprint::default(), ["a", "b", "c"].map(Key::from));
+        footprint.add_key(&keys[1], false);
+        for (at, hashes_keys) in [(10, true), (20, false), (30, true)] {
+            footprint.add_key(&keys[0], hashes_keys);
+            assert_eq!(footprint.guard(&keys[0]), Expect::Any);
+            footprint.hashes_keys = hashes_keys;
+            footprint.hand_on(Timestamp(at));
+            let guards = keys.each_ref().map(|key| footprint.guard(key));
+            assert_eq!(guards, [unchanged(at, hashes_keys), unchanged(10, false), Expect::Any]);
+            assert_eq!(footprint.keys.is_empty(), hashes_keys);
+        }
     }
 
     #[test]
