@@ -1,6 +1,6 @@
 # Parts of a deleted row stay in the files
 
-Two of these four are open. They break [the promise on deleted rows](../../docs/promises.md#deleted-rows). No read sees what stays.
+A part of the last is open. They break [the promise on deleted rows](../../docs/promises.md#deleted-rows). No read sees what stays.
 
 **Found by** an independent tester, which is a model. It searched the files of real nodes after `--purge-within` had passed.
 
@@ -24,22 +24,34 @@ A read meets one damaged value, which is mended. Another row of that file is the
 
 **Tests.** `a_deleted_value_leaves_a_file_in_which_another_has_been_mended`. No test of purges had damage. `deleted_rows_leave_every_file_whatever_has_copied_them` now draws [the ways in which a row is copied](../purges.md#where-a-row-is-copied-to), and searches real nodes' files.
 
-## Open: the key of a row that came after a named snapshot
+## The key of a row that came after a named snapshot
 
-A row is written and deleted after a snapshot was named. Its value goes, but its key stays until the name is dropped or lapses.
+A row was written and deleted after a snapshot was named. Its value went, but its key stayed until the name was dropped or lapsed.
 
-**Cause.** A row's last deletion is kept from the oldest snapshot on, of any kind. It must hide the version that a snapshot sees, and make an old transaction's write conflict. A named snapshot that never had the row needs neither.
+**Cause.** A row's last deletion was kept from the oldest snapshot on, of any kind. It must hide the version that a snapshot sees, and make an old transaction's write conflict. A named snapshot that never had the row needs neither.
 
-**Fix to try.** A second bound in the shard's retention, for open transactions alone, under which a compaction drops a deletion that hides no kept version. That needs format 7. A [repeated `restore --shard`](shard-restore-undoes-a-delete.md) depends on such deletions, so its name would have to count as a transaction.
+**Fix.** The bound for transactions leaves the names out. Below it, a compaction of the oldest runs holds a deletion back until it has seen the key's older versions, and drops it unless it keeps one.
+A [repeated `restore --shard`](shard-restore-undoes-a-delete.md) depends on such deletions, so a restore's names still count.
 
-**Test.** `a_named_snapshot_keeps_no_key_of_a_row_that_it_never_had`, which is expected to fail.
+**Cost.** No field is new, but it waits for `finalize`: 0.4.0 drops every deletion below that bound. While a client has the snapshot open, it counts as a transaction.
 
-## Open: a key that a hold has read or unlocked
+**Tests.** `a_named_snapshot_keeps_no_key_of_a_row_that_it_never_had`. The store's model and the simulator's disk drop such deletions too.
 
-It stays in the primary's checkpoints until the hold ends. The row's value goes.
+## A key that a hold has read or unlocked
 
-**Cause.** A hold saves the keys that it has read, to refuse a resumer's blind write of a row that has changed since, and for a serializable commit's check.
+It stayed in the primary's checkpoints until the hold ended. The row's value went.
 
-**Fix to try.** Hashes would do for the first, in a new format of saved holds. The second must name the key to its shard, so there the hold needs it.
+**Cause.** A hold saves the keys that it has read, to refuse a resumer's blind write of a row that has changed since.
 
-**Test.** `a_hold_keeps_no_key_that_it_has_unlocked`, which is expected to fail.
+**Fix.** In format 7 it saves 128-bit hashes of them. We had thought that a serializable commit needs the keys, but that checks only its own owner's reads.
+
+**Tests.** `a_hold_keeps_no_key_that_it_has_unlocked` and `nor_one_that_it_has_read`.
+
+### Open: the bounds of a hold's scans
+
+A scan that stops at its limit ends just after its last row, and the hold saves that bound. So it does the keys in the range that the reader had written.
+A hash will not do for a bound: whatever tells for any key whether it lies before the bound also gives the bound away. Rounding it would guard rows that nobody has read, and refuse a paid hold's writes of them.
+
+A resumer with no prefixes also saves its keys whole if the hold began under some, since a node must judge them for the next resumer.
+
+**Test.** `a_hold_keeps_no_key_at_which_its_scan_has_stopped`, which is expected to fail.

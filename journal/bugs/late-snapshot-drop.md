@@ -12,7 +12,22 @@
 
 **Test.** `late_calls.a_late_drop_leaves_the_names_next_snapshot_alone`.
 
-## Open: the same snapshot under the same name
+## The rest of its kind
 
-A timestamp cannot tell two namings of one snapshot apart. So a late copy still frees a name that was dropped and then given to the very same snapshot again. Nobody needs that order, since `keep` extends a name by itself.
-A fix would store with each name when it was given, and have `Drop` carry that. `test_a_late_drop_leaves_a_name_that_was_given_to_the_same_snapshot_again` is expected to fail.
+**Found by** reading. Three late copies still did harm:
+
+| Late copy of | Did |
+|---|---|
+| A drop | Freed a name that had since been given to the very same snapshot again |
+| A `keep` | Brought back a name that had been dropped, with its old snapshot, so the next `keep` was refused |
+| `drop-consumer` | Forgot the name's next run, which then began at the present and skipped commits |
+
+**Fix.** Each carries a timestamp that was issued during its call. A name stores the latest of its keeps', and an earlier drop spares it. `drop-consumer` is refused if the name has been opened since.
+The meta group's leader remembers its last 256 drops, and gives a keep that may be older a new timestamp to ask again with, as for [a watch's opening](late-opening.md).
+
+Logging the dropped names was not chosen. It would spare the second try after an election, but needs a bound too, and so the same second try.
+
+**Cost.** It needs format 7, and one more call to the meta group. Python and TypeScript get the timestamp with the list. For those of 0.4.0 the gateway takes it, which fences only the gateway's own copies.
+A `keep` that has failed can still take effect afterwards, like any call whose outcome is unknown.
+
+**Tests.** `raft_nodes/late_calls.rs`, and `test_a_late_drop_leaves_a_name_that_was_given_to_the_same_snapshot_again`.

@@ -28,3 +28,4 @@ A first lock starts over under a new identity. A resumer gives its turn back, an
 **Cost.** A round trip or two in that case. Somebody else may get the row or the turn meanwhile.
 
 **Left.** The `ttl` of a detach or an extension at such a leader still loses the pause. [The promises](../../docs/promises.md) exclude a pause that is hidden from a machine's clocks.
+`a_holds_ttl_survives_a_hidden_pause_that_neither_leader_nor_caller_knows_of` shows it for an extension, and is expected to fail. A coordinator that sees the jump could extend the hold again, which has not been tried.

@@ -35,6 +35,7 @@ are refused by their layout. It makes the child log its commit for the feed, but
 
 **After an upgrade.** Until `finalize`, the leader of a shard that has split sweeps its table once, and logs the removal of each hold without keys as an entry that 0.4.0 applies too.
 It cannot tell those from a hold that released all its keys there after the split. A copy of that one's lock request, seconds late, would lock the key again until the hold ends. So the sweep stops with `finalize`.
+Until then `a_late_lock_takes_nothing_for_a_hold_that_a_new_leader_has_dismissed` shows it, and is expected to fail. Format 6 does not record whether a hold came before the split.
 
 **What stays.** A hold that a split of format 6 has divided is charged its whole commit on each shard that has one of its keys, until it ends. Nothing records how many keys it had.
 After four doublings, 1,000 holds of four keys are charged 126 MB, against 38 MB in format 7. `a_hold_that_was_split_before_finalize_is_charged_once` is expected to fail.

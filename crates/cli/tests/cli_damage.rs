@@ -33,29 +33,42 @@ fn scrub_succeeds_only_once_it_has_seen_every_replica() {
     assert!(site.ok(&["scrub", "--node", &nodes[0], "--shard", "0"]).contains("1 of 1 replica"));
 }
 
+/// A compaction can meet a table's damage before any `scrub` does, but it reads no value file that has no garbage.
+fn has_large_values(rows: &[Vec<usize>; 3]) -> bool {
+    rows.iter().flatten().any(|&row| value(row).len() == value(LARGE).len())
+}
+
+/// Right after a `scrub`, which must have left nothing for reads or another pass to find.
+#[track_caller]
+fn assert_all_is_mended(site: &Site) {
+    let mended = site.mended();
+    assert!(mended > 0);
+    site.assert_has_all_orders();
+    assert_eq!((site.scrub(), site.mended()), (0, mended));
+}
+
 /// Each round damages rows on the replicas that were sound in the one before, so it needs that one's mending.
 /// A block that has a row's last copy is damaged once the other copies are mended.
 #[test]
 fn three_replicas_that_are_damaged_in_different_places_mend_each_other() {
     let (mut site, mut rows) = (Site::with_orders(), scattered(1));
-    let (mut mended, mut by_scrubs) = ([const { BTreeSet::new() }; 3], 0);
+    let mut mended = [const { BTreeSet::new() }; 3];
     for reads_first in [false, true, false] {
         let harmed = sparing_last_copies(&rows, &mended);
         let mut spared = rows.clone();
         spared.iter_mut().zip(&harmed).for_each(|(rows, harmed)| rows.retain(|row| !harmed.contains(row)));
         for turn in [harmed, spared].into_iter().filter(|turn| turn.iter().any(|rows| !rows.is_empty())) {
             site.damage(&turn);
+            let only_reads_meet = has_large_values(&turn) && !reads_first;
             mended.iter_mut().zip(turn).for_each(|(mended, rows)| mended.extend(rows));
             if reads_first {
                 site.assert_has_all_orders();
             }
-            by_scrubs += site.scrub();
-            assert!(site.mended() > 0);
-            site.assert_has_all_orders();
+            assert!(site.scrub() > 0 || !only_reads_meet);
+            assert_all_is_mended(&site);
         }
         rows.rotate_left(1);
     }
-    assert!(by_scrubs > 0);
     eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
 }
 
@@ -114,9 +127,8 @@ fn sectors_that_cannot_be_read_are_mended_and_end_no_node() {
         (Process::spawn(command).unwrap(), places)
     }));
     eventually(|| site.run(&["status"]), |ran| ran.code == 0);
-    site.scrub();
-    assert!(site.mended() > 0);
-    site.assert_has_all_orders();
+    assert!(has_large_values(&scattered(4)) && site.scrub() > 0);
+    assert_all_is_mended(&site);
     assert_eq!(site.scrub(), 0);
     nodes.iter_mut().for_each(|(process, _)| assert_eq!(process.exit_status(), None));
 }

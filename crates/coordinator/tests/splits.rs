@@ -123,6 +123,18 @@ fn the_map_of_a_repair_that_has_lost_a_plan_is_taken() {
     assert!(takes_it(true), "it keeps the map that was given up");
 }
 
+/// An open bug: journal/bugs/recovery-loses-a-split.md.
+#[test]
+#[should_panic(expected = "it calls a shard that is not born")]
+fn a_birth_that_a_repair_has_lost_is_forgotten_although_the_same_split_is_planned_anew() {
+    let (mut coordinator, planned) = before_the_plan();
+    coordinator.offer_map(0, &ClusterMap { layout: 2, ..planned.clone() });
+    let anew = ClusterMap { epoch: planned.epoch + (1 << 40), ..planned };
+    answer(&mut coordinator, &Call::new(1, META, Request::Map), Response::Map(Some(anew.clone())));
+    assert_eq!(coordinator.map().epoch, anew.epoch);
+    assert!(coordinator.map().layout == 1, "it calls a shard that is not born");
+}
+
 #[test]
 fn after_a_repair_has_lost_a_birth_its_transactions_fail_and_the_next_go_to_the_parent() {
     for is_planned_anew in [false, true] {

@@ -747,10 +747,20 @@ fn a_snapshot_that_a_repair_has_ended_is_not_listed_as_kept() {
     let keep = |name: &str, at| SnapshotCall::Keep { name: name.into(), at, keep_ms: DEFAULT_KEEP_MS };
     let found = ask(&mut cluster, SnapshotCall::Find(Past::Name("midnight".into())));
     assert_eq!(found, Some(Response::Readable(at)), "other shards must keep it");
+    // For their sake it can get more time or another name, but it never passes for whole again.
+    let dropping = SnapshotCall::Drop { name: "again".into(), at };
+    for (call, count) in [(keep("midnight", at), 1), (keep("again", at), 2), (dropping, 1)] {
+        assert_eq!(ask(&mut cluster, call), Some(Response::Done));
+        let Some(Response::Snapshots(names)) = ask(&mut cluster, SnapshotCall::List) else { panic!("no list") };
+        assert_eq!(Vec::from_iter(names.iter().map(|name| name.lost)), vec![true; count]);
+        assert_eq!(get(&mut cluster, at, 0), Some(Response::TooOld));
+    }
 
     let later = now(&mut cluster);
     assert_eq!(ask(&mut cluster, keep("later", later)), Some(Response::Done));
     cluster.pass(20_000);
     let Some(Response::Snapshots(names)) = ask(&mut cluster, SnapshotCall::List) else { panic!("no list") };
     assert_eq!(Vec::from_iter(names.iter().map(|name| (name.at, name.lost))), [(later, false), (at, true)]);
+    assert_eq!(ask(&mut cluster, SnapshotCall::Find(Past::Name("later".into()))), Some(Response::Readable(later)));
+    assert!(matches!(get(&mut cluster, later, 0), Some(Response::Values { .. })));
 }

@@ -354,6 +354,33 @@ fn a_leader_dismisses_the_holds_that_an_earlier_release_has_left_without_keys() 
     assert_eq!([ann, bob].map(|hold| child.keys_of(hold)), [None, Some(vec![SEAT])]);
 }
 
+/// An open bug: journal/bugs/split-multiplies-holds.md.
+#[test]
+#[should_panic(expected = "the hold has the key again")]
+fn a_late_lock_takes_nothing_for_a_hold_that_a_new_leader_has_dismissed() {
+    let is_locked_again = |format| {
+        let (mut rig, ann) = (Rig::new(), txn(1, 1));
+        rig.map.format = format;
+        let [mut rig, _] = rig.halves();
+        let lock = Lock { seq: 1, ..rig.lock_request(ann, vec![(STAYS, Expect::Any)], Wait::No) };
+        let (terms, rows) = Default::default();
+        let prepare = Prepare { txn: ann, terms, rows, writes: 0, write_bytes: 0, ttl_ms: 60_000 };
+        let release = Release { txn: ann, seq: 2, keys: vec![STAYS], shares: Vec::new(), unlock: None };
+        for request in [Request::Lock(lock.clone()), Request::Release(release), Request::Prepare(prepare)] {
+            rig.send_under(AFTER, 1, request);
+            rig.advance(20);
+        }
+        assert_eq!(rig.keys_of(ann), Some(Vec::new()));
+        rig.restart();
+        rig.advance(20);
+        rig.send_under(AFTER, 1, Request::Lock(lock));
+        rig.advance(20);
+        rig.keys_of(ann) == Some(vec![STAYS])
+    };
+    assert!(!is_locked_again(7));
+    assert!(!is_locked_again(6), "the hold has the key again");
+}
+
 #[test]
 fn a_child_keeps_only_its_own_part_of_the_expiry_queue() {
     use crate::shard::mvcc::expiry_queue::{Position, rows_in};

@@ -258,41 +258,59 @@ fn a_childs_reserve_gives_way_to_any_disk_of_its_own() {
 
 #[test]
 fn a_repair_ends_although_its_disk_was_sent_a_splits_entry_and_not_its_map() {
-    let serves = |misses_the_map: bool| {
-        let mut cluster = patient(5);
-        let leaders = [SHARD, META].map(|group| cluster.leader(group).unwrap());
-        let kept = (1..=3).find(|id| !leaders.contains(id)).unwrap();
-        cluster.send(2, META, Request::Command(Command::Split(Cut::To(2)).into()));
-        cluster.wait_for(1_000, |cluster| {
-            cluster.in_flight.iter().any(|it| it.from == kept && format!("{it:?}").contains("Fit {"))
-        });
-        let paused = cluster.host(kept).node.take();
-        await_birth(&mut cluster);
-        let entry = cluster.replica(leaders[0], SHARD).unwrap().last_index;
-        cluster.host(kept).node = paused;
-        let refused_by = cluster.now_ms + 4_000;
-        cluster.wait_for(5_000, |cluster| {
-            let has_the_map = |text: String| text.contains("Map") || text.contains(&META.to_string());
-            cluster.in_flight.retain(|it| !(misses_the_map && it.to == kept && has_the_map(format!("{it:?}"))));
-            cluster.replica(kept, SHARD).unwrap().last_index >= entry || misses_the_map && cluster.now_ms >= refused_by
-        });
-        assert_eq!(map(&mut cluster, kept).shards.len(), if misses_the_map { 1 } else { 2 });
+    assert!(serves_from_one_disk(false, |_| ()));
+    assert!(serves_from_one_disk(true, |_| ()), "the repair never ends");
+}
 
-        let lost = Vec::from_iter((1..=3).filter(|&id| id != kept));
-        lost.iter().for_each(|&id| cluster.wipe(id));
-        cluster.in_flight.clear();
-        (0..30).any(|_| {
-            cluster.pass(2_000);
-            let risk = Risk { unix_micros: 1_800_000_000_000_000 + cluster.now_ms * 1_000, ..Risk::default() };
-            lost.iter().for_each(|&id| _ = cluster.command(id, Command::AcceptRisk(risk)));
-            cluster.layout = map(&mut cluster, kept).layout;
-            let count = |shard| match cluster.call(kept, shard, scan_all()) {
-                Some(Response::Rows { rows, .. }) => rows.len(),
-                _ => 0,
-            };
-            [SHARD, CHILD].map(count).iter().sum::<usize>() == ROWS
-        })
+/// An open bug: journal/bugs/recovery-loses-a-split.md. A node that sees no newer map's epoch takes the entry, as 0.4.0 did.
+#[test]
+#[should_panic(expected = "the repair never ends")]
+fn a_repair_ends_although_an_earlier_release_has_left_its_disk_a_splits_entry_and_no_map() {
+    let hide_epoch = |message: &mut leasehold_core::node::PeerMessage| {
+        let bytes = format::encode(message);
+        let mut rest = &bytes[..];
+        format::take::<(Format, u64, NodeId, NodeId, u8, Format)>(&mut rest).unwrap();
+        let before = &bytes[..bytes.len() - rest.len()];
+        let _epoch: u64 = format::take(&mut rest).unwrap();
+        *message = format::decode(&[before, &[0], rest].concat()).unwrap();
     };
-    assert!(serves(false));
-    assert!(serves(true), "the repair never ends");
+    assert!(serves_from_one_disk(false, hide_epoch));
+    assert!(serves_from_one_disk(true, hide_epoch), "the repair never ends");
+}
+
+fn serves_from_one_disk(misses_the_map: bool, edit: impl Fn(&mut leasehold_core::node::PeerMessage)) -> bool {
+    let mut cluster = patient(5);
+    let leaders = [SHARD, META].map(|group| cluster.leader(group).unwrap());
+    let kept = (1..=3).find(|id| !leaders.contains(id)).unwrap();
+    cluster.send(2, META, Request::Command(Command::Split(Cut::To(2)).into()));
+    cluster.wait_for(1_000, |cluster| {
+        cluster.in_flight.iter().any(|it| it.from == kept && format!("{it:?}").contains("Fit {"))
+    });
+    let paused = cluster.host(kept).node.take();
+    await_birth(&mut cluster);
+    let entry = cluster.replica(leaders[0], SHARD).unwrap().last_index;
+    cluster.host(kept).node = paused;
+    let refused_by = cluster.now_ms + 4_000;
+    cluster.wait_for(5_000, |cluster| {
+        let has_the_map = |text: String| text.contains("Map") || text.contains(&META.to_string());
+        cluster.in_flight.retain(|it| !(misses_the_map && it.to == kept && has_the_map(format!("{it:?}"))));
+        cluster.in_flight.iter_mut().filter(|it| it.to == kept).for_each(&edit);
+        cluster.replica(kept, SHARD).unwrap().last_index >= entry || misses_the_map && cluster.now_ms >= refused_by
+    });
+    assert_eq!(map(&mut cluster, kept).shards.len(), if misses_the_map { 1 } else { 2 });
+
+    let lost = Vec::from_iter((1..=3).filter(|&id| id != kept));
+    lost.iter().for_each(|&id| cluster.wipe(id));
+    cluster.in_flight.clear();
+    (0..30).any(|_| {
+        cluster.pass(2_000);
+        let risk = Risk { unix_micros: 1_800_000_000_000_000 + cluster.now_ms * 1_000, ..Risk::default() };
+        lost.iter().for_each(|&id| _ = cluster.command(id, Command::AcceptRisk(risk)));
+        cluster.layout = map(&mut cluster, kept).layout;
+        let count = |shard| match cluster.call(kept, shard, scan_all()) {
+            Some(Response::Rows { rows, .. }) => rows.len(),
+            _ => 0,
+        };
+        [SHARD, CHILD].map(count).iter().sum::<usize>() == ROWS
+    })
 }
