@@ -442,7 +442,6 @@ def test_a_traceparent_may_come_as_metadata(cluster: Cluster, spawn: Spawn) -> N
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-snapshot-drop.md")
 def test_a_late_drop_leaves_a_name_that_was_given_to_the_same_snapshot_again(
     db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

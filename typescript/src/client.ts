@@ -208,10 +208,12 @@ export class Client {
   /** Says whether there was one of that name. */
   async dropSnapshot(name: string, options: CallOptions = {}): Promise<boolean> {
     text("a name", name);
-    const found = (await this.snapshots(options)).find((one) => one.name === name);
+    checkOptions(options, ["signal"]);
+    const { snapshots, heard } = await this.#gateways.ask(pb.GatewayService.listSnapshots, {}, options);
+    const found = snapshots.find((one) => one.name === name);
     if (!found) return false;
-    // With the timestamp, a copy that a gateway completes late leaves the name's next snapshot alone.
-    const request = { name, timestamp: found.timestamp };
+    // With these, a copy that a gateway completes late undoes no later `keep`.
+    const request = { name, timestamp: found.timestamp, heard };
     return (await this.#gateways.ask(pb.GatewayService.dropSnapshot, request, options)).existed;
   }
 

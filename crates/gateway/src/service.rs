@@ -184,12 +184,14 @@ impl Gateway for Methods {
         &self,
         request: tonic::Request<api::Empty>,
     ) -> Result<tonic::Response<api::NamedSnapshots>, Status> {
-        let listed = self.on_behalf_of(&request)?.db.snapshots().await.map_err(unanswered)?;
+        let db = self.on_behalf_of(&request)?.db;
+        let listed = db.snapshots().await.map_err(unanswered)?;
+        let heard = Some(db.timestamp().await.map_err(unanswered)?.0);
         let snapshots =
             listed.into_iter().map(|leasehold::NamedSnapshot { name, at, age_ms, left_ms, lost, .. }| {
                 api::NamedSnapshot { name, timestamp: at.0, age_ms, left_ms, lost }
             });
-        Ok(tonic::Response::new(api::NamedSnapshots { snapshots: snapshots.collect() }))
+        Ok(tonic::Response::new(api::NamedSnapshots { snapshots: snapshots.collect(), heard }))
     }
 
     async fn drop_snapshot(
@@ -197,10 +199,13 @@ impl Gateway for Methods {
         request: tonic::Request<api::DropSnapshotRequest>,
     ) -> Result<tonic::Response<api::SnapshotDropped>, Status> {
         let db = self.on_behalf_of(&request)?.db;
-        let api::DropSnapshotRequest { name, timestamp } = request.into_inner();
+        let api::DropSnapshotRequest { name, timestamp, heard } = request.into_inner();
         let existed = match timestamp {
             Some(at) => {
-                let heard = db.timestamp().await.map_err(unanswered)?;
+                let heard = match heard {
+                    Some(heard) => leasehold::Timestamp(heard),
+                    None => db.timestamp().await.map_err(unanswered)?,
+                };
                 db.drop_snapshot_at(name, leasehold::Timestamp(at), heard).await.map(|()| true)
             }
             None => db.drop_snapshot(&name).await,

@@ -115,9 +115,12 @@ class Client:
     async def drop_snapshot(self, name: str) -> bool:
         """Says whether there was one of that name."""
         request = pb.DropSnapshotRequest(name=name)
-        for snapshot in await self.snapshots():
+        listed = await self._gateways.ask("ListSnapshots", pb.Empty(), pb.NamedSnapshots)
+        if listed.HasField("heard"):
+            request.heard = listed.heard
+        for snapshot in listed.snapshots:
             if snapshot.name == request.name:
-                # So a copy that a gateway completes late leaves the name's next snapshot alone.
+                # So a copy that a gateway completes late undoes no later `keep`.
                 request.timestamp = snapshot.timestamp
                 return (await self._gateways.ask("DropSnapshot", request, pb.SnapshotDropped)).existed
         return False

@@ -105,10 +105,12 @@ class Keep(_message.Message):
     def __init__(self, name: _Optional[str] = ..., keep_ms: _Optional[int] = ...) -> None: ...
 
 class NamedSnapshots(_message.Message):
-    __slots__ = ("snapshots",)
+    __slots__ = ("snapshots", "heard")
     SNAPSHOTS_FIELD_NUMBER: _ClassVar[int]
+    HEARD_FIELD_NUMBER: _ClassVar[int]
     snapshots: _containers.RepeatedCompositeFieldContainer[NamedSnapshot]
-    def __init__(self, snapshots: _Optional[_Iterable[_Union[NamedSnapshot, _Mapping]]] = ...) -> None: ...
+    heard: int
+    def __init__(self, snapshots: _Optional[_Iterable[_Union[NamedSnapshot, _Mapping]]] = ..., heard: _Optional[int] = ...) -> None: ...
 
 class NamedSnapshot(_message.Message):
     __slots__ = ("name", "timestamp", "age_ms", "left_ms", "lost")
@@ -125,12 +127,14 @@ class NamedSnapshot(_message.Message):
     def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., age_ms: _Optional[int] = ..., left_ms: _Optional[int] = ..., lost: bool = ...) -> None: ...
 
 class DropSnapshotRequest(_message.Message):
-    __slots__ = ("name", "timestamp")
+    __slots__ = ("name", "timestamp", "heard")
     NAME_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    HEARD_FIELD_NUMBER: _ClassVar[int]
     name: str
     timestamp: int
-    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ...) -> None: ...
+    heard: int
+    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., heard: _Optional[int] = ...) -> None: ...
 
 class SnapshotDropped(_message.Message):
     __slots__ = ("existed",)
