@@ -268,11 +268,10 @@ fn a_repair_ends_although_its_disk_was_sent_a_splits_entry_and_not_its_map() {
 fn a_repair_ends_although_an_earlier_release_has_left_its_disk_a_splits_entry_and_no_map() {
     let hide_epoch = |message: &mut leasehold_core::node::PeerMessage| {
         let bytes = format::encode(message);
-        let mut rest = &bytes[..];
-        format::take::<(Format, u64, NodeId, NodeId, u8, Format)>(&mut rest).unwrap();
-        let before = &bytes[..bytes.len() - rest.len()];
-        let _epoch: u64 = format::take(&mut rest).unwrap();
-        *message = format::decode(&[before, &[0], rest].concat()).unwrap();
+        let head = (message.cluster, message.from, message.to, message.reactor, message.format);
+        let (before, rest) = bytes.split_at(format::encode(&head).len());
+        let last_of_epoch = rest.iter().position(|&byte| byte < 0x80).unwrap();
+        *message = format::decode(&[before, &[0], &rest[last_of_epoch + 1..]].concat()).unwrap();
     };
     assert!(serves_from_one_disk(false, hide_epoch));
     assert!(serves_from_one_disk(true, hide_epoch), "the repair never ends");
