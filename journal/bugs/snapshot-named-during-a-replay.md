@@ -1,11 +1,15 @@
-# A snapshot that is named during a replay is listed as kept
+# A snapshot that was named during a replay was listed as kept
 
-Open. **Found by** an independent tester, which is a model.
+**Found by** an independent tester, which is a model.
 
-**How it shows.** `leasehold snapshot NAME` succeeds while a continuous backup is restored. Afterwards `snapshots` gives it its full time, and reads of it rightly fail as `too_old`.
+**How it showed.** `leasehold snapshot NAME` succeeded while a continuous backup was restored. Afterwards `snapshots` gave it its full time, and reads of it rightly failed as `too_old`.
 
-**Cause.** A shard's `Unkept` names only the snapshots that its retention has lost, and not those that `Superseded::affects`.
+**Cause.** A shard [told the meta group](dead-names-listed.md) only of the snapshots that its retention had lost.
 
-**A possible fix,** not yet tried: name those too, once the replay has ended. The restore's own snapshot dates from the replay's start, and must stay usable.
+**Fix.** It also tells of those from during any restore into an empty cluster, with its next report. A restore's span now begins just after its own snapshot, which so stays listed as kept. It needs format 7, as the refusals do.
 
-**Test.** `a_snapshot_that_is_named_during_a_replay_is_not_listed_as_kept`, which is expected to fail.
+**Cost.** A restore that has begun again takes its snapshot inside that span, so its name is listed as lost. The restore can still use it.
+
+**Why the tests missed it.** They read such a snapshot, and did not list it.
+
+**Test.** `a_snapshot_that_is_named_during_a_replay_is_not_listed_as_kept`.

@@ -359,9 +359,7 @@ fn a_repeat_undoes_no_deletion_unasked_although_its_shard_has_lost_rows_again() 
     assert_eq!(site.ok(&["get", "gate"]), "1\n");
 }
 
-/// An open bug: journal/bugs/snapshot-named-during-a-replay.md.
 #[test]
-#[should_panic(expected = "an unreadable snapshot is listed as kept")]
 fn a_snapshot_that_is_named_during_a_replay_is_not_listed_as_kept() {
     let source = Site::start(1, 1);
     let target =
@@ -372,6 +370,8 @@ fn a_snapshot_that_is_named_during_a_replay_is_not_listed_as_kept() {
     follower.process.kill();
     interrupt(&target, live, &[]);
     eventually(|| target.run(&["snapshot", "hourly"]), |ran| ran.code == 0);
+    wait_for_a_lost_snapshot(&target);
+    assert_eq!(target.ok(&["snapshots"]).matches("lost").count(), 1, "the restore's own is still kept");
     target.ok(&["restore", live]);
     (0..2).for_each(|_| wait_out_the_history(&target));
     let is_kept = target.ok(&["snapshots"]).lines().any(|line| line.contains("hourly") && !line.contains("lost"));

@@ -31,10 +31,6 @@ impl Retention {
         at >= self.safe_point || self.snapshots.binary_search(&at).is_ok()
     }
 
-    pub fn unreadable(&self, snapshots: &[Timestamp]) -> Vec<Timestamp> {
-        snapshots.iter().copied().filter(|&at| !self.is_readable(at)).collect()
-    }
-
     /// Whether a read can still find a version that was committed at `from` and replaced at `until`.
     pub fn needs(&self, from: Timestamp, until: Timestamp) -> bool {
         let first_to_see = self.snapshots.get(self.snapshots.partition_point(|&at| at < from));

@@ -562,7 +562,9 @@ impl Leader {
                 let oldest = history::oldest_verdict(&self.overlay.over(cx.rows), wanted.verdicts, &unresolved);
                 // One that cannot be read may be of any age.
                 let verdicts = self.unless_damaged(oldest)?.unwrap_or(Timestamp::NONE);
-                let unkept = self.state.header.retention.unreadable(&wanted.snapshots);
+                let (retention, superseded) = (&self.state.header.retention, &self.state.missing.superseded);
+                let is_unkept = |&at: &Timestamp| !retention.is_readable(at) || superseded.affects(at);
+                let unkept = Vec::from_iter(wanted.snapshots.iter().copied().filter(is_unkept));
                 if cx.map.format >= 7 && !unkept.is_empty() {
                     self.out.send(Output::Group(META, Route::Leader, GroupMessage::Unkept(New(unkept))));
                 }
