@@ -20,3 +20,12 @@
 **Why the tests missed it.** They split only during restores of a whole cluster.
 
 **Tests.** `the_restore_of_a_shard_that_splits_undoes_no_deletion` and `nor_do_its_repeats_for_each_heir_in_any_order`.
+
+## Two more ways to a first run
+
+**Found by** another independent tester, a model.
+
+- An heir's repeat listed the names, and another heir's then handed the name on. The first found it gone, and counted as a first run. It now lists them again. Only the tester's script shows that, since it must stop the command between two calls.
+- `--incomplete` dropped the name, although the shard stayed closed. It now leaves it, and a restore of any moment into a closed shard is a repeat. `nor_does_the_restore_that_follows_an_incomplete_one` shows it.
+
+**What stays.** If heirs' repeats end at the same time, one can hand a name to another that has ended. That name then lapses after a week.

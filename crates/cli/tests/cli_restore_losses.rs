@@ -334,6 +334,63 @@ fn nor_do_its_repeats_for_each_heir_in_any_order() {
     }
 }
 
+#[test]
+fn nor_does_the_restore_that_follows_an_incomplete_one() {
+    let site = with_tickets(Site::start(1, 1), |site| {
+        site.ok(&["backup", "skipping", "--skip", "0", "gate", "h"]);
+        give_up(site, "0");
+    });
+    site.ok(&["restore", "skipping", "--shard=0", "--incomplete"]);
+    import(&site, &lines("ticket/", 0..20, None));
+    site.ok(&["restore", "night", "--shard=0"]);
+    assert!(site.ok(&["scan"]) == "gate\t1\n", "deleted rows are back");
+    assert!(!site.ok(&["snapshots"]).contains("leasehold-restore"));
+}
+
+#[test]
+fn no_restore_begins_while_a_buyer_has_locked_one_of_its_rows_as_absent() {
+    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 2));
+    let (restore, mut bob) = (&["restore", &local(&source, "night")], target.shell(&["--lease", "5m"]));
+    bob.ok(&["begin", "lock ticket/7"]);
+    assert!(target.refused(restore).contains("an application has locked \"ticket/7\""));
+    assert_eq!(target.ok(&["scan"]), "");
+    bob.ok(&["rollback"]);
+    target.ok(restore);
+}
+
+/// The restore's last transaction waits for a copy of the marker.
+#[test]
+fn a_repeat_undoes_no_sale_from_after_the_shards_have_opened() {
+    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
+    let (command, mut gate) = (&["restore", &local(&source, "night")], hold(&target, "gate"));
+    let mut restore = Talk::start(target.command(command));
+    wait_for_a_waiter(&target);
+    let mut copy = hold(&target, &format!("{MARKER}/0"));
+    gate.ok(&["rollback"]);
+    eventually(|| target.run(&["put", "ticket/7", "sold"]), |ran| ran.code == 0);
+    restore.process.kill();
+    copy.ok(&["rollback"]);
+    target.ok(command);
+    assert!(target.ok(&["get", "ticket/7"]) == "sold\n", "the sale is undone");
+    assert_eq!(target.ok(&["scan", "--prefix", MARKER]), "");
+}
+
+/// An open bug: journal/bugs/import-beside-given-up-rows.md.
+#[test]
+#[should_panic(expected = "the import fails")]
+fn an_import_into_given_up_rows_waits_for_a_lock() {
+    let site = with_tickets(Site::start(1, 1), |site| give_up(site, "0"));
+    import(&site, &lines("t/", 0..1, Some("first")));
+    site.ok(&["split", "--to", "2"]);
+    fs::write(local(&site, "rows"), lines("t/", 0..20, Some("second"))).unwrap();
+    let mut gate = hold(&site, "t/0");
+    let mut import = Talk::start(site.command(&["import", "rows", "--overwrite"]));
+    let waits = || site.report(&["locks"])["locks"].as_array().unwrap().iter().any(|lock| lock["waiting"] != 0);
+    eventually(|| import.process.exit_status().is_some() || waits(), |&it| it);
+    gate.ok(&["rollback"]);
+    assert!(exit_code(import) == 0, "the import fails");
+}
+
 /// Its refusal names the snapshot.
 fn accept_that_deleted_rows_return(site: &Site, restore: &[&str]) {
     let refusal = site.refused(restore);

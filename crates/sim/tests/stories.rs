@@ -254,7 +254,7 @@ fn a_holds_ttl_survives_a_hidden_pause_that_neither_leader_nor_caller_knows_of()
         let script = format!(
             "ann: begin lease:3s\nann: lock seat/A1\nann: put seat/A1 ann\nann: detach 8s\n\
             cut seat2 from seat3\ndeafen seat1 from seat2 seat3\n{fault} seat1\nadvance 3s\nresume seat1\n\
-            eve: extend ann 20s &\nadvance 5ms\nheal seat1\nheal seat2\nadvance 19s\nbob: resume ann\nbob: commit\n---\n"
+            eve: lock seat/B1 &\nadvance 5ms\neve: begin\neve: extend ann 20s &\nadvance 5ms\nheal seat1\nheal seat2\nadvance 19s\nbob: resume ann\nbob: commit\n---\n"
         );
         leasehold_sim::story::tell(&script, false).script
     };

@@ -51,9 +51,9 @@ pub fn bases(place: &str) -> Vec<u64> {
     manifest.bases.iter().map(|base| base.summary.timestamp.0).collect()
 }
 
-/// A transaction that holds up whatever writes the key.
+/// A transaction that holds up whatever writes the key. It passes for a rival restore's, or none would begin in an empty cluster.
 pub fn hold(site: &Site, key: &str) -> Talk {
-    let mut holder = site.shell(&["--lease", "5m"]);
+    let mut holder = site.shell(&["--lease", "5m", "--name", "leasehold restore"]);
     holder.ok(&["begin", &format!("lock {key}")]);
     holder
 }

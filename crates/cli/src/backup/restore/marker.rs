@@ -5,6 +5,7 @@
 //! It is in the cluster, so that any machine can go on with it, and so that it cannot outlast the rows that it describes.
 //! Each shard also has a copy of it as it began, since its own shard may lose it while the others stay half restored.
 
+use super::replay;
 use super::source::Source;
 use super::start::{NAME, Start};
 use crate::backup::patience::Outage;
@@ -22,6 +23,8 @@ pub const KEY: &[u8] = leasehold_proto::RESTORE_MARKER;
 const SOURCES_KEY: &[u8] = b"\x00leasehold/unfinished-source";
 /// A backup that has either lacks rows.
 pub const KEYS: [&[u8]; 2] = [KEY, SOURCES_KEY];
+/// The stage after the last row. The shards may have opened, so nothing may be written again.
+const LOADED: usize = u32::MAX as usize;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Marker {
@@ -46,9 +49,13 @@ impl Marker {
         Marker { backup: source.identity(), base, until, owner, deadline, base_lanes, stage, done }
     }
 
-    /// Stores a new one in an empty cluster, or takes over one that was found.
-    pub async fn claim(self, db: &Client, start: &Start<'_>) -> Result<Marker> {
+    /// Stores a new one in an empty cluster, or takes over one that was found. Unless all is loaded, it closes the shards.
+    pub async fn claim(self, db: &Client, start: &Start<'_>, writes_once: bool) -> Result<Marker> {
         let owner = start.of_this_run;
+        // A rival may have closed them already.
+        if db.map().format >= 7 {
+            db.see_missing_rows_as_absent();
+        }
         let claimed = if self.owner == Timestamp::NONE {
             let new = Marker { owner, ..self };
             new.save(db, true).await.map(|()| new)?
@@ -57,13 +64,26 @@ impl Marker {
         };
         // Before the first row. Until the marker was there, nothing kept another restore out.
         if claimed.deadline == Timestamp::NONE {
-            if crate::bulk::has_more_rows_than(db, 1).await? {
+            if let Some(refusal) = close_if_unused(db, owner, writes_once).await? {
+                replay::end(db, &db.portions(), owner).await?;
                 claimed.remove(db).await?;
-                bail!(Error::Invalid(super::HAS_ROWS.into()));
+                bail!(Error::Invalid(refusal));
             }
             claimed.write_everywhere(db, false).await?;
+        } else if !claimed.is_loaded() {
+            replay::begin(db, owner, writes_once).await?;
         }
         start.keep(NAME, Duration::from_millis(MAX_KEEP_MS)).await.map(|()| claimed)
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.stage == LOADED
+    }
+
+    /// Before the shards open.
+    pub async fn save_as_loaded(&self, db: &Client) -> Result<()> {
+        let deadline = self.deadline.max(self.owner);
+        Marker { deadline, stage: LOADED, done: Vec::new(), ..*self }.save(db, false).await
     }
 
     /// With its copies, and no progress.
@@ -151,6 +171,38 @@ impl Marker {
         };
         Outage::Fail.repeat(take).await
     }
+}
+
+/// Or else says what is in the way. Whoever has locked a row as absent could still commit, and the restore would replace that.
+/// Closed shards grant no more locks, so one that is not found here has ended, and its rows are found next.
+async fn close_if_unused(db: &Client, owner: Timestamp, writes_once: bool) -> Result<Option<String>> {
+    let rows = async || Ok(crate::bulk::has_more_rows_than(db, 1).await?.then(|| super::HAS_ROWS.to_owned()));
+    if let found @ (Ok(Some(_)) | Err(_)) = rows().await {
+        return found;
+    }
+    replay::begin(db, owner, writes_once).await?;
+    match Outage::Fail.repeat(|| applications_lock(db)).await? {
+        Some(key) => Ok(Some(format!(
+            "an application has locked \"{}\" in this cluster, and may yet commit: see `leasehold locks`",
+            crate::spelling::spell(&key)
+        ))),
+        None => rows().await,
+    }
+}
+
+async fn applications_lock(db: &Client) -> Result<Option<Key>> {
+    const LISTED: u32 = 1_000;
+    for answer in db.call_portions(db.portions(), Request::Locks { prefix: Key::new(), limit: LISTED }).await? {
+        let Response::Locks(locks) = answer else { bail!(Error::from(answer)) };
+        for lock in &locks {
+            let answer = db.call_leader(lock.primary, Request::Leases { txns: vec![lock.holder] }).await?.response;
+            let Response::Leases(open) = answer else { bail!(Error::from(answer)) };
+            if locks.len() == LISTED as usize || open.iter().any(|lease| lease.name != super::CLIENT) {
+                return Ok(Some(lock.key.clone()));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// What the shards that answer show. One that does not may be lost too.

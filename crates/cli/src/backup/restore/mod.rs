@@ -53,6 +53,7 @@ use vet::Needed;
 use wanted::Wanted;
 
 const THREADS: usize = 8;
+const CLIENT: &str = "leasehold restore";
 const HAS_ROWS: &str = "the cluster has rows already: restore into a new one, or give --prefix or --overwrite";
 
 /// Load a backup into an empty cluster of any shard count, or bring back one range of keys
@@ -134,7 +135,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (secret, runtime) = (args.key_file.as_deref().map(Secret::read).transpose()?, crate::target::runtime(THREADS)?);
     let open = Source::open(&args.location, secret.as_ref(), args.until.or(args.before));
     let mut source = runtime.block_on(open).with_context(|| args.refused())?;
-    let (target, builder) = (&args.common.target, Client::builder().name("leasehold restore"));
+    let (target, builder) = (&args.common.target, Client::builder().name(CLIENT));
     let changed = match mode {
         Mode::Check => runtime.block_on(args.vet(&mut source, Needed::Everything)).map(|()| None),
         Mode::DryRun(prefix) => target.with_threads(THREADS, builder, async |db| {
@@ -223,7 +224,7 @@ impl Args {
         } else if let Target::Unfinished(marker) = &before {
             self.go_on_with(db, source, marker, start).await?;
         } else if let Some(restore) = of_missing_rows {
-            restore.go_on(db, start).await?;
+            restore.go_on(db, start, !losses.is_empty()).await?;
         }
         let wanted = Wanted::find(db, shard, self.overwrite).await?;
         self.vet(source, Needed::Moment(cluster, self.prefix.as_ref())).await?;
@@ -266,7 +267,8 @@ impl Args {
                 _ => start.moving_during(merge::restore(db, source, &wanted, rate)).await?,
             }
             self.finish(db, scope, start, claimed).await?;
-            if let Some(restore) = of_missing_rows {
+            // A shard that stays closed awaits another restore, which must undo nothing either.
+            if let Some(restore) = of_missing_rows.filter(|_| !self.incomplete || losses.is_empty()) {
                 restore.end(db).await?;
             }
             Ok(changed)
@@ -286,7 +288,7 @@ impl Args {
             // 0.4.0 named the backup in another way, and made no copies.
             let has_copies = marker.backup == source.identity();
             ensure!(
-                self.overwrite || !has_copies || !Copies::find(db).await?.may_have_ended,
+                self.overwrite || !(marker.is_loaded() || has_copies && Copies::find(db).await?.may_have_ended),
                 "{marker}, but a shard may have gone back since, and the restore may have ended. If no application has written, \
                  add --overwrite to begin again. If it had ended, run `leasehold delete --prefix '{}'`, `reopen` that \
                  shard, and restore it with --shard and --overwrite",
@@ -319,6 +321,7 @@ impl Args {
             }
             return start.expect_no_loss().await;
         };
+        marker.save_as_loaded(db).await?;
         replay::end(db, &Losses::find(db, &start.portions()).await?.replaying, marker.owner).await?;
         marker.remove(db).await?;
         // That may have waited for a shard's recovery.
@@ -372,12 +375,11 @@ async fn fill(
     wanted: &Wanted,
     rate: Option<u64>,
 ) -> Result<Marker> {
-    let marker = marker.claim(db, start).await?;
-    if db.map().format >= 7 {
-        // Without a plan, `merge` writes only last versions.
-        replay::begin(db, marker.owner, source.plan().is_none_or(|(_, plan)| plan.changes.is_empty())).await?;
-    }
-    if source.plan().is_some() {
+    // Without a plan, `merge` writes only last versions.
+    let marker = marker.claim(db, start, source.plan().is_none_or(|(_, plan)| plan.changes.is_empty())).await?;
+    if marker.is_loaded() {
+        return Ok(marker);
+    } else if source.plan().is_some() {
         parallel::restore(db, source, Some(marker.clone()), rate).await?;
     } else {
         merge::restore(db, source, wanted, rate).await?;

@@ -15,7 +15,7 @@ use std::time::Duration;
 /// Meanwhile the cluster keeps the rows that applications replace.
 const KEPT_FOR: Duration = Duration::from_secs(7 * 86_400);
 
-/// A restore of another moment is no repeat.
+/// A restore of another moment is a repeat only while the shard is closed.
 #[derive(Clone, Copy)]
 pub struct ShardRestore {
     pub portion: Portion,
@@ -43,11 +43,20 @@ impl ShardRestore {
     }
 
     /// Moves `start` back to the first run's, if there was one.
-    pub async fn go_on(self, db: &Client, start: &Start<'_>) -> Result<()> {
-        let unfinished = Outage::Fail.repeat(|| self.unfinished(db)).await?;
-        for name in unfinished.iter().filter(|(it, _)| it.until == self.until).map(|(it, _)| it.name()) {
+    pub async fn go_on(self, db: &Client, start: &Start<'_>, is_closed: bool) -> Result<()> {
+        let list = async || {
+            let all = Outage::Fail.repeat(|| self.unfinished(db)).await?.into_iter().map(|(it, _)| it);
+            anyhow::Ok(Vec::from_iter(all.filter(|it| is_closed || it.until == self.until).map(ShardRestore::name)))
+        };
+        let mut names = list().await?;
+        while let Some(name) = names.pop() {
+            let earlier = start.go_back_to(&name).await?;
+            if earlier == Earlier::Unnamed {
+                // Another heir's restore may have just handed it on.
+                names = list().await?;
+            }
             ensure!(
-                start.go_back_to(&name).await? != Earlier::Unreadable,
+                earlier != Earlier::Unreadable,
                 "the cluster has given up the snapshot of this restore's earlier run, so rows that were deleted since would \
                  come back. To accept that, run `leasehold drop-snapshot {name}`, and then the restore again"
             );

@@ -8,8 +8,11 @@ use leasehold_proto::{Replay, Request, Response};
 
 /// `owner` is when this command began.
 pub async fn begin(db: &Client, owner: Timestamp, writes_once: bool) -> Result<()> {
-    db.see_missing_rows_as_absent();
-    Outage::Fail.repeat(|| tell(db, db.portions(), Replay { owner, ended_at: None, writes_once })).await
+    if db.map().format >= 7 {
+        db.see_missing_rows_as_absent();
+        Outage::Fail.repeat(|| tell(db, db.portions(), Replay { owner, ended_at: None, writes_once })).await?;
+    }
+    Ok(())
 }
 
 /// Unless a later command has taken over.
@@ -17,7 +20,7 @@ pub async fn end(db: &Client, portions: &[Portion], owner: Timestamp) -> Result<
     let end = || async {
         tell(db, portions.into(), Replay { owner, ended_at: Some(db.timestamp().await?), writes_once: true }).await
     };
-    Outage::Fail.repeat(end).await
+    if db.map().format >= 7 { Outage::Fail.repeat(end).await } else { Ok(()) }
 }
 
 async fn tell(db: &Client, portions: Vec<Portion>, replay: Replay) -> Result<()> {

@@ -372,7 +372,7 @@ fn a_late_lock_takes_nothing_for_a_hold_that_a_new_leader_has_dismissed() {
         }
         assert_eq!(rig.keys_of(ann), Some(Vec::new()));
         rig.restart();
-        rig.advance(20);
+        rig.advance(6_000);
         rig.send_under(AFTER, 1, Request::Lock(lock));
         rig.advance(20);
         rig.keys_of(ann) == Some(vec![STAYS])
