@@ -158,12 +158,20 @@ fn remove(dialler: &Dialler, address: &str) -> Result<String> {
 }
 
 fn drop_consumer(dialler: &Dialler, name: String) -> Result<String> {
-    let survey = Survey::take(dialler)?;
+    let mut survey = Survey::take(dialler)?;
+    let now = survey.ask_leaders([(META, Request::Timestamp)]).remove(&META);
     let (_, meta) = survey.leader(META).context("the meta group has no leader: see `leasehold status`")?;
     // `status` escapes what is not printable.
     let known = meta.activity.consumers.iter().find(|it| it.name == name || spell(&it.name) == name);
     let known = known.with_context(|| format!("the cluster has no consumer {name:?}: see `leasehold status`"))?;
-    tell_meta(dialler, Command::DropConsumer { name: known.name.clone() })?;
+    let command = match now {
+        _ if survey.map.format < 7 => Command::DropConsumer { name: known.name.clone() },
+        Some(Response::Timestamp(now)) => {
+            Command::DropConsumerUnlessStale(leasehold_proto::format::New((known.name.clone(), now)))
+        }
+        _ => bail!("the meta group did not answer: see `leasehold status`"),
+    };
+    tell_meta(dialler, command)?;
     Ok(format!(
         "Dropped {}. If it still runs and is behind the history window, it fails as too old.",
         spell(&known.name)

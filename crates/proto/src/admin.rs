@@ -35,6 +35,8 @@ pub enum Command {
     Job(Job),
     /// To [`crate::META`]: raises the cluster's format for good, which shuts out every build that does not know it.
     Finalize(Format),
+    /// `DropConsumer`, but refused if the name has been opened since this timestamp. So a late copy spares its next run.
+    DropConsumerUnlessStale(crate::format::New<7, (String, crate::Timestamp)>),
 }
 
 /// Bulk work for a node's background threads. It may hold credentials.

@@ -232,6 +232,16 @@ impl Consumers {
         Response::Bookmark(Box::new(bookmark), latest, Since(None))
     }
 
+    pub fn drop_unless_stale(&mut self, name: &str, heard: Timestamp, now_ms: u64) -> Response {
+        if self.parts_of(name).any(|(_, part)| part.opened_at > heard) {
+            return Response::Invalid(format!(
+                "the consumer {name:?} has started since this command did: see `leasehold status` before you repeat it"
+            ));
+        }
+        self.drop_all_parts(name.into(), now_ms);
+        Response::Done
+    }
+
     pub fn drop_all_parts(&mut self, name: String, now_ms: u64) {
         let ids: Vec<_> = self.parts_of(&name).map(|(id, _)| id.clone()).collect();
         self.dropped_until.retain(|_, end| now_ms < *end);

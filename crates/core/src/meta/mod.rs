@@ -406,6 +406,9 @@ impl Machine for Meta {
                 leader.consumers.drop_all_parts(name.clone(), cx.now);
                 Response::Done
             }
+            Request::Command(ref command) if let Command::DropConsumerUnlessStale(New((name, heard))) = &**command => {
+                leader.consumers.drop_unless_stale(name, *heard, cx.now)
+            }
             Request::Command(_) if leader.repair.is_some() => return Ok(()),
             Request::Command(ref command) if let Command::Split(cut) = **command => {
                 leader.splits.command(&leader.map, cx.micros, from, cut);
