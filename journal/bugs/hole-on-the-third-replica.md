@@ -9,6 +9,11 @@ They found their damage once it was back. The row had changed meanwhile, so the 
 
 **Fix.** A replica scrubs its store before it trims log that a peer lacks, once for each absence. A hole that it finds keeps the log, as before. Moves already waited for a scrub, for the same reason.
 
+The first fix missed splits, as an independent tester, a model, showed. A replica that died before it applied a split reaches the child only through the parent's log, and the parent trimmed that.
+Now a parent that is about to trim past a peer has its heirs on that node scrub, and keeps its log while they keep theirs. An heir that all its members have acknowledged asks for nothing.
+
+A damaged or purged part of the WAL is still trimmed at once. Keeping the first would cost the node all its logs at a restart, and keeping the second would break the promise of erasure.
+
 | Also considered | Why not |
 |---|---|
 | Always keep 128 MiB, whatever `--checkpoint-kib` says | It hides the loss from the test, and leaves it in longer absences. |
@@ -19,4 +24,4 @@ Damage that strikes both replicas after that scrub still leaves only a store tha
 
 **Why the tests missed it.** The simulator's seeds never damage one range on two replicas, and the scripted tests scrubbed before the log was trimmed, or damaged the rows afterwards.
 
-**Test.** `the_log_is_kept_for_an_absent_replica_although_nobody_has_met_the_damage_that_it_can_mend`, and the planted bug `trim_does_not_scrub`.
+**Test.** `the_log_is_kept_for_an_absent_replica_although_nobody_has_met_the_damage_that_it_can_mend`, `a_parent_keeps_its_log_for_a_replica_that_has_missed_the_split_and_can_mend_the_child`, and the planted bug `trim_does_not_scrub`.

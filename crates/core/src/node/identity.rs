@@ -66,6 +66,8 @@ impl Node {
         let mut reactors: Vec<_> = (0..config.reactors).map(empty).collect();
         let shared = (reactors[0].io.stored.clone(), reactors[0].io.consents.clone());
         reactors.iter_mut().for_each(|reactor| (reactor.io.stored, reactor.io.consents) = shared.clone());
+        let heirs = reactors[0].io.unvetted_heirs.clone();
+        reactors.iter_mut().for_each(|reactor| reactor.io.unvetted_heirs = heirs.clone());
         let (dead, health) = (reactors[0].io.dead.clone(), reactors[0].io.health.sibling());
         reactors.iter_mut().for_each(|Node { io, .. }| (io.dead, io.health) = (dead.clone(), health.sibling()));
         let first = &mut reactors[0];
@@ -104,6 +106,7 @@ impl Node {
             issued: Default::default(),
             dead: Default::default(),
             stored: Default::default(),
+            unvetted_heirs: Default::default(),
             consents: Default::default(),
             rng,
             transport: Transport::new(start, number),

@@ -18,7 +18,7 @@ use crate::timing::MS;
 use leasehold_proto::*;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 
 /// What any message is taken to cost a link. One may be full of packets as well as of bytes.
@@ -59,6 +59,8 @@ pub(super) struct Io {
     pub dead: Arc<Mutex<Vec<NodeId>>>,
     /// The groups that have an open store, on any of the node's reactors.
     pub stored: Arc<Mutex<BTreeSet<GroupId>>>,
+    /// The shards here that may need their ancestors' logs to mend, and whether one of those waits to trim.
+    pub unvetted_heirs: Arc<Mutex<BTreeMap<GroupId, bool>>>,
     pub consents: Arc<Mutex<Consents>>,
 
     /// Parts that the node has sent to itself.

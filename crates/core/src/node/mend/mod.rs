@@ -112,8 +112,9 @@ impl Mender {
     pub fn keeps_log(&mut self, io: &Io, raft: &Consensus, state: &mut State, spare: u64) -> bool {
         // After a start it has yet to look at the store.
         let is_wanted = self.store.is_none() || self.awaits_store(io) || self.kept_log.is_kept(raft);
+        self.vetting.hold_ancestors(io, raft, state, is_wanted);
         // A scrub needs room to end.
-        is_wanted || io.room != Room::Exhausted && !self.vetting.allows(raft, state, spare)
+        is_wanted || io.room != Room::Exhausted && !self.vetting.allows(io, raft, state, spare)
     }
 
     /// Whether the others should keep theirs.
@@ -187,6 +188,7 @@ impl Mender {
     pub fn settle(&mut self, io: &mut Io, raft: &mut Consensus, exec: &mut Executor) {
         let store = raft.store_id().filter(|_| exec.opened().is_some());
         if store != self.store {
+            self.vetting.release_ancestors(io, raft.group);
             let mut stored = io.stored.lock().unwrap();
             _ = if store.is_some() { stored.insert(raft.group) } else { stored.remove(&raft.group) };
             let (edition, mended, replaced) = (io.start ^ io.now, self.mended, self.replaced.take());
@@ -257,7 +259,8 @@ impl Mender {
     }
 
     /// Returns the store that it leaves behind.
-    pub fn close(self, io: &Io, group: GroupId) -> Option<StoreId> {
+    pub fn close(mut self, io: &Io, group: GroupId) -> Option<StoreId> {
+        self.vetting.release_ancestors(io, group);
         io.stored.lock().unwrap().remove(&group);
         self.replaced.map(|it| it.id)
     }

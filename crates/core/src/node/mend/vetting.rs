@@ -5,9 +5,13 @@
 //! Two replicas may have lost the same row without knowing it. Once no log reaches the third, its store can give only what has
 //! not changed since. So trimming past a peer waits for a scrub, as a move does. Any hole that it finds then
 //! [keeps the log](super::kept_log).
+//!
+//! A peer that has missed a split reaches the child only through the parent's log. So that waits for the child's replica too.
 
 use crate::node::exec::State;
+use crate::node::io::Io;
 use crate::node::raft::Consensus;
+use leasehold_proto::{GroupId, META};
 
 #[derive(Default)]
 pub struct Vetting {
@@ -16,20 +20,50 @@ pub struct Vetting {
     /// What was applied when the last scrub began. That counts until every member has this entry.
     began_at: u64,
     is_scrubbing: bool,
+    holds_ancestors: bool,
 }
 
 impl Vetting {
     /// Whether the log may be trimmed up to `index`.
-    pub fn allows(&mut self, raft: &Consensus, state: &mut State, index: u64) -> bool {
+    pub fn allows(&mut self, io: &Io, raft: &Consensus, state: &mut State, index: u64) -> bool {
         let shared = self.shared.max(raft.everyone());
         if index <= shared.max(raft.log().base().index) {
             return true;
         }
+        self.scrub_once(state, shared);
+        let mut is_held = self.is_scrubbing;
+        for (&heir, is_awaited) in io.unvetted_heirs.lock().unwrap().iter_mut() {
+            if io.map.lineage(heir).skip(1).any(|ancestor| ancestor == raft.group) {
+                (*is_awaited, is_held) = (true, true);
+            }
+        }
+        !is_held
+    }
+
+    fn scrub_once(&mut self, state: &mut State, shared: u64) {
         if self.began_at <= shared {
             state.store.scrub_now();
             (self.began_at, self.is_scrubbing) = (state.applied(), true);
         }
-        !self.is_scrubbing
+    }
+
+    /// At each tick. `keeps_log`: its own log is kept for some hole.
+    pub fn hold_ancestors(&mut self, io: &Io, raft: &Consensus, state: &mut State, keeps_log: bool) {
+        let may_be_unborn = self.shared == 0 && (io.map.founders()..META).contains(&raft.group);
+        let is_vetted = self.began_at > 0 && !self.is_scrubbing && !keeps_log;
+        if !may_be_unborn || is_vetted {
+            return self.release_ancestors(io, raft.group);
+        }
+        self.holds_ancestors = true;
+        if *io.unvetted_heirs.lock().unwrap().entry(raft.group).or_default() {
+            self.scrub_once(state, 0);
+        }
+    }
+
+    pub fn release_ancestors(&mut self, io: &Io, group: GroupId) {
+        if std::mem::take(&mut self.holds_ancestors) {
+            io.unvetted_heirs.lock().unwrap().remove(&group);
+        }
     }
 
     /// Call it just before acting on the store's holes.

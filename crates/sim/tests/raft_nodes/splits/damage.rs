@@ -118,6 +118,34 @@ fn stores_with(cluster: &mut Cluster, row: &Key) -> Vec<(NodeId, GroupId)> {
 }
 
 #[test]
+fn a_parent_keeps_its_log_for_a_replica_that_has_missed_the_split_and_can_mend_the_child() {
+    // The child has found its damage, or nothing has met it.
+    for found_at in [0, u64::MAX] {
+        let mut cluster = patient(16);
+        plan(&mut cluster, 2);
+        cluster.pass(100);
+        cluster.kill(3);
+        let planned = map(&mut cluster, 1);
+        let row = rows().find(|key| planned.owner(key, 2) == CHILD).unwrap();
+        await_birth(&mut cluster);
+        sell(&mut cluster, 1, CHILD, "first");
+        cluster.pass(100);
+        // Without the change log, only a store that catches up can give the row.
+        let records = Hole { part: Part::Verdicts, start: vec![u8::MAX; 16].into(), end: vec![u8::MAX; 25].into() };
+        for (id, range) in (1..=2).flat_map(|id| [(id, Hole::of_key(Space::Rows, &row)), (id, records.clone())]) {
+            cluster.host(id).disk.medium().damage_range(CHILD, Rot { range, spared: 0, found_at });
+        }
+        (0..300).for_each(|number| _ = sell(&mut cluster, 1, SHARD, &format!("later {number} ")));
+        cluster.pass(5_000);
+        cluster.start(3);
+        cluster.pass(10_000);
+        assert_eq!(stores_with(&mut cluster, &row), [1, 2, 3].map(|id| (id, CHILD)));
+        assert_eq!(cluster.said("shard 0: installed a snapshot"), 0);
+        assert!(cluster.replica(1, SHARD).unwrap().first_index > 200, "the log is still kept");
+    }
+}
+
+#[test]
 fn a_parents_snapshot_spares_the_last_copy_of_a_childs_row() {
     let mut cluster = patient(11);
     let row = strand_the_last_copy_in_a_parent(&mut cluster);

@@ -1,6 +1,8 @@
 //! A follower misses splits, and comes back with a full disk.
 
 use super::*;
+use leasehold_core::rows::{Hole, Part};
+use leasehold_sim::disk::Rot;
 
 /// The others have deleted and collected all its rows. If a shard is `damaged`, one of its rows is left, which only node 3 can read.
 fn missing_deletions(shards: u32, damaged: Option<GroupId>, has_entry: bool) -> (Cluster, Option<String>) {
@@ -35,6 +37,10 @@ fn missing_deletions(shards: u32, damaged: Option<GroupId>, has_entry: bool) -> 
     assert_eq!(stored(&mut cluster, 3, SHARD).len(), keys.len());
     if let Some((shard, key)) = damaged.zip(kept) {
         (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_row(shard, key));
+        // Or the change log would vouch for node 3's row, and the others would mend from it.
+        let range = Hole { part: Part::Verdicts, start: vec![u8::MAX; 16].into(), end: vec![u8::MAX; 25].into() };
+        let records = Rot { range, spared: 0, found_at: u64::MAX };
+        (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_range(shard, records.clone()));
     }
     let left = |cluster: &mut Cluster| (0..shards).map(|shard| stored(cluster, 1, shard).len()).sum::<usize>();
     cluster.wait_for(60_000, |cluster| left(cluster) <= kept.iter().count());
@@ -57,7 +63,7 @@ fn a_full_follower_deletes_a_store_from_before_a_split_once_its_rows_have_gone()
 fn it_keeps_one_that_has_the_last_sound_copy_of_a_row_of_either_half() {
     for shard in [SHARD, CHILD] {
         let (mut cluster, kept) = missing_deletions(2, Some(shard), false);
-        assert_eq!(cluster.said("deletes its store"), 0);
+        assert_eq!(cluster.said("shard 0: deletes its store"), 0);
         assert!(stored(&mut cluster, 3, SHARD).contains(&kept.unwrap().into()));
     }
 }
