@@ -120,3 +120,5 @@ There, each handoff takes one trip through that queue, which grows by the newcom
 from 4.5 s, and falls again at 6.5 s, once the admitted share has grown to all. Any queue that this throttle tolerates is too long for a hot row, so the cure would be a bound on each key's unanswered first calls. That was not built.
 
 The same burst, once each on later builds: at ordinary priority and a load near 400 the row fell to 120 commits a second, and 7,300 still waited at the end. At high priority, with the rule for a crawling queue, it kept 781 and worked its queue off.
+
+Two more runs at ordinary priority failed. At a load of 160 the row made only 207 commits a second before the burst. At 60 it made 200 to 740 during and after it, and fell to 63 only as 12,000 waiters timed out together. That dip was not traced.

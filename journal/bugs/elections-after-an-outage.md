@@ -23,6 +23,7 @@ I did not trace that run, but a test then showed this cause. So the grace now al
 | Before | 19 | 0 |
 | The first fix, twice | 0, 0 | 196, 0 |
 | Now | 0 | 0 |
+| Now, on 22 busy cores, with the stopped leader killed | 1 | 0 |
 
 **Not taken.** Large buffers could go on the lane of snapshots, but its echoes are shared with those of Raft's heartbeats. Coordinators could send smaller messages, but each answer has them go through all their transactions.
 

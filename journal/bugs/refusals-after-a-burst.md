@@ -49,6 +49,7 @@ On those the fix is not proven: in three pairs of runs, at a load average of 130
 ## A third: a share that had sunk to 2%
 
 Two traced runs of the new build had no refusal at a gate after the burst. In one, answers still took seconds, so the refusals were right. In the other the link had drained after 3 s, and refusals went on for 4 s more.
-The share had sunk to 2% while the link carried what had been admitted earlier, so the lull raised it only to a sixth. In a lull with prompt answers it now grows five times as fast, until nothing is refused. That was not measured on real processes.
+The share had sunk to 2% while the link carried what had been admitted earlier, so the lull raised it only to a sixth. In a lull with prompt answers it now grows five times as fast, until nothing is refused.
+Two more pairs of runs, with both fixes and at a load average of 60, did not tell the builds apart. In the nine seconds from 1 s after the burst, the old refused about 700 and 100, and the new 200 and 900.
 
 **Test.** `a_network_that_has_drained_after_a_burst_is_soon_used_in_full`.
