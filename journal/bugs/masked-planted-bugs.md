@@ -8,9 +8,9 @@
 | `absent_shard_loses_its_holds_snapshots` | The same | It is planted in both places that prevent it |
 | `oracle_only_through_meta` | [Clients carry timestamps](shard-cut-from-meta.md) | One more story cuts the client off too |
 
-## Five more
+## Ten more
 
-Independent testers, which are models, found that four more got through in 0.4.0. A run of the whole list then found the last one below.
+Independent testers, which are models, found that four more got through in 0.4.0. A run of the whole list then found six others.
 
 | Planted bug | Why its story passed | The new test |
 |---|---|---|
@@ -19,6 +19,10 @@ Independent testers, which are models, found that four more got through in 0.4.0
 | `transferee_is_being_removed` | No transfer was due | Stops the leader during the removal |
 | `any_term_is_the_transferees` | A replica that rejoins raises no term | Has one stand unheard, and waits for the transfer and not for a time |
 | `ignored_follower_is_no_voter` | The bond [ends at its holder](../cancelling-at-the-holder.md) first | Holds the cancellation back |
+| `record_moves_a_pinned_snapshot` | The changed row conflicts either way. Only seed 754 caught it | First locks an unchanged row |
+| `silent_courier_is_kept` | [A waiter now replaces it](slow-courier.md) | Has only a reader to take over |
+| `receipt_outlives_an_accepted_risk`, `start_by_receipt_is_not_logged` | Format 7 also logs the boot | Runs before `finalize` |
+| `full_disk_refuses_an_open_checkout` | The shard hears of the timestamp in time | Cuts it off |
 
 **Why it kept happening.** Each bug took a build of its own and all the stories, which alone take 90 s of processor time. So the whole list took hours, and was seldom run.
 
