@@ -245,19 +245,9 @@ async fn an_acknowledgement_for_a_name_that_a_repair_has_put_in_doubt_ends_and_s
 
     let cursor = db.watch(.., leasehold::Since::Now).await.unwrap().cursor();
     let acknowledge = async |db: &Client| db.acknowledge((..).into(), outbox.clone(), None, cursor, cursor, None).await;
-    let refused = async {
-        loop {
-            // On a busy machine this short timeout can end a call for another reason.
-            let Ok(hasty) = Client::builder().timeout(Duration::from_secs(1)).connect(site.cluster.endpoints()).await
-            else {
-                continue;
-            };
-            if acknowledge(&hasty).await.unwrap_err().to_string().contains("from a cursor") {
-                return;
-            }
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), refused).await.expect("the call goes on for ever");
+    let refused = tokio::time::timeout(Duration::from_secs(60), acknowledge(&db)).await;
+    let refusal = refused.expect("the call goes on for ever").unwrap_err().to_string();
+    assert!(refusal.contains("from a cursor"), "{refusal}");
     drop(db.watch_with(.., outbox.clone().since(cursor)).await.unwrap());
     acknowledge(&db).await.unwrap();
 }
