@@ -24,6 +24,8 @@ Independent testers, which are models, found that four more got through in 0.4.0
 | `receipt_outlives_an_accepted_risk`, `start_by_receipt_is_not_logged` | Format 7 also logs the boot | Runs before `finalize` |
 | `full_disk_refuses_an_open_checkout` | The shard hears of the timestamp in time | Cuts it off |
 
+**Open.** The story of `heartbeats_follow_a_move_late` has since stopped catching it, at 25 timings that were tried. The cause was not traced.
+
 **Why it kept happening.** Each bug took a build of its own and all the stories, which alone take 90 s of processor time. So the whole list took hours, and was seldom run.
 
 **Now** one build has every bug, each in a second body of its function, and a variable turns one on. `caught.txt` remembers the test that caught each, and the others are tried only when that one passes.
