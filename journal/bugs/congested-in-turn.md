@@ -12,8 +12,9 @@ and for a leader that sends over 5 MB or 3,500 messages a second.
 successor until both followers have said that they would vote (`could_win`), and its complaint then crosses the same link. The
 election ended 0.75 s after the fault, where 0.7 s is promised. The child could start with the parent's last acknowledgements.
 
-**The queue fills at a stroke, drains and fills again.** One of 5,000 later `sick` seeds showed this third kind, which has no test. No complaint arrived from the first
+**The queue fills at a stroke, drains and fills again.** One of 5,000 later `sick` seeds showed this third kind. No complaint arrived from the first
 burst, probably since the leader took it for a cut. It was replaced 0.8 s after that burst began.
+Of twelve stories with two bursts one is late, at 0.96 s: a burst of 0.2 s, and a lull of 0.1 s. `a_leader_is_replaced_on_time_although_its_link_fills_twice_in_a_row` is expected to fail. No fix was tried.
 
 **Complaints come late or with a gap.** Four of about 14,000 further seeds missed the 0.7 s by up to 0.18 s. In two, no complaint arrived for 80 and 150 ms just as the follower's trial passed.
 In the others, the first arrived only at the deadline or after it. These are [the third kind](../congested-links.md#failovers-that-missed-07-s) of late failover, and nothing was changed.

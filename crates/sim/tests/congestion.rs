@@ -92,3 +92,21 @@ fn a_node_whose_link_has_just_filled_is_not_given_its_shard_back() {
         assert!(!is_given(filled_at, 100), "its link filled at {filled_at} ms");
     }
 }
+
+/// An open bug: journal/bugs/congested-in-turn.md.
+#[test]
+#[should_panic(expected = "the election is late")]
+fn a_leader_is_replaced_on_time_although_its_link_fills_twice_in_a_row() {
+    let is_on_time = |lull: &str| {
+        let fill = "congest seat1 to 64000 behind 300ms &";
+        let script = format!(
+            "own machines\nadvance 1ms\n{fill}\nadvance 200ms\n{}\nadvance 400ms\nleaders seat\n---\n\n\
+            advance 1s\nleaders seat\n---\n",
+            lull.replace("fill", fill)
+        );
+        let told = leasehold_sim::story::tell(&script, false).script;
+        told.find("then seat").expect("the leader stays") < told.find("advance 1s").unwrap()
+    };
+    assert!(is_on_time("advance 100ms"));
+    assert!(is_on_time("heal seat1 &\nadvance 100ms\nfill"), "the election is late");
+}

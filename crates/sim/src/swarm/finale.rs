@@ -38,9 +38,9 @@ impl Run {
         self.await_that("the faults end", 20 * SECOND, |run| {
             run.pending == 0 && run.faults.iter().all(Option::is_none)
         })?;
-        self.attend_to_disks()?;
-        // An old store with the last copy of a range neither catches up nor leaves.
-        self.await_whole().or_else(|evidence| if self.lost_ranges().is_empty() { Err(evidence) } else { Ok(()) })?;
+        // An old store with the last copy of a range neither catches up nor leaves, so its disk goes on counting as bad.
+        let whole = self.attend_to_disks().and_then(|()| self.await_whole());
+        whole.or_else(|evidence| if self.lost_ranges().is_empty() { Err(evidence) } else { Ok(()) })?;
         self.await_that("every transaction ends", 60 * SECOND, |run| run.is_idle())?;
         self.await_that("no lock is left", self.time_to_unlock(), Run::is_unlocked)?;
         // One whose keys have all been unlocked may be left. If it is late, that is for the checks to say.

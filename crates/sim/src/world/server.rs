@@ -241,6 +241,9 @@ impl World {
                 let damaged = Vec::from_iter(self.medium(other).damaged_ranges().map(|(of, it)| (of, id, it.clone())));
                 self.history.stranded.extend(damaged.into_iter().filter(|it| it.0 == group));
             }
+            // A child may have been born while the nodes still looked for that log.
+            let children = Vec::from_iter(self.newest_map().children(group, 0..self.layout));
+            children.into_iter().for_each(|child| self.inherit_stranded(child));
         }
     }
 

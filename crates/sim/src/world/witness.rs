@@ -47,7 +47,7 @@ impl World {
     }
 
     /// A child shares its parent's files. So what explains a loss there also explains the damage that the child is born with.
-    fn inherit_stranded(&mut self, child: GroupId) {
+    pub(super) fn inherit_stranded(&mut self, child: GroupId) {
         let mut born_with = RangeSet::default();
         for node in self.nodes() {
             born_with
