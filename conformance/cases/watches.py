@@ -114,26 +114,21 @@ def a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit(w: Worl
     assert w.db.watch(prefix=w.key, name=w.key).values(1) == ["a"]
 
 
-@case()
+@case(slow=True)
 def a_saved_cursor_stays_good_on_a_quiet_range_and_acknowledges_nothing(w: World) -> None:
-    def is_current_for(seconds: float) -> bool:
-        age, [consumer] = time.monotonic() - since, w.cluster.consumers()
-        return not consumer["lost"] and consumer["lag_ms"] / 1000 < age - seconds
-
     w.use_own_cluster("--shards", "1", "--history", "1s")
     options = {"prefix": w.key, "name": w.key, "manual_ack": True}
     with w.db.watch(**options) as watch:
         w.db.put(w.key, "a")
         saved = watch.next()["cursor"]
     with w.client(way := w.proxy()).watch(**options, since=saved, keep_ms=8000) as watch:
-        waiting, since = later(watch.values, 1), time.monotonic()
-        eventually(lambda: is_current_for(6))
+        waiting = later(watch.values, 1)
+        eventually(lambda: w.cluster.consumers()[0]["lost"])
         way.reset()
-        since = time.monotonic()
-        eventually(lambda: is_current_for(2))
+        time.sleep(9)
         w.db.put(w.key, "b")
         assert waiting.result() == ["b"]
-    assert w.db.watch(**options, since=saved).values(1) == ["b"]
+    assert w.db.watch(**options, since=saved, keep_ms=8000).values(1) == ["b"]
     with fails("too_old"):
         w.db.watch(**options, keep_ms=8000)
 

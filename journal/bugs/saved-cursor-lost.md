@@ -7,6 +7,9 @@
 **Fix.** The meta group also records the quiet stretch from where a run began. It keeps history, and that cursor, as a bookmark does, and an acknowledgement of the cursor joins the two. A watch without `since` still goes on from the bookmark, or fails as `too_old`.
 The Rust watch reports the stretch, also in a gateway. A Python or TypeScript watch that reconnects says where its stretch began, since the new stream cannot know. All of it needs format 7.
 
+**Gaps in the first fix,** found by another independent tester. `status` called such a name current, and a second reopening past the stretch began it anew, so it skipped its commits with no warning at all. It is now listed by its bookmark,
+and begins anew only after a refusal. An acknowledgement just past the stretch also dropped that, where it now joins it.
+
 **Not chosen.** To take `since` for an acknowledgement. An application that reopens from `watch.cursor` with commits still in its queue would lose them in a crash. That would trade a refusal for a skipped commit.
 
 **Cost.** One more field in `WatchRequest`. A client that does not set it keeps its cursor only for `keep` after its stream first breaks.

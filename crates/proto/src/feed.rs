@@ -195,9 +195,10 @@ impl Bookmark {
         (self.quiet_since..=self.place).contains(&place)
     }
 
-    /// The two as one, if `later` covers its place.
-    pub fn joined_to(self, later: Bookmark) -> Option<Bookmark> {
-        later.covers(self.place).then(|| Bookmark { quiet_since: self.quiet_since.min(later.quiet_since), ..later })
+    /// The two as one, if their quiet stretches meet.
+    pub fn joined_to(self, other: Bookmark) -> Option<Bookmark> {
+        let (quiet_since, place) = (self.quiet_since.min(other.quiet_since), self.place.max(other.place));
+        (self.covers(other.place) || other.covers(self.place)).then_some(Bookmark { quiet_since, place })
     }
 }
 

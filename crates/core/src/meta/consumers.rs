@@ -7,7 +7,8 @@
 //! current, and lets each go on from a cursor that it saved a little before its bookmark.
 //!
 //! A run may begin past commits that it has not acknowledged. Its bookmark then stays, and may be lost. The quiet stretch from
-//! where it began is kept like a second bookmark, but only for a run that asks to begin there.
+//! where it began is kept like a second bookmark, but only for runs that say where they begin. The name
+//! does not begin anew meanwhile, unless it has been told that it is lost.
 //!
 //! Once a repair may have lost names, a new one cannot be told from one of those. Unless it says where it begins, it counts as lost.
 //! A name that survives may have come further than its bookmark says, so all history that is left is kept for it. It may also
@@ -162,13 +163,16 @@ impl Consumers {
         };
         let ahead = match (known.and_then(|known| known.ahead.0.as_deref().copied()), stretch, step) {
             (old, Some(new), Subscribe::Advance(_, heard)) if heard >= opened_at => {
-                old.and_then(|old| old.joined_to(new).or(new.joined_to(old))).or(Some(new))
+                old.and_then(|old| old.joined_to(new)).or(Some(new))
             }
             (old, ..) => old,
         };
-        let ahead = ahead.filter(|ahead| self.has_history(ahead, who.keep_ms.max(self.window_ms), time));
+        let has_history = |it: &Bookmark| self.has_history(it, who.keep_ms.max(self.window_ms), time);
+        let ahead = ahead.filter(has_history);
         let runs_ahead = ahead.is_some_and(|ahead| match step {
-            Subscribe::Open(Some(from)) | Subscribe::Reopen(from) => ahead.covers(from),
+            Subscribe::Open(Some(from)) | Subscribe::Reopen(from) => {
+                ahead.covers(from) || has_history(&Bookmark::at(from))
+            }
             _ => matches!(step, Subscribe::Advance(..)),
         });
         let may_be_forgotten = self.bookmarks.vacant.as_ref().is_some_and(|vacant| !vacant.contains(&who.name));
@@ -222,6 +226,8 @@ impl Consumers {
             if forgotten && known.is_none() && self.make_room(&consumer, time) {
                 self.heard_at.insert(id.clone(), now_ms);
                 self.update(id, Some(consumer));
+            } else if let (Subscribe::Open(None), Some(known)) = (step, self.bookmarks.consumers.get(&id)) {
+                self.update(id, Some(Consumer { ahead: Since(None), ..known.clone() }));
             }
             return Response::TooOld;
         } else if known.is_none() && !self.make_room(&consumer, time) {
@@ -292,8 +298,9 @@ impl Consumers {
     /// The named ones, and the others while they are behind.
     pub fn list(&self, time: &Timeline, now_ms: u64) -> Vec<ConsumerInfo> {
         let info = |(id @ (name, index), consumer): (&Id, &Consumer)| {
-            let lag_ms =
-                time.age_ms(self.first_kept(consumer, time).unwrap_or(consumer.bookmark).place.complete_through());
+            // Commits that were never acknowledged are behind, or lost, however far it has run ahead.
+            let consumer = &Consumer { ahead: Since(None), ..*consumer };
+            let lag_ms = time.age_ms(consumer.bookmark.place.complete_through());
             let (lost, silent_ms, keep_ms) =
                 (self.kept_from(consumer, time).is_none(), self.silent_ms(id, now_ms), consumer.keep_ms);
             let (part, needs_place) = ((*index, consumer.parts), consumer.forgotten);
@@ -447,10 +454,27 @@ mod tests {
             let step = Subscribe::OpenUnlessStale(New((opening, at(now))));
             let answer = consumers.subscribe(who("outbox"), step, &time(now), now);
             assert!(matches!(answer, Response::Bookmark(.., Since(Some(it))) if it.place == place(30 * HOUR)));
-            assert_eq!(open(&mut consumers, "outbox", None, now), None);
         }
         assert_eq!(open(&mut consumers, "outbox", Some(2 * HOUR - 1), now), None);
         assert_eq!(open(&mut consumers, "outbox", Some(2 * HOUR), 55 * HOUR), None);
+        assert_eq!(open(&mut consumers, "outbox", None, now), None);
+    }
+
+    #[test]
+    fn a_name_that_runs_ahead_is_listed_as_lost_and_begins_anew_only_once_it_has_been_told() {
+        let (mut consumers, now) = (ahead_of_its_bookmark(), 40 * HOUR);
+        assert_eq!(open(&mut consumers, "outbox", Some(now), now), Some(place(HOUR)));
+        assert!(consumers.list(&time(now), now)[0].lost);
+        assert_eq!(open(&mut consumers, "outbox", None, now), None);
+        assert_eq!([Some(now), None].map(|from| open(&mut consumers, "outbox", from, now)), [Some(place(now)); 2]);
+    }
+
+    #[test]
+    fn an_acknowledgement_past_the_stretch_ahead_keeps_its_cursor_good() {
+        let (mut consumers, now) = (ahead_of_its_bookmark(), 40 * HOUR);
+        let step = Subscribe::Advance(Bookmark { quiet_since: place(30 * HOUR), place: place(now) }, at(now));
+        consumers.subscribe(who("outbox"), step, &time(now), now);
+        assert_eq!(open(&mut consumers, "outbox", Some(2 * HOUR), now), Some(place(now)));
     }
 
     #[test]
