@@ -21,3 +21,13 @@ The run with a p99 of 305 ms was outside the benchmark's limits, and is not expl
 
 The gateway, which now reads the clock twice for each step, was not timed. Nor were the Python and TypeScript clients, which now copy their arguments.
 A `take` followed by an unlocked write takes one more round at its commit.
+
+After the fixes to runtimes' hangs, full disks and large commits:
+
+| Build | Checkout p50, ms | p99, ms | Nodes' CPU, µs | Clients' | Waiting for the host, s |
+|---|---|---|---|---|---|
+| c5f087bb (0.4.0) | 7.0, 9.0, 19.4 | 12.9, 17.6, 41.8 | 456, 408, 310 | 199, 193, 142 | 9, 96, 270 |
+| 29cd86e6 | 6.9, 16.1, 15.0 | 10.9, 31.7, 25.6 | 450, 334, 342 | 206, 152, 146 | 9, 281, 237 |
+
+No run refused a transaction, lost a lease or failed its audit. Latency follows the host's load in both builds. Only the first pair had a quiet host, and there the latency is equal and the clients take 3% more CPU.
+The later changes to admission and to holds' saved reads were not timed.
