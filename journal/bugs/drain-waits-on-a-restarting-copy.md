@@ -10,6 +10,7 @@
 
 **Fix.** In format 7 the status names the snapshot and counts its chunks. A copy advances if its log is longer than ever, or if its first or second snapshot has grown.
 Counting any attempt that gets further than the earlier ones would let a node that keeps crashing put the end off by chance.
+The first test then failed once on a busy machine. By reading, the crashing node's replica of the meta group counted each time that it caught up. So the log of a replica that has been current no longer counts.
 
 **Cost.** The command can fail while a third attempt at a large copy is doing well. The drain goes on, and the command may be repeated. Before `finalize` it waits as it did.
 

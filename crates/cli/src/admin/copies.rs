@@ -18,7 +18,7 @@ impl Copies {
             for replica in &node.replicas {
                 let progress = self.0.entry((node.node, replica.group)).or_default();
                 if replica.is_current {
-                    *progress = Progress { last_index: replica.last_index, ..Progress::default() };
+                    *progress = Progress { was_current: true, ..Progress::default() };
                 } else {
                     have_advanced |= progress.advance(replica.last_index, replica.snapshot.0);
                     // Earlier formats do not say how far a snapshot has come.
@@ -36,6 +36,8 @@ fn is_being_rebuilt(replica: &ReplicaStatus) -> bool {
 
 #[derive(Default)]
 struct Progress {
+    /// Its log then grows after each restart of its node, and no copy gets further by that.
+    was_current: bool,
     last_index: u64,
     snapshot: Option<(u64, u64)>,
     attempts: u32,
@@ -43,7 +45,7 @@ struct Progress {
 
 impl Progress {
     fn advance(&mut self, last_index: u64, snapshot: Option<(u64, u64)>) -> bool {
-        let has_more_log = last_index > self.last_index;
+        let has_more_log = !self.was_current && last_index > self.last_index;
         self.last_index = self.last_index.max(last_index);
         let Some((id, _)) = snapshot else { return has_more_log };
         let before = std::mem::replace(&mut self.snapshot, snapshot);
@@ -58,4 +60,10 @@ fn a_snapshot_advances_while_its_first_two_attempts_grow() {
     let seen = [Some((7, 1)), Some((7, 1)), Some((7, 9)), None, Some((8, 0)), Some((8, 1)), Some((9, 0)), Some((9, 1))];
     assert_eq!(seen.map(|it| progress.advance(0, it)), [true, false, true, false, true, true, false, false]);
     assert_eq!([5, 5, 0, 5, 6].map(|index| progress.advance(index, None)), [true, false, false, false, true]);
+}
+
+#[test]
+fn a_replica_that_catches_up_after_a_restart_is_no_copy() {
+    let mut progress = Progress { was_current: true, ..Progress::default() };
+    assert_eq!([progress.advance(5, None), progress.advance(5, Some((7, 1)))], [false, true]);
 }
