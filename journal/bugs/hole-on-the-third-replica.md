@@ -25,3 +25,16 @@ Damage that strikes both replicas after that scrub still leaves only a store tha
 **Why the tests missed it.** The simulator's seeds never damage one range on two replicas, and the scripted tests scrubbed before the log was trimmed, or damaged the rows afterwards.
 
 **Test.** `the_log_is_kept_for_an_absent_replica_although_nobody_has_met_the_damage_that_it_can_mend`, `a_parent_keeps_its_log_for_a_replica_that_has_missed_the_split_and_can_mend_the_child`, and the planted bug `trim_does_not_scrub`.
+
+## What is open
+
+In these cases the sound replica still cannot catch up, so a row that its old store cannot vouch for fails as damaged. Each test first mends the row without its trigger, and is then expected to fail.
+
+| Trigger | Cause | Test |
+|---|---|---|
+| Both others' WALs are damaged or purged | `trim_damaged_log` asks for no scrub, and keeps no log for a hole. | `a_damaged_or_purged_wal_costs_no_row_that_an_absent_replica_can_mend` |
+| Both others' disks are exhausted | They trim without the scrub. | `exhausted_disks_cost_no_row_that_an_absent_replica_can_mend` |
+| It has missed a split, and the child's other replicas leave the parent's nodes | A parent hears only of heirs on its own node. | `a_parent_keeps_its_log_for_a_replica_that_can_mend_a_child_on_other_nodes` |
+| It has missed a split and counts as dead, and there is a spare node | The child's move waits for it, but the parent's does not. Its store is then no member of the parent, and gets no log. | `a_parent_does_not_move_away_from_a_dead_replica_that_can_mend_the_child` |
+
+The last was found in the simulator while the third's test was written. In both, the child's change log is damaged too, and the old store is kept as an older copy.

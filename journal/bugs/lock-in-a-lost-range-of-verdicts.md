@@ -21,7 +21,7 @@ If no verdict since then can be lost, the primary logs that the transaction is *
 **What is left.** These locks still stay until the range is given up:
 
 - The primary's leader got the hole with a snapshot, and was elected after the lock was taken. It knows no better bound on what it lost. `a_rebuilt_leader_frees_a_lock_from_before_its_election` is expected to fail.
-- The two shards are cut apart, until that heals. A question that a client relays has no timestamp.
+- The two shards are cut apart, until that heals. A question that a client relays has no timestamp. `a_lost_range_of_verdicts_keeps_no_lock_on_a_shard_that_is_cut_off` is expected to fail.
 
 **Why the seeds missed it.** They never damage one range on two replicas.
 

@@ -99,6 +99,25 @@ fn a_lost_range_of_verdicts_keeps_no_later_lock_on_a_sound_shard() {
     assert!(is_freed("seat"), "the lock stays");
 }
 
+/// journal/bugs/lock-in-a-lost-range-of-verdicts.md. Only Bob reaches both shards.
+#[test]
+#[should_panic(expected = "the lock stays")]
+fn a_lost_range_of_verdicts_keeps_no_lock_on_a_shard_that_is_cut_off() {
+    let is_freed = |damaged, cut| {
+        let told = tell(&format!(
+            "zed: put seat/B1 zed; zed: commit; damage records of seat on {damaged}; advance 5s; ann: get seat/A1; \
+            hold ann's lock to seat; ann: lock seat/A1 order/7; locks; pause ann; lose; {cut}advance 7s; \
+            bob: lock order/7 wait:20s; advance 21s"
+        ));
+        assert!(told.contains("order/7: held by ann"), "{told}");
+        told.contains("bob: holds order/7")
+    };
+    let cut = "cut order from seat account meta; ";
+    assert!(is_freed("seat", ""));
+    assert!(is_freed("seat1", cut));
+    assert!(is_freed("seat", cut), "the lock stays");
+}
+
 /// journal/bugs/refusals-after-a-burst.md. A limit on their packets stands for the clients' processor time.
 #[test]
 fn nobody_is_refused_once_a_burst_has_been_worked_off() {

@@ -11,6 +11,7 @@ pub use holes::Rot;
 
 use crate::time::{Micros, NEVER};
 use leasehold_core::node::disk::*;
+use leasehold_core::node::holes::LogScrub;
 use leasehold_core::rows::{Hole, Put, Space, StoreError};
 use leasehold_proto::{Bytes, Format, GroupId, NodeId, Room, format};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -37,6 +38,8 @@ pub struct Medium {
     pub stores_stalled: bool,
     /// The checkpoints that this group's stores are given never become durable.
     pub stalled_checkpoints: Option<GroupId>,
+    /// Each group's last entry in a part of the WAL that is damaged or being purged.
+    pub doomed_through: BTreeMap<GroupId, u64>,
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
     pub is_nearly_full: bool,
@@ -216,6 +219,7 @@ impl MemoryDisk {
             store_lag,
             stores_stalled: false,
             stalled_checkpoints: None,
+            doomed_through: BTreeMap::new(),
             unflushed_bytes: 0,
             is_nearly_full: false,
             spent: 0,
@@ -330,6 +334,10 @@ impl Disk for MemoryDisk {
         if medium.stopped.is_none() {
             medium.folder.stores.remove(&id);
         }
+    }
+
+    fn log_scrub(&self, group: GroupId) -> LogScrub {
+        LogScrub { doomed_through: self.medium().doomed_through.get(&group).copied(), ..LogScrub::default() }
     }
 
     fn room(&mut self) -> Room {

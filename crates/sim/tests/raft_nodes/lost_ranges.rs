@@ -321,6 +321,54 @@ fn the_log_is_kept_for_an_absent_replica_although_nobody_has_met_the_damage_that
     }
 }
 
+/// Whether a row is mended that only the absent node 3 can read, if `trouble` strikes the others before they have met the damage.
+fn is_mended_after(trouble: fn(&mut Cluster, NodeId)) -> bool {
+    let mut cluster = selling(30, 20);
+    cluster.kill(3);
+    cluster.wait_for(2_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
+    overwrite(&mut cluster, 10, Some("resold"));
+    cluster.pass(100);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+    let resold = cluster.replica(1, SHARD).unwrap().last_index;
+    for row in 20..120 {
+        if (1..=2).any(|id| cluster.replica(id, SHARD).unwrap().checkpointed < resold) {
+            sell(&mut cluster, &key(row));
+        }
+    }
+    assert!((1..=2).all(|id| integrity(&cluster, id).found == 0));
+    (1..=2).for_each(|id| trouble(&mut cluster, id));
+    cluster.pass(2_000);
+    (1..=2).for_each(|id| cluster.host(id).disk.medium().filled.clear());
+    cluster.start(3);
+    cluster.wait_for(5_000, |cluster| has_rejoined(cluster, 3));
+    let lost = scrub(&mut cluster, &[1, 2, 3]);
+    match get(&mut cluster, Timestamp::NONE, 10) {
+        Some(Response::Values { values, .. }) if lost.is_empty() && values == [Some("resold".into())] => true,
+        Some(Response::Damaged { .. }) if lost.len() == 1 => false,
+        answer => panic!("{answer:?} with {lost:?}"),
+    }
+}
+
+/// This and the next are open bugs: journal/bugs/hole-on-the-third-replica.md.
+#[test]
+#[should_panic(expected = "the sound copy is lost")]
+fn a_damaged_or_purged_wal_costs_no_row_that_an_absent_replica_can_mend() {
+    assert!(is_mended_after(|_, _| ()));
+    let doom_log = |cluster: &mut Cluster, id| {
+        let last = cluster.replica(id, SHARD).unwrap().last_index;
+        cluster.host(id).disk.medium().doomed_through.insert(SHARD, last);
+    };
+    assert!(is_mended_after(doom_log), "the sound copy is lost");
+}
+
+#[test]
+#[should_panic(expected = "the sound copy is lost")]
+fn exhausted_disks_cost_no_row_that_an_absent_replica_can_mend() {
+    assert!(is_mended_after(|cluster, id| cluster.host(id).disk.medium().filled.push(Room::Full)));
+    let exhaust = |cluster: &mut Cluster, id| cluster.host(id).disk.medium().filled.push(Room::Exhausted);
+    assert!(is_mended_after(exhaust), "the sound copy is lost");
+}
+
 #[test]
 fn the_many_small_holes_that_one_peer_leaves_are_fetched_together_from_the_other() {
     let mut cluster = selling(11, 100);

@@ -145,6 +145,98 @@ fn a_parent_keeps_its_log_for_a_replica_that_has_missed_the_split_and_can_mend_t
     }
 }
 
+/// Its change log goes too, so only a store that catches up can give the row.
+fn lose_a_childs_row(cluster: &mut Cluster, hosts: [NodeId; 2]) -> Key {
+    let split = map(cluster, 1);
+    let row = rows().find(|key| split.shard_of(key) == CHILD).unwrap();
+    let records = Hole { part: Part::Verdicts, start: vec![u8::MAX; 16].into(), end: vec![u8::MAX; 25].into() };
+    for (id, range) in hosts.into_iter().flat_map(|id| [(id, Hole::of_key(Space::Rows, &row)), (id, records.clone())]) {
+        cluster.host(id).disk.medium().damage_range(CHILD, Rot { range, spared: 0, found_at: 0 });
+    }
+    row
+}
+
+fn child_reads(cluster: &mut Cluster, row: Key) -> bool {
+    let get = Request::Get(Get { at: Timestamp::NONE, keys: vec![row.clone()] });
+    match cluster.call(cluster.leader(CHILD).unwrap(), CHILD, get) {
+        Some(Response::Values { values, .. }) if values == [Some(row)] => true,
+        Some(Response::Damaged { .. }) => false,
+        answer => panic!("{answer:?}"),
+    }
+}
+
+/// This and the next are open bugs: journal/bugs/hole-on-the-third-replica.md.
+#[test]
+#[should_panic(expected = "the row is lost")]
+fn a_parent_keeps_its_log_for_a_replica_that_can_mend_a_child_on_other_nodes() {
+    let is_mended = |drained: &[NodeId], hosts: [NodeId; 2]| {
+        let mut cluster = loaded(16);
+        (cluster.tuning.retained_bytes, cluster.tuning.log_for_store) = (40_000, 0);
+        restart_all(&mut cluster);
+        cluster.pass(3_000);
+        plan(&mut cluster, 2);
+        cluster.pass(100);
+        let missed = cluster.replica(3, SHARD).unwrap().last_index + 1;
+        let is_reached =
+            |cluster: &Cluster| (1..=2).any(|id| cluster.replica(id, SHARD).unwrap().first_index <= missed);
+        cluster.kill(3);
+        // The split ends once node 3 counts as dead. After a restart the others wait for it anew, so it is not replaced.
+        await_end(&mut cluster, 1, 2);
+        cluster.tuning.dead_after_ms = 300_000;
+        (1..=2).for_each(|id| cluster.kill(id));
+        (1..=2).for_each(|id| cluster.start(id));
+        sell(&mut cluster, 1, CHILD, "first");
+        sell(&mut cluster, 1, SHARD, &"long".repeat(1_000));
+        cluster.pass(3_000);
+        // The new disks have room for the child, and not for the parent.
+        for id in 4..=5 {
+            let address = cluster.add_host();
+            cluster.host(id).disk.medium().free_bytes = 6_000;
+            assert_eq!(cluster.command(1, Command::AddNode { address, zone: String::new() }), Some(Response::Done));
+        }
+        cluster.pass(3_000);
+        for &node in drained {
+            assert_eq!(cluster.command(1, Command::Drain { node }), Some(Response::Done));
+        }
+        cluster.wait_for(30_000, |cluster| drained.iter().all(|&id| cluster.replica(id, CHILD).is_none()));
+        assert!(is_reached(&cluster));
+
+        let row = lose_a_childs_row(&mut cluster, hosts);
+        (0..20).for_each(|number| _ = sell(&mut cluster, 1, SHARD, &format!("{number:04000}")));
+        cluster.pass(2_000);
+        cluster.start(3);
+        cluster.pass(10_000);
+        child_reads(&mut cluster, row)
+    };
+    assert!(is_mended(&[], [1, 2]));
+    assert!(is_mended(&[1, 2], [4, 5]), "the row is lost");
+}
+
+#[test]
+#[should_panic(expected = "the row is lost")]
+fn a_parent_does_not_move_away_from_a_dead_replica_that_can_mend_the_child() {
+    let is_mended = |spares| {
+        let mut cluster = loaded(16);
+        plan(&mut cluster, 2);
+        cluster.pass(100);
+        cluster.kill(3);
+        await_end(&mut cluster, 1, 2);
+        sell(&mut cluster, 1, CHILD, "first");
+        cluster.pass(100);
+        let row = lose_a_childs_row(&mut cluster, [1, 2]);
+        for _ in 0..spares {
+            let address = cluster.add_host();
+            assert_eq!(cluster.command(1, Command::AddNode { address, zone: String::new() }), Some(Response::Done));
+        }
+        cluster.pass(10_000);
+        cluster.start(3);
+        cluster.pass(30_000);
+        child_reads(&mut cluster, row)
+    };
+    assert!(is_mended(0));
+    assert!(is_mended(1), "the row is lost");
+}
+
 #[test]
 fn a_parents_snapshot_spares_the_last_copy_of_a_childs_row() {
     let mut cluster = patient(11);
