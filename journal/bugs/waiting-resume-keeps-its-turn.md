@@ -5,7 +5,7 @@ and after 10 s the first failed as `overloaded`. The hold then expired, although
 
 **Cause.** The waiter kept its turn, and gave up whatever was left of the `ttl`.
 
-**Fix.** It asks how long the hold has left, by an extension of 1 ms, and gives its turn back. It takes another once there is memory, or every 10 s, and for good 3 s before the end. It fails as `overloaded` only with over a minute left.
+**Fix.** It asks how long the hold has left, by an extension of 1 ms, and gives its turn back. It takes another once there is memory, or every 10 s, and for good a lease and 3 s before the end. With 3 s alone, a second tester lost a hold to a cut of 3.3 s. It fails as `overloaded` only with over a minute left.
 
 | Not built | Why not |
 |---|---|
@@ -19,4 +19,4 @@ and after 10 s the first failed as `overloaded`. The hold then expired, although
 
 **Cost.** Three more log entries for each such wait. In a hold's last minute only the application and `max_hold` bound the wait.
 
-**Left.** A waiter without a turn does not keep its hold through an outage of the primary that covers those last 3 s.
+**Left.** A waiter without a turn does not keep its hold through an outage of the primary that covers all of that last stretch.

@@ -358,6 +358,26 @@ fn no_restore_begins_while_a_buyer_has_locked_one_of_its_rows_as_absent() {
     target.ok(restore);
 }
 
+/// The rival is one that began later, and was refused while this one was still checking its backup.
+#[test]
+fn no_restore_loads_rows_into_shards_that_a_later_rival_has_opened() {
+    use leasehold_proto::{Replay, Request, Response, format::New};
+    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
+    let (command, mut marker) = (&["restore", &local(&source, "night")], hold(&target, MARKER));
+    let restore = Talk::start(target.command(command));
+    wait_for_a_waiter(&target);
+    Runtime::new().unwrap().block_on(async {
+        let db = Client::builder().connect(target.cluster.endpoints()).await.unwrap();
+        let owner = db.timestamp().await.unwrap();
+        let end = Request::Replay(New(Replay { owner, ended_at: Some(owner), writes_once: true }));
+        assert_eq!(db.call_portions(db.portions(), end).await.unwrap(), [Response::Done]);
+    });
+    marker.ok(&["rollback"]);
+    assert!(exit_code(restore) != 0, "it has loaded them");
+    assert_eq!(target.ok(&["scan", "--prefix", "ticket/"]), "");
+    target.ok(command);
+}
+
 /// The restore's last transaction waits for a copy of the marker.
 #[test]
 fn a_repeat_undoes_no_sale_from_after_the_shards_have_opened() {

@@ -191,11 +191,14 @@ async fn a_resume_that_waits_for_memory_lets_its_repeat_commit_elsewhere() {
 
 #[tokio::test]
 async fn a_resume_that_waits_for_memory_keeps_a_hold_whose_time_runs_out() {
-    let store = Store::small().await;
-    let (full, other, handle) = crowded_out(&store, Duration::from_secs(7)).await;
-    let leave = async {
-        tokio::time::sleep(Duration::from_secs(11)).await;
-        drop(other);
-    };
-    tokio::join!(full.resume(handle), leave).0.unwrap().commit().await.unwrap();
+    // With the longer ttl it first stands aside.
+    for ttl in [7, 12] {
+        let store = Store::small().await;
+        let (full, other, handle) = crowded_out(&store, Duration::from_secs(ttl)).await;
+        let leave = async {
+            tokio::time::sleep(Duration::from_secs(ttl + 4)).await;
+            drop(other);
+        };
+        tokio::join!(full.resume(handle), leave).0.unwrap().commit().await.unwrap();
+    }
 }

@@ -17,8 +17,7 @@ const SMALL_HOLD_BYTES: usize = 64 << 10;
 
 const LOOK_FOR_MEMORY: Micros = 20 * MS;
 
-/// The last turn is taken this long before the hold's end, which allows for a failover.
-const LAST_TURN: Micros = 3_000 * MS;
+const FAILOVER: Micros = 3_000 * MS;
 
 const TIME_FOR_A_REPEAT: Micros = 60_000 * MS;
 
@@ -67,9 +66,8 @@ impl Queued {
         match self.stage {
             Stage::Asking(ref mut question) => match question.advance(txn, world) {
                 Ok(Progress::Until(_)) => {}
-                Ok(Progress::Done(left)) if left > LAST_TURN + LAST_TURN / 3 => {
-                    let ends_at = now + left;
-                    self.stage = Stage::Aside { ends_at, until: world.give_up_at().min(ends_at - LAST_TURN) };
+                Ok(Progress::Done(left)) if let Some(spare) = time_aside(left, txn.identity().txn.lease_ms) => {
+                    self.stage = Stage::Aside { ends_at: now + left, until: world.give_up_at().min(now + spare) };
                     return Ok(Next::GiveTurnBack);
                 }
                 // If the hold has ended, the next heartbeat says so.
@@ -87,9 +85,19 @@ impl Queued {
     }
 }
 
+/// The last turn is taken a lease and a failover before the hold's end, so a waiter survives the cuts that any resumer does.
+fn time_aside(left: Micros, lease_ms: u32) -> Option<Micros> {
+    left.checked_sub(Micros::from(lease_ms) * MS + FAILOVER).filter(|&spare| spare > FAILOVER / 3)
+}
+
 /// Returns whether the resumer has its share, or needs none.
 fn take_memory(txn: &mut Transaction, world: &World, bytes: usize) -> bool {
     let Some(memory) = &world.config.memory.resumed else { return true };
     txn.share = txn.share.take().or_else(|| memory.take(bytes));
     txn.share.is_some()
+}
+
+#[test]
+fn a_waiter_has_its_turn_for_the_last_lease_of_its_hold() {
+    assert_eq!([8_000, 60_000].map(|left| time_aside(left * MS, 30_000)), [None, Some(27_000 * MS)]);
 }

@@ -1,7 +1,8 @@
 //! Has the shards refuse applications while a restore fills them.
 
 use crate::backup::patience::Outage;
-use anyhow::{Result, bail};
+use crate::damage::reopen::Losses;
+use anyhow::{Result, bail, ensure};
 use leasehold::{Client, Error, Portion, Timestamp};
 use leasehold_proto::format::New;
 use leasehold_proto::{Replay, Request, Response};
@@ -11,6 +12,10 @@ pub async fn begin(db: &Client, owner: Timestamp, writes_once: bool) -> Result<(
     if db.map().format >= 7 {
         db.see_missing_rows_as_absent();
         Outage::Fail.repeat(|| tell(db, db.portions(), Replay { owner, ended_at: None, writes_once })).await?;
+        // A shard ignores an earlier command than the last that it has heard.
+        let portions = db.portions();
+        let are_closed = Losses::find(db, &portions).await?.replaying == portions;
+        ensure!(are_closed, "a later restore has opened the cluster since this one began");
     }
     Ok(())
 }
