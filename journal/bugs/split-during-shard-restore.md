@@ -27,5 +27,6 @@
 
 - An heir's repeat listed the names, and another heir's then handed the name on. The first found it gone, and counted as a first run. It now lists them again. Only the tester's script shows that, since it must stop the command between two calls.
 - `--incomplete` dropped the name, although the shard stayed closed. It now leaves it, and a restore of any moment into a closed shard is a repeat. `nor_does_the_restore_that_follows_an_incomplete_one` shows it.
+  A third tester then restored a newer backup after an older one. A seat whose old ttl had run out counted as deleted, and the other old rows stayed, as they always had. That order is now refused: `no_newer_backup_is_restored_among_the_rows_of_an_older_one`.
 
 **What stays.** If heirs' repeats end at the same time, one can hand a name to another that has ended. That name then lapses after a week.

@@ -348,6 +348,20 @@ fn nor_does_the_restore_that_follows_an_incomplete_one() {
 }
 
 #[test]
+fn no_newer_backup_is_restored_among_the_rows_of_an_older_one() {
+    let site = with_tickets(Site::start(1, 1), |site| {
+        site.ok(&["backup", "older", "--skip", "0", "gate", "h"]);
+        site.ok(&["put", "ticket/7", "refunded"]);
+        site.ok(&["backup", "newer"]);
+        give_up(site, "0");
+    });
+    site.ok(&["restore", "older", "--shard=0", "--incomplete"]);
+    assert!(site.refused(&["restore", "newer", "--shard=0"]).contains("an older moment"));
+    site.ok(&["restore", "newer", "--shard=0", "--overwrite"]);
+    assert_eq!(site.ok(&["get", "ticket/7"]), "refunded\n");
+}
+
+#[test]
 fn no_restore_begins_while_a_buyer_has_locked_one_of_its_rows_as_absent() {
     let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 2));
     let (restore, mut bob) = (&["restore", &local(&source, "night")], target.shell(&["--lease", "5m"]));

@@ -7,7 +7,7 @@
 
 use super::start::{Earlier, NAME, Start};
 use crate::backup::patience::Outage;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use leasehold::{At, Client, Error, Portion, Timestamp};
 use leasehold_proto::ClusterMap;
 use std::time::Duration;
@@ -46,6 +46,13 @@ impl ShardRestore {
     pub async fn go_on(self, db: &Client, start: &Start<'_>, is_closed: bool) -> Result<()> {
         let list = async || {
             let all = Outage::Fail.repeat(|| self.unfinished(db)).await?.into_iter().map(|(it, _)| it);
+            if let Some(older) = all.clone().find(|it| is_closed && it.until < self.until) {
+                bail!(
+                    "the shard has rows of an older moment, which would stay in place of this one's. Give --overwrite to \
+                     replace them, and what applications have written since. To keep both, run `leasehold drop-snapshot {}`",
+                    older.name()
+                );
+            }
             anyhow::Ok(Vec::from_iter(all.filter(|it| is_closed || it.until == self.until).map(ShardRestore::name)))
         };
         let mut names = list().await?;
