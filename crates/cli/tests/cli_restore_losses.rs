@@ -392,6 +392,21 @@ fn no_restore_loads_rows_into_shards_that_a_later_rival_has_opened() {
     target.ok(command);
 }
 
+/// An open bug: journal/bugs/refused-restore-ends-snapshots.md.
+#[test]
+#[should_panic(expected = "the snapshot has ended")]
+fn a_refused_restore_ends_no_snapshot() {
+    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
+    let (mut marker, mut bob) = (hold(&target, MARKER), target.shell(&["--lease", "5m"]));
+    bob.ok(&["begin", "lock seat"]);
+    let restore = Talk::start(target.command(&["restore", &local(&source, "night")]));
+    wait_for_a_waiter(&target);
+    target.ok(&["snapshot", "meanwhile"]);
+    marker.ok(&["rollback"]);
+    assert_eq!(exit_code(restore), 1);
+    assert!(target.run(&["scan", "--snapshot", "meanwhile"]).code == 0, "the snapshot has ended");
+}
+
 /// The restore's last transaction waits for a copy of the marker.
 #[test]
 fn a_repeat_undoes_no_sale_from_after_the_shards_have_opened() {
