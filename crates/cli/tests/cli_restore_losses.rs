@@ -407,6 +407,34 @@ fn a_refused_restore_ends_no_snapshot() {
     assert!(target.run(&["scan", "--snapshot", "meanwhile"]).code == 0, "the snapshot has ended");
 }
 
+/// An empty cluster, as it is between an upgrade from 0.4.0 and `finalize`.
+fn unfinalized() -> Site {
+    use leasehold_proto::{ClusterMap, Command, Founding, META, Request, Response};
+    let mut site = Site::start(1, 1);
+    site.cluster.kill(0);
+    fs::remove_dir_all(&site.cluster.node(0).dir).unwrap();
+    site.cluster.restart(0).unwrap();
+    let (address, patience) = (site.cluster.node(0).address.clone(), Duration::from_secs(60));
+    let mut session = leasehold_net::Session::open(&address, None, patience).unwrap();
+    let Response::Status(status) = session.call(META, Request::Status).unwrap() else { panic!("no status") };
+    let mut map = ClusterMap::new(1, vec![(address, String::new())], 1, 1, 600_000).unwrap();
+    map.format = 6;
+    let init = Command::Init(Founding { map, starts: vec![status.start] });
+    assert_eq!(session.call(META, Request::Command(init.into())).unwrap(), Response::Done);
+    site.cluster.wait_until_serving(patience).unwrap();
+    site
+}
+
+/// An open bug: journal/bugs/restore-replaces-a-sale.md.
+#[test]
+#[should_panic(expected = "it reads as absent")]
+fn a_restore_from_before_finalize_calls_no_row_absent() {
+    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), unfinalized());
+    interrupt(&target, &local(&source, "night"), &[]);
+    target.ok(&["finalize", "--ignore-silent-clients"]);
+    assert!(target.run(&["get", "gate"]).code != 3, "it reads as absent");
+}
+
 /// The restore's last transaction waits for a copy of the marker.
 #[test]
 fn a_repeat_undoes_no_sale_from_after_the_shards_have_opened() {
