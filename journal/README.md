@@ -195,3 +195,4 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [fleet-5](fleet-5.md): 500 machines and 2 TB.
 - [fleet-6](fleet-6.md): Twice the peak on the full fleet.
 - [cost-of-0.4.1](cost-of-0.4.1.md): What the fixes after 0.4.0 cost the sale night.
+- [seeds-under-stricter-judges](seeds-under-stricter-judges.md): What new seeds found once the judges excused less.
