@@ -24,7 +24,8 @@ Independent testers, which are models, found that four more got through in 0.4.0
 | `receipt_outlives_an_accepted_risk`, `start_by_receipt_is_not_logged` | Format 7 also logs the boot | Runs before `finalize` |
 | `full_disk_refuses_an_open_checkout` | The shard hears of the timestamp in time | Cuts it off |
 
-**Open.** The story of `heartbeats_follow_a_move_late` has since stopped catching it, at 25 timings that were tried. The cause was not traced.
+The story of `heartbeats_follow_a_move_late` has since stopped catching it, at 25 timings that were tried. The likely cause is that heartbeats now [stay on the replica that answered](heartbeats-go-back-to-a-cut-leader.md), which hides half of the bug.
+`an_unanswered_heartbeat_goes_at_once_to_a_replica_that_a_new_map_lists` catches the other half.
 
 **Why it kept happening.** Each bug took a build of its own and all the stories, which alone take 90 s of processor time. So the whole list took hours, and was seldom run.
 

@@ -681,6 +681,33 @@ mod tests {
     }
 
     #[test]
+    fn an_unanswered_heartbeat_goes_at_once_to_a_replica_that_a_new_map_lists() {
+        let map = |epoch, third| {
+            let nodes = (1..=4).map(|node| (format!("n:{node}"), String::new())).collect();
+            let mut map = ClusterMap::new(1, nodes, 1, 3, 600_000).unwrap();
+            (map.epoch, map.shards[0]) = (epoch, [1, 2, third].into_iter().collect());
+            Arc::new(map)
+        };
+        let (mut router, mut heartbeats) = (Router::new(map(1, 3), 1, 1_000 * MS), Heartbeats::new(1));
+        let txn = Txn { id: TxnId { coordinator: 1, number: 1 }, primary: 0, lease_ms: 5_000 };
+        heartbeats.join(router.now, Handle(1), txn, router.now, None);
+        let mut sent_to = |after_ms: u64, map| {
+            (router.now, router.map) = (router.now + after_ms * MS, map);
+            heartbeats.tick(&mut router);
+            let mut nodes = Vec::from_iter(router.outputs.drain(..).filter_map(|output| match output {
+                Output::Send { node, call: Call { request: Request::Heartbeat(_), .. }, .. } => Some(node),
+                _ => None,
+            }));
+            nodes.sort();
+            nodes
+        };
+        sent_to(1_000, map(1, 3));
+        assert_eq!(sent_to(1_000, map(1, 3)), [1, 2, 3]);
+        assert!(sent_to(1, map(2, 3)).is_empty());
+        assert_eq!(sent_to(1, map(3, 4)), [1, 2, 4]);
+    }
+
+    #[test]
     fn a_node_takes_the_heartbeats_of_any_number_of_transactions() {
         let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 600_000).unwrap();
         let (mut router, mut heartbeats) = (Router::new(Arc::new(map), 1, 1_000 * MS), Heartbeats::new(1));

@@ -110,3 +110,11 @@ fn a_leader_is_replaced_on_time_although_its_link_fills_twice_in_a_row() {
     assert!(is_on_time("advance 100ms"));
     assert!(is_on_time("heal seat1 &\nadvance 100ms\nfill"), "the election is late");
 }
+
+/// An open bug: journal/seeds-under-stricter-judges.md. No script shows it, so a change that only shifts the seed hides it.
+#[test]
+#[should_panic(expected = "had a majority but no leader")]
+fn a_congested_leader_is_replaced_on_time_once_it_loses_large_packets_too() {
+    use leasehold_sim::swarm::{Shape, run};
+    assert_eq!(run(153004784, Shape::Sick, false).findings.violations, []);
+}
