@@ -11,4 +11,4 @@ About 3,400 of each ran before the fixes below. Another 3,000 of `sick`, from 15
 | `stormy` 153002831 | Recovery | A replica kept an old store with the last copy of a range, which is a known issue. The finale waited for its disk before giving that range up | The finale goes on, and still demands whole replicas at its end |
 | `rebooting` 153003718 | Recovery | A row was damaged on two replicas, and the third was behind every log. A child was born just before the nodes found that, so the judge allowed the loss only in its parent | It now allows the same range in the child |
 | `sick` 153003901 | An election, by 3 s | The new leader was damaged, and its only follower was behind its log. It [waited 3 s](borrowed-log.md) for the third replica's log before it overwrote that one's store | Left. That follower had not caught up, which the judge cannot see. It has no test: the seed now passes, and four scenarios with a rebuilt leader that has holes and a dead lender did not show the wait |
-| `sick` 153004784 | An election, which took 1.3 s | The leader's link was congested, and then lost large packets too. Such a link is given longer before it is doubted, which may be why | Open. `a_congested_leader_is_replaced_on_time_once_it_loses_large_packets_too` runs the seed. About 370 scripts with both faults had a new leader within 0.8 s, but a script loses packets over 1,000 bytes, and the seed over 200 |
+| `sick` 153004784 | An election, by 0.05 s | [The test of one follower's link filled the leader's](bugs/padding-fills-a-narrow-link.md). I had guessed that a congested link is doubted too late | Open |

@@ -111,10 +111,21 @@ fn a_leader_is_replaced_on_time_although_its_link_fills_twice_in_a_row() {
     assert!(is_on_time("heal seat1 &\nadvance 100ms\nfill"), "the election is late");
 }
 
-/// An open bug: journal/seeds-under-stricter-judges.md. No script shows it, so a change that only shifts the seed hides it.
+/// An open bug: journal/bugs/padding-fills-a-narrow-link.md.
 #[test]
-#[should_panic(expected = "had a majority but no leader")]
-fn a_congested_leader_is_replaced_on_time_once_it_loses_large_packets_too() {
-    use leasehold_sim::swarm::{Shape, run};
-    assert_eq!(run(153004784, Shape::Sick, false).findings.violations, []);
+#[should_panic(expected = "the shard stands still")]
+fn a_congested_leader_serves_or_is_replaced_on_time_once_a_follower_loses_large_packets() {
+    let commits = |bytes, queue_ms, fault| {
+        let puts = String::from_iter((0..3).map(|row| format!("ann: put seat/{row} a page &\n")));
+        let script = format!(
+            "own machines\ncongest seat1 to {bytes} behind {queue_ms}ms\nadvance 1s\nann: lock seat/A1\nadvance 500ms\n\
+            {puts}{fault}\nann: commit &\n{}---\n",
+            String::from_iter((0..18).map(|it| format!("advance 40ms\nbuyer{it}: lock seat/B{it} &\n")))
+        );
+        leasehold_sim::story::tell(&script, false).script.contains("ann: committed")
+    };
+    for (bytes, queue_ms) in [(64_000, 0), (64_000, 20), (64_000, 40), (32_000, 70)] {
+        assert!(commits(bytes, queue_ms, ""));
+        assert!(commits(bytes, queue_ms, "lose large packets of seat2 &"), "the shard stands still");
+    }
 }
