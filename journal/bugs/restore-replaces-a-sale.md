@@ -12,8 +12,6 @@ Having the shards refuse Bob's commit was not chosen, since they cannot tell it 
 
 **Cost.** One more listing, scan and transaction. It needs no new format.
 
-**Open.** A command that began before `finalize` closes no shard, even afterwards. `a_restore_from_before_finalize_calls_no_row_absent` is expected to fail.
-
 **Why the tests missed it.** They held a restore up with just such a lock, and never wrote under it.
 
 **Tests.** `no_restore_begins_while_a_buyer_has_locked_one_of_its_rows_as_absent` and `a_repeat_undoes_no_sale_from_after_the_shards_have_opened`.

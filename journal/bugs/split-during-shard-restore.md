@@ -29,4 +29,13 @@
 - `--incomplete` dropped the name, although the shard stayed closed. It now leaves it, and a restore of any moment into a closed shard is a repeat. `nor_does_the_restore_that_follows_an_incomplete_one` shows it.
   A third tester then restored a newer backup after an older one. A seat whose old ttl had run out counted as deleted, and the other old rows stayed, as they always had. That order is now refused: `no_newer_backup_is_restored_among_the_rows_of_an_older_one`.
 
-**What stays.** If heirs' repeats end at the same time, one can hand a name to another that has ended. That name then lapses after a week.
+## Names that stayed for a week
+
+Both were remainders of the fixes above. Such a name kept deleted rows.
+
+| When | Cause | Fix | Test |
+|---|---|---|---|
+| Heirs' repeats ended at the same time | One handed the name to another that had ended | They take turns, under a lock on the marker's key. Without that lock one goes on all the same | `heirs_whose_repeats_end_at_once_leave_no_name` |
+| `--incomplete`, and then `reopen` | Only a restore dropped names | The run marks its name as ended, and `reopen` takes the shard out of such names | `reopening_drops_the_name_of_an_incomplete_restore` |
+
+`reopen` must not drop every name: an interrupted restore may be repeated afterwards, and would undo deletions. `but_not_that_of_an_interrupted_one` guards that.

@@ -6,6 +6,7 @@
 use crate::admin::{POLL, tell_meta};
 use crate::inspect::formats::{self, describe};
 use crate::inspect::locks::{self, Lock};
+use crate::inspect::restore;
 use crate::inspect::survey::{Absence, Survey};
 use crate::output;
 use crate::spelling::spell;
@@ -13,7 +14,7 @@ use crate::target::{Dialler, Target};
 use anyhow::{Result, ensure};
 use leasehold_proto::format::NEWEST;
 use leasehold_proto::limits::MAX_LEASE_MS;
-use leasehold_proto::{Command, Format, OldClient};
+use leasehold_proto::{Command, Format, OldClient, RESTORE_MARKER};
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -53,6 +54,13 @@ fn finalize(args: &Args) -> Result<String> {
     let mut obstacles = obstacles(&survey, format, args);
     if obstacles.is_empty() && !args.ignore_silent_clients {
         obstacles = unseen_holders(&dialler, &survey)?;
+    }
+    // Its shards were never closed, so the rows that it lacks would go on reading as absent.
+    if restore::is_marked(&mut survey) {
+        obstacles.push(format!(
+            "A restore is unfinished. Run it again, or give it up with `leasehold delete --prefix '{}'`.",
+            spell(RESTORE_MARKER)
+        ));
     }
     obstacles.iter().for_each(|obstacle| output::note(format_args!("{obstacle}")));
     ensure!(obstacles.is_empty(), "the cluster cannot move to format {format} yet");

@@ -97,9 +97,7 @@ fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given
     assert_eq!(scanned, rows(&all, &[(sound[0], "refunded"), (lost[0], "newer"), (lost[3], "imported")]));
 }
 
-/// journal/bugs/restore-needs-a-snapshot-name.md.
 #[test]
-#[should_panic(expected = "the restore has no room for its snapshot")]
 fn a_shard_is_restored_although_every_snapshot_name_is_taken() {
     let mut site = Site::start(1, 1);
     site.ok(&["put", "seat", "ann"]);
@@ -119,12 +117,7 @@ fn a_shard_is_restored_although_every_snapshot_name_is_taken() {
         }
     });
 
-    let ran = site.run(&["restore", "night", "--shard", "0"]);
-    if ran.code != 0 {
-        assert!(ran.err.contains("too many named snapshots"), "{}", ran.err);
-        site.ok(&["drop-snapshot", "day-0"]);
-        site.ok(&["restore", "night", "--shard", "0"]);
-    }
+    site.ok(&["restore", "night", "--shard", "0"]);
     assert_eq!(site.ok(&["scan"]), "seat\tann\n");
-    assert!(ran.code == 0, "the restore has no room for its snapshot");
+    assert!(site.refused(&["snapshot", "one-more"]).contains("too many named snapshots"));
 }

@@ -3,7 +3,7 @@
 mod backup_support;
 mod cli_support;
 
-use backup_support::hold;
+use backup_support::start_held;
 use cli_support::{BINARY, Site, Talk, eventually, run, timestamp};
 use leasehold_local::free_ports;
 use std::fs;
@@ -242,10 +242,10 @@ fn restores_and_is_continued(release: &str, cluster: &str, last_commit: &str) {
     assert_eq!(restored(&folder, &["--until", &old_end]), "a\t2\nn\t7\n");
 
     let (half, restore) = (Site::start(1, 1), ["restore", folder.to_str().unwrap()]);
-    let (mut gate, mut first) = (hold(&half, "a"), Talk::start(half.command(&restore)));
+    let (mut first, [gate]) = start_held(&half, &restore, ["a"]);
     eventually(|| half.run(&["get", "n"]), |ran| ran.code == 0);
     first.process.kill();
-    gate.ok(&["rollback"]);
+    gate.commit();
     half.ok(&["backup", "half"]);
     assert!(half.refused(&["restore", "half", "--check"]).contains("still being restored"));
     let saved = half.folder.path().join("half");

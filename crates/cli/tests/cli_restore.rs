@@ -4,7 +4,7 @@ mod backup_support;
 mod cli_support;
 mod client_support;
 
-use backup_support::{follow, hold, import, kept, lines, shared, wait_for_a_waiter};
+use backup_support::{follow, import, kept, lines, shared, start_held, wait_for_a_waiter};
 use cli_support::{Site, Talk, eventually, run};
 use client_support::Store;
 use leasehold::{Client, Key, Value};
@@ -69,17 +69,16 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     let expected = source.ok(&["scan", "--json"]);
 
     // A lock holds the restore up in the base, and another in the commits.
-    let mut gates = ["gate/0", "gate/1"].map(|gate| hold(&target, gate));
-    let mut restore = Talk::start(target.command(&["restore", url]));
+    let (mut restore, [in_base, in_commits]) = start_held(&target, &["restore", url], ["gate/0", "gate/1"]);
     wait_for_a_waiter(&target);
     target.ok(&["split", "--to", "3"]);
     let leader = eventually(|| target.cluster.leader(0), Option::is_some).unwrap();
     target.cluster.kill(leader);
     target.cluster.restart(leader).unwrap();
-    gates[0].ok(&["rollback"]);
+    in_base.commit();
     eventually(|| target.run(&["get", r"\x00leasehold/unfinished-restore"]).out, |it| it.contains(r#""stage":1"#));
     restore.process.kill();
-    gates[1].ok(&["rollback"]);
+    in_commits.commit();
     eventually(|| target.run(&["status"]).out, |it| it.contains("is unfinished") && it.contains("needs attention"));
 
     source.ok(&["backup", "other"]);

@@ -141,11 +141,10 @@ fn a_restore_fails_if_a_shard_is_given_up_while_it_runs() {
     follower.process.kill();
     for shard in ["0", "1"] {
         let mut target = Site::start(1, 2);
-        let mut gate = hold(&target, "gate");
-        let mut restore = Talk::start(target.command(&["restore", live]));
+        let (mut restore, [gate]) = start_held(&target, &["restore", live], ["gate"]);
         wait_for_a_waiter(&target);
         restore.process.pause();
-        gate.ok(&["rollback"]);
+        gate.commit();
         give_up(&mut target, shard);
         restore.process.resume();
         assert_eq!(exit_code(restore), 1, "shard {shard}");
@@ -303,15 +302,11 @@ fn a_repeat_does_not_take_over_from_one_that_began_later() {
 /// Shard 0 has been given up. Every ticket is deleted while its restore waits for the row `gate`, and then `meanwhile` runs.
 fn with_refunds_during_a_restore(meanwhile: impl Fn(&Site, &mut Talk)) -> (Site, Talk) {
     let site = with_tickets(Site::start(1, 1), |site| give_up(site, "0"));
-    let (runtime, db) = connect(&site);
-    db.see_missing_rows_as_absent();
-    let mut gate = runtime.block_on(async { db.begin().await }).unwrap();
-    runtime.block_on(async { gate.lock(["gate"]).await }).unwrap();
-    let mut restore = Talk::start(site.command(&["restore", "night", "--shard=0"]));
+    let (mut restore, [gate]) = start_held(&site, &["restore", "night", "--shard=0"], ["gate"]);
     wait_for_a_waiter(&site);
     import(&site, &lines("ticket/", 0..20, None));
     meanwhile(&site, &mut restore);
-    runtime.block_on(async { _ = gate.rollback().await });
+    gate.commit();
     (site, restore)
 }
 
@@ -332,6 +327,55 @@ fn nor_do_its_repeats_for_each_heir_in_any_order() {
         assert!(site.ok(&["scan"]) == "gate\t1\n", "deleted rows are back");
         assert!(!site.ok(&["snapshots"]).contains("leasehold-restore"));
     }
+}
+
+#[test]
+fn heirs_whose_repeats_end_at_once_leave_no_name() {
+    for _ in 0..3 {
+        let site = with_tickets(Site::start(1, 1), |site| give_up(site, "0"));
+        let tickets = Vec::from_iter((0..20).map(|number| format!("ticket/{number}")));
+        let gate = Gate::at(&site, &Vec::from_iter(tickets.iter().map(String::as_str)));
+        let wait_for_runs = |count: u64| {
+            let waiting = |lock: &serde_json::Value| lock["waiting"].as_u64().unwrap();
+            let all = || site.report(&["locks"])["locks"].as_array().unwrap().iter().map(waiting).sum::<u64>();
+            eventually(all, |&all| all == count);
+        };
+        let mut first = Talk::start(site.command(&["restore", "night", "--shard=0"]));
+        wait_for_runs(1);
+        first.process.kill();
+        wait_for_runs(0);
+        site.ok(&["split", "--to", "4"]);
+        let repeats = ["0", "1", "2", "3"].map(|it| Talk::start(site.command(&["restore", "night", "--shard", it])));
+        wait_for_runs(4);
+        gate.commit();
+        assert_eq!(repeats.map(exit_code), [0; 4]);
+        assert_eq!(site.ok(&["scan"]).lines().count(), 21);
+        assert!(!site.ok(&["snapshots"]).contains("leasehold-restore"), "a name is left");
+    }
+}
+
+#[test]
+fn reopening_drops_the_name_of_an_incomplete_restore() {
+    let site = with_tickets(Site::start(1, 1), |site| {
+        site.ok(&["backup", "skipping", "--skip", "0", "gate", "h"]);
+        give_up(site, "0");
+    });
+    site.ok(&["restore", "skipping", "--shard=0", "--incomplete"]);
+    import(&site, &lines("ticket/", 0..20, None));
+    site.ok(&["split", "--to", "3"]);
+    site.ok(&["reopen", "--shard=0", "--yes"]);
+    site.ok(&["restore", "night", "--shard=1"]);
+    site.ok(&["reopen", "--shard=2", "--yes"]);
+    assert!(site.ok(&["scan", "--prefix", "ticket/"]).is_empty(), "deleted rows are back");
+    assert!(!site.ok(&["snapshots"]).contains("leasehold-restore"), "a name is left");
+}
+
+#[test]
+fn but_not_that_of_an_interrupted_one() {
+    let (site, _) = with_refunds_during_a_restore(|_, restore| restore.process.kill());
+    site.ok(&["reopen", "--shard=0", "--yes"]);
+    site.ok(&["restore", "night", "--shard=0"]);
+    assert!(site.ok(&["scan"]) == "gate\t1\n", "deleted rows are back");
 }
 
 #[test]
@@ -372,6 +416,14 @@ fn no_restore_begins_while_a_buyer_has_locked_one_of_its_rows_as_absent() {
     target.ok(restore);
 }
 
+#[test]
+fn nor_does_one_if_the_buyer_has_the_name_of_a_restore() {
+    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 2));
+    let mut bob = target.shell(&["--lease", "5m", "--name", "leasehold restore"]);
+    bob.ok(&["begin", "lock seat"]);
+    assert!(target.refused(&["restore", &local(&source, "night")]).contains("an application has locked \"seat\""));
+}
+
 /// The rival is one that began later, and was refused while this one was still checking its backup.
 #[test]
 fn no_restore_loads_rows_into_shards_that_a_later_rival_has_opened() {
@@ -392,9 +444,7 @@ fn no_restore_loads_rows_into_shards_that_a_later_rival_has_opened() {
     target.ok(command);
 }
 
-/// An open bug: journal/bugs/refused-restore-ends-snapshots.md.
 #[test]
-#[should_panic(expected = "the snapshot has ended")]
 fn a_refused_restore_ends_no_snapshot() {
     let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
     let (mut marker, mut bob) = (hold(&target, MARKER), target.shell(&["--lease", "5m"]));
@@ -425,25 +475,44 @@ fn unfinalized() -> Site {
     site
 }
 
-/// An open bug: journal/bugs/restore-replaces-a-sale.md.
 #[test]
-#[should_panic(expected = "it reads as absent")]
 fn a_restore_from_before_finalize_calls_no_row_absent() {
     let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), unfinalized());
-    interrupt(&target, &local(&source, "night"), &[]);
+    let night = &local(&source, "night");
+    for flags in [&[][..], &["--overwrite"]] {
+        assert!(target.refused(&[&["restore", night], flags].concat()).contains("`leasehold finalize`"));
+        assert_eq!(target.ok(&["scan"]), "");
+    }
     target.ok(&["finalize", "--ignore-silent-clients"]);
-    assert!(target.run(&["get", "gate"]).code != 3, "it reads as absent");
+    interrupt(&target, night, &[]);
+    assert_eq!(target.report(&["get", "gate"])["kind"], "damaged");
+}
+
+/// The marker is put there by hand, as a restore of 0.4.0 would leave it.
+#[test]
+fn no_cluster_is_finalized_with_an_unfinished_restore_that_has_closed_no_shard() {
+    let (source, half) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
+    let night = &local(&source, "night");
+    interrupt(&half, night, &[]);
+    let marker = half.run(&["scan", "--prefix", MARKER, "--json"]).lines()[0].to_string();
+    for cure in [&["restore", night, "--overwrite"], &["delete", "--prefix", MARKER]] {
+        let (target, finalize) = (unfinalized(), &["finalize", "--ignore-silent-clients"]);
+        import(&target, &marker);
+        assert!(target.refused(finalize).contains("A restore is unfinished"));
+        target.ok(cure);
+        target.ok(finalize);
+    }
 }
 
 /// The restore's last transaction waits for a copy of the marker.
 #[test]
 fn a_repeat_undoes_no_sale_from_after_the_shards_have_opened() {
     let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
-    let (command, mut gate) = (&["restore", &local(&source, "night")], hold(&target, "gate"));
-    let mut restore = Talk::start(target.command(command));
+    let command = &["restore", &local(&source, "night")];
+    let (mut restore, [gate]) = start_held(&target, command, ["gate"]);
     wait_for_a_waiter(&target);
     let mut copy = hold(&target, &format!("{MARKER}/0"));
-    gate.ok(&["rollback"]);
+    gate.commit();
     eventually(|| target.run(&["put", "ticket/7", "sold"]), |ran| ran.code == 0);
     restore.process.kill();
     copy.ok(&["rollback"]);

@@ -5,7 +5,7 @@
 mod backup_support;
 mod cli_support;
 
-use backup_support::{bases, hold, local, shared};
+use backup_support::{bases, local, shared, start_held};
 use cli_support::{Site, Talk, eventually, timestamp};
 use rand::prelude::*;
 use std::collections::BTreeMap;
@@ -268,9 +268,10 @@ fn restore(rng: &mut SmallRng, source: &Source, mode: Mode) {
         _ => !writes.contains_key(key),
     });
     let [is_killed, has_rival, buys] = [(); 3].map(|()| rng.random());
-    let gate = writes.keys().choose(rng).map(|key| (key, hold(&target, key)));
-    let mut runs = vec![Talk::start(target.command(&args))];
-    if let Some((key, mut gate)) = gate {
+    let mut runs = Vec::new();
+    if let Some(key) = writes.keys().choose(rng) {
+        let (first, [mut gate]) = start_held(&target, &args, [key]);
+        runs.push(first);
         let wait_for_runs = |count: usize| {
             let is_awaited = |lock: &serde_json::Value| lock["key"] == **key && lock["waiting"] == count;
             eventually(|| target.report(&["locks"]), |it| it["locks"].as_array().unwrap().iter().any(is_awaited));
@@ -297,14 +298,16 @@ fn restore(rng: &mut SmallRng, source: &Source, mode: Mode) {
             wait_for_runs(2);
         }
         if mode == Mode::Shard && buys {
-            gate.ok(&[&format!("put {key} meanwhile")]);
+            gate.txn.put(key, "meanwhile");
             meanwhile.insert(key.clone(), Some(("meanwhile".into(), false)));
         }
         if mode == Mode::Shard && rng.random() {
             target.ok(&["split", "--to", "6"]);
         }
-        gate.ok(&["commit"]);
+        gate.commit();
         apply(&mut rows, &meanwhile);
+    } else {
+        runs.push(Talk::start(target.command(&args)));
     }
     assert!(Vec::from_iter(runs.into_iter().map(succeeds)).contains(&true), "{what}: no run has succeeded");
     assert_rows(&target, &rows, &what);

@@ -3,7 +3,7 @@
 //! Invariant: a shard is reopened only if it has lost nothing more since the command began.
 
 use crate::backup::patience::Outage;
-use crate::backup::restore::{marker::Marker, replay};
+use crate::backup::restore::{marker::Marker, repeat::ShardRestore, replay};
 use crate::output;
 use crate::target::Target;
 use anyhow::{Result, bail, ensure};
@@ -31,7 +31,8 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
         ensure!(db.is_operator(), leasehold::Error::Forbidden("this needs an operator's certificate".into()));
         let shards = db.map().layout;
         ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
-        let losses = Losses::find(db, &[Portion { shard, layout: shards }]).await?;
+        let portion = Portion { shard, layout: shards };
+        let losses = Losses::find(db, &[portion]).await?;
         if losses.is_empty() {
             return Ok(output::line(format!("Shard {shard} is open: it waits for no restore."))?);
         }
@@ -49,6 +50,7 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
         Marker::recover(db, db.timestamp().await?, |_| false).await?;
         replay::end(db, &losses.replaying, db.timestamp().await?).await?;
         losses.reopen(db).await?;
+        ShardRestore::forget_ended(db, portion).await?;
         Ok(output::line(format!("Shard {shard} is open. The rows that it lacks read as absent now."))?)
     })?;
     Ok(ExitCode::SUCCESS)

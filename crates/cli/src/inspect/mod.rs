@@ -7,6 +7,6 @@ pub mod formats;
 mod growth;
 pub mod health;
 pub mod locks;
-mod restore;
+pub mod restore;
 pub mod status;
 pub mod survey;

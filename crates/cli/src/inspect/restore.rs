@@ -38,11 +38,21 @@ fn of_marker(survey: &mut Survey) -> Option<Problem> {
     })
 }
 
+/// Whether a shard that answers has the marker.
+pub fn is_marked(survey: &mut Survey) -> bool {
+    any_row(survey, vec![KEY.into()]).is_some()
+}
+
 /// For a marker that its own shard has lost.
 fn any_copy(survey: &mut Survey) -> Option<Value> {
+    any_row(survey, copies(&survey.map))
+}
+
+/// Of keys on different shards.
+fn any_row(survey: &mut Survey, keys: Vec<Vec<u8>>) -> Option<Value> {
     let get =
         |key: Vec<u8>| (survey.map.shard_of(&key), Request::Get(Get { at: Timestamp::NONE, keys: vec![key.into()] }));
-    let gets = Vec::from_iter(copies(&survey.map).into_iter().map(get));
+    let gets = Vec::from_iter(keys.into_iter().map(get));
     survey.ask_leaders(gets).into_values().find_map(|answer| match answer {
         Response::Values { mut values, .. } => values.pop()?,
         _ => None,

@@ -51,11 +51,53 @@ pub fn bases(place: &str) -> Vec<u64> {
     manifest.bases.iter().map(|base| base.summary.timestamp.0).collect()
 }
 
-/// A transaction that holds up whatever writes the key. It passes for a rival restore's, or none would begin in an empty cluster.
+/// A transaction that holds up whatever writes the key.
 pub fn hold(site: &Site, key: &str) -> Talk {
-    let mut holder = site.shell(&["--lease", "5m", "--name", "leasehold restore"]);
+    let mut holder = site.shell(&["--lease", "5m"]);
     holder.ok(&["begin", &format!("lock {key}")]);
     holder
+}
+
+/// A lock that even a closed shard grants.
+pub struct Gate {
+    pub txn: leasehold::Transaction,
+    runtime: tokio::runtime::Runtime,
+}
+
+impl Gate {
+    pub fn at(site: &Site, keys: &[&str]) -> Gate {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let lock = async {
+            let db = leasehold::Client::builder().lease(Duration::from_secs(300));
+            let db = db.connect(site.cluster.endpoints()).await?;
+            db.see_missing_rows_as_absent();
+            let mut txn = db.begin().await?;
+            txn.lock(keys).await.map(|_| txn)
+        };
+        Gate { txn: runtime.block_on(lock).unwrap(), runtime }
+    }
+
+    pub fn commit(self) {
+        self.runtime.block_on(async { self.txn.commit().await }).unwrap();
+    }
+}
+
+/// Starts a restore that must wait for each of the keys. One into an empty cluster is refused beside a lock, so it waits
+/// for a copy of its marker, with the shards closed, until they are taken.
+pub fn start_held<const N: usize>(site: &Site, restore: &[&str], keys: [&str; N]) -> (Talk, [Gate; N]) {
+    let (start, gates) = (|| Talk::start(site.command(restore)), || keys.map(|key| Gate::at(site, &[key])));
+    let is_partial = restore.iter().any(|flag| flag.starts_with("--shard") || flag.starts_with("--prefix"));
+    if is_partial || !site.ok(&["scan", "--limit", "1"]).is_empty() {
+        let gates = gates();
+        return (start(), gates);
+    }
+    let (copy, restore) = (Gate::at(site, &["\0leasehold/unfinished-restore/0"]), start());
+    wait_for_a_waiter(site);
+    let gates = gates();
+    copy.commit();
+    let has_copy = |lock: &serde_json::Value| lock["key"] == format!("{MARKER}/0");
+    eventually(|| site.report(&["locks"]), |it| !it["locks"].as_array().unwrap().iter().any(has_copy));
+    (restore, gates)
 }
 
 pub fn exit_code(mut command: Talk) -> i32 {
@@ -69,11 +111,10 @@ pub fn wait_for_a_waiter(site: &Site) {
 
 /// Leaves an unfinished restore of a backup that has the row `gate`.
 pub fn interrupt(target: &Site, backup: &str, flags: &[&str]) {
-    let mut gate = hold(target, "gate");
-    let mut restore = Talk::start(target.command(&[&["restore", backup], flags].concat()));
+    let (mut restore, [gate]) = start_held(target, &[&["restore", backup], flags].concat(), ["gate"]);
     wait_for_a_waiter(target);
     restore.process.kill();
-    gate.ok(&["rollback"]);
+    gate.commit();
 }
 
 /// Until every shard has let go of the present, apart from the snapshots that are kept.

@@ -104,7 +104,7 @@ impl Named {
                 return Err(format!("another snapshot is named {name:?}: choose another name, or drop it"));
             }
             Some(kept) => kept,
-            None if self.has_room(owner) => Kept { at, owner, until_ms: 0, lost: false, heard: Since(heard) },
+            None if self.has_room(owner, &name) => Kept { at, owner, until_ms: 0, lost: false, heard: Since(heard) },
             None => return Err("the cluster, or this certificate, has too many named snapshots: drop some".into()),
         };
         let (until_ms, heard) = (kept.until_ms.max(now_ms + keep_ms), Since(heard.max(kept.heard.0)));
@@ -146,8 +146,11 @@ impl Named {
         }
     }
 
-    fn has_room(&self, owner: u64) -> bool {
-        full_pool(MAX_NAMED_SNAPSHOTS, owner, self.all.values().map(|kept| kept.owner)).is_none()
+    /// Restores have as many names again, so that applications cannot keep one out. A limited certificate makes none.
+    fn has_room(&self, owner: u64, name: &str) -> bool {
+        let is_restores = |owner, name: &str| owner == 0 && name.starts_with(RESTORE_SNAPSHOT);
+        let alike = self.all.iter().filter(|(other, kept)| is_restores(kept.owner, other) == is_restores(owner, name));
+        full_pool(MAX_NAMED_SNAPSHOTS, owner, alike.map(|(_, kept)| kept.owner)).is_none()
     }
 
     /// A certificate with prefixes sees only its own.

@@ -65,7 +65,7 @@ impl Marker {
         // Before the first row. Until the marker was there, nothing kept another restore out.
         if claimed.deadline == Timestamp::NONE {
             if let Some(refusal) = close_if_unused(db, owner, writes_once).await? {
-                replay::end(db, &db.portions(), owner).await?;
+                replay::take_back(db, owner).await?;
                 claimed.remove(db).await?;
                 bail!(Error::Invalid(refusal));
             }
@@ -176,20 +176,24 @@ impl Marker {
 /// Or else says what is in the way. Whoever has locked a row as absent could still commit, and the restore would replace that.
 /// Closed shards grant no more locks, so one that is not found here has ended, and its rows are found next.
 async fn close_if_unused(db: &Client, owner: Timestamp, writes_once: bool) -> Result<Option<String>> {
-    let rows = async || Ok(crate::bulk::has_more_rows_than(db, 1).await?.then(|| super::HAS_ROWS.to_owned()));
-    if let found @ (Ok(Some(_)) | Err(_)) = rows().await {
-        return found;
+    if let found @ Some(_) = in_the_way(db).await? {
+        return Ok(found);
     }
     replay::begin(db, owner, writes_once).await?;
-    match Outage::Fail.repeat(|| applications_lock(db)).await? {
-        Some(key) => Ok(Some(format!(
-            "an application has locked \"{}\" in this cluster, and may yet commit: see `leasehold locks`",
-            crate::spelling::spell(&key)
-        ))),
-        None => rows().await,
-    }
+    in_the_way(db).await
 }
 
+async fn in_the_way(db: &Client) -> Result<Option<String>> {
+    Ok(match Outage::Fail.repeat(|| applications_lock(db)).await? {
+        Some(key) => Some(format!(
+            "an application has locked \"{}\" in this cluster, and may yet commit: see `leasehold locks`",
+            crate::spelling::spell(&key)
+        )),
+        None => crate::bulk::has_more_rows_than(db, 1).await?.then(|| super::HAS_ROWS.to_owned()),
+    })
+}
+
+/// Before the first row, a rival restore locks only the marker and its copies.
 async fn applications_lock(db: &Client) -> Result<Option<Key>> {
     const LISTED: u32 = 1_000;
     for answer in db.call_portions(db.portions(), Request::Locks { prefix: Key::new(), limit: LISTED }).await? {
@@ -197,7 +201,7 @@ async fn applications_lock(db: &Client) -> Result<Option<Key>> {
         for lock in &locks {
             let answer = db.call_leader(lock.primary, Request::Leases { txns: vec![lock.holder] }).await?.response;
             let Response::Leases(open) = answer else { bail!(Error::from(answer)) };
-            if locks.len() == LISTED as usize || open.iter().any(|lease| lease.name != super::CLIENT) {
+            if locks.len() == LISTED as usize || !(open.is_empty() || lock.key.starts_with(KEY)) {
                 return Ok(Some(lock.key.clone()));
             }
         }

@@ -17,7 +17,7 @@ mod missing;
 pub mod parallel;
 mod range;
 mod read_only;
-mod repeat;
+pub mod repeat;
 pub mod replay;
 mod source;
 mod stages;
@@ -55,6 +55,8 @@ use wanted::Wanted;
 const THREADS: usize = 8;
 const CLIENT: &str = "leasehold restore";
 const HAS_ROWS: &str = "the cluster has rows already: restore into a new one, or give --prefix or --overwrite";
+const NOT_FINALIZED: &str = "the cluster's upgrade is not finalized, so rows would read as absent until they are restored, \
+    and a sold seat would look free. Run `leasehold finalize` first, or restore into a new cluster of this release";
 
 /// Load a backup into an empty cluster of any shard count, or bring back one range of keys
 #[derive(clap::Args)]
@@ -208,8 +210,7 @@ impl Args {
         }
         let portions = scope.portions(db);
         let shard = self.shard.map(|_| portions[0]);
-        let of_missing_rows =
-            shard.filter(|_| !self.overwrite).map(|portion| ShardRestore { portion, until: source.until });
+        let of_missing_rows = shard.filter(|_| !self.overwrite).map(|portion| ShardRestore::new(portion, source.until));
         // It waits for the end of a recovery, which would count as a loss.
         let losses = Losses::find(db, &portions).await?;
         let start = &Start::now(db, portions).await?;
@@ -221,6 +222,8 @@ impl Args {
                 "shard {shard} has rows of a restore whose marker has gone. Restore into a new cluster, or first run \
                  `leasehold reopen --shard {shard}`"
             );
+        } else if let Target::Empty = before {
+            ensure!(db.map().format >= 7, Error::Invalid(NOT_FINALIZED.into()));
         } else if let Target::Unfinished(marker) = &before {
             self.go_on_with(db, source, marker, start).await?;
         } else if let Some(restore) = of_missing_rows {
@@ -267,9 +270,10 @@ impl Args {
                 _ => start.moving_during(merge::restore(db, source, &wanted, rate)).await?,
             }
             self.finish(db, scope, start, claimed).await?;
-            // A shard that stays closed awaits another restore, which must undo nothing either.
-            if let Some(restore) = of_missing_rows.filter(|_| !self.incomplete || losses.is_empty()) {
-                restore.end(db).await?;
+            match of_missing_rows {
+                Some(restore) if self.incomplete && !losses.is_empty() => restore.end_incomplete(db, start).await?,
+                Some(restore) => restore.end(db).await?,
+                None => {}
             }
             Ok(changed)
         };

@@ -28,6 +28,12 @@ pub async fn end(db: &Client, portions: &[Portion], owner: Timestamp) -> Result<
     if db.map().format >= 7 { Outage::Fail.repeat(end).await } else { Ok(()) }
 }
 
+/// For a restore that has written no row. It ends when it began, so every snapshot stays readable.
+pub async fn take_back(db: &Client, owner: Timestamp) -> Result<()> {
+    let end = || tell(db, db.portions(), Replay { owner, ended_at: Some(owner), writes_once: true });
+    if db.map().format >= 7 { Outage::Fail.repeat(end).await } else { Ok(()) }
+}
+
 async fn tell(db: &Client, portions: Vec<Portion>, replay: Replay) -> Result<()> {
     match db.call_portions(portions, Request::Replay(New(replay))).await?.into_iter().find(|it| *it != Response::Done) {
         Some(refusal) => bail!(Error::from(refusal)),
