@@ -22,6 +22,7 @@ from harness.proxy import Proxy
 from harness.servers import BINARY, Cluster, Gateway, Spawn, eventually, read_line
 
 import leasehold
+from leasehold import _peers
 from leasehold._endpoint import Endpoint
 from leasehold._tls import Tls
 
@@ -67,10 +68,10 @@ class Theft:
         subprocess.check_call([BINARY, "certs", "--dir", self._certs, "--revoke", name])
         shutil.copy(self._certs / "revoked.pem", client)
 
-    def honest(self, name: str, host: str = "localhost") -> Gateway:
+    def honest(self, name: str, host: str = "localhost", *flags: str) -> Gateway:
         hosts = ["--host", "127.0.0.1", "--host", host]
         subprocess.check_call([BINARY, "certs", "--dir", self._certs, "--role", "gateway", "--name", name, *hosts])
-        return Gateway(self._spawn, self._node, "--tls", f"{self._certs}/{name}")
+        return Gateway(self._spawn, self._node, "--tls", f"{self._certs}/{name}", *flags)
 
 
 @pytest.fixture
@@ -189,19 +190,6 @@ def test_without_a_list_only_grpc_judges_the_name(theft: Theft, monkeypatch: pyt
         assert db.get("seat") is None
 
 
-def test_an_unrelated_list_ends_no_transaction_after_a_failed_dial(theft: Theft, closed_port: str) -> None:
-    folder, gateway = theft.folder(has_list=False), theft.honest("new").address
-    with Proxy(gateway) as way, leasehold.Client(way.address, tls=folder, lease=60) as db:
-        # The second dial fails.
-        way.targets = [gateway, gateway, closed_port, *[gateway] * 100]
-        with db.transaction() as txn:
-            txn.lock(["seat"])
-            shutil.copy(theft.client / "revoked.pem", folder)
-            time.sleep(3)
-            txn.put("seat", "ann")
-        assert db.get("seat") == b"ann"
-
-
 @pytest.mark.parametrize("has_list", [False, True])
 def test_revoking_a_replaced_certificate_ends_no_transaction(theft: Theft, has_list: bool) -> None:
     folder, old, new = theft.folder(has_list), theft.honest("old"), theft.honest("new")
@@ -219,10 +207,7 @@ def test_revoking_a_replaced_certificate_ends_no_transaction(theft: Theft, has_l
         assert db.get("seat") == b"ann"
 
 
-UNSEEN_PEER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/python-tls-probe-in-cuts.md")
-
-
-@pytest.mark.parametrize("is_open", [False, pytest.param(True, marks=UNSEEN_PEER)])
+@pytest.mark.parametrize("is_open", [False, True])
 def test_a_first_list_ends_a_connection_to_a_revoked_gateway_behind_a_balancer(theft: Theft, is_open: bool) -> None:
     folder = theft.folder(has_list=False)
     with (
@@ -242,6 +227,39 @@ def test_a_first_list_ends_a_connection_to_a_revoked_gateway_behind_a_balancer(t
         assert commit.result().writes == [(b"seat", b"ann")]
 
 
+def test_a_first_list_ends_a_transaction_at_a_revoked_gateway_that_is_stopping(theft: Theft) -> None:
+    folder, old = theft.folder(has_list=False), theft.honest("old", "localhost", "--grace", "600s")
+    with (
+        Proxy(old.address) as way,
+        Proxy(way.address) as balancer,
+        leasehold.Client(balancer.address, tls=folder, lease=60) as db,
+    ):
+        (txn := db.transaction()).lock(["seat"])
+        balancer.targets = [theft.honest("new").address]
+        old.process.terminate()
+        while balancer.accepted == 1:
+            db.put("other", "ann")
+        assert txn.get("seat") is None
+        theft.revoke("old", folder)
+        eventually(lambda: gc.collect() >= 0 and way.ended == way.accepted)
+        with pytest.raises(leasehold.Unavailable):
+            txn.get("seat")
+
+
+def test_a_first_list_ends_a_transaction_whose_certificate_grpc_does_not_show(
+    theft: Theft, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delattr("grpc._cython.cygrpc.channelz_get_socket")
+    folder = theft.folder(has_list=False)
+    with Proxy(theft.honest("new").address) as way, leasehold.Client(way.address, tls=folder, lease=60) as db:
+        (txn := db.transaction()).lock(["seat"])
+        shutil.copy(theft.client / "revoked.pem", folder)
+        eventually(lambda: gc.collect() >= 0 and way.ended == way.accepted)
+        with pytest.raises(leasehold.Unavailable):
+            txn.get("seat")
+        assert db.get("seat") is None
+
+
 @contextlib.contextmanager
 def showing(folder: Path) -> Iterator[str]:
     """A gRPC server that has only a certificate. No gateway would start with one that has expired."""
@@ -259,12 +277,12 @@ def showing(folder: Path) -> Iterator[str]:
 def test_a_first_list_spares_a_transaction_whose_gateways_certificate_has_expired(
     theft: Theft, has_expired: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def judge(endpoint: Endpoint, dials: int, seconds: float) -> bool:
-        judged.append(await is_cleared(endpoint, dials, seconds))
+    async def judge(target: str, tls: Tls) -> bool:
+        judged.append(await are_trusted(target, tls))
         return judged[-1]
 
-    folder, is_cleared, judged = theft.folder(has_list=False), Endpoint.is_cleared, list[bool]()
-    monkeypatch.setattr(Endpoint, "is_cleared", judge)
+    folder, are_trusted, judged = theft.folder(has_list=False), _peers.are_trusted, list[bool]()
+    monkeypatch.setattr(_peers, "are_trusted", judge)
     with (
         showing(expired_copy(theft.stolen, "gateway")) as expired,
         Proxy(theft.honest("new").address) as way,
@@ -279,10 +297,18 @@ def test_a_first_list_spares_a_transaction_whose_gateways_certificate_has_expire
         assert txn.get("other") is None
 
 
-def test_a_gateway_is_cleared_although_the_clients_certificate_has_expired(theft: Theft) -> None:
-    tls = Tls(expired_copy(theft.client.parent, "client"))
-    assert asyncio.run(Endpoint(theft.honest("new").address, tls).is_cleared(1, 60))
-    assert not asyncio.run(Endpoint(theft.revoked, tls).is_cleared(1, 60))
+def test_a_first_list_spares_a_transaction_although_no_new_connection_works(theft: Theft) -> None:
+    """As when the client's own certificate has expired."""
+    folder = theft.folder(has_list=False)
+    with Proxy(theft.honest("new").address) as way, leasehold.Client(way.address, tls=folder, lease=60) as db:
+        with db.watch(), db.transaction() as txn:
+            txn.lock(["seat"])
+            way.refuses = True
+            shutil.copy(theft.client / "revoked.pem", folder)
+            time.sleep(3)
+            txn.put("seat", "ann")
+        with leasehold.Client(way.targets, tls=folder) as other:
+            assert other.get("seat") == b"ann"
 
 
 @pytest.mark.parametrize("has_list", [False, True])

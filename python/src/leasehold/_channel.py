@@ -1,7 +1,7 @@
 """The connection to one gateway.
 
 Invariant: a second after `revoked.pem` lists a certificate, no call begins on a gRPC channel that would take it, and
-those that are open end. Transactions and questions from before the first list go on if their address is cleared.
+those that are open end. Transactions and questions from before the first list go on if their own gateway is sound.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from typing import Any, TypeAlias, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from leasehold import _process, errors
+from leasehold import _peers, _process, errors
 from leasehold._endpoint import Endpoint
 from leasehold._session import Session
 from leasehold._stream import now
@@ -43,7 +43,6 @@ _OPTIONS: list[tuple[str, int | str]] = [
 ]
 _DIAGNOSIS_SECONDS = 3.0
 _REVIEW_SECONDS = 1.0
-_CLEARING_SECONDS = 10.0
 _DIALS = (1, 4, 16)
 """A load balancer may show one gateway's certificate, and then send gRPC to another. So each try dials more often."""
 
@@ -53,6 +52,8 @@ class Channel:
 
     def __init__(self, endpoint: Endpoint, is_detour: bool = False) -> None:
         self.endpoint, self._is_detour = endpoint, is_detour
+        # Without the scheme, a host called `unix` would be taken for one.
+        self._target = f"dns:///{endpoint.address}"
         self.silent = False
         """A call has timed out on it. After a cut, TCP may wait as long again before it resends."""
         self.asked_at: float | None = None
@@ -242,9 +243,7 @@ class Channel:
                 self._trusted = None if tls.accepts(None) else self.endpoint.checked(only_latest)
                 credentials = tls.credentials(self._trusted)
                 self._review_later(tls)
-            # Without the scheme, a host called `unix` would be taken for one.
-            target = f"dns:///{self.endpoint.address}"
-            self._channel = _process.open_channel(target, credentials, _OPTIONS)
+            self._channel = _process.open_channel(self._target, credentials, _OPTIONS)
         return self._channel
 
     def _track(self, call: _Call, is_finite: bool) -> _Call:
@@ -269,16 +268,16 @@ class Channel:
             if tls.accepts(trusted) or call.done():
                 continue
             if trusted is None and call in self._finite:
-                self._clearing = self._clearing or asyncio.create_task(self._clear())
+                self._clearing = self._clearing or asyncio.create_task(self._clear(tls))
             else:
                 call.cancel()
         # A check that is under way still needs the channel.
         if not tls.accepts(self._trusted) and (self._checking is None or self._checking.done()):
             self._retire()
 
-    async def _clear(self) -> None:
-        """Judges the calls whose gateway's certificate is not known by what their address shows now."""
-        if not await self.endpoint.is_cleared(_DIALS[-1], _CLEARING_SECONDS):
+    async def _clear(self, tls: Tls) -> None:
+        """Judges the calls that began while gRPC took any certificate of the authority's."""
+        if not await _peers.are_trusted(self._target, tls):
             for call, trusted in list(self._calls.items()):
                 if trusted is None:
                     call.cancel()

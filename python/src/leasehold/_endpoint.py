@@ -1,6 +1,6 @@
 """A gateway's address and certificates, and what is wrong when no connection comes about.
 
-gRPC takes no revocation list, and does not show its peer's certificate. So once any is revoked, those are
+gRPC takes no revocation list, and lets nobody judge its peer's certificate. So once any is revoked, those are
 fetched on other connections, and gRPC is told to trust only them.
 """
 
@@ -29,18 +29,9 @@ class Endpoint:
             raise errors.Invalid(f"{address!r} is not a gateway's address, such as host:7500 or [::1]:7500")
         self.address, self.tls = address, tls
         self._host, self._port = parts[1] or parts[2], int(parts[3])
-        self._revoked_seen = self._others_seen = 0
         self._checked: set[bytes] = set()
         """Gateways behind one address may differ, and their certificates may be renewed."""
         self._latest: set[bytes] = set()
-
-    async def is_cleared(self, dials: int, seconds: float) -> bool:
-        """Whether it now shows a certificate of the authority's, and none that is revoked. It may refuse ours."""
-        revoked, others = self._revoked_seen, self._others_seen
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(seconds):
-                await self.check_certificates(dials)
-        return self._revoked_seen == revoked and self._others_seen > others
 
     def checked(self, only_latest: bool) -> frozenset[bytes]:
         """The certificates that have passed, and have not been revoked since."""
@@ -125,9 +116,7 @@ class Endpoint:
                     return None
                 self.tls.refresh()
                 if not self.tls.accepts(frozenset([certificate := session.getpeercert(binary_form=True)])):
-                    self._revoked_seen += 1
                     return "its certificate has been revoked"
-                self._others_seen += 1
             writer.write(_HTTP2_PREFACE)
             answer = await reader.read(64)
             if b"LSHD" in answer:
