@@ -115,6 +115,29 @@ def outcomes_are_asked_on_a_new_connection_after_silence(w: World) -> None:
         txn.commit()
 
 
+@case(slow=True)
+def a_question_survives_a_cut_of_three_quarters_of_its_timeout(w: World) -> None:
+    app = w.client(way := w.proxy(), timeout_ms=28_000)
+    token = app.run(Transaction.token)
+    way.cut()
+    outcome = later(app.outcome, token)
+    time.sleep(21)
+    way.stick()
+    assert outcome.result() == "committed"
+
+
+@case(slow=True)
+def a_slow_answer_to_a_question_is_not_cut_off(w: World) -> None:
+    app = w.client(way := w.proxy(), timeout_ms=30_000)
+    token = app.run(Transaction.token)
+    way.refuses = True
+    way.cut("replies")
+    outcome = later(app.outcome, token)
+    time.sleep(5)
+    way.heal()
+    assert outcome.result() == "committed"
+
+
 @case()
 def silent_gateways_share_one_timeout(w: World) -> None:
     (way := w.proxy()).cut("replies")

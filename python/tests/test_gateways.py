@@ -39,13 +39,15 @@ def test_outcomes_are_asked_on_a_new_connection_after_silence(cluster: Cluster, 
     with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60, timeout=2) as db:
         txn = db.transaction()
         txn.lock([key])
-        proxy.stick()
+        proxy.cut()
         with pytest.raises(leasehold.Unavailable):
             db.outcome(txn.token())
+        proxy.stick()
         assert db.outcome(txn.token()) is leasehold.Outcome.UNDECIDED
-        proxy.stick()
+        proxy.cut()
         with pytest.raises(leasehold.Unavailable):
             db.outcome(txn.token())
+        proxy.stick()
         with pytest.raises(leasehold.RolledBack):
             txn.commit()
 

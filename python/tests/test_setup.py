@@ -171,7 +171,6 @@ def test_a_near_gateway_with_an_expired_certificate_hides_no_far_sound_one(
         assert db.get("seat") is None
 
 
-@pytest.mark.xfail(strict=True, raises=leasehold.Unavailable, reason="journal/bugs/python-question-in-a-cut.md")
 def test_an_extension_gets_round_a_stuck_connection(cluster: Cluster, key: str) -> None:
     with Proxy(cluster.gateway) as way, leasehold.Client(way.address) as db:
         with db.transaction() as txn:

@@ -2,6 +2,7 @@
 
 import { randomInt } from "node:crypto";
 import type { MethodDefinition } from "@grpc/grpc-js";
+import { Asking } from "./asking.js";
 import { Connection, type Endpoint } from "./connection.js";
 import { Invalid, Overloaded, Unavailable } from "./errors.js";
 import { clientClosed, mayBeTheGateways } from "./kinds.js";
@@ -117,14 +118,14 @@ export class Gateways {
     { signal, check }: Question<Answer>,
   ): Promise<Answer> {
     const total = new Countdown(this.timeoutMs, () => undefined);
-    const patience = { ms: Math.min(FIRST_TRY_MS, this.timeoutMs / 2) };
+    const asking = new Asking(method, request, Math.min(FIRST_TRY_MS, this.timeoutMs / 2));
+    signal?.addEventListener("abort", asking.cancel);
     try {
       for (let tries = 1, refusals = 0; ; tries++) {
         signal?.throwIfAborted();
         const connection = this.current();
-        patience.ms = Math.min(patience.ms, total.leftMs);
         try {
-          const answer = await askOnce(connection, method, request, patience, signal);
+          const answer = await asking.on(connection, total.leftMs);
           check?.(answer);
           return answer;
         } catch (error) {
@@ -138,38 +139,8 @@ export class Gateways {
       }
     } finally {
       total.stop();
+      signal?.removeEventListener("abort", asking.cancel);
+      asking.cancel();
     }
   }
-}
-
-/** Doubles the patience if it runs out. */
-function askOnce<Request, Answer>(
-  connection: Connection,
-  { path, requestSerialize, responseDeserialize }: MethodDefinition<Request, Answer>,
-  request: Request,
-  patience: { ms: number },
-  signal: AbortSignal | undefined,
-): Promise<Answer> {
-  return new Promise((resolve, reject) => {
-    const call = connection.client.makeUnaryRequest(
-      path,
-      requestSerialize,
-      responseDeserialize,
-      request,
-      (status, answer) => {
-        limit.stop();
-        signal?.removeEventListener("abort", cancel);
-        if (status) connection.diagnose(status).then(reject, reject);
-        else resolve(answer as Answer);
-      },
-    );
-    const cancel = (): void => call.cancel();
-    const limit = new Countdown(patience.ms, () => {
-      patience.ms *= 2;
-      reject(connection.silence());
-      cancel();
-    });
-    connection.track(call);
-    signal?.addEventListener("abort", cancel);
-  });
 }

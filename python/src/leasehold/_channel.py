@@ -163,6 +163,11 @@ class Channel:
             raise answer
         return answer
 
+    async def connect(self, seconds: float) -> None:
+        async with asyncio.timeout(seconds):
+            await self.check(seconds)
+            await self._connect().channel_ready()
+
     async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> pb.Acknowledged:
         """Its answer may wait behind the watch's commits, so it proves no silence."""
         answer = await self.ask("Acknowledge", request, pb.Acknowledged, seconds)
@@ -177,17 +182,25 @@ class Channel:
         ask: grpc.aio.UnaryUnaryMultiCallable[Message, Answer]
         ask = self._connect().unary_unary(method, type(request).SerializeToString, kind.FromString)
         self._questions.add(call := self._track(ask(request, timeout=deadline - now()), is_finite=True))
+        is_prompt = kind is not pb.Acknowledged
+        may_detour = is_prompt and not self._is_detour
+        again = self.session.ask_again(name, request, kind, deadline, weakref.ref(call)) if may_detour else None
         try:
             return await call
         except grpc.aio.AioRpcError as error:
-            self.silent |= kind is not pb.Acknowledged and error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
+            self.silent |= is_prompt and error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
             return await self.explain(error, deadline - now())
         except asyncio.CancelledError:
             # gRPC also raises this for a call whose channel was closed.
             if (task := asyncio.current_task()) and task.cancelling():
                 raise
+            if again and again.done() and not again.cancelled() and (answer := again.result()) is not None:
+                self.silent = True
+                return answer
             return self.closed()
         finally:
+            if again:
+                again.cancel()
             self._questions.discard(call)
 
     async def explain(self, status: grpc.aio.AioRpcError, seconds: float) -> errors.Error:

@@ -179,7 +179,10 @@ class Gateways:
             for others in reversed(range(len(self))):
                 channel, seconds = self.current(), min((deadline - now()) / (2 if others else 1), patience)
                 try:
-                    return await channel.ask(name, request, kind, seconds)
+                    answer = await channel.ask(name, request, kind, seconds)
+                    if channel.silent:
+                        self.failed(channel)
+                    return answer
                 except MAY_BE_THE_GATEWAYS as error:
                     patience *= 2 if channel.silent else 1
                     self.failed(channel, error)

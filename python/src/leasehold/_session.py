@@ -12,9 +12,12 @@ import contextlib
 import itertools
 import random
 import secrets
+import weakref
+from collections.abc import AsyncIterator
 from typing import TYPE_CHECKING, Any
 
 import grpc
+from google.protobuf.message import Message
 
 from leasehold import _process, errors
 from leasehold._multiplex import Multiplex
@@ -22,7 +25,7 @@ from leasehold._stream import SLICE_SECONDS, Departures, Stream, Stuck, now
 from leasehold.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
-    from leasehold._channel import Channel
+    from leasehold._channel import Answer, Channel
 
 _PATIENCE = 2.0
 """For a new connection, and for each ping on it."""
@@ -58,6 +61,31 @@ class Session:
             self._multiplex.seal()
         self._multiplex = None
 
+    def ask_again(
+        self, name: str, request: Message, kind: type["Answer"], deadline: float, first: weakref.ref[grpc.aio.Call]
+    ) -> "asyncio.Task[Answer | None]":
+        """Soon asks on a new connection too, and cancels the first call if that answers sooner.
+
+        It dials until it is connected, but asks only once, since the answer may only be slow.
+        """
+
+        async def ask() -> "Answer | None":
+            dial_at, answer, has_asked = now() + min(_PATIENCE, (deadline - now()) / 2), None, False
+            while not has_asked:
+                await asyncio.sleep(dial_at - now())
+                if _process.is_forked():
+                    return None
+                dial_at = now() + _PATIENCE
+                async with self._new_connection() as channel:
+                    await channel.connect(_PATIENCE)
+                    has_asked = True
+                    answer = await channel.ask(name, request, kind, deadline - now())
+            if answer is not None and (call := first()):
+                call.cancel()
+            return answer
+
+        return self._keep(asyncio.create_task(ask()))
+
     def _keep(self, task: asyncio.Task[Any]) -> asyncio.Task[Any]:
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
@@ -92,11 +120,17 @@ class Session:
             renewing.cancel()
 
     async def _detour(self) -> None:
+        async with self._new_connection() as channel:
+            await channel.check(_PATIENCE)
+            await self._renew(channel)
+
+    @contextlib.asynccontextmanager
+    async def _new_connection(self) -> AsyncIterator["Channel"]:
+        """Its failures count for nothing."""
         channel = type(self._own)(self._own.endpoint, is_detour=True)
         try:
-            with contextlib.suppress(errors.Error):
-                await channel.check(_PATIENCE)
-                await self._renew(channel)
+            with contextlib.suppress(errors.Error, TimeoutError):
+                yield channel
         finally:
             if not _process.is_forked():
                 await channel.close()
