@@ -14,7 +14,12 @@ Running the other fork tests with libc's `fork` showed a second bug. The hook wa
 
 **Cost.** One seeding for each connection.
 
-## Open
+## A child was refused although every client was closed
 
-A fork from C after every client is closed is refused, although the manual promises that such a child works. The wait for gRPC's threads to end is in the hook before the fork, which does not run.
-Moving it to the last `close` would cost that call a garbage collection and up to 2 s, and has not been tried. `test_a_child_forked_from_c_after_closing_works` is expected to fail.
+The wait for gRPC's threads to end was in the hook before the fork, which does not run. Now the last `close` waits too.
+
+I had feared a garbage collection in each such call, which took 110 to 200 ms on a busy machine. But gRPC stopped without one in 1 to 31 ms, so there is one only after 0.1 s.
+
+**Cost.** Those milliseconds. If gRPC ran before the client's first call, `close` does not wait. If the application starts it later, one `close` waits for 2 s in vain.
+
+**Test.** `test_a_child_forked_from_c_after_closing_works`, which was expected to fail.

@@ -21,6 +21,8 @@ if name.endswith(" from C"):
     # Such a fork runs no hooks. A real one could also leave the child waiting for the GIL.
     name, os.register_at_fork = name.removesuffix(" from C"), lambda **_: None
 
+import grpc  # noqa: E402
+
 import leasehold  # noqa: E402
 
 
@@ -77,6 +79,23 @@ def fork_after_closing() -> None:
         with leasehold.Client(gateway) as db, db.transaction() as txn:
             txn.lock([key])
         in_children(own_client)
+
+
+def fork_after_closing_under_asyncio() -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client(gateway) as db:
+            await db.put(key, "ann")
+            await db.snapshots()
+
+    for _ in range(10):
+        asyncio.run(main())
+        in_children(own_client)
+
+
+def close_beside_the_applications_grpc() -> None:
+    leasehold._process._STOP_SECONDS = 600
+    with grpc.insecure_channel(gateway):
+        attempt(own_client)
 
 
 def fork_with_a_watch_and_an_error_kept() -> None:

@@ -32,6 +32,7 @@ def host(name: str, cluster: Cluster, key: str) -> list[str]:
         "fork_under_asyncio",
         "fork_under_asyncio from C",
         "fork_with_a_watch_and_an_error_kept",
+        "close_beside_the_applications_grpc",
         "signal_handlers",
         "signal_in_the_first_call",
         "commit_from_atexit",
@@ -41,12 +42,11 @@ def test_it_works(cluster: Cluster, key: str, name: str) -> None:
     assert set(host(name, cluster, key)) == {"works"}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/python-fork-from-c.md#open")
-def test_a_child_forked_from_c_after_closing_works(cluster: Cluster, key: str) -> None:
-    said = host("fork_after_closing from C", cluster, key)
-    if any("does not survive a fork" in line for line in said):
-        pytest.fail("the child is refused")
-    assert set(said) == {"works"}
+@pytest.mark.parametrize(
+    "name", ["fork_after_closing", "fork_after_closing_under_asyncio", "fork_with_a_watch_and_an_error_kept"]
+)
+def test_a_child_forked_from_c_after_closing_works(cluster: Cluster, key: str, name: str) -> None:
+    assert set(host(f"{name} from C", cluster, key)) == {"works"}
 
 
 @pytest.mark.parametrize("name", ["fork_in_a_transaction", "fork_in_a_transaction from C"])

@@ -212,3 +212,4 @@ class Gateways:
         for channel in [*self._channels, *self._replaced.values()]:
             await channel.close()
         await asyncio.gather(*self._replaced)
+        await _process.let_grpc_stop()

@@ -8,6 +8,7 @@ connection. Green threads would stand still for good while gRPC's own waits for 
 """
 
 import _thread
+import asyncio
 import atexit
 import contextlib
 import ctypes
@@ -17,6 +18,7 @@ import inspect
 import os
 import time
 import weakref
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -28,11 +30,16 @@ _Call = TypeVar("_Call", bound=grpc.aio.Call)
 
 _THREAD_NAMES = {"event_engine", "lifeguard", "grpc_global_tim"}
 _STOP_SECONDS = 2.0
+_COLLECT_SECONDS = 0.1
+"""gRPC usually stops sooner, without a garbage collection."""
 
 _running_in: int | None = None
 """The process in which a client has started gRPC, until it is seen to have stopped."""
 _channels: weakref.WeakSet[grpc.aio.Channel] = weakref.WeakSet()
-_may_stop = False
+_opened = _opened_at_fork = 0
+"""Counts of channels."""
+_is_shared = False
+"""Something else in the process seems to use gRPC, so that it will not stop."""
 _calls: weakref.WeakSet[grpc.aio.Call] = weakref.WeakSet()
 
 
@@ -44,7 +51,7 @@ def check() -> None:
     if is_forked():
         raise errors.Invalid(
             "this process was forked while its parent had a Leasehold client in use, and gRPC does not survive a fork."
-            " Fork before the first call, or with os.fork after closing every client, or start workers with 'spawn',"
+            " Fork before the first call, or after closing every client, or start workers with 'spawn',"
             " 'forkserver' or uWSGI's --lazy-apps"
         )
     if not inspect.isbuiltin(_thread.get_ident):
@@ -57,8 +64,10 @@ def check() -> None:
 def open_channel(
     address: str, secure: grpc.ChannelCredentials | None, options: list[tuple[str, int | str]]
 ) -> grpc.aio.Channel:
-    global _running_in, _may_stop
-    _running_in, _may_stop = os.getpid(), True
+    global _running_in, _opened, _is_shared
+    if _running_in is None:
+        _is_shared = _has_threads() and _running_in is None
+    _opened, _running_in = _opened + 1, os.getpid()
     # By default gRPC starts threads in every forked child, which then abort it even if it never makes a call.
     os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
     channel = (
@@ -92,19 +101,36 @@ def _has_threads() -> bool:
     return True
 
 
-def _let_grpc_stop() -> None:
+def _pauses_until_grpc_stops() -> Iterator[float]:
     """Lets a child start afresh once every client is closed. gRPC's threads end a moment after its last object."""
-    global _running_in, _may_stop
-    if _may_stop and not _channels and not is_forked():
-        _may_stop = False
-        gc.collect()
-        deadline = time.monotonic() + _STOP_SECONDS
-        while (running := _has_threads()) and time.monotonic() < deadline:
-            time.sleep(0.005)
-            # Another thread may only now have let go of a call, which is in a cycle.
-            gc.collect()
-        if not running and not _may_stop:
+    global _running_in, _is_shared
+    opened, began, patience = _opened, time.monotonic(), _COLLECT_SECONDS
+    while _running_in == os.getpid() and not _channels and _opened == opened:
+        if not _has_threads() and _opened == opened:
             _running_in = None
+        elif (waited := time.monotonic() - began) > _STOP_SECONDS:
+            _is_shared = True
+            return
+        else:
+            if waited > patience:
+                # Another thread may only now have let go of a call, which is in a cycle.
+                gc.collect()
+                began, patience = time.monotonic() - waited, 2 * patience
+            yield 0.002
+
+
+async def let_grpc_stop() -> None:
+    """For a fork from C, which gives no warning."""
+    for seconds in () if _is_shared else _pauses_until_grpc_stops():
+        await asyncio.sleep(seconds)
+
+
+def _before_fork() -> None:
+    global _opened_at_fork
+    if _opened_at_fork != _opened and not _channels:
+        _opened_at_fork = _opened
+        for seconds in _pauses_until_grpc_stops():
+            time.sleep(seconds)
 
 
 def _disown() -> None:
@@ -117,4 +143,4 @@ def _disown() -> None:
 # A fork from C, such as uWSGI's, runs no hooks.
 atexit.register(_disown)
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_let_grpc_stop, after_in_child=_disown)
+    os.register_at_fork(before=_before_fork, after_in_child=_disown)
