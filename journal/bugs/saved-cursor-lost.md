@@ -17,3 +17,9 @@ and begins anew only after a refusal. An acknowledgement just past the stretch a
 **Why the tests missed it.** They checked that such a name stays behind, and not for as long as `keep`.
 
 **Tests.** `a_saved_cursor_stays_good_on_a_quiet_range_and_acknowledges_nothing`, in Rust and in the conformance suite, and `test_a_consumer_that_restarts_from_its_saved_cursor_follows_a_quiet_range`.
+
+## On a range with commits
+
+A third tester, also a model, showed that the stretch ahead helps only on a quiet range. A consumer that reads commits and acknowledges none for a whole `keep` is lost, and `status` says so. If it is then opened at a later cursor, the name begins anew there.
+
+That is left as it is, and the manual now says it. It is the same request by which the runbook restarts a lost consumer, and the application has itself named the place. To keep such a name lost would keep no history for a consumer that saves each cursor with its result, which is the way that the manual advises.

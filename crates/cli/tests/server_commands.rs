@@ -271,3 +271,20 @@ async fn a_deleted_row_leaves_a_busy_cluster() {
 async fn a_deleted_row_leaves_an_idle_cluster_that_keeps_log_for_an_absent_node() {
     a_deleted_row_leaves_every_file(2, false).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_wait_that_times_out_is_in_the_histogram() {
+    let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
+    let node_args = vec!["--metrics".to_owned(), address.clone()];
+    let cluster = Cluster::start(Options { node_args, shards: 1, ..options(dir.path(), 1) }).unwrap();
+    let metric = |name: &str| -> f64 {
+        let (page, start) = (http_get(&address, "/metrics"), format!("leasehold_lock_wait_seconds_{name} "));
+        page.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse().unwrap()
+    };
+    let db = Client::connect(cluster.endpoints()).await.unwrap();
+    let (mut holder, mut waiter) = (db.begin().await.unwrap(), db.begin().await.unwrap());
+    holder.lock(["seat"]).await.unwrap();
+    let error = waiter.lock(["seat"]).wait(Duration::from_secs(3)).await.unwrap_err();
+    assert!(matches!(error, leasehold::Error::LockTimeout { .. }), "{error}");
+    eventually("the wait shows", || metric("count") > 0.0 && metric("sum") > 1.0);
+}

@@ -284,7 +284,7 @@ impl Callers {
             connection.recount(&mut self.buffered);
         }
         unwanted.into_iter().for_each(|(id, error)| self.close(id, &error));
-        self.stopwatch.sweep(now);
+        self.stopwatch.sweep(now, |id| self.connections.contains_key(&id));
         self.shared.old_clients.sweep(now);
         Ok(())
     }
