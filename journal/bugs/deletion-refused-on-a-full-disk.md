@@ -14,3 +14,4 @@ which heartbeats, open transactions and the expiry of history need. So a disk th
 **Why the tests missed it.** They expected the refusal. The simulator's disks now fill to three levels.
 
 **Tests.** `a_row_can_be_deleted_although_the_disks_have_used_up_their_reserve`, `locked_and_expired_rows_are_deleted_until_no_deletion_could_be_stored` and `deletions_are_taken_for_as_long_as_they_can_be_flushed`.
+`a_row_can_be_deleted_with_under_a_third_of_the_reserve` is expected to fail.

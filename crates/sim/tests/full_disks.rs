@@ -83,3 +83,12 @@ fn a_checkout_is_not_refused_at_its_commit_by_a_shard_that_was_full_before_it_be
     let told = tell("fill up order; advance 2s; ann: lock seat/A1=free; ann: put order/7 paid; ann: commit");
     assert!(!told.contains("ann: holds") || told.contains("ann: committed"), "the checkout is refused at its commit");
 }
+
+/// An open bug: journal/bugs/deletion-refused-on-a-full-disk.md.
+#[test]
+#[should_panic(expected = "the deletion is refused")]
+fn a_row_can_be_deleted_with_under_a_third_of_the_reserve() {
+    let told = tell("zed: put seat/A1 zed; zed: commit; use up seat; advance 2s; hal: delete seat/A1; hal: commit");
+    assert!(!told.contains("hal: fails (disk full)"), "the deletion is refused");
+    assert!(told.contains("hal: committed"), "{told}");
+}
