@@ -4,7 +4,7 @@
 
 | Cause | State |
 |---|---|
-| A hold's last resumer unlocks a key and commits. The hold still has the lock, so the key counts as a guard | Open. A release before the hold's verdict cured it, but [lost guard keys in a split](guard-key-lost-in-a-split.md) and was undone |
+| A hold's last resumer unlocks a key and commits. The hold still has the lock, so the key counts as a guard | Fixed: the key is released before the hold's verdict. The first such fix [lost guard keys in a split](guard-key-lost-in-a-split.md) |
 | An attempt asks for a row for which a later attempt of its own run waits | Fixed: it is told who is in its way |
 | A reverse scan was compared in the wrong order | [Fixed earlier](reverse-scan-pins.md) |
 | A call gives a key back, the release is lost, and the transaction commits. The shard takes the key for a guard. So it does for a late copy of a lock request, or if it hears of a hold's commit before its resumer's | Open |
@@ -21,4 +21,5 @@ A commit gives way by its rank, without knowing whether its rival waits for it, 
 **Why the tests missed it.** The simulator's judge accepts any conflict of a pinned transaction, and judges none of a commit.
 
 **Tests.** The story `a_late_copy_takes_no_row_for_which_its_repeat_waits`.
-`a_key_that_the_last_resumer_unlocks_is_no_guard_key`, `a_key_whose_release_was_lost_is_no_guard_key` and `a_serializable_commit_passes_a_rival_that_never_commits` are expected to fail.
+`a_key_that_the_last_resumer_unlocks_is_no_guard_key` is a story, and a test of splits.
+`a_key_whose_release_was_lost_is_no_guard_key` and `a_serializable_commit_passes_a_rival_that_never_commits` are expected to fail.

@@ -7,9 +7,10 @@
 **Cause.** Two fixes, each right by itself. [One](conflict-without-a-change.md) logged a release of the unlocked keys before the hold's verdict, and named the locks by number.
 [The other](split-never-ends.md) renumbers a hold's locks in format 7, before the first effect on the hold or its resumer. A verdict does not wait for the division, so its release had the old numbers and hit the guard key.
 
-**Fix.** The release is undone. That needs no format.
+**Fix.** At first the release was undone. It is back, and names the locks by the numbers that the division will give them (`locks_once_divided`). That needs no format.
+Skipping it during a division would have been as safe, but would have left the needless `conflict` there.
 
-**Cost.** A key that the last resumer unlocks counts as a guard again, as in 0.4.0, which can cause a needless `conflict`. A release could come back if it numbered the locks as the division will leave them. That has not been tested.
+**Cost.** The commit of a resumer that has unlocked keys goes through its hold's locks once more, as its detach would.
 
 **Other effects that name locks by number**, checked by reading:
 
@@ -21,4 +22,4 @@
 
 **Why the tests missed it.** Neither fix's tests had the other's case. It takes an unlock, a guard key behind a moved key, and a verdict within the division.
 
-**Test.** `a_hold_keeps_its_guard_key_if_its_verdict_overtakes_a_division`.
+**Test.** `a_hold_keeps_its_guard_key_if_its_verdict_overtakes_a_division`. `a_key_that_the_last_resumer_unlocks_is_no_guard_key` checks the exact guards in 120 cases, in both formats.

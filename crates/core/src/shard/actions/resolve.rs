@@ -14,12 +14,26 @@ use crate::shard::table::TxnState;
 use crate::shard::table::effect::{Change, List, Target, Values, Write};
 use crate::shard::waits::Until;
 use leasehold_proto::*;
+use rustc_hash::FxHashSet;
 
 /// Gives its verdict to a transaction of this shard that has none.
 pub(super) fn decide<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, values: Values<'a>, fx: &mut Effects<'a>) {
     fx.change(txn, finish(s, s.state.table.get(txn), verdict, true, values));
     if let Some(kin) = s.state.holds.decided_with(txn, verdict) {
+        release_unlocked(s, txn, verdict, fx);
         fx.change(kin, finish(s, s.state.table.get(kin), verdict, true, Values::default()));
+    }
+}
+
+/// Takes from a hold the keys that its resumer has unlocked before committing, or they would count as guard keys.
+fn release_unlocked(s: &Snapshot, resumer: TxnId, verdict: Verdict, fx: &mut Effects) {
+    let table = &s.state.table;
+    let Some(hold) = s.state.holds.hold_of(resumer).and_then(|hold| table.get(hold)) else { return };
+    let (Verdict::Committed(_), Some(resumer), None) = (verdict, table.get(resumer), hold.verdict) else { return };
+    let unlocked: FxHashSet<&[u8]> = resumer.locks.unlocked().collect();
+    if !unlocked.is_empty() {
+        let locks = s.state.locks_once_divided(hold).filter(|(_, lock)| unlocked.contains(&*lock.key));
+        fx.change(hold.txn.id, Change::Release { seq: 0, numbers: locks.map(|(number, _)| number as u32).collect() });
     }
 }
 
@@ -96,6 +110,7 @@ pub fn resolve<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a [Mut
     // The vote and the verdict are durable, so a reader need not wait for this entry.
     fx.certain = if writes.len() == carried.len() { carried } else { &[] };
     fx.change(txn, finish(s, holder, verdict, false, Values { writes, ..Values::default() }));
+    release_unlocked(s, txn, verdict, fx);
     match holds.decided_with(txn, verdict).and_then(|kin| table.get(kin)).filter(|kin| kin.awaits_verdict()) {
         Some(kin) => fx.change(kin.txn.id, finish(s, Some(kin), verdict, false, Values::default())),
         // Whoever waited for this one now waits for the other.

@@ -67,6 +67,14 @@ impl State {
         })
     }
 
+    /// The locks that the next effect on a transaction finds here, each with the number by which that effect must name it.
+    pub fn locks_once_divided<'a>(&'a self, holder: &'a TxnState) -> impl Iterator<Item = (usize, &'a RowLock)> {
+        let division = self.division.as_ref().filter(|_| self.is_undivided(holder.txn.id));
+        let renumbers = division.is_some_and(|it| it.trims(holder));
+        let kept = holder.locks.from(0).filter(move |(_, lock)| division.is_none_or(|it| it.keeps(lock)));
+        kept.enumerate().map(move |(new, (old, lock))| (if renumbers { new } else { old }, lock))
+    }
+
     /// Whether it is another primary's hold that has neither a key nor a resumer here. A resumer needs no such entry.
     pub fn is_keyless_hold(&self, holder: &TxnState) -> bool {
         let has_nothing = holder.locks.end() == 0 && holder.counters.is_empty();
@@ -115,7 +123,7 @@ impl State {
             let keys = edit.txn.keys();
             edit.txn.counters.retain(|key| division.slots.has_key(key));
             if division.trims(edit.txn) {
-                // No leader names a hold's lock by its number.
+                // A leader takes the numbers of a hold's locks from `locks_once_divided`.
                 edit.renumber(|lock| division.keeps(lock));
                 edit.txn.keys_elsewhere += keys - edit.txn.keys();
             } else {

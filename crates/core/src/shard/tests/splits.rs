@@ -417,10 +417,11 @@ fn a_hold_that_was_split_before_finalize_is_charged_once() {
     assert!(old <= new + entries, "each shard charges the whole hold: {old} bytes, and {new} after `finalize`");
 }
 
-/// A resumer unlocks these keys, and commits after the split. Returns whether its hold's key that stays counts as a guard.
-fn guards_after_a_split(keys: Vec<Key>, overtakes: bool) -> bool {
+/// A resumer unlocks some of its hold's keys, and commits after the split. Returns those that the parent counts as guards.
+fn guards_after_a_split(format: Format, held: &[Key], keys: Vec<Key>, overtakes: bool) -> Vec<Key> {
     let (mut rig, [hold, resumer]) = (Rig::slow(), [txn(1, 1), txn(2, 1)]);
-    rig.prepare_hold(hold, &[SEAT, STAYS]);
+    rig.map.format = format;
+    rig.prepare_hold(hold, held);
     let resumes = Some(Turn { hold: hold.id, number: 1, floor: Timestamp::NONE });
     let unlock = Some(Unlock { start_ts: rig.timestamp(), terms: Terms { resumes, ..Terms::default() } });
     rig.send(1, Request::Release(Release { txn: resumer, seq: 1, keys, shares: Vec::new(), unlock }));
@@ -433,18 +434,30 @@ fn guards_after_a_split(keys: Vec<Key>, overtakes: bool) -> bool {
     let at = rig.timestamp();
     rig.answer(vec![(resumer.id, Status::Decided(Verdict::Committed(at), Vec::new()))]);
     rig.advance(10);
+    rig.settle();
 
-    rig.shard.applied.unwritten.last_commit(&STAYS) == at
+    assert_eq!(rig.keys_of(hold), None);
+    held.iter().filter(|key| rig.shard.applied.unwritten.last_commit(key) == at).cloned().collect()
 }
 
 #[test]
 fn a_hold_keeps_its_guard_key_if_its_verdict_overtakes_a_division() {
-    assert_eq!([false, true].map(|overtakes| guards_after_a_split(vec![SEAT], overtakes)), [true, true]);
+    for overtakes in [false, true] {
+        assert_eq!(guards_after_a_split(7, &[SEAT, STAYS], vec![SEAT], overtakes), [STAYS]);
+    }
 }
 
-/// A known issue: journal/bugs/conflict-without-a-change.md.
 #[test]
-#[should_panic(expected = "it counts as a guard")]
 fn a_key_that_the_last_resumer_unlocks_is_no_guard_key() {
-    assert!(!guards_after_a_split(vec![STAYS], false), "it counts as a guard");
+    // Every other key moves. The larger hold takes several steps to clear.
+    for (format, count) in [(6, 4), (7, 4), (6, 40), (7, 40)] {
+        let key = |n: usize| Key::from(format!("{n:02}{{{}}}", ["seat", "stays"][n % 2]));
+        let held = Vec::from_iter((0..count).map(key));
+        for (choice, overtakes) in (1..16).flat_map(|choice| [(choice, false), (choice, true)]) {
+            let is_unlocked = |n: &usize| choice >> (n * 4 / count) & 1 == 1;
+            let unlocked = (0..count).filter(is_unlocked).map(key).collect();
+            let kept = Vec::from_iter((0..count).filter(|n| n % 2 == 1 && !is_unlocked(n)).map(key));
+            assert_eq!(guards_after_a_split(format, &held, unlocked, overtakes), kept, "{format} {overtakes}");
+        }
+    }
 }
