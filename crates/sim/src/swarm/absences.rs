@@ -22,6 +22,7 @@ pub(super) struct PowerCut {
     away: NodeId,
     booted: NodeId,
     from: Micros,
+    cut_at: Micros,
     epoch: u64,
 }
 
@@ -40,7 +41,7 @@ impl Run {
         let lasting = if is_calm && self.world.rng.random() {
             let (after, down) = (RECEIPTS + self.within(500 * MS), self.within(SECOND));
             steps.push((after, crash(booted, true, None), down));
-            let cut = PowerCut { away, booted, from: now, epoch: map.epoch };
+            let cut = PowerCut { away, booted, from: now, cut_at: now + after, epoch: map.epoch };
             self.cues.push(now + after + down + REJOIN, Cue::Rejoined(cut));
             after + down + REJOIN + 1
         } else {
@@ -76,11 +77,12 @@ impl Run {
         self.cues.push(now + lasting + rest, Cue::Absence(Some(shard)));
     }
 
-    pub(super) fn check_rejoined(&mut self, PowerCut { away, booted, from, epoch }: PowerCut) {
+    pub(super) fn check_rejoined(&mut self, PowerCut { away, booted, from, cut_at, epoch }: PowerCut) {
         let (map, timeline, now) = (self.world.newest_map().clone(), &self.world.timeline, self.world.now);
-        let is_as_planned = |node| match [away, booted].contains(&node) {
-            true => timeline.began(Trouble::Node(node), from, now).count() == 1,
-            false => timeline.never(Trouble::Node(node), from, now),
+        let is_as_planned = |node| match node {
+            _ if node == away => timeline.began(Trouble::Node(node), from, now).count() == 1,
+            _ if node == booted => timeline.began(Trouble::Node(node), from, now).eq([cut_at]),
+            _ => timeline.never(Trouble::Node(node), from, now),
         };
         let is_promised = self.world.nodes().all(is_as_planned)
             && [Trouble::Noise, Trouble::Leap].into_iter().all(|trouble| timeline.never(trouble, from, now))
