@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 pub struct Health {
     pub cluster: String,
     pub format: Format,
-    /// Every shard and the meta group has a leader.
+    /// Every shard and the meta group has a leader, and replicas enough to commit.
     pub serving: bool,
     /// It serves, and there is no problem.
     pub healthy: bool,
@@ -164,6 +164,10 @@ impl Replica {
     fn says(&self, words: &str) -> bool {
         self.waiting.as_ref().is_some_and(|why| why.contains(words))
     }
+
+    fn lacks_snapshot(&self) -> bool {
+        self.says("waits for a snapshot") || self.says("is receiving a snapshot")
+    }
 }
 
 impl Group {
@@ -171,6 +175,13 @@ impl Group {
     pub fn ready(&self) -> usize {
         let is_ready = |replica: &&Replica| matches!(replica.state, State::Leader | State::Follower | State::Candidate);
         self.replicas.iter().filter(is_ready).count()
+    }
+
+    /// A replica that lacks a snapshot keeps its leader in office, but takes no entry.
+    fn serves(&self) -> bool {
+        let voters = || self.replicas.iter().filter(|it| it.votes);
+        let able = voters().filter(|it| it.state != State::Down && !it.lacks_snapshot()).count();
+        self.leader.is_some() && (2 * able > voters().count() || !voters().any(Replica::lacks_snapshot))
     }
 
     /// "db1:7400 and db2:7400".
@@ -212,7 +223,7 @@ impl Health {
             let found =
                 [group_problem(group, groups()), super::damage::problem(group), super::damage::unrestored(group)];
             for problem in found.into_iter().flatten() {
-                alike.entry((group.leader.is_some(), problem)).or_default().push(group);
+                alike.entry((group.serves(), problem)).or_default().push(group);
             }
         }
         for (id, zone) in survey.map.crowded_groups().into_iter().filter(|&(id, _)| Some(id) != survey.map.planned()) {
@@ -229,7 +240,7 @@ impl Health {
         let consumers = consumers::list(survey);
         problems.extend(consumers.iter().filter_map(Consumer::problem).chain(restore));
 
-        let serving = groups().all(|group| group.leader.is_some());
+        let serving = groups().all(Group::serves);
         let cluster = format!("{:016x}", survey.map.cluster);
         let oldest = survey.leader(META).and_then(|(_, status)| status.activity.oldest_snapshot.as_ref());
         let oldest_snapshot = oldest.map(|it| Snapshot {
@@ -394,6 +405,13 @@ fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) ->
             ),
         ),
         (_, Some(replica)) if replica.has_older_copy => return None,
+        (Some(_), Some(replica)) if !group.serves() => (
+            format!("not serving, because {}.", why(replica)),
+            match down.is_empty() {
+                true => "Wait for a snapshot, which needs room on that node's disk.".into(),
+                false => format!("Start {down}. Or wait for the snapshot, which needs room on {}.", replica.address),
+            },
+        ),
         (Some(_), Some(replica)) => {
             (format!("serving, but {}.", why(replica)), "Wait: it catches up by itself.".into())
         }
@@ -634,6 +652,19 @@ mod tests {
         let replicas = vec![Replica { has_store: true, ..recovering("a", "so it waits for an operator") }];
         let advice = group_problem(&Group { replicas, unlisted_voters: 2, ..Group::default() }, []).unwrap().1;
         assert!(advice.contains("`leasehold accept-risk a`"), "{advice}");
+    }
+
+    #[test]
+    fn a_leader_whose_only_follower_lacks_a_snapshot_does_not_serve() {
+        for (third, serves) in [(State::Follower, true), (State::Down, false)] {
+            let sound = |address, state| Replica { state, waiting: None, has_store: true, ..recovering(address, "") };
+            let behind = recovering("b", "it is behind its leader's log; it waits for a snapshot");
+            let replicas = vec![sound("a", State::Leader), behind, sound("c", third)];
+            let group = Group { id: Some(0), leader: Some("a".into()), replicas, ..Group::default() };
+            let (what, advice) = group_problem(&group, []).unwrap();
+            assert_eq!((what.starts_with("serving"), group.serves()), (serves, serves), "{what}");
+            assert_eq!(advice.starts_with("Start c"), !serves, "{advice}");
+        }
     }
 
     #[test]

@@ -27,7 +27,10 @@ fn of_marker(survey: &mut Survey) -> Option<Problem> {
     let Some(answer) = survey.ask_leaders([(shard, Request::Get(get))]).remove(&shard) else {
         return Some(Problem {
             what: format!("Shard {shard} did not answer a read, so it is not known whether a restore is unfinished."),
-            advice: format!("Check that {} reaches the meta group's leader.", spell(survey.address(leader))),
+            advice: format!(
+                "If that shard has no other problem, check that {} reaches the meta group's leader.",
+                spell(survey.address(leader))
+            ),
         });
     };
     let Response::Values { mut values, .. } = answer else { return None };
