@@ -57,8 +57,8 @@ pub struct Archive {
 pub struct Grant(Access, Seal);
 
 impl Grant {
-    pub fn open(self) -> Result<Archive> {
-        Ok(Archive { store: Store::Bucket(Bucket::granted(self.0)?), seal: self.1 })
+    pub async fn open(self) -> Result<Archive> {
+        Ok(Archive { store: Store::Bucket(Bucket::granted(self.0).await?), seal: self.1 })
     }
 }
 

@@ -8,9 +8,10 @@ use crate::blocking;
 use crate::draft::Draft;
 use crate::failure::{Refused, Unreachable, lacks_permission};
 use crate::link::Link;
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use crate::mount::Mount;
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
@@ -21,6 +22,7 @@ use object_store::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -38,12 +40,14 @@ pub struct Access {
 }
 
 pub struct Bucket {
-    objects: Box<dyn ObjectStore>,
+    objects: Arc<dyn ObjectStore>,
     access: Access,
     credentials: Option<AwsCredentialProvider>,
     /// Until then a refusal is a mistake in the settings, and is not worth repeating.
     has_served: AtomicBool,
     link: Link,
+    /// Of a folder, in a node.
+    mount: Option<Arc<Mount>>,
 }
 
 impl Bucket {
@@ -58,27 +62,31 @@ impl Bucket {
     }
 
     /// The last one in S3 is kept, and with it its connections. A folder's path may lead elsewhere each time.
-    pub fn granted(access: Access) -> Result<Arc<Bucket>> {
+    pub async fn granted(access: Access) -> Result<Arc<Bucket>> {
         static LAST: Mutex<Option<Arc<Bucket>>> = Mutex::new(None);
         // It has served the caller.
-        let open = |access| Ok(Arc::new(Bucket { has_served: true.into(), ..Bucket::open(access)? }));
-        if access.url.starts_with("file://") {
-            return open(access);
+        let open = |access, mount| Ok(Arc::new(Bucket { has_served: true.into(), mount, ..Bucket::open(access)? }));
+        if let Some(mount) = access.url.strip_prefix("file://").map(Mount::at) {
+            return mount.clone().ask(blocking(move || open(access, Some(mount)))).await?;
         }
         ensure!(access.credential.is_some(), "no credentials were sent");
         let mut last = LAST.lock().expect("nothing panics under this lock");
         match &*last {
             Some(bucket) if bucket.access == access => Ok(bucket.clone()),
-            _ => Ok(last.insert(open(access)?).clone()),
+            _ => Ok(last.insert(open(access, None)?).clone()),
         }
     }
 
     fn open(access: Access) -> Result<Bucket> {
-        let (has_served, link) = Default::default();
+        let (has_served, link, mount) = Default::default();
         if let Some(folder) = access.url.strip_prefix("file://") {
-            ensure!(std::path::Path::new(folder).is_dir(), "there is no folder {folder}");
-            let objects = LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true);
-            return Ok(Bucket { objects: Box::new(objects), access, credentials: None, has_served, link });
+            match std::fs::metadata(folder) {
+                Err(error) if may_pass(&error) => bail!(Unreachable(format!("{folder}: {error}"))),
+                found => ensure!(found.is_ok_and(|it| it.is_dir()), "there is no folder {folder}"),
+            }
+            let objects = LocalFileSystem::new_with_prefix(folder).map_err(|error| Unreachable(error.to_string()))?;
+            let objects = objects.with_fsync(true).with_automatic_cleanup(true);
+            return Ok(Bucket { objects: Arc::new(objects), access, credentials: None, has_served, link, mount });
         }
         let place = access.url.strip_prefix("s3://").context("it is no s3:// address")?;
         let (name, prefix) = place.split_once('/').unwrap_or((place, ""));
@@ -99,11 +107,12 @@ impl Bucket {
         let s3 = builder.with_bucket_name(name).build().context("check the AWS_* settings")?;
         let credentials = Some(s3.credentials().clone());
         Ok(Bucket {
-            objects: Box::new(PrefixStore::new(s3, Path::parse(prefix)?)),
+            objects: Arc::new(PrefixStore::new(s3, Path::parse(prefix)?)),
             access,
             credentials,
             has_served,
             link,
+            mount,
         })
     }
 
@@ -121,8 +130,12 @@ impl Bucket {
     pub async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
         let (path, start) = (Path::from(name), range.as_ref().map(|range| range.start));
         let length = range.as_ref().map_or(0, |range| range.end - range.start);
-        let get = async { self.objects.get_opts(&path, GetOptions::new().with_range(range)).await?.bytes().await };
-        let error = match self.link.carry(length, get).await {
+        let get = |options| {
+            let (objects, path) = (self.objects.clone(), path.clone());
+            async move { objects.get_opts(&path, options).await }
+        };
+        let read = get(GetOptions::new().with_range(range)).and_then(|found| found.bytes());
+        let error = match self.link.carry(length, self.watched(read)).await {
             Ok(bytes) => return Ok(Some(bytes)),
             Err(error @ object_store::Error::NotFound { .. }) if !error.to_string().contains("NoSuchBucket") => {
                 return Ok(None);
@@ -131,19 +144,22 @@ impl Bucket {
         };
         // A range past an object's end is refused like any other request.
         if let Some(start) = start
-            && let Ok(found) = self.objects.get_opts(&path, GetOptions::new().with_head(true)).await
+            && let Ok(found) = self.watched(get(GetOptions::new().with_head(true))).await
             && found.meta.size <= start
         {
             return Ok(Some(Bytes::new()));
         }
+        // Another node may be able to read it. For the command it is damage, which spares the backup's earlier moments.
+        ensure!(self.mount.is_none() || !is_failure_of_a_folder(&error), Unreachable(error.to_string()));
         Err(self.explain(error).await)
     }
 
     pub async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<()> {
         let (path, payload) = (Path::from(name), PutPayload::from_iter(pieces));
         let length = payload.content_length() as u64;
-        let put = self.link.carry(length, self.objects.put_opts(&path, payload, Default::default())).await;
-        self.explained(put).await.map(drop)
+        let objects = self.objects.clone();
+        let put = self.watched(async move { objects.put_opts(&path, payload, Default::default()).await });
+        self.written(self.link.carry(length, put).await).await
     }
 
     /// Says whether the object is now this one. It may be from an attempt whose answer was lost.
@@ -153,7 +169,7 @@ impl Bucket {
                 let busy = || Unreachable(format!("{name}: another request is writing it"));
                 Ok(self.get(name, None).await?.ok_or_else(busy)? == bytes)
             }
-            put => self.explained(put).await.map(|_| true),
+            put => self.written(put).await.map(|()| true),
         }
     }
 
@@ -209,6 +225,24 @@ impl Bucket {
         }
     }
 
+    async fn watched<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> object_store::Result<T> {
+        let Some(mount) = &self.mount else { return request.await };
+        let hung = |why: Error| io::Error::new(ErrorKind::TimedOut, why.to_string()).into();
+        mount.ask(request).await.map_err(|why| object_store::Error::Generic { store: "folder", source: hung(why) })?
+    }
+
+    async fn written<T>(&self, outcome: object_store::Result<T>) -> Result<()> {
+        match outcome {
+            Err(error) if self.credentials.is_none() && is_failure_of_a_folder(&error) => {
+                Err(self.unless_mistaken(Unreachable(error.to_string()).into()))
+            }
+            outcome => self.explained(outcome).await.map(drop),
+        }
+    }
+
     async fn explained<T>(&self, outcome: object_store::Result<T>) -> Result<T> {
         match outcome {
             Ok(value) => {
@@ -243,6 +277,16 @@ impl Bucket {
     }
 }
 
+fn is_failure_of_a_folder(error: &object_store::Error) -> bool {
+    anyhow::Chain::new(error).filter_map(|it| it.downcast_ref()).any(may_pass)
+}
+
+/// Unless it only says what is in the folder, or who may use it.
+fn may_pass(error: &io::Error) -> bool {
+    use ErrorKind::*;
+    !matches!(error.kind(), NotFound | NotADirectory | IsADirectory | AlreadyExists | UnexpectedEof | PermissionDenied)
+}
+
 /// `object_store` panics at a value that cannot stand in a header or an address.
 fn check_setting(key: &AmazonS3ConfigKey, value: &str) -> Result<()> {
     use AmazonS3ConfigKey::*;
@@ -271,6 +315,41 @@ impl Access {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    async fn in_a_node(folder: &std::path::Path) -> Result<Arc<Bucket>> {
+        Bucket::granted(Access { url: format!("file://{}", folder.display()), settings: Vec::new(), credential: None })
+            .await
+    }
+
+    /// A link to itself stands for a mount that fails.
+    #[tokio::test]
+    async fn an_error_of_one_nodes_mount_may_pass() {
+        let folder = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("parts", folder.path().join("parts")).unwrap();
+        let bucket = in_a_node(folder.path()).await.unwrap();
+        assert!(bucket.put("parts/1", Vec::new()).await.unwrap_err().is::<Unreachable>());
+        assert!(bucket.get("parts/1", None).await.unwrap_err().is::<Unreachable>());
+        assert!(in_a_node(&folder.path().join("parts")).await.is_err_and(|it| it.is::<Unreachable>()));
+        assert!(in_a_node(&folder.path().join("mistyped")).await.is_err_and(|it| !it.is::<Unreachable>()));
+    }
+
+    /// A pipe cannot be opened until it has a writer.
+    #[tokio::test(start_paused = true)]
+    async fn a_node_gives_up_a_read_that_hangs() {
+        let folder = tempfile::tempdir().unwrap();
+        let pipe = folder.path().join("part");
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let bucket = in_a_node(folder.path()).await.unwrap();
+        let read = tokio::spawn(async move { bucket.get("part", None).await });
+        for _ in 0..200 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        let has_ended = read.is_finished();
+        let _writer = std::fs::File::options().read(true).write(true).open(&pipe).unwrap();
+        std::fs::remove_file(pipe).unwrap();
+        assert!(has_ended, "it waits for ever");
+        assert!(read.await.unwrap().unwrap_err().is::<Unreachable>());
+    }
 
     #[test]
     fn a_refusal_keeps_its_reason_and_no_credential() {

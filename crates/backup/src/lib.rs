@@ -23,6 +23,7 @@ mod frame;
 mod journal;
 mod link;
 mod manifest;
+mod mount;
 mod store;
 #[cfg(test)]
 mod tests;

@@ -40,11 +40,14 @@ pub enum Job {
 impl Job {
     async fn run(self, db: &Client, home: &Home) -> Result<Vec<u8>> {
         Ok(match self {
-            Job::Load { grant, task } => format::encode(&task.run(db, &grant.open()?).await?),
-            Job::Check { grant, parts } => format::encode(&restore::task::check(&grant.open()?, parts).await?),
+            Job::Load { grant, task } => format::encode(&task.run(db, &grant.open().await?).await?),
+            Job::Check { grant, parts } => format::encode(&restore::task::check(&grant.open().await?, parts).await?),
             Job::Save { to, task } => {
-                let open = |(grant, name): (Grant, String)| Journal::open(&grant.open()?, &name, Position::default());
-                format::encode(&task.run(db, Some(home), to.map(open).transpose()?.as_ref()).await?)
+                let journal = match to {
+                    Some((grant, name)) => Some(Journal::open(&grant.open().await?, &name, Position::default())?),
+                    None => None,
+                };
+                format::encode(&task.run(db, Some(home), journal.as_ref()).await?)
             }
         })
     }
