@@ -43,8 +43,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn finalize(args: &Args) -> Result<String> {
     let dialler = args.target.dialler()?;
     let mut survey = Survey::take(&dialler)?;
-    if !args.ignore_silent_clients && formats::old_clients(&survey).iter().any(|client| client.is_silent_command()) {
-        std::thread::sleep(Duration::from_millis(OldClient::COMMAND_KEPT_MS) + POLL);
+    if let Some(time) = time_to_dial(&survey).filter(|_| !args.ignore_silent_clients) {
+        std::thread::sleep(time + POLL);
         survey = Survey::take(&dialler)?;
     }
     let format = Some(formats::newest(&survey)).filter(|&newest| newest > survey.map.format).unwrap_or(NEWEST);
@@ -81,6 +81,14 @@ fn finalize(args: &Args) -> Result<String> {
         std::thread::sleep(POLL);
     }
     Ok(format!("The cluster has format {format}."))
+}
+
+/// How long an old client that is running may yet take to show that. It needs to once it has hung up, or its nodes have restarted.
+fn time_to_dial(survey: &Survey) -> Option<Duration> {
+    let has_hung_up = formats::old_clients(survey).iter().any(|client| client.is_silent_command());
+    let upgraded = survey.nodes.values().flatten().filter(|status| status.build.format > survey.map.format);
+    let passed_ms = if has_hung_up { 0 } else { upgraded.map(|status| status.uptime_ms).min()? };
+    OldClient::COMMAND_KEPT_MS.checked_sub(passed_ms).map(Duration::from_millis)
 }
 
 fn obstacles(survey: &Survey, format: Format, args: &Args) -> Vec<String> {

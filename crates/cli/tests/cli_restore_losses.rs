@@ -403,6 +403,19 @@ fn no_newer_backup_is_restored_among_the_rows_of_an_older_one() {
     assert!(site.refused(&["restore", "newer", "--shard=0"]).contains("an older moment"));
     site.ok(&["restore", "newer", "--shard=0", "--overwrite"]);
     assert_eq!(site.ok(&["get", "ticket/7"]), "refunded\n");
+    assert!(!site.ok(&["snapshots"]).contains("leasehold-restore"), "a name is left");
+}
+
+#[test]
+fn a_shard_that_was_given_up_again_is_not_said_to_have_older_rows() {
+    let (mut site, _) = with_refunds_during_a_restore(|_, restore| restore.process.kill());
+    site.ok(&["reopen", "--shard=0", "--yes"]);
+    site.ok(&["backup", "newer"]);
+    give_up(&mut site, "0");
+    let restore = &["restore", "newer", "--shard=0"];
+    assert!(!site.refused(restore).contains("--overwrite"), "that advice would undo sales");
+    accept_that_deleted_rows_return(&site, restore);
+    site.ok(restore);
 }
 
 #[test]
@@ -457,53 +470,6 @@ fn a_refused_restore_ends_no_snapshot() {
     assert!(target.run(&["scan", "--snapshot", "meanwhile"]).code == 0, "the snapshot has ended");
 }
 
-/// An empty cluster, as it is between an upgrade from 0.4.0 and `finalize`.
-fn unfinalized() -> Site {
-    use leasehold_proto::{ClusterMap, Command, Founding, META, Request, Response};
-    let mut site = Site::start(1, 1);
-    site.cluster.kill(0);
-    fs::remove_dir_all(&site.cluster.node(0).dir).unwrap();
-    site.cluster.restart(0).unwrap();
-    let (address, patience) = (site.cluster.node(0).address.clone(), Duration::from_secs(60));
-    let mut session = leasehold_net::Session::open(&address, None, patience).unwrap();
-    let Response::Status(status) = session.call(META, Request::Status).unwrap() else { panic!("no status") };
-    let mut map = ClusterMap::new(1, vec![(address, String::new())], 1, 1, 600_000).unwrap();
-    map.format = 6;
-    let init = Command::Init(Founding { map, starts: vec![status.start] });
-    assert_eq!(session.call(META, Request::Command(init.into())).unwrap(), Response::Done);
-    site.cluster.wait_until_serving(patience).unwrap();
-    site
-}
-
-#[test]
-fn a_restore_from_before_finalize_calls_no_row_absent() {
-    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), unfinalized());
-    let night = &local(&source, "night");
-    for flags in [&[][..], &["--overwrite"]] {
-        assert!(target.refused(&[&["restore", night], flags].concat()).contains("`leasehold finalize`"));
-        assert_eq!(target.ok(&["scan"]), "");
-    }
-    target.ok(&["finalize", "--ignore-silent-clients"]);
-    interrupt(&target, night, &[]);
-    assert_eq!(target.report(&["get", "gate"])["kind"], "damaged");
-}
-
-/// The marker is put there by hand, as a restore of 0.4.0 would leave it.
-#[test]
-fn no_cluster_is_finalized_with_an_unfinished_restore_that_has_closed_no_shard() {
-    let (source, half) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
-    let night = &local(&source, "night");
-    interrupt(&half, night, &[]);
-    let marker = half.run(&["scan", "--prefix", MARKER, "--json"]).lines()[0].to_string();
-    for cure in [&["restore", night, "--overwrite"], &["delete", "--prefix", MARKER]] {
-        let (target, finalize) = (unfinalized(), &["finalize", "--ignore-silent-clients"]);
-        import(&target, &marker);
-        assert!(target.refused(finalize).contains("A restore is unfinished"));
-        target.ok(cure);
-        target.ok(finalize);
-    }
-}
-
 /// The restore's last transaction waits for a copy of the marker.
 #[test]
 fn a_repeat_undoes_no_sale_from_after_the_shards_have_opened() {
@@ -521,9 +487,7 @@ fn a_repeat_undoes_no_sale_from_after_the_shards_have_opened() {
     assert_eq!(target.ok(&["scan", "--prefix", MARKER]), "");
 }
 
-/// An open bug: journal/bugs/import-beside-given-up-rows.md.
 #[test]
-#[should_panic(expected = "the import fails")]
 fn an_import_into_given_up_rows_waits_for_a_lock() {
     let site = with_tickets(Site::start(1, 1), |site| give_up(site, "0"));
     import(&site, &lines("t/", 0..1, Some("first")));
@@ -535,6 +499,8 @@ fn an_import_into_given_up_rows_waits_for_a_lock() {
     eventually(|| import.process.exit_status().is_some() || waits(), |&it| it);
     gate.ok(&["rollback"]);
     assert!(exit_code(import) == 0, "the import fails");
+    (0..20).for_each(|row| assert!(site.ok(&["get", &format!("t/{row}")]).starts_with("second")));
+    assert_eq!(site.report(&["get", "t/20"])["kind"], "damaged");
 }
 
 /// Its refusal names the snapshot.

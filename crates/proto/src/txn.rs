@@ -113,12 +113,19 @@ pub enum Pinned {
     Wholly,
     /// A row that was written is a conflict. The transaction reads nothing more, so other holders do not matter.
     ForCommit,
+    /// As [`Pinned::No`], for the commit of a transaction that has read nothing.
+    Blind(crate::format::New<7>),
 }
 
 impl Lock {
     /// Whether a row that is newer than the start timestamp is a conflict.
     pub fn is_pinned(&self) -> bool {
-        self.pinned != Pinned::No
+        !matches!(self.pinned, Pinned::No | Pinned::Blind(_))
+    }
+
+    /// Whether its caller learns nothing of such a key's row: it only replaces it, in a commit.
+    pub fn is_blind_to(&self, expect: &Expect) -> bool {
+        matches!(self.pinned, Pinned::ForCommit | Pinned::Blind(_)) && *expect == Expect::Any
     }
 
     pub fn is_weak(&self) -> bool {

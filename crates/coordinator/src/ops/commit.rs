@@ -57,6 +57,8 @@ pub(crate) struct Committing {
     one_shot: bool,
     /// It may go on under a new identity, once.
     may_restart: bool,
+    /// It has done so, and may once more if it is blind and a shard that lacks rows refuses its locks.
+    may_say_it_is_blind: bool,
     /// It has read nothing, so any start timestamp will do.
     blind: bool,
     /// It locks what it writes beforehand. So does one that is blind, if a conflict would end an identity that its token names.
@@ -86,6 +88,7 @@ impl Committing {
             wait_until: (wait > 0).then(|| world.now().saturating_add(wait)),
             one_shot: false,
             may_restart: txn.phase == Phase::Fresh,
+            may_say_it_is_blind: false,
             blind: (txn.start_ts == Timestamp::NONE || txn.is_snapshot_unused) && !txn.pinned,
             locks_first: txn.is_snapshot_unused && !txn.pinned && txn.identity.is_some() && !txn.writes.is_empty(),
             has_locked: false,
@@ -239,7 +242,12 @@ impl Committing {
             Error::Conflict { .. } => self.blind,
             _ => false,
         };
-        if !(helps && std::mem::take(&mut self.may_restart)) {
+        let is_refused = matches!((&cause, &self.stage), (Error::Damaged { .. }, Stage::Locking(_)));
+        if helps && std::mem::take(&mut self.may_restart) {
+            self.may_say_it_is_blind = self.blind && world.router.map.format >= 7;
+        } else if is_refused && std::mem::take(&mut self.may_say_it_is_blind) {
+            txn.says_it_is_blind = true;
+        } else {
             return Err(cause);
         }
         txn.met_holder |= cause == Error::RolledBack(AbortReason::Blocked);

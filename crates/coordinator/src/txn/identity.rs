@@ -302,6 +302,7 @@ impl Transaction {
         let open = opens.then(|| Open { reading: identity.reading, name: name.clone(), address, max_hold_ms });
         let (txn, seq) = (identity.txn, identity.seq);
         let pinned = match pinned {
+            false if self.says_it_is_blind => Pinned::Blind(format::New(())),
             false => Pinned::No,
             true if self.phase == Phase::Ending => Pinned::ForCommit,
             true if self.pinned => Pinned::Wholly,

@@ -85,6 +85,8 @@ pub(crate) struct Transaction {
     pub counters: BTreeMap<Key, Counter>,
     pub unheard: Unheard,
     pub met_holder: bool,
+    /// In its commit's locks. It does so only once a shard has refused them, since others may not have heard of `finalize` yet.
+    pub says_it_is_blind: bool,
     /// If it is run for somebody else: that one's last sign of life.
     alive_at: Option<Micros>,
     /// The rollback that a heartbeat's reply has told of.
@@ -135,6 +137,7 @@ impl Transaction {
             counters: BTreeMap::new(),
             unheard: Unheard::default(),
             met_holder: false,
+            says_it_is_blind: false,
             alive_at: None,
             lost: None,
             unknown: false,

@@ -88,6 +88,7 @@ impl Transaction {
             unanswered_resume: _,
             packed: _,
             deadline: _,
+            says_it_is_blind: _,
         } = self;
         // Nothing reads the stored value of a row that is written.
         let kept =

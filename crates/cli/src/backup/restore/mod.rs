@@ -213,7 +213,7 @@ impl Args {
         let of_missing_rows = shard.filter(|_| !self.overwrite).map(|portion| ShardRestore::new(portion, source.until));
         // It waits for the end of a recovery, which would count as a loss.
         let losses = Losses::find(db, &portions).await?;
-        let start = &Start::now(db, portions).await?;
+        let start = &Start::now(db, portions.clone()).await?;
         let repeats = |it: &Marker| self.overwrite && matches!(scope, Scope::Cluster) && source.is_that_of(it);
         Marker::recover(db, start.of_this_run, repeats).await?;
         let before = self.find_target(cluster, scope).await?;
@@ -272,8 +272,8 @@ impl Args {
             self.finish(db, scope, start, claimed).await?;
             match of_missing_rows {
                 Some(restore) if self.incomplete && !losses.is_empty() => restore.end_incomplete(db, start).await?,
-                Some(restore) => restore.end(db).await?,
-                None => {}
+                None if self.incomplete || matches!(scope, Scope::Prefix(_)) => {}
+                _ => ShardRestore::end_all(db, &portions).await?,
             }
             Ok(changed)
         };

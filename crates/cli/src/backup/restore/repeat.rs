@@ -56,26 +56,28 @@ impl ShardRestore {
         let list = async || {
             let all =
                 Outage::Fail.repeat(|| ShardRestore::unfinished(db, self.portion)).await?.into_iter().map(|(it, _)| it);
-            if let Some(older) = all.clone().find(|it| is_closed && it.until < self.until) {
-                bail!(
-                    "the shard has rows of an older moment, which would stay in place of this one's. Give --overwrite to \
-                     replace them, and what applications have written since. To keep both, run `leasehold drop-snapshot {}`",
-                    older.name()
-                );
-            }
-            anyhow::Ok(Vec::from_iter(all.filter(|it| is_closed || it.until == self.until).map(ShardRestore::name)))
+            anyhow::Ok(Vec::from_iter(all.filter(|it| is_closed || it.until == self.until)))
         };
-        let mut names = list().await?;
-        while let Some(name) = names.pop() {
+        let (mut runs, mut older) = (list().await?, None);
+        while let Some(run) = runs.pop() {
+            let name = run.name();
             let earlier = start.go_back_to(&name).await?;
             if earlier == Earlier::Unnamed {
                 // Another heir's restore may have just handed it on.
-                names = list().await?;
+                runs = list().await?;
             }
             ensure!(
                 earlier != Earlier::Unreadable,
                 "the cluster has given up the snapshot of this restore's earlier run, so rows that were deleted since would \
                  come back. To accept that, run `leasehold drop-snapshot {name}`, and then the restore again"
+            );
+            older = older.or((earlier == Earlier::Readable && run.until < self.until).then_some(name));
+        }
+        if let Some(name) = older {
+            bail!(
+                "the shard has rows of an older moment, which would stay in place of this one's. Give --overwrite to \
+                 replace them, and what applications have written since. Those that this moment lacks stay even so. To keep \
+                 both, run `leasehold drop-snapshot {name}`"
             );
         }
         Ok(())
@@ -86,9 +88,15 @@ impl ShardRestore {
         start.keep(&self.name(), KEPT_FOR).await
     }
 
-    /// Once nothing else is left to do.
-    pub async fn end(self, db: &Client) -> Result<()> {
-        ShardRestore::forget(db, self.portion, |_| true).await
+    /// Once a restore of any kind has brought back all their rows, and nothing else is left to do.
+    pub async fn end_all(db: &Client, portions: &[Portion]) -> Result<()> {
+        let named = Outage::Fail.repeat(|| async { Ok(db.snapshots().await?) }).await?;
+        if named.iter().any(|kept| ShardRestore::parse(&kept.name).is_some()) {
+            for &portion in portions {
+                ShardRestore::forget(db, portion, |_| true).await?;
+            }
+        }
+        Ok(())
     }
 
     /// A shard that stays closed awaits another restore, which must undo nothing either.

@@ -25,8 +25,8 @@ pub(super) fn of_range(s: &Snapshot, (start, end): (&[u8], Option<&[u8]>), at: T
 pub(super) fn of_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
     let ranges = s.state.missing.ranges();
     for (key, expect) in lock.keys.iter().take_while(|_| !ranges.is_empty() && !restores) {
-        let is_blind = lock.pinned == Pinned::ForCommit && *expect == Expect::Any;
-        if !is_blind && has(ranges, key) && s.rows.newest(key)?.is_none_or(|row| row.bytes().is_none()) {
+        if !lock.is_blind_to(expect) && has(ranges, key) && s.rows.newest(key)?.is_none_or(|row| row.bytes().is_none())
+        {
             return of_keys(s, [key].into_iter(), NEWEST);
         }
     }

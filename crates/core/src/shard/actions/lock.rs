@@ -268,7 +268,7 @@ fn judge(s: &Snapshot, lock: &Lock, index: usize, held: Option<Held>) -> Act<Opt
     let row = newest(s, &lock.keys[index].0, held)?;
     let held_until = match lock.pinned {
         Pinned::Wholly => s.state.unwritten.last_commit(&lock.keys[index].0),
-        Pinned::No | Pinned::ToRows | Pinned::ForCommit => Timestamp::NONE,
+        Pinned::No | Pinned::ToRows | Pinned::ForCommit | Pinned::Blind(_) => Timestamp::NONE,
     };
     let conflict = || (held_until > lock.start_ts).then(|| Response::Conflict { key: lock.keys[index].0.clone() });
     let refusal = objection(lock, index, row.as_ref().and_then(Row::bytes), version(&row)).or_else(conflict);
@@ -467,7 +467,7 @@ fn grant<'a>(
 
 /// An absent row may have been deleted at any time before the oldest deletion that is kept, so the grant is true only from there.
 fn granted(s: &Snapshot, ask: Ask, rows: &[(usize, Option<Row>)]) -> Granted {
-    let follows_holders = matches!(ask.lock.pinned, Pinned::No | Pinned::ToRows) && !rows.is_empty();
+    let follows_holders = matches!(ask.lock.pinned, Pinned::No | Pinned::Blind(_) | Pinned::ToRows) && !rows.is_empty();
     let holders = rows.iter().map(|(index, _)| s.state.unwritten.last_commit(&ask.lock.keys[*index].0));
     let holders = follows_holders.then(|| holders.fold(last_unknown_holder(s), Ord::max));
     let versions = rows.iter().map(|(_, row)| version(row)).chain(holders);

@@ -26,7 +26,7 @@ pub(super) fn admit(s: &Snapshot, call: &Call) -> Act<()> {
 
 /// A commit's lock of a row that it replaces tells nothing.
 pub(super) fn admit_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
-    let telling = lock.keys.iter().filter(|(_, it)| lock.pinned != Pinned::ForCommit || *it != Expect::Any);
+    let telling = lock.keys.iter().filter(|(_, it)| !lock.is_blind_to(it));
     if restores { Ok(()) } else { admit_keys(s, telling.map(|(key, _)| key), NEWEST) }
 }
 
