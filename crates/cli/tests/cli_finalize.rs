@@ -29,7 +29,8 @@ fn unfinalized() -> Site {
     let (address, patience) = (site.cluster.node(0).address.clone(), Duration::from_secs(60));
     let mut session = leasehold_net::Session::open(&address, None, patience).unwrap();
     let Response::Status(status) = session.call(META, Request::Status).unwrap() else { panic!("no status") };
-    let mut map = ClusterMap::new(1, vec![(address, String::new())], 1, 1, 600_000).unwrap();
+    let mut map =
+        ClusterMap::new(rand::random_range(1..u64::MAX), vec![(address, String::new())], 1, 1, 600_000).unwrap();
     map.format = 6;
     let init = Command::Init(Founding { map, starts: vec![status.start] });
     assert_eq!(session.call(META, Request::Command(init.into())).unwrap(), Response::Done);
