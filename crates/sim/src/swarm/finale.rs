@@ -132,13 +132,32 @@ impl Run {
                 continue;
             }
             let intact = !self.world.is_bad(node);
-            for group in groups {
+            for &group in &groups {
                 self.world.findings.tally.count(if intact { "risks accepted as intact" } else { "risks accepted" });
                 self.world.accept_risk(node, Some(group), intact);
             }
             self.run_until(self.world.now + SECOND);
+            // A true folder that was put back counts as old, so the word may be refused. Nothing is missing all the same.
+            let refused = Vec::from_iter(groups.into_iter().filter(|&it| intact && self.lacks_good_disks(node, it)));
+            for &group in &refused {
+                self.world.findings.tally.count("risks accepted beside a true folder");
+                self.world.give_consent(node, Some(group), false);
+            }
+            if !refused.is_empty() {
+                self.run_until(self.world.now + SECOND);
+            }
         }
         Ok(())
+    }
+
+    /// Whether it asks for an operator, whom `status` would not advise to say "intact".
+    fn lacks_good_disks(&self, node: NodeId, group: GroupId) -> bool {
+        let says = |node, what| {
+            let mut replicas = self.world.status(node).into_iter().flat_map(|it| it.replicas);
+            replicas.any(|it| it.group == group && it.waiting.is_some_and(|why| why.contains(what)))
+        };
+        let bad = Vec::from_iter(self.world.nodes().filter(|&node| says(node, "empty or old")));
+        says(node, "operator") && (bad.contains(&node) || bad.len() >= 2)
     }
 
     fn may_need_operator(&self) -> bool {

@@ -144,6 +144,11 @@ impl World {
     pub fn accept_risk(&mut self, node: NodeId, group: Option<GroupId>, intact: bool) {
         let may_lose = !intact || self.is_bad(node);
         self.history.repairs.extend(may_lose.then_some((self.now, NEVER)));
+        self.give_consent(node, group, intact);
+    }
+
+    /// The checks excuse nothing for it.
+    pub fn give_consent(&mut self, node: NodeId, group: Option<GroupId>, intact: bool) {
         let risk = Risk { group, intact, unix_micros: 1_800_000_000 * SECOND + self.now };
         self.ask(node, 0, META, Request::Command(Command::AcceptRisk(risk).into()));
     }

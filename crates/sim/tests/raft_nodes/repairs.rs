@@ -531,6 +531,7 @@ fn a_consumer_whose_name_was_only_on_the_lost_disks_is_told_so() {
     // One disk is no majority, whatever the operator says of it.
     assert_eq!(cluster.command(4, Command::AcceptRisk(Risk { intact: true, ..Risk::default() })), Some(Response::Done));
     cluster.pass(3_000);
+    recover_unsafely(&mut cluster, &[4]);
     let leader = cluster.leader(META).unwrap();
     cluster.kill(leader);
     cluster.pass(2_000);
@@ -567,8 +568,8 @@ fn vouch_for_an_old_meta_disk(it_knows: bool) -> (Cluster, Timestamp) {
     (cluster, hour_later)
 }
 
-/// Node 4 is silent, and might yet make a majority of intact disks.
-fn give_node_4_up(cluster: &mut Cluster, waiting: &[u64]) {
+/// After a word for intact disks that were no majority.
+fn recover_unsafely(cluster: &mut Cluster, waiting: &[u64]) {
     assert_eq!(cluster.leader(META), None, "a word for intact disks has begun an unsafe recovery");
     for &id in waiting {
         assert_eq!(cluster.command(id, Command::AcceptRisk(Risk::default())), Some(Response::Done));
@@ -585,10 +586,27 @@ fn vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timest
 #[test]
 fn vouching_for_a_meta_disk_that_is_known_to_be_old_spares_no_name_and_turns_no_timestamp_back() {
     let (mut cluster, hour_later) = vouch_for_an_old_meta_disk(true);
-    give_node_4_up(&mut cluster, &[5]);
+    recover_unsafely(&mut cluster, &[5]);
     assert_eq!(open(&mut cluster, "new"), None);
     let answer = cluster.call(cluster.leader(META).unwrap(), META, Request::Timestamp);
     assert!(matches!(answer, Some(Response::Timestamp(now)) if now > hour_later), "{answer:?}");
+}
+
+/// Or `status` would advise a word for intact disks on its peer, which refuses that.
+#[test]
+fn an_empty_disk_is_still_called_so_once_it_has_begun_a_repair() {
+    let mut cluster = Cluster::with_nodes(17, 6, 1);
+    cluster.pass(1_000);
+    cluster.kill(4);
+    power_off(&mut cluster, 6);
+    cluster.wipe(5);
+    cluster.start(6);
+    cluster.pass(2_000);
+    recover_unsafely(&mut cluster, &[5]);
+    let why = cluster.replica(5, META).unwrap().waiting.unwrap();
+    assert!(why.contains("empty or old; it needs a leader"), "{why}");
+    recover_unsafely(&mut cluster, &[6]);
+    assert!(cluster.leader(META).is_some());
 }
 
 #[test]
@@ -613,7 +631,7 @@ fn an_old_disk_stays_old_after_a_repair_that_gave_nothing_up() {
     assert_eq!(cluster.command(6, intact.clone()), Some(Response::Done));
     assert_eq!(cluster.command(5, intact), Some(Response::Done));
     cluster.pass(3_000);
-    give_node_4_up(&mut cluster, &[6, 5]);
+    recover_unsafely(&mut cluster, &[6, 5]);
     assert_eq!(open(&mut cluster, "outbox"), None);
 }
 

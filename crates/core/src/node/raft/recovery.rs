@@ -306,14 +306,18 @@ impl Recovery {
         }
     }
 
+    fn may_be_intact(&self, disk: RecoveryState, log: LogEnd) -> bool {
+        // Its split has ended without its node, so it has never had a log. Only a repair leaves a replica in the same state.
+        let is_unborn = disk == RecoveryState::Unproven && self.risked == 0;
+        disk != RecoveryState::Bad && (log != LogEnd::default() || is_unborn)
+    }
+
     /// Whether a majority of the voters have a log that an operator could vouch for.
     fn has_most_disks(&self, own: &Own) -> bool {
         let log_of = |id: &NodeId| {
             let reported = self.reports.get(id).map(|report| (report.disk, report.log));
             let (disk, log) = reported.or((*id == own.id).then_some((self.state, own.log)))?;
-            // Its split has ended without its node, so it has never had one. Only a repair leaves a replica in the same state.
-            let is_unborn = disk == RecoveryState::Unproven && self.risked == 0;
-            (disk != RecoveryState::Bad && (log != LogEnd::default() || is_unborn)).then_some(log)
+            self.may_be_intact(disk, log).then_some(log)
         };
         let members = self.newest_members(own);
         let logs = Vec::from_iter(members.voters.iter().filter_map(log_of));
@@ -333,13 +337,10 @@ impl Recovery {
     }
 
     /// Who says "intact" means to lose nothing, so that word begins no repair. Once every replica has answered, it may join one
-    /// that has begun. It then still begins one on a bad disk, or beside one that is known to be old, which may be a true folder
-    /// that was put back: journal/bugs/intact-ends-holds.md.
+    /// that has begun.
     fn lacks_consent_to_lose(&self, own: &Own, has_begun: bool) -> bool {
-        let has_old_log = |it: &Report| it.disk == RecoveryState::Bad && it.log != LogEnd::default();
-        let is_old = self.state == RecoveryState::Bad || self.reports.values().any(has_old_log);
         let is_short = self.consent.is_some_and(|risk| risk.intact) && !self.has_most_disks(own);
-        is_short && !is_old && !has_begun || self.needed_for_a_majority(own).is_some()
+        is_short && !has_begun || self.needed_for_a_majority(own).is_some()
     }
 
     /// Returns the term to rejoin in, once.
@@ -393,8 +394,8 @@ impl Recovery {
     fn describe(&self, own: &Own, leader: Option<NodeId>) -> String {
         let disk = match self.state {
             RecoveryState::Proven => return "it has caught up, and waits for its disk".into(),
-            RecoveryState::Unproven => "it cannot prove that its disk is current",
-            RecoveryState::Bad => "its disk is empty or old",
+            disk if self.may_be_intact(disk, own.log) => "it cannot prove that its disk is current",
+            _ => "its disk is empty or old",
         };
         let names = |nodes: Vec<NodeId>| nodes.iter().map(|id| format!("node {id}")).collect::<Vec<_>>().join(" and ");
         match (
@@ -734,7 +735,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a repair has begun")]
     fn a_word_for_intact_disks_begins_no_repair_beside_a_disk_that_is_known_to_be_old() {
         assert!(!goes_on_as_intact((RecoveryState::Bad, LogEnd { term: 1, index: 5 }), 0), "a repair has begun");
     }
