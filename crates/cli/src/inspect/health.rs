@@ -202,6 +202,15 @@ impl Group {
         has_disk(&replica) && 2 * self.replicas.iter().filter(has_disk).count() > voters
     }
 
+    fn awaiting_consent(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter().filter(|it| self.leader.is_none() && it.waiting.as_deref().is_some_and(needs_consent))
+    }
+
+    /// Whether `--intact` would end its wait at that address.
+    fn needs_only_intact(&self, address: &str) -> bool {
+        self.awaiting_consent().any(|it| it.address == address && self.may_be_intact(it))
+    }
+
     /// Whether it waits at that address for more than `--intact` can give.
     fn needs_more_than_intact(&self, address: &str) -> bool {
         let mut waiting = self.having(State::Recovering).filter(|it| it.address == address);
@@ -365,6 +374,7 @@ pub fn needs_consent(why: &str) -> bool {
 
 /// What is wrong with a group beyond its nodes being down, and what to do.
 fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) -> Option<(String, String)> {
+    let all = Vec::from_iter(all);
     let addresses = |state| group.addresses(|replica| replica.state == state);
     let [down, behind, cut_off] = [State::Down, State::CatchingUp, State::CutOff].map(addresses);
     // The other replicas wait only because there is no leader.
@@ -385,6 +395,12 @@ fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) ->
     });
     let saying = |words| group.replicas.iter().find(|it| it.says(words));
     let unopened = saying("store is damaged");
+    let is_meta_waiting = all.iter().any(|it| it.id.is_none() && it.awaiting_consent().next().is_some());
+    // Without it the command reaches the node's other groups, for which it may be the wrong one.
+    let only_if = |others: fn(&Group, &str) -> bool, address| match all.iter().any(|it| others(it, address)) {
+        true => format!(" --shard {}", group.id.map_or("meta".into(), |shard| shard.to_string())),
+        false => String::new(),
+    };
     Some(match (&group.leader, recovering) {
         (None, Some(replica)) if let Some(reserve) = &group.reserve => (
             format!("not serving, because its replicas are empty. {reserve} has its rows from before its split."),
@@ -446,6 +462,11 @@ fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) ->
             format!("not serving yet, because {}.", why(replica)),
             "Wait. If this lasts, see first to any other shard that is not serving, and then to the network.".into(),
         ),
+        // It may need the meta group only to cancel its receipts. `accept-risk` would then end every hold for nothing.
+        (None, Some(replica)) if !is_cause(replica) && is_meta_waiting => (
+            format!("not serving, because {}.", why(replica)),
+            "See to the meta group first.".into(),
+        ),
         (None, Some(replica)) => (
             format!("not serving, because {}.", why(replica)),
             format!(
@@ -453,13 +474,10 @@ fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) ->
                 if down.is_empty() { "Check the network between the nodes.".into() } else { format!("Start {down}.") },
                 replica.address,
                 if can_vouch(replica) {
-                    let only = match all.into_iter().any(|it| it.needs_more_than_intact(&replica.address)) {
-                        true => format!(" --shard {}", group.id.map_or("meta".into(), |shard| shard.to_string())),
-                        false => String::new(),
-                    };
-                    only + " --intact --yes` goes on and loses nothing. Leave out --intact if a disk may be an old copy."
+                    only_if(Group::needs_more_than_intact, &replica.address)
+                        + " --intact --yes` goes on and loses nothing. Leave out --intact if a disk may be an old copy."
                 } else {
-                    "` goes on without the commits that only they held.".into()
+                    only_if(Group::needs_only_intact, &replica.address) + "` goes on without the commits that only they held."
                 }
             ),
         ),
@@ -638,6 +656,20 @@ mod tests {
             let advice = group_problem(&groups[0], &groups).unwrap().1;
             assert!(advice.contains(command), "{advice}");
         }
+    }
+
+    #[test]
+    fn no_advice_makes_an_unsafe_recovery_of_a_shard_with_two_good_disks() {
+        let group = |id, whys: [&str; 3]| {
+            let waiting = |(address, why)| Replica { has_store: true, ..recovering(address, why) };
+            Group { id, replicas: ["a", "b", "c"].into_iter().zip(whys).map(waiting).collect(), ..Group::default() }
+        };
+        let (old, booted) = ("empty or old; so it waits for an operator", "it waits to hear from node 3");
+        let groups = [group(Some(0), ["it needs a leader to catch up to entry 52"; 3]), group(None, [booted; 3])];
+        assert_eq!(group_problem(&groups[0], &groups).unwrap().1, "See to the meta group first.");
+        let groups = [group(None, [old, old, booted]), group(Some(0), [booted, booted, old])];
+        let advice = group_problem(&groups[0], &groups).unwrap().1;
+        assert!(advice.contains("`leasehold accept-risk a --shard meta`"), "{advice}");
     }
 
     #[test]
