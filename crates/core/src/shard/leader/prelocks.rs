@@ -4,6 +4,7 @@
 //!
 //! Ann's first attempt conflicted on a seat, so her second prelocks it. Her work may never want that row. So if Bob's call would pass
 //! over it or be refused at once, she loses it first, unless others stand in line for it. Nobody tells her.
+//! From her third attempt on she keeps it.
 
 use super::Leader;
 use crate::machine::Context;
@@ -37,7 +38,7 @@ impl Leader {
         {
             for (key, expect) in keys {
                 if expect.share().is_none() && self.queues.queue(key).is_none() {
-                    self.end_prelock_if(key, |it| it.txn != txn.id);
+                    self.end_prelock_if(key, |it| it.gives_way && it.txn != txn.id);
                 }
             }
         }

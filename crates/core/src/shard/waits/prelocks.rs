@@ -20,12 +20,20 @@ pub struct Prelock {
     pub since: u64,
     /// How long it may hold up a change to its counter.
     pub patience: u64,
+    /// To calls that do not wait. If every attempt did, those could starve a run that only reads the row.
+    pub gives_way: bool,
 }
 
 impl Prelock {
     pub fn new(request: &Lock, since: u64) -> Prelock {
         let lost = request.terms.attempt.map_or(0, |it| it.attempt).clamp(1, MOST_PATIENCE);
-        Prelock { txn: request.txn.id, seq: request.seq, since, patience: PATIENCE * u64::from(lost) }
+        Prelock {
+            txn: request.txn.id,
+            seq: request.seq,
+            since,
+            patience: PATIENCE * u64::from(lost),
+            gives_way: lost == 1,
+        }
     }
 }
 

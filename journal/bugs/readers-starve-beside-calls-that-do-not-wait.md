@@ -1,0 +1,21 @@
+# A serializable run that only read a busy row used up its attempts
+
+**Found by** an independent tester (a model), who compared the release with 0.4.0. No release had it.
+
+**How it showed.** The work read one row and took 0.2 s. A rival changed that row every 30 ms, through `skip_locked`, `lock_first` or a `lock` that does not wait. After `finalize`, eight or nine runs of ten failed as `conflict`. On 0.4.0 each took two attempts.
+
+**Cause.** A weak [prelock](locks-of-a-retry.md) gave way to such calls, and the prelock of a row that is only read never becomes firm.
+
+**Fix.** Only a second attempt's prelocks give way. The shard already knew the attempt's number, so no message changes.
+
+| Not taken | Why |
+|---|---|
+| A firm prelock once the row has been lost twice | The coordinator cannot tell a counter from another row, and a firm prelock stops a counter's sales behind a basket |
+| Never giving way | Most runs end with their second attempt, which often wants other seats than the first |
+
+**Cost.** Such a run takes three attempts. From the third on, others pass over any row that the run has lost, even if it no longer wants that row. 0.4.0 did so from the second.
+Work that reads a busy counter and takes over a second [must still lock it](serializable-buyers-starve.md).
+
+**Why the tests missed it.** One story showed that a prelock gives way, and another that a reader gets through beside rivals that wait. None had both. The seeds do not judge that a run gets through.
+
+**Test.** The story `a_third_attempt_gets_through_beside_rivals_that_do_not_wait`.
