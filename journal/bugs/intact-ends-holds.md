@@ -15,7 +15,9 @@ The exception is gone. Where the word is refused for that reason, that operator 
 `status` also adds `--shard` to its advice whenever the node has a waiting replica that `--intact` does not cover. That keeps the advice true on nodes of 0.4.0.
 A first attempt also refused the word where a recovery had already begun at an empty replica. `status` takes that replica for a good disk, so its advice then failed for ever, in 3 of 3 runs. The word now joins such a recovery.
 
-**Cost.** With one good disk and a machine that stays down, the operator must leave `--intact` out, as the runbook says. Nodes of 0.4.0 behave as before.
+The story of the two empty disks passed with its planted bug, since a recovery that one replica has begun never ends. It now gives the word to all three.
+
+**Cost.** With one good disk, the operator must leave `--intact` out, as the runbook says. Nodes of 0.4.0 behave as before.
 
 **Why the tests missed it.** Their operator acts only once every machine that will return is up, or on one shard.
 

@@ -28,6 +28,7 @@ as the parent's recovery has. A commit that was sent ends as unknown. A feed goe
 
 **What stays.** A client that is cut off from the recovery until the same shard has been split again in the same way sees no difference, and takes the child for born too early.
 By reading, the parent refuses its calls until the birth, so it gets no wrong answer. `a_birth_that_a_repair_has_lost_is_forgotten_although_the_same_split_is_planned_anew` is expected to fail.
+Forgetting a birth whenever the epoch leaps was considered, and not built. A recovery of the meta group alone, just after a birth that survives, gives the very same two maps. The client would then end all its transactions, which such a recovery must not do.
 
 **Tests.** `the_map_of_a_repair_that_has_lost_a_plan_is_taken` and `after_a_repair_has_lost_a_birth_its_transactions_fail_and_the_next_go_to_the_parent`.
 
