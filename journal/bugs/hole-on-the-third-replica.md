@@ -12,8 +12,6 @@ They found their damage once it was back. The row had changed meanwhile, so the 
 The first fix missed splits, as an independent tester, a model, showed. A replica that died before it applied a split reaches the child only through the parent's log, and the parent trimmed that.
 Now a parent that is about to trim past a peer has its heirs on that node scrub, and keeps its log while they keep theirs. An heir that all its members have acknowledged asks for nothing.
 
-A damaged or purged part of the WAL is still trimmed at once. Keeping the first would cost the node all its logs at a restart, and keeping the second would break the promise of erasure.
-
 | Also considered | Why not |
 |---|---|
 | Always keep 128 MiB, whatever `--checkpoint-kib` says | It hides the loss from the test, and leaves it in longer absences. |
@@ -26,15 +24,29 @@ Damage that strikes both replicas after that scrub still leaves only a store tha
 
 **Test.** `the_log_is_kept_for_an_absent_replica_although_nobody_has_met_the_damage_that_it_can_mend`, `a_parent_keeps_its_log_for_a_replica_that_has_missed_the_split_and_can_mend_the_child`, and the planted bug `trim_does_not_scrub`.
 
+## Four more ways to lose the log
+
+All had one cause: something cut the absent replica off from the log without asking the scrub.
+
+| Trigger | Fix | Test, which failed first |
+|---|---|---|
+| A purge of the WAL | It waits as any trim does. | `a_purged_wal_costs_no_row_that_an_absent_replica_can_mend` |
+| Damage anywhere in the WAL made every shard trim all up to that segment | The WAL copies forward what still reads. Only a shard whose own entry is hit trims, and only that far. | `damage_costs_only_the_entries_up_to_the_one_that_it_has_hit` |
+| An exhausted disk skipped the scrub, which "needs room" | It needed only 2 MiB, for the manifest, and now ends without that. The exception is gone. | `exhausted_disks_cost_no_row_that_an_absent_replica_can_mend`, `a_scrub_ends_on_a_disk_that_has_no_room_at_all` |
+| The parent replaced a dead replica that had missed a split | The move waits for the heir's scrub and holes. If the parent's leader has no store of the child, it waits until the child has replaced that node, or its own log is past the split. | `a_parent_does_not_move_away_from_a_dead_replica_that_can_mend_the_child` |
+
+**Cost.** While a hole waits for an absent node, the others' WALs are not purged, and a parent whose split that node missed stays on it. `drain-node` ends both.
+An exhausted disk gets the log's room back one scrub later. Retiring a damaged segment copies the needed log before it, at up to 64 MiB a second.
+
 ## What is open
 
-In these cases the sound replica still cannot catch up, so a row that its old store cannot vouch for fails as damaged. Each test first mends the row without its trigger, and is then expected to fail.
+A stale copy cannot stand in for the log. Take two runs that differ only in one write to the row during the absence. If the row, and every log entry and change record of that write, is lost on both other replicas,
+all three disks are the same in both runs. So any answer is wrong in one of them. The old store is [kept and named](set-aside-store-deleted.md), and the row fails as damaged.
 
-| Trigger | Cause | Test |
+| Trigger | Why it stays | Test, expected to fail |
 |---|---|---|
-| Both others' WALs are damaged or purged | `trim_damaged_log` asks for no scrub, and keeps no log for a hole. | `a_damaged_or_purged_wal_costs_no_row_that_an_absent_replica_can_mend` |
-| Both others' disks are exhausted | They trim without the scrub. | `exhausted_disks_cost_no_row_that_an_absent_replica_can_mend` |
-| It has missed a split, and the child's other replicas leave the parent's nodes | A parent hears only of heirs on its own node. | `a_parent_keeps_its_log_for_a_replica_that_can_mend_a_child_on_other_nodes` |
-| It has missed a split and counts as dead, and there is a spare node | The child's move waits for it, but the parent's does not. Its store is then no member of the parent, and gets no log. | `a_parent_does_not_move_away_from_a_dead_replica_that_can_mend_the_child` |
+| On both others, one of the shard's own entries that the absent replica lacks is damaged too. On a nearly full disk, any damage to the WAL does | If it is the row's entry, no copy of that write is left. If the two are different entries, the logs together have it, but a log cannot have a gap, and a damaged segment that is kept costs the node all its logs at a restart. | `damaged_log_entries_cost_no_row_that_an_absent_replica_can_mend` |
+| Both others move or trim, after a scrub that finds nothing, and are damaged afterwards | A log cannot be kept for ever against damage that has yet to happen. | `an_absent_replica_mends_a_child_whose_other_replicas_have_moved` |
 
-The last was found in the simulator while the third's test was written. In both, the child's change log is damaged too, and the old store is kept as an older copy.
+**A wrong guess.** The second was blamed on the parent, which trimmed its log without hearing of an heir on other nodes. With the parent's log kept, the replica applied the split and the row was still lost:
+the child's logs began at entries 33 and 37, from their snapshots, and it needed entry 29. That change was taken out again.

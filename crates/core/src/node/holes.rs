@@ -67,8 +67,10 @@ pub struct LogScrub {
     /// From [`super::disk::Disk::scrub_log`] until a pass that began after that call has ended, and no damaged part is needed.
     pub is_hurried: bool,
     pub found: u64,
-    /// A restart would meet damage, or a purge waits, until the group has trimmed this entry.
+    /// A restart would meet damage until the group has trimmed this entry.
     pub doomed_through: Option<u64>,
+    /// A purge waits until it has trimmed this one.
+    pub purged_through: Option<u64>,
 }
 
 /// The part of a [`super::disk::Store`] that deals with damage. It scrubs its files about once a day unasked.

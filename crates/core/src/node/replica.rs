@@ -110,7 +110,7 @@ impl Replica {
         self.mender.tick(io.now);
         self.trim_log(io);
         if heartbeat {
-            self.exec.trim_damaged_log(io, &mut self.raft);
+            self.trim_for_wal(io);
             self.exec.watch_disks(io, &mut self.raft);
         }
         self.abandonment.take_if(|it| heartbeat && it.tick(io, &mut self.raft, &mut self.exec));
@@ -137,6 +137,15 @@ impl Replica {
             spare = self.exec.spare_log(io, &self.raft, &needs);
         }
         self.exec.trim_log(io, &mut self.raft, spare);
+    }
+
+    /// A purge waits for log that may mend a hole. Damage cannot, since a restart would cost the node all its logs.
+    fn trim_for_wal(&mut self, io: &mut Io) {
+        let wal = io.disk.log_scrub(self.raft.group);
+        let purged = wal.purged_through.filter(|&index| {
+            self.exec.state().is_some_and(|state| !self.mender.keeps_log(io, &self.raft, state, index))
+        });
+        self.exec.trim_damaged_log(io, &mut self.raft, wal.doomed_through.max(purged));
     }
 
     /// Does all that follows from this round's input.
@@ -251,7 +260,7 @@ impl Replica {
             room: self.exec.disk_room(),
             waiting,
             damage: self.mender.in_words(io, raft),
-            integrity: self.mender.integrity(io.disk.log_scrub(raft.group), self.exec.opened()),
+            integrity: self.mender.integrity(io.id, io.disk.log_scrub(raft.group), self.exec.opened()),
             elections: raft.elections(),
             activity,
             snapshot: format::Since(self.receiver.progress().filter(|_| io.map.format >= 7)),

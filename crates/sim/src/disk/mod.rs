@@ -36,10 +36,13 @@ pub struct Medium {
     /// The most that a store's writes take to become visible.
     store_lag: Micros,
     pub stores_stalled: bool,
+    /// A store that is forked fails before it is durable.
+    pub spoils_forks: bool,
     /// The checkpoints that this group's stores are given never become durable.
     pub stalled_checkpoints: Option<GroupId>,
-    /// Each group's last entry in a part of the WAL that is damaged or being purged.
+    /// Each group's last entry in a part of the WAL that is damaged, and in one that is being purged.
     pub doomed_through: BTreeMap<GroupId, u64>,
+    pub purged_through: BTreeMap<GroupId, u64>,
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
     pub is_nearly_full: bool,
@@ -218,8 +221,10 @@ impl MemoryDisk {
             applied: Vec::new(),
             store_lag,
             stores_stalled: false,
+            spoils_forks: false,
             stalled_checkpoints: None,
             doomed_through: BTreeMap::new(),
+            purged_through: BTreeMap::new(),
             unflushed_bytes: 0,
             is_nearly_full: false,
             spent: 0,
@@ -337,7 +342,10 @@ impl Disk for MemoryDisk {
     }
 
     fn log_scrub(&self, group: GroupId) -> LogScrub {
-        LogScrub { doomed_through: self.medium().doomed_through.get(&group).copied(), ..LogScrub::default() }
+        let medium = self.medium();
+        let [doomed_through, purged_through] =
+            [&medium.doomed_through, &medium.purged_through].map(|it| it.get(&group).copied());
+        LogScrub { doomed_through, purged_through, ..LogScrub::default() }
     }
 
     fn room(&mut self) -> Room {

@@ -51,7 +51,7 @@ pub struct Files {
     /// No durable row is of a later entry.
     pub(super) logged: Option<LogEnd>,
     /// As a whole.
-    pub(super) damaged: bool,
+    pub damaged: bool,
     pub(super) damage: Damage,
     pub(super) open: Memory,
 }
@@ -116,7 +116,7 @@ impl Files {
         self.open.rows.0[Space::Verdicts as usize].len()
     }
 
-    pub(super) fn lasting(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
+    pub fn lasting(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
         let newest = |(key, versions): (&Bytes, _)| Some((key.clone(), value_at(versions, NEWEST)?));
         self.open.rows.0.iter().flatten().filter_map(newest).filter(|(_, value)| !expired(value, NEWEST))
     }
@@ -301,6 +301,7 @@ impl Store for MemoryStore {
         (fork.durable, fork.checkpoint, fork.logged, fork.open.checkpointed) = Default::default();
         fork.open.jobs.retain(|(.., job)| job.is_write());
         fork.open.care.mending = None;
+        fork.damaged |= self.disk.medium().spoils_forks;
         fork.fragile.clear();
         for (space, rows) in Space::ALL.into_iter().zip(&fork.open.rows.0) {
             let all = rows.iter().flat_map(|(key, versions)| versions.values().map(move |value| (key, value)));

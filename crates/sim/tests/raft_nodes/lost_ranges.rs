@@ -4,6 +4,7 @@ use crate::cluster::{Cluster, SHARD};
 use crate::last_store::{ask, is_sound, key, reads};
 use crate::missing_rows::reopen;
 use crate::repairs::{power_off, repaired, sell};
+use leasehold_core::node::disk::StoreId;
 use leasehold_core::rows::{Hole, Part, Space, verdict_key};
 use leasehold_proto::*;
 use leasehold_sim::disk::Rot;
@@ -349,10 +350,40 @@ fn is_mended_after(trouble: fn(&mut Cluster, NodeId)) -> bool {
     }
 }
 
-/// This and the next are open bugs: journal/bugs/hole-on-the-third-replica.md.
+#[test]
+fn a_purged_wal_costs_no_row_that_an_absent_replica_can_mend() {
+    assert!(is_mended_after(|cluster, id| _ = purge(cluster, id)), "the sound copy is lost");
+}
+
+/// Returns the last entry that is to go.
+fn purge(cluster: &mut Cluster, id: NodeId) -> u64 {
+    let last = cluster.replica(id, SHARD).unwrap().last_index;
+    cluster.host(id).disk.medium().purged_through.insert(SHARD, last);
+    last
+}
+
+#[test]
+fn a_purge_waits_for_an_absent_replica_only_while_that_can_mend_something() {
+    let mut cluster = selling(30, 20);
+    cluster.kill(3);
+    sell(&mut cluster, "first");
+    let purged = purge(&mut cluster, 1);
+    cluster.wait_for(1_000, |cluster| cluster.replica(1, SHARD).unwrap().first_index > purged);
+
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+    scrub(&mut cluster, &[1, 2]);
+    sell(&mut cluster, "second");
+    let purged = purge(&mut cluster, 1);
+    cluster.pass(2_000);
+    assert!(cluster.replica(1, SHARD).unwrap().first_index <= purged);
+    cluster.start(3);
+    cluster.wait_for(5_000, |cluster| cluster.replica(1, SHARD).unwrap().first_index > purged);
+}
+
+/// An open bug: journal/bugs/hole-on-the-third-replica.md.
 #[test]
 #[should_panic(expected = "the sound copy is lost")]
-fn a_damaged_or_purged_wal_costs_no_row_that_an_absent_replica_can_mend() {
+fn damaged_log_entries_cost_no_row_that_an_absent_replica_can_mend() {
     assert!(is_mended_after(|_, _| ()));
     let doom_log = |cluster: &mut Cluster, id| {
         let last = cluster.replica(id, SHARD).unwrap().last_index;
@@ -362,7 +393,6 @@ fn a_damaged_or_purged_wal_costs_no_row_that_an_absent_replica_can_mend() {
 }
 
 #[test]
-#[should_panic(expected = "the sound copy is lost")]
 fn exhausted_disks_cost_no_row_that_an_absent_replica_can_mend() {
     assert!(is_mended_after(|cluster, id| cluster.host(id).disk.medium().filled.push(Room::Full)));
     let exhaust = |cluster: &mut Cluster, id| cluster.host(id).disk.medium().filled.push(Room::Exhausted);
@@ -967,4 +997,77 @@ fn a_follower_gives_up_no_drained_node_that_others_hear_once_it_leads() {
     cluster.cuts.clear();
     cluster.wait_for(30_000, |cluster| cluster.replica(2, SHARD).is_none());
     assert!(reads(&mut cluster, 9), "the move has deleted the last copy");
+}
+
+/// Returns the store that node 3 has set aside.
+fn with_a_store_aside() -> (Cluster, StoreId) {
+    let mut cluster = with_an_old_store(Cluster::with_history(9, 3, 1, 3_000), 30_000);
+    cluster.kill(2);
+    cluster.wait_for(2_000, |cluster| has_rejoined(cluster, 3));
+    cluster.start(2);
+    cluster.pass(5_000);
+    let stores = cluster.host(3).disk.medium().folder.stores.clone();
+    let aside = stores.iter().find(|(_, files)| files.lasting().any(|(stored, _)| stored == key(10)));
+    (cluster, *aside.unwrap().0)
+}
+
+fn set_failing(cluster: &mut Cluster, store: StoreId, fails: bool) {
+    cluster.host(3).disk.medium().folder.stores.get_mut(&store).expect("the last copy is gone").damaged = fails;
+}
+
+#[test]
+fn a_store_that_is_set_aside_outlasts_its_errors_until_its_rows_are_given_up() {
+    for at_start in [false, true] {
+        let (mut cluster, aside) = with_a_store_aside();
+        set_failing(&mut cluster, aside, true);
+        if at_start {
+            cluster.kill(3);
+            cluster.start(3);
+        }
+        cluster.pass(2_000);
+        cluster.add_node();
+        assert_eq!(cluster.command(1, Command::Drain { node: 3 }), Some(Response::Done));
+        cluster.pass(10_000);
+        set_failing(&mut cluster, aside, false);
+        assert!(stores(&mut cluster, 3, 10) && integrity(&cluster, 3).older_copy == Some(3));
+
+        let leader = cluster.leader(SHARD).unwrap();
+        assert_eq!(command(&mut cluster, leader, Command::GiveUp(rows(10..20))), Some(Response::Done));
+        cluster.wait_for(15_000, |cluster| store_count(cluster, 3) == 0);
+    }
+}
+
+#[test]
+fn a_node_stops_at_a_store_that_is_set_aside_in_a_form_that_it_does_not_know() {
+    let (mut cluster, aside) = with_a_store_aside();
+    cluster.kill(3);
+    cluster.host(3).disk.medium().folder.stores.get_mut(&aside).unwrap().raise_format();
+    cluster.start(3);
+    cluster.pass(2_000);
+    assert_eq!(store_count(&mut cluster, 3), 2, "the last copy is gone");
+    assert!(cluster.host(3).disk.medium().stopped.is_some());
+}
+
+#[test]
+fn a_snapshot_replaces_no_old_store_whose_fork_fails_before_it_is_durable() {
+    let mut cluster = with_an_old_store(Cluster::with_history(9, 3, 1, 3_000), 30_000);
+    cluster.wait_for(15_000, |cluster| store_count(cluster, 3) == 1);
+    cluster.host(3).disk.medium().spoils_forks = true;
+    cluster.kill(2);
+    cluster.pass(10_000);
+    assert!(stores(&mut cluster, 3, 10) && cluster.said("shard 0: installed a snapshot") == 0, "the last copy is gone");
+    assert_eq!(integrity(&cluster, 1).older_copy, Some(3));
+}
+
+/// A named snapshot or a consumer may need that version.
+#[test]
+fn an_old_store_is_kept_for_the_last_copy_of_a_version_that_has_been_overwritten() {
+    let mut cluster = with_an_old_store(Cluster::new(8), 0);
+    cluster.pass(10_000);
+    assert!(stores(&mut cluster, 3, 11), "the last copy is gone");
+    assert!(has_rejoined(&mut cluster, 3) && integrity(&cluster, 3).older_copy == Some(3));
+    for lost in integrity(&cluster, 1).lost_ranges {
+        cluster.wait_for(3_000, |cluster| command(cluster, 1, Command::GiveUp(lost.clone())) == Some(Response::Done));
+    }
+    cluster.wait_for(3_000, |cluster| store_count(cluster, 3) == 1 && agree(cluster));
 }

@@ -9,6 +9,7 @@
 use super::part::Part;
 use super::purge::Purge;
 use super::scheduler::Scheduler;
+use super::version::Version;
 use super::{Schedulers, examiner, verify};
 use crate::error::{Result, unless_damaged};
 use crate::os;
@@ -209,7 +210,11 @@ impl Rounds {
         store.touching_folder(|| {
             store.finding(|| examiner::open_holes(store, part, &bad_values))?;
             table.is_due.store(false, SeqCst);
-            if store.scrubbing.is_hurried() { Ok(()) } else { store.tree.commit(None, |_| ()) }
+            if store.scrubbing.is_hurried() || store.tree.site.space.is_spent() {
+                Ok(())
+            } else {
+                store.tree.commit(None, |_| ())
+            }
         })
     }
 }
@@ -218,8 +223,15 @@ fn end_pass(store: &Arc<Scheduler>) -> Result<()> {
     store.touching_folder(|| {
         // Its own next try may be half a minute away.
         examiner::heal(store, |_, _| true)?;
-        store.scrubbing.found.fetch_add(store.tree.check_small_files()?, SeqCst);
-        store.tree.commit(None, |version| (version.passes.ended_at, version.passes.is_under_way) = (now(), false))?;
+        let found = store.tree.check_small_files()?;
+        store.scrubbing.found.fetch_add(found, SeqCst);
+        let end = |version: &mut Version| (version.passes.ended_at, version.passes.is_under_way) = (now(), false);
+        // Trimming the log, which makes room, may wait for this pass.
+        if found == 0 && store.tree.site.space.is_spent() {
+            store.tree.amend(end)
+        } else {
+            store.tree.commit(None, end)?
+        }
         store.scrubbing.ended.store(store.scrubbing.begun.load(SeqCst), SeqCst);
         Ok(())
     })

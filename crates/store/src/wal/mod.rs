@@ -115,6 +115,7 @@ impl Wal {
             shared: shared.clone(),
             writer: messages.clone(),
             pacer: pacer.clone(),
+            space: space.clone(),
             period: options.scrub_period,
         };
         let writer = Writer {
@@ -164,8 +165,8 @@ impl Wal {
 
     pub fn scrub(&self, group: GroupId) -> LogScrub {
         let scrub = self.shared.scrubbing.progress(group);
-        let purged = self.shared.purged_entries.lock().unwrap().get(&group).copied();
-        LogScrub { doomed_through: scrub.doomed_through.max(purged), ..scrub }
+        let purged_through = self.shared.purged_entries.lock().unwrap().get(&group).copied();
+        LogScrub { purged_through, ..scrub }
     }
 
     /// Only the first call counts.

@@ -65,7 +65,7 @@ impl Recycler {
                 file::sync_parent(&path)?;
             } else if let Some(number) = movable {
                 moved = movable;
-                match self.move_entries(number) {
+                match move_entries(&self.shared, &self.writer, number) {
                     Err(StoreError::Damaged(why)) => self.shared.scrubbing.note_damage(number, &why),
                     moved => moved?,
                 }
@@ -132,24 +132,33 @@ impl Recycler {
             self.space.spared_segments(self.segment_bytes).is_some_and(|it| behind >= it.min(SPARES + 1));
         (behind > SPARES && live < bytes / 256 || is_in_the_way && live < bytes / 3 || wasteful).then_some(oldest)
     }
+}
 
-    fn move_entries(&self, segment: u64) -> Result<()> {
-        let path = segment::path(&self.shared.folder, segment);
-        let (file, index) = (File::open(&path).reading(&path)?, &self.shared.index);
-        let (groups, mut moves, mut bytes) = (index.lock().unwrap().groups_in(segment), Vec::new(), 0);
-        for (group, lowest) in groups {
-            for (first, chunk) in index::each_chunk(index, group, lowest).filter(|(_, it)| it.segment == segment) {
-                let (encoded, end) = (read_chunk(&file, &path, &chunk)?, (chunk.offset + chunk.bytes) as usize);
-                bytes += encoded.len();
-                moves.push(Move { group, indexes: first..chunk.last + 1, encoded, segment, end });
-                if bytes >= MOVE_BYTES {
-                    bytes = 0;
-                    let _ = self.writer.send(Message::Move(std::mem::take(&mut moves)));
-                    std::thread::sleep(MOVE_PAUSE);
+/// Has the writer copy forward the entries that are needed of a segment. It goes on past damage, and then reports that.
+pub fn move_entries(shared: &Shared, writer: &Sender<Message>, segment: u64) -> Result<()> {
+    let path = segment::path(&shared.folder, segment);
+    let (file, index) = (File::open(&path).reading(&path)?, &shared.index);
+    let (groups, mut moves, mut bytes) = (index.lock().unwrap().groups_in(segment), Vec::new(), 0);
+    let mut outcome = Ok(());
+    for (group, lowest) in groups {
+        for (first, chunk) in index::each_chunk(index, group, lowest).filter(|(_, it)| it.segment == segment) {
+            let encoded = match read_chunk(&file, &path, &chunk) {
+                Err(damage @ StoreError::Damaged(_)) => {
+                    outcome = Err(damage);
+                    continue;
                 }
+                encoded => encoded?,
+            };
+            bytes += encoded.len();
+            let end = (chunk.offset + chunk.bytes) as usize;
+            moves.push(Move { group, indexes: first..chunk.last + 1, encoded, segment, end });
+            if bytes >= MOVE_BYTES {
+                bytes = 0;
+                let _ = writer.send(Message::Move(std::mem::take(&mut moves)));
+                std::thread::sleep(MOVE_PAUSE);
             }
         }
-        let _ = self.writer.send(Message::Move(moves));
-        Ok(())
     }
+    let _ = writer.send(Message::Move(moves));
+    outcome
 }

@@ -3,19 +3,21 @@
 //! Invariant: a pass ends only once a restart would need no segment in which it has found damage.
 //!
 //! A running node has in memory all that its WAL says, so damage costs nothing until the next start. The writer leaves the
-//! damaged segment, and each replica with entries there or in an older one takes a checkpoint and trims them.
+//! damaged segment, and the entries that still read there or in an older one are copied forward, since an absent peer may need
+//! them. Each replica with entries that are left takes a checkpoint and trims them.
 
 use super::segment::Contents;
 use super::writer::Message;
-use super::{Shared, index};
-use crate::error::Result;
+use super::{Shared, index, recycler};
+use crate::error::{Result, unless_damaged};
 use crate::lsm::Pacer;
+use crate::space::DiskSpace;
 use leasehold_core::node::holes::LogScrub;
 use leasehold_core::rows::StoreError;
 use leasehold_proto::GroupId;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::mpsc::Sender;
+use std::sync::mpsc::{Sender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -59,7 +61,7 @@ impl Scrubbing {
 
     pub fn progress(&self, group: GroupId) -> LogScrub {
         let doomed_through = self.doomed.lock().unwrap().get(&group).copied();
-        LogScrub { is_hurried: self.is_hurried(), found: self.found.load(SeqCst), doomed_through }
+        LogScrub { is_hurried: self.is_hurried(), found: self.found.load(SeqCst), doomed_through, purged_through: None }
     }
 }
 
@@ -67,6 +69,7 @@ pub struct Scrubber {
     pub shared: Arc<Shared>,
     pub writer: Sender<Message>,
     pub pacer: Arc<Pacer>,
+    pub space: Arc<DiskSpace>,
     pub period: Duration,
 }
 
@@ -74,6 +77,7 @@ impl Scrubber {
     pub fn run(&self) -> Result<()> {
         // A start has read all that is needed.
         let (scrubbing, mut checked_at, mut begun) = (&self.shared.scrubbing, Instant::now(), 0);
+        let mut rescued = 0;
         scrubbing.thread.get_or_init(thread::current);
         while !scrubbing.stop.load(SeqCst) {
             let asked = scrubbing.asked.load(SeqCst);
@@ -81,7 +85,7 @@ impl Scrubber {
                 self.check()?;
                 (checked_at, begun) = (Instant::now(), asked);
             }
-            if self.retire() {
+            if self.retire(&mut rescued)? {
                 scrubbing.ended.store(begun, SeqCst);
                 thread::park_timeout(self.period.saturating_sub(checked_at.elapsed()));
             } else {
@@ -130,16 +134,27 @@ impl Scrubber {
         !scrubbing.stop.load(SeqCst)
     }
 
-    /// One step. Returns whether no damaged segment is needed.
-    fn retire(&self) -> bool {
+    /// One step. Returns whether no damaged segment is needed. Those below `rescued` have had their entries copied.
+    fn retire(&self, rescued: &mut u64) -> Result<bool> {
         let Shared { index, oldest, newest, scrubbing, .. } = &*self.shared;
         let sound_from = scrubbing.sound_from.load(SeqCst);
         let is_done = oldest.load(SeqCst) >= sound_from;
-        let doomed = if is_done { BTreeMap::new() } else { index::last_entries_before(index, sound_from) };
+        let mut doomed = BTreeMap::new();
+        // A disk that is short of room may have no new segment until these are trimmed.
+        if !is_done && (newest.load(SeqCst) >= sound_from || self.space.is_low()) {
+            let segments = std::mem::replace(rescued, sound_from).max(oldest.load(SeqCst))..sound_from;
+            for segment in segments.take_while(|_| !self.space.is_low() && !scrubbing.stop.load(SeqCst)) {
+                unless_damaged(recycler::move_entries(&self.shared, &self.writer, segment))?;
+                let (fence, passed) = sync_channel(0);
+                let _ = self.writer.send(Message::Fence(fence));
+                let _ = passed.recv();
+            }
+            doomed = index::last_entries_before(index, sound_from);
+        }
         if !is_done && (doomed.is_empty() || newest.load(SeqCst) < sound_from) {
             let _ = self.writer.send(Message::Leave(sound_from));
         }
         *scrubbing.doomed.lock().unwrap() = doomed;
-        is_done
+        Ok(is_done)
     }
 }

@@ -27,6 +27,8 @@ pub enum Message {
     Move(Vec<Move>),
     /// Write in no segment below this one, and say now which are needed.
     Leave(u64),
+    /// Dropped once all that came before it is in the index.
+    Fence(SyncSender<()>),
     Stop,
 }
 
@@ -87,7 +89,7 @@ impl Writer {
         let mut stop = false;
         while !stop {
             let (mut writes, mut moves, mut bytes) = (Vec::new(), Vec::new(), 0);
-            let mut sound_from = 0;
+            let (mut sound_from, mut fences) = (0, Vec::new());
             for message in self.inbox.recv().into_iter().chain(self.inbox.try_iter()) {
                 match message {
                     Message::Write(write) => {
@@ -96,6 +98,7 @@ impl Writer {
                     }
                     Message::Move(more) => moves.extend(more),
                     Message::Leave(number) => sound_from = number.max(sound_from),
+                    Message::Fence(fence) => fences.push(fence),
                     Message::Stop => stop = true,
                 }
                 if bytes >= BATCH_BYTES {

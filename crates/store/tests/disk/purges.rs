@@ -80,7 +80,7 @@ fn no_segment_keeps_an_entry_from_before_a_pass() {
     }
     await_pass(&mut node, |node| {
         for group in [1, 2] {
-            if let Some(index) = node.disk.log_scrub(group).doomed_through {
+            if let Some(index) = node.disk.log_scrub(group).purged_through {
                 node.write(vec![Change::Trim(group, index + 1)]);
                 node.sync().unwrap();
             }

@@ -73,6 +73,21 @@ fn deletions_are_taken_for_as_long_as_they_can_be_flushed() {
     assert!(!node.disk.can_store_deletions());
 }
 
+/// Trimming the log, which makes room, may wait for it.
+#[test]
+fn a_scrub_ends_on_a_disk_that_has_no_room_at_all() {
+    let Some(root) = small_disk(100) else { return };
+    let options = Options { markers: root.clone(), segment_bytes: 64 << 10, ..Options::default() };
+    let mut node = Node::try_open_with(&root, "data", options).unwrap();
+    let (mut store, _) = node.open_store().unwrap();
+    store.write(1, vec![Put { space: Space::Rows, key: "row".into(), value: value(false, 2, b"sold") }]);
+    checkpoint(&mut *store, 1);
+    std::fs::write(root.join("ballast"), vec![1; (node.disk.free_bytes() - MIB) as usize]).unwrap();
+    assert_eq!(node.disk.room(), Room::Exhausted);
+    store.scrub_now();
+    eventually("the pass has ended", || !store.scrub().is_hurried);
+}
+
 #[test]
 fn value_files_are_collected_a_few_at_a_time() {
     small_disk(100).inspect(|root| collects_every_other_row(root, 1, "row/", 64 << 10));

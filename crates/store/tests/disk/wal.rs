@@ -133,5 +133,35 @@ fn the_log_is_scrubbed_unasked_and_no_write_under_way_is_taken_for_damage() {
     for (path, _) in files(&root.path().join("data/log")) {
         _ = File::options().write(true).open(path).map(|file| file.write_all_at(&[1; 24], 0));
     }
-    eventually("the damage has been found", || node.disk.log_scrub(1).doomed_through.is_some());
+    eventually("the damage has been found", || node.disk.log_scrub(1).found > 0);
+}
+
+/// An absent replica may need them.
+#[test]
+fn damage_costs_only_the_entries_up_to_the_one_that_it_has_hit() {
+    let entry =
+        |group, index| Entry { index, term: 1, members: false, data: format!("<{group} {index}>").repeat(500).into() };
+    for hit in [1, 20, 39] {
+        let root = tempfile::tempdir().unwrap();
+        let mut node = Node::open(root.path());
+        for index in 1..=40 {
+            node.write([1, 2].map(|group| Change::Append(group, vec![entry(group, index)])).into());
+            node.sync().unwrap();
+        }
+        for (path, _) in files(&root.path().join("data/log")) {
+            if let Some(at) = memchr::memmem::find(&std::fs::read(&path).unwrap_or_default(), &entry(1, hit).data) {
+                File::options().write(true).open(path).unwrap().write_all_at(b"Z", at as u64).unwrap();
+            }
+        }
+        node.disk.scrub_log();
+        eventually("it is to be trimmed", || node.disk.log_scrub(1).doomed_through.is_some());
+        assert_eq!([1, 2].map(|group| node.disk.log_scrub(group).doomed_through), [Some(hit), None]);
+        scrub_log(&mut node);
+        drop(node);
+        let node = Node::open(root.path());
+        for (group, first) in [(1, hit + 1), (2, 1)] {
+            let kept = Vec::from_iter((first..41).map(|index| entry(group, index)));
+            assert_eq!(node.disk.entries(group, first, 41, usize::MAX).unwrap(), kept);
+        }
+    }
 }

@@ -203,8 +203,8 @@ impl Executor {
     }
 
     /// Lets go of the entries in a part of the WAL that is damaged or being purged, once a checkpoint has what they did.
-    pub fn trim_damaged_log(&mut self, io: &mut Io, raft: &mut Consensus) {
-        let damaged = io.disk.log_scrub(raft.group).doomed_through.filter(|&index| index > raft.log().base().index);
+    pub fn trim_damaged_log(&mut self, io: &mut Io, raft: &mut Consensus, through: Option<u64>) {
+        let damaged = through.filter(|&index| index > raft.log().base().index);
         let (Some(base), Ok(state)) = (damaged.and_then(|index| raft.log().at(index)), &mut self.state) else { return };
         if state.checkpointed() < base.index {
             return state.hasten_checkpoint();

@@ -30,10 +30,12 @@ const MAX_PIECES: u64 = 64;
 const HURRIED: u64 = 200 * MS;
 
 pub enum End {
-    /// The store has all of `ranges` that the peer could give. `is_cut` if they are less than was asked for.
+    /// The store has all of `ranges` that the peer could give. `is_cut` if they are less than was asked for. An old store
+    /// has versions of the rows in `outdated`, which have been written since.
     Mended {
         ranges: RangeSet,
         lacks: RangeSet,
+        outdated: RangeSet,
         is_cut: bool,
     },
     /// The peer's store is of the old entry `at`, and nothing shows that its `rows` are still current. It has no hole in
@@ -76,6 +78,8 @@ pub struct Fetch {
     /// The holes that the peer has named, and the rows that have changed since an old store's time.
     lacks: Vec<Hole>,
     changed: RangeSet,
+    /// Those of them that the old store has.
+    outdated: Vec<Hole>,
     survey: Option<Survey>,
     cut: Option<Key>,
     ask_at: u64,
@@ -112,6 +116,7 @@ impl Fetch {
             is_verified: is_old,
             lacks: Vec::new(),
             changed: RangeSet::default(),
+            outdated: Vec::new(),
             survey: None,
             cut: None,
             ask_at: now,
@@ -229,7 +234,9 @@ impl Fetch {
         let is_past_span = batch.puts.last().is_some_and(|put| put.key >= self.span.end);
         batch.puts.retain(|put| put.key < self.span.end);
         // A verdict or a change record is written once.
-        batch.puts.retain(|put| part == Part::Verdicts || self.changed.find(part, &put.key).is_none());
+        let is_outdated = |put: &mut Put| part != Part::Verdicts && self.changed.find(part, &put.key).is_some();
+        self.outdated.extend(batch.puts.extract_if(.., is_outdated).map(|put| Hole::of_key(put.space, &put.key)));
+        self.outdated.dedup();
         let holds_up_a_call = |next: &Key| {
             let is_ahead = |(part, key): &(Part, Key)| key >= next && self.ranges.find(*part, key).is_some();
             now >= self.id + HURRIED && !wanted.is_none_or(is_ahead)
@@ -270,7 +277,8 @@ impl Fetch {
         let ranges = std::mem::take(&mut self.ranges);
         let lacks = RangeSet::from_iter(self.lacks.drain(..).chain(self.mend.kept_open())).within(&ranges);
         let Some(Survey { has_rows, rows_in_holes }) = self.survey.take() else {
-            return End::Mended { ranges, lacks, is_cut: self.cut.is_some() };
+            let outdated = RangeSet::from_iter(self.outdated.drain(..)).within(&ranges);
+            return End::Mended { ranges, lacks, outdated, is_cut: self.cut.is_some() };
         };
         let readable = ranges.without(&lacks);
         let rows = readable.iter().filter(|_| has_rows).cloned().chain(rows_in_holes).collect();

@@ -33,7 +33,7 @@ use crate::rows::{Hole, Part, StoreError};
 use fetch::{End, Fetch};
 use kept_log::KeptLog;
 use leasehold_proto::format::Since;
-use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId, Room};
+use leasehold_proto::{DamagedRange, GroupId, Key, Move, NodeId};
 use message::{Prospect, Report};
 use old_log::{Borrower, Lender};
 use peers::{PROBE, Peers, QUIET};
@@ -77,6 +77,8 @@ pub(super) struct Mender {
     pub kept_log: KeptLog,
     vetting: Vetting,
     replaced: Option<Box<Replaced>>,
+    /// Old stores that it cannot read now. Nothing shows that they lack what its holes do, so they stay while it has any.
+    unread: Vec<StoreId>,
     /// Since its first tick, in which the node offers it any store that it had set aside.
     has_ticked: bool,
     /// Setting this store aside has failed.
@@ -113,8 +115,7 @@ impl Mender {
         // After a start it has yet to look at the store.
         let is_wanted = self.store.is_none() || self.awaits_store(io) || self.kept_log.is_kept(raft);
         self.vetting.hold_ancestors(io, raft, state, is_wanted);
-        // A scrub needs room to end.
-        is_wanted || io.room != Room::Exhausted && !self.vetting.allows(io, raft, state, spare)
+        is_wanted || !self.vetting.allows(io, raft, state, spare)
     }
 
     /// Whether the others should keep theirs.
@@ -149,9 +150,10 @@ impl Mender {
                 }
                 // It cannot catch up beside a replica that has no store.
                 let matters = |it: &&Replaced| exec.opened().is_some() || it.prospect(io, raft) == Prospect::Stranded;
-                let replaced = self.replaced.as_deref().filter(|it| it.origin != raft.store_id()).filter(matters);
-                let (replays, later) =
-                    (replaced.is_some(), replaced.map_or(Prospect::Open, |it| it.prospect(io, raft)));
+                let replaced = self.replaced.as_deref().filter(|it| !it.is_fork_of(raft)).filter(matters);
+                let unread = self.unread.first().map(|_| Prospect::Stranded);
+                let aside = replaced.map(|it| it.prospect(io, raft)).or(unread);
+                let (replays, later) = (aside.is_some(), aside.unwrap_or(Prospect::Open));
                 let prospect = self.borrower.as_ref().map_or(later, |it| it.prospect(io, raft));
                 self.source.hear_probe(io.now, from, fetching);
                 let (applied, edition) = (exec.execution().applied, self.edition);
@@ -159,7 +161,7 @@ impl Mender {
                 let is_behind = raft.is_behind() || self.borrower.as_ref().is_some_and(|it| it.is_behind(raft));
                 // A shard that is split off would know nothing of that store.
                 let may_split = io.map.planned().is_some_and(|child| io.map.parent(child) == Some(raft.group));
-                let can_fork = applied.is_some() && !replays && !self.cannot_fork;
+                let can_fork = applied.is_some() && replaced.is_none() && !self.cannot_fork;
                 let sets_aside = Since(can_fork && !may_split && io.map.format >= 7);
                 let report = Report { applied, is_behind, replays, prospect, edition, cleared, sets_aside };
                 Message::Report(report).send(raft, from);
@@ -176,7 +178,7 @@ impl Mender {
             Message::Refused(id) => _ = fetch.map(|fetch| fetch.hear_refusal(id)),
             Message::Borrow { goal, has } => self.lender.hear_borrow(from, goal, has),
             Message::Loan { goal, loan } => {
-                if let Some(replaced) = self.replaced.as_mut().filter(|it| it.origin != raft.store_id()) {
+                if let Some(replaced) = self.replaced.as_mut().filter(|it| !it.is_fork_of(raft)) {
                     replaced.hear_loan(io.now, from, loan.clone());
                 }
                 _ = self.borrower.as_mut().map(|it| it.hear_loan(io, raft, from, goal, loan))
@@ -193,8 +195,9 @@ impl Mender {
             _ = if store.is_some() { stored.insert(raft.group) } else { stored.remove(&raft.group) };
             let (edition, mended, replaced) = (io.start ^ io.now, self.mended, self.replaced.take());
             let (kept_log, has_ticked) = (std::mem::take(&mut self.kept_log), self.has_ticked);
+            let (unread, is_due) = (std::mem::take(&mut self.unread), true);
             *self =
-                Mender { store, edition, mended, replaced, kept_log, has_ticked, is_due: true, ..Mender::default() };
+                Mender { store, edition, mended, replaced, unread, kept_log, has_ticked, is_due, ..Mender::default() };
         }
         self.lender.poll(io, raft, self.borrower.as_ref());
         let Some(state) = exec.state() else { return };
@@ -225,7 +228,7 @@ impl Mender {
         receiver: &mut Receiver,
     ) -> bool {
         if !receiver.is_receiving() {
-            self.replaced.take_if(|it| it.origin == raft.store_id()).into_iter().for_each(|it| it.discard(io));
+            self.replaced.take_if(|it| it.is_fork_of(raft)).into_iter().for_each(|it| it.discard(io));
         } else if let (None, Some(old)) = (&self.replaced, exec.state())
             && (receiver.has_holes()
                 || self.borrower.as_ref().is_some_and(|it| it.prospect(io, raft) != Prospect::Stranded))
@@ -238,38 +241,70 @@ impl Mender {
                     replaced.refused.extend(self.borrower.iter().flat_map(|it| &it.refused));
                     self.replaced = Some(Box::new(replaced));
                 }
-                // The leader may have counted on it. Its next snapshot will not.
-                Err(error) if !std::mem::replace(&mut self.cannot_fork, true) => {
-                    io.tell(raft.group, format!("its old store could not be set aside: {error}"));
-                    receiver.abandon(io);
-                }
-                Err(_) => {}
+                Err(error) => self.fork_failed(io, raft, receiver, error),
             }
         }
-        self.replaced.as_ref().is_some_and(|it| it.is_syncing())
+        let fork = self.replaced.as_ref().filter(|it| it.is_fork_of(raft));
+        fork.map_or(Ok(false), |it| it.is_syncing()).unwrap_or_else(|error| {
+            self.replaced.take().into_iter().for_each(|it| it.discard(io));
+            self.fork_failed(io, raft, receiver, error);
+            false
+        })
+    }
+
+    /// The leader may have counted on the fork. Its next snapshot will not.
+    fn fork_failed(&mut self, io: &mut Io, raft: &Consensus, receiver: &mut Receiver, error: StoreError) {
+        if !std::mem::replace(&mut self.cannot_fork, true) {
+            io.tell(raft.group, format!("its old store could not be set aside: {error}"));
+            receiver.abandon(io);
+        }
     }
 
     /// After a restart: whether it has a use for this store, which no record names.
     pub fn adopts(&mut self, io: &mut Io, state: &State, id: StoreId) -> bool {
-        if self.replaced.is_some() || state.store.holes().is_empty() {
+        if state.store.holes().is_empty() {
             return false;
+        } else if self.replaced.is_some() {
+            self.unread.push(id);
+            return true;
         }
-        self.replaced = io.disk.open(id).and_then(|opened| Replaced::open(io, id, None, opened)).ok().map(Box::new);
-        self.replaced.is_some()
+        match io.disk.open(id).and_then(|opened| Replaced::open(io, id, None, opened)) {
+            Ok(replaced) => self.replaced = Some(Box::new(replaced)),
+            Err(error) => self.keep_unread(io, id, error),
+        }
+        true
     }
 
-    /// Returns the store that it leaves behind.
-    pub fn close(mut self, io: &Io, group: GroupId) -> Option<StoreId> {
+    /// The node's next start tries it again.
+    fn keep_unread(&mut self, io: &mut Io, id: StoreId, error: StoreError) {
+        self.unread.push(id);
+        match error {
+            StoreError::Fatal(why) => io.disk.stop(&why),
+            error => io
+                .tell(id.group, format!("keeps an old store that it cannot use, and that may have lost rows: {error}")),
+        }
+    }
+
+    /// Returns the stores that it leaves behind.
+    pub fn close(mut self, io: &Io, group: GroupId) -> Vec<StoreId> {
         self.vetting.release_ancestors(io, group);
         io.stored.lock().unwrap().remove(&group);
-        self.replaced.map(|it| it.id)
+        self.unread.into_iter().chain(self.replaced.map(|it| it.id)).collect()
     }
 
     fn poll_replaced(&mut self, io: &mut Io, raft: &mut Consensus, state: &State) {
-        let Some(mut replaced) = self.replaced.take_if(|it| it.origin != self.store) else { return };
-        let is_spent = replaced.poll(io, raft).is_err()
-            || self.is_due && !self.may_fill_later(io.id) && !self.needs_store_of(io.id, state, &RangeSet::default());
-        if is_spent { replaced.discard(io) } else { self.replaced = Some(replaced) }
+        if !self.unread.is_empty() && state.store.holes().is_empty() {
+            self.unread.drain(..).for_each(|id| io.disk.destroy(id));
+        }
+        let Some(mut replaced) = self.replaced.take_if(|it| !it.is_fork_of(raft)) else { return };
+        let is_spent =
+            self.is_due && !self.may_fill_later(io.id) && !self.needs_store_of(io.id, state, &RangeSet::default());
+        match replaced.poll(io, raft) {
+            Err(error) => self.keep_unread(io, replaced.id, error),
+            Ok(()) if !is_spent => self.replaced = Some(replaced),
+            Ok(()) if replaced.gives(io, raft) => replaced.discard(io),
+            Ok(()) => self.unread.push(replaced.id),
+        }
     }
 
     /// Returns whether the calls that have met damage should try again.
@@ -315,7 +350,7 @@ impl Mender {
             self.peers = Peers::default();
             false
         } else {
-            let has_replaced = self.replaced.as_ref().is_some_and(|it| it.origin != self.store);
+            let has_replaced = self.replaced.as_ref().is_some_and(|it| !it.is_fork_of(raft));
             self.peers.probe(io, raft, self.fetch.as_ref().map(|fetch| fetch.id), !self.holes.is_empty(), has_replaced)
         };
         self.watch_move(io, raft, state, under_way);
@@ -364,9 +399,11 @@ impl Mender {
         let Some(peer) = self.peers.get_mut(from) else { return Ok(()) };
         peer.checked_at = io.now;
         let is_done = match end {
-            Ok(End::Mended { ranges, lacks, is_cut }) => {
+            Ok(End::Mended { ranges, lacks, outdated, is_cut }) => {
                 let given = ranges.within(&self.holes).without(&lacks);
                 peer.lacks.add(&lacks);
+                peer.unproven.add(&outdated);
+                peer.outdated.add(&outdated);
                 self.has_large_hole = is_cut;
                 let mended = given.without(&RangeSet::from_iter(state.store.holes()));
                 self.mended += mended.len() as u64;
@@ -413,6 +450,7 @@ impl Mender {
             false => self.peers.has_cleared(io.now, id, under_way),
         };
         let is_spent = stay.iter().any(has_cleared) && !self.peers.has_replaced_store(from);
+        let is_spent = raft.is_leader() && self.vetting.lets_go(io, raft, state, from) && is_spent;
         self.releases = (is_spent || peers::is_given_up(io, from)).then_some(under_way);
     }
 
@@ -429,14 +467,18 @@ impl Mender {
 
     /// For a leader: whether no snapshot may replace that follower's store yet. A shard with no majority does not wait for a
     /// log that is away, since it has taken all that the old store has. Nor does it wait for older copies that will be set aside,
-    /// or that a newer old store has too.
+    /// or that a newer old store has too. No shard waits for copies that are known to have been overwritten.
     pub fn keeps_store_of(&self, io: &Io, raft: &Consensus, id: NodeId, state: &State) -> bool {
-        if peers::has_majority_without(io.now, raft, id) {
-            return self.needs_store_of(id, state, &self.forgone) || self.may_fill_later(id);
-        }
-        let mut spare =
-            if self.peers.sets_aside(io.now, id) { self.holes.clone() } else { self.peers.superseded(io.now, id) };
+        let mut spare = self.peers.outdated(id);
         spare.add(&self.forgone);
+        if peers::has_majority_without(io.now, raft, id) {
+            return self.needs_store_of(id, state, &spare) || self.may_fill_later(id);
+        }
+        spare.add(&if self.peers.sets_aside(io.now, id) {
+            self.holes.clone()
+        } else {
+            self.peers.superseded(io.now, id)
+        });
         self.needs_store_of(id, state, &spare)
     }
 

@@ -109,7 +109,7 @@ impl Mender {
         None
     }
 
-    pub fn integrity(&self, log: LogScrub, state: Option<&State>) -> Integrity {
+    pub fn integrity(&self, own: NodeId, log: LogScrub, state: Option<&State>) -> Integrity {
         let Some(State { store, .. }) = state else { return Integrity { mended: self.mended, ..Integrity::default() } };
         // In this order, so that a pass which has ended is shown with its holes.
         let (scrub, holes) = (store.scrub(), RangeSet::from_iter(store.holes()));
@@ -121,11 +121,16 @@ impl Mender {
             mended: self.mended,
             is_scrubbing: scrub.is_hurried || log.is_hurried,
             found: scrub.found + log.found,
-            older_copy: self.peers.with_older_rows(&lost),
+            older_copy: self.older_copy(own, &lost),
             scrubbed_at: scrub.ended_at,
             scrubbed_bytes: scrub.done_bytes,
             total_bytes: scrub.total_bytes,
         }
+    }
+
+    /// A node that keeps an old store for some of `lost`.
+    fn older_copy(&self, own: NodeId, lost: &RangeSet) -> Option<NodeId> {
+        self.peers.with_older_rows(lost).or(self.unread.first().and(lost.first()).map(|_| own))
     }
 
     /// It names no key, since anybody may ask.
@@ -145,7 +150,7 @@ impl Mender {
                  given up{meanwhile}"
             )
         };
-        let more = self.wait_for_peer(io, &self.lost).or(self.peers.with_older_rows(&self.lost).map(older));
+        let more = self.wait_for_peer(io, &self.lost).or(self.older_copy(io.id, &self.lost).map(older));
         let lost = "a part of its store cannot be read on any replica that answers";
         Some(more.map_or(lost.into(), |more| format!("{lost}; {more}")))
     }

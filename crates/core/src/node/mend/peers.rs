@@ -45,6 +45,8 @@ pub struct Peer {
     pub lacks: RangeSet,
     /// The part of that in which its old store has rows.
     pub unproven: RangeSet,
+    /// Those of them that are known to have been written since.
+    pub outdated: RangeSet,
     /// The part in which that store has no hole, and its last entry.
     pub readable: RangeSet,
     pub at: LogEnd,
@@ -79,7 +81,7 @@ impl Peer {
     }
 
     fn forget(&mut self) {
-        (self.lacks, self.unproven, self.readable, self.has_gained) = Default::default();
+        (self.lacks, self.unproven, self.outdated, self.readable, self.has_gained) = Default::default();
     }
 
     /// Those of `holes` in which it may have more than we do.
@@ -190,8 +192,8 @@ impl Peers {
 
     /// What they lack elsewhere may have changed by the time that it matters again.
     pub fn keep_within(&mut self, holes: &RangeSet) {
-        for Peer { lacks, unproven, readable, .. } in self.peers.values_mut() {
-            [lacks, unproven, readable].into_iter().for_each(|ranges| *ranges = ranges.within(holes));
+        for Peer { lacks, unproven, outdated, readable, .. } in self.peers.values_mut() {
+            [lacks, unproven, outdated, readable].into_iter().for_each(|ranges| *ranges = ranges.within(holes));
         }
     }
 
@@ -292,6 +294,10 @@ impl Peers {
         let stores = self.peers.iter().filter(|(_, peer)| peer.prospect().is_some() && !peer.is_away(now));
         let newer = stores.filter(|&(&other, peer)| (Some(peer.at), other) > own);
         newer.flat_map(|(_, peer)| peer.readable.iter().cloned()).collect()
+    }
+
+    pub fn outdated(&self, id: NodeId) -> RangeSet {
+        self.peers.get(&id).map(|peer| peer.outdated.clone()).unwrap_or_default()
     }
 
     pub fn may_return(&self, id: NodeId) -> bool {

@@ -40,7 +40,7 @@ struct Trailer {
 pub struct Replaced {
     pub id: StoreId,
     /// The store that it is a fork of, unless the node has restarted since.
-    pub origin: Option<StoreId>,
+    origin: Option<StoreId>,
     state: State,
     /// The last entry that it has applied, and those that follow.
     at: LogEnd,
@@ -100,9 +100,14 @@ impl Replaced {
         io.disk.destroy(id);
     }
 
-    /// Whether a crash would still lose it.
-    pub fn is_syncing(&self) -> bool {
-        self.origin.is_some() && self.state.store.checkpointed().is_ok_and(|index| index == 0)
+    /// Whether the replica still has the store that this was forked from.
+    pub fn is_fork_of(&self, raft: &Consensus) -> bool {
+        self.origin.is_some() && self.origin == raft.store_id()
+    }
+
+    /// For a new fork: whether a crash would still lose it.
+    pub fn is_syncing(&self) -> Result<bool, StoreError> {
+        self.state.store.checkpointed().map(|index| index == 0)
     }
 
     /// Whether the replica's own log takes it the rest of the way.
@@ -121,7 +126,7 @@ impl Replaced {
     }
 
     /// Whether it has come as far as it will.
-    fn gives(&self, io: &Io, raft: &Consensus) -> bool {
+    pub fn gives(&self, io: &Io, raft: &Consensus) -> bool {
         if self.prospect(io, raft) == Prospect::Stranded { self.state.has_replayed() } else { self.has_caught_up(raft) }
     }
 

@@ -6,12 +6,13 @@
 //! not changed since. So trimming past a peer waits for a scrub, as a move does. Any hole that it finds then
 //! [keeps the log](super::kept_log).
 //!
-//! A peer that has missed a split reaches the child only through the parent's log. So that waits for the child's replica too.
+//! A peer that has missed a split reaches the child only through the parent's log. So that waits for the child's replica too,
+//! and so does the peer's removal from the parent.
 
 use crate::node::exec::State;
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
-use leasehold_proto::{GroupId, META};
+use leasehold_proto::{GroupId, META, NodeId};
 
 #[derive(Default)]
 pub struct Vetting {
@@ -31,13 +32,17 @@ impl Vetting {
             return true;
         }
         self.scrub_once(state, shared);
-        let mut is_held = self.is_scrubbing;
-        for (&heir, is_awaited) in io.unvetted_heirs.lock().unwrap().iter_mut() {
-            if io.map.lineage(heir).skip(1).any(|ancestor| ancestor == raft.group) {
-                (*is_awaited, is_held) = (true, true);
-            }
-        }
-        !is_held
+        !(awaits_heirs(io, raft.group) || self.is_scrubbing)
+    }
+
+    /// For a leader: whether this member may leave, after which no log reaches it.
+    pub fn lets_go(&self, io: &Io, raft: &Consensus, state: &mut State, id: NodeId) -> bool {
+        let reached = self.shared.max(raft.matched(id));
+        let birth = state.machine.shard().and_then(|shard| shard.last_birth());
+        let Some(missed) = birth.filter(|birth| birth.at.index >= reached) else { return true };
+        // An heir that is on other nodes needs that store until it has replaced it.
+        let may_need = |heir| io.map.replicas(heir).contains(&id) && !io.stored.lock().unwrap().contains(&heir);
+        !(awaits_heirs(io, raft.group) || missed.at.index > raft.log().base().index && may_need(missed.child))
     }
 
     fn scrub_once(&mut self, state: &mut State, shared: u64) {
@@ -71,4 +76,15 @@ impl Vetting {
         self.shared = self.shared.max(raft.everyone());
         self.is_scrubbing = self.is_scrubbing && state.store.scrub().is_hurried;
     }
+}
+
+/// Whether an heir on this node may need the log of `group`. Each is asked to find out.
+fn awaits_heirs(io: &Io, group: GroupId) -> bool {
+    let mut is_held = false;
+    for (&heir, is_awaited) in io.unvetted_heirs.lock().unwrap().iter_mut() {
+        if io.map.lineage(heir).skip(1).any(|ancestor| ancestor == group) {
+            (*is_awaited, is_held) = (true, true);
+        }
+    }
+    is_held
 }

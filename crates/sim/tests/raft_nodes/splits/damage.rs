@@ -77,14 +77,12 @@ fn a_parents_old_store_that_is_kept_for_a_lost_row_does_not_hold_up_the_child() 
 
 /// Node 3 has missed the split, and the logs no longer reach it. Returns a row of the child that only its store can read.
 fn strand_the_last_copy_in_a_parent(cluster: &mut Cluster) -> Key {
-    leave_the_last_copy_in_a_parent(
-        cluster,
-        |cluster| {
-            (0..300).for_each(|number| _ = sell(cluster, 1, SHARD, &format!("later {number} ")));
-            cluster.pass(5_000);
-        },
-        |_| (),
-    )
+    leave_the_last_copy_in_a_parent(cluster, outrun_node_3, |_| ())
+}
+
+fn outrun_node_3(cluster: &mut Cluster) {
+    (0..300).for_each(|number| _ = sell(cluster, 1, SHARD, &format!("later {number} ")));
+    cluster.pass(5_000);
 }
 
 /// Node 3 is down for the split, and for what happens `before` and `after` the damage.
@@ -165,10 +163,10 @@ fn child_reads(cluster: &mut Cluster, row: Key) -> bool {
     }
 }
 
-/// This and the next are open bugs: journal/bugs/hole-on-the-third-replica.md.
+/// An open bug: journal/bugs/hole-on-the-third-replica.md.
 #[test]
 #[should_panic(expected = "the row is lost")]
-fn a_parent_keeps_its_log_for_a_replica_that_can_mend_a_child_on_other_nodes() {
+fn an_absent_replica_mends_a_child_whose_other_replicas_have_moved() {
     let is_mended = |drained: &[NodeId], hosts: [NodeId; 2]| {
         let mut cluster = loaded(16);
         (cluster.tuning.retained_bytes, cluster.tuning.log_for_store) = (40_000, 0);
@@ -206,14 +204,16 @@ fn a_parent_keeps_its_log_for_a_replica_that_can_mend_a_child_on_other_nodes() {
         cluster.pass(2_000);
         cluster.start(3);
         cluster.pass(10_000);
-        child_reads(&mut cluster, row)
+        let is_named = cluster.replica(hosts[0], CHILD).unwrap().integrity.older_copy == Some(3);
+        let (is_kept, reads) = (stored(&mut cluster, 3, SHARD).contains(&row), child_reads(&mut cluster, row));
+        assert!(reads || is_kept && is_named, "the last copy has been deleted");
+        reads
     };
     assert!(is_mended(&[], [1, 2]));
     assert!(is_mended(&[1, 2], [4, 5]), "the row is lost");
 }
 
 #[test]
-#[should_panic(expected = "the row is lost")]
 fn a_parent_does_not_move_away_from_a_dead_replica_that_can_mend_the_child() {
     let is_mended = |spares| {
         let mut cluster = loaded(16);
@@ -268,6 +268,29 @@ fn a_parents_old_store_is_kept_until_a_childs_row_that_nothing_vouches_for_is_gi
     cluster.wait_for(10_000, |cluster| [SHARD, CHILD].iter().all(|&it| cluster.replica(3, it).unwrap().is_current));
 }
 
+/// An open bug: journal/bugs/set-aside-store-deleted.md.
+#[test]
+#[should_panic(expected = "the last copy has been deleted")]
+fn a_parents_old_store_is_kept_for_an_earlier_version_of_a_childs_row() {
+    let is_kept = |before| {
+        let mut cluster = patient(11);
+        let row = leave_the_last_copy_in_a_parent(&mut cluster, before, |_| ());
+        cluster.pass(10_000);
+        !stores_with(&mut cluster, &row).is_empty()
+    };
+    let resell = |cluster: &mut Cluster| {
+        let (split, start_ts) = (map(cluster, 1), crate::lost_ranges::now(cluster));
+        let row = rows().find(|key| split.owner(key, 2) == CHILD).unwrap();
+        let Request::Commit(commit) = cluster.writing(std::str::from_utf8(&row).unwrap()) else { unreachable!() };
+        let commit = Commit { txn: Txn { primary: CHILD, ..commit.txn }, start_ts, ..commit };
+        let answer = cluster.call(1, CHILD, Request::Commit(commit));
+        assert!(matches!(answer, Some(Response::Decided(Verdict::Committed(_)))), "{answer:?}");
+        outrun_node_3(cluster);
+    };
+    assert!(is_kept(outrun_node_3 as fn(&mut Cluster)));
+    assert!(is_kept(resell), "the last copy has been deleted");
+}
+
 /// An open bug: journal/bugs/old-store-costs-a-majority.md.
 #[test]
 #[should_panic(expected = "the parent has no majority")]
@@ -295,11 +318,17 @@ fn a_parent_that_has_moved_away_still_gives_the_last_copy_of_a_childs_row() {
     let mut cluster = loaded(13);
     let row = leave_the_last_copy_in_a_parent(
         &mut cluster,
-        |cluster| await_end(cluster, 1, 2),
         |cluster| {
+            await_end(cluster, 1, 2);
             let address = cluster.add_host();
+            cluster.host(4).disk.medium().stalled_checkpoints = Some(CHILD);
             assert_eq!(cluster.command(1, Command::AddNode { address, zone: String::new() }), Some(Response::Done));
             cluster.wait_for(20_000, |cluster| !map(cluster, 1).replicas(SHARD).contains(&3));
+        },
+        |cluster| {
+            cluster.kill(4);
+            cluster.host(4).disk.medium().stalled_checkpoints = None;
+            cluster.start(4);
         },
     );
     cluster.pass(10_000);
