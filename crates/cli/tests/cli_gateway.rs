@@ -262,6 +262,50 @@ async fn resumed_holds_stay_within_a_few_times_the_gateways_memory() {
     assert!(grown < 38 << 10, "those that waited were let in together: they took {grown} KiB");
 }
 
+/// A gateway whose memory for resumes is taken for as long as the returned application lives.
+async fn crowded_gateway(site: &Site) -> (Talk, GatewayClient<Channel>, App) {
+    let args = ["gateway", "--listen", "127.0.0.1:0", "--threads", "1", "--memory-mib", "2"];
+    let mut process = Talk::start(site.command(&args));
+    let mut gateway = GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap();
+    let mut other = App::open(&mut gateway, resume(large_hold(site, "other", 30, 600, 600).await, 600)).await;
+    assert!(matches!(other.answer().await, Kind::Resumed(_)));
+    (process, gateway, other)
+}
+
+/// It writes 100 kB to each row. Times are in seconds.
+async fn large_hold(site: &Site, name: &str, rows: u32, lease: u64, ttl: u64) -> String {
+    let db = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap();
+    let mut txn = db.begin_with(leasehold::TxnOptions::default().lease(Duration::from_secs(lease))).await.unwrap();
+    (0..rows).for_each(|row| txn.put(format!("{name}/{row}"), [7; 100_000]));
+    txn.detach(Duration::from_secs(ttl)).await.unwrap().to_string()
+}
+
+fn resume(handle: String, lease: u32) -> Request {
+    let options = Some(api::Options { lease_ms: lease * 1_000, ..Default::default() });
+    Request { options, call: Some(Call::Resume(handle)), ..Default::default() }
+}
+
+#[tokio::test]
+async fn a_resumer_that_waits_for_memory_survives_a_pause_within_its_holds_lease() {
+    let site = Site::start(1, 1);
+    let (_process, mut gateway, other) = crowded_gateway(&site).await;
+    let mut webhook = App::open(&mut gateway, resume(large_hold(&site, "seat", 1, 60, 6).await, 5)).await;
+    tokio::time::sleep(Duration::from_secs(9)).await;
+    drop(other);
+    let answer = webhook.answer().await;
+    assert!(matches!(answer, Kind::Resumed(_)), "{answer:?}");
+    assert!(matches!(webhook.call(Call::Commit(Empty {})).await, Kind::Committed(_)));
+}
+
+#[tokio::test]
+async fn a_silent_resumer_that_waits_for_memory_keeps_its_hold_only_for_the_holds_lease() {
+    let site = Site::start(1, 1);
+    let (_process, mut gateway, _other) = crowded_gateway(&site).await;
+    let _webhook = App::open(&mut gateway, resume(large_hold(&site, "seat", 1, 5, 6).await, 600)).await;
+    let db = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap();
+    db.begin().await.unwrap().lock(["seat/0"]).await.expect("the seat stays held");
+}
+
 /// An open bug: docs/protocol.md, "Cuts that lose packets". The application's own TCP resends the lost echo after about
 /// 6.6 s, and then not before 13 s.
 #[cfg(target_os = "linux")]

@@ -123,7 +123,20 @@ impl Client {
     /// The transaction keeps its name, its lease and its `max_hold`, whatever the options say.
     pub async fn resume_with(&self, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
         self.before_refusing(Some(handle.cluster)).await?;
-        Transaction::resume(self, handle, options).await
+        Transaction::resume(self, handle, options, None).await
+    }
+
+    /// For a gateway, whose resume may take long. Meanwhile `silence` is told the lease, which is the hold's once that is
+    /// known. It gives the age of the application's last sign of life, as for [`Transaction::on_behalf`].
+    #[doc(hidden)]
+    pub async fn resume_on_behalf(
+        &self,
+        handle: HoldHandle,
+        options: TxnOptions,
+        silence: impl Fn(Duration) -> Duration + Sync,
+    ) -> Result<Transaction> {
+        self.before_refusing(Some(handle.cluster)).await?;
+        Transaction::resume(self, handle, options, Some(&silence)).await
     }
 
     /// A read-only view that shows every commit acknowledged before this call.

@@ -110,9 +110,30 @@ impl Transaction {
         Ok(Transaction { session, lock_wait, failures: Failures::default(), resumed: None })
     }
 
-    pub(crate) async fn resume(client: &Client, handle: HoldHandle, options: TxnOptions) -> Result<Transaction> {
+    pub(crate) async fn resume(
+        client: &Client,
+        handle: HoldHandle,
+        options: TxnOptions,
+        silence: Option<&(dyn Fn(Duration) -> Duration + Sync)>,
+    ) -> Result<Transaction> {
         let mut txn = Transaction::begin(client, TxnOptions { start_now: false, ..options }).await?;
-        txn.session.run(Op::Resume(handle)).await?;
+        let own = txn.session.handle;
+        let follow_application = async {
+            let Some(silence) = silence else { return };
+            loop {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                let Some(status) = client.driver(own).present_status(own) else { return };
+                let ago = silence(Duration::from_millis(status.lease_ms.into()));
+                if status.turn.is_some() {
+                    client.driver(own).vouch(own, ago);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = txn.session.run(Op::Resume(handle)) => result?,
+            never = async { follow_application.await; std::future::pending().await } => never,
+        };
         txn.resumed = Some((handle, crate::runtime::random()));
         Ok(txn)
     }

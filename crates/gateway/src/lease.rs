@@ -64,6 +64,8 @@ struct State {
     alive: Duration,
     next_ping: Duration,
     reports: u64,
+    /// Its resume has been slow, and the application's signs of life have counted meanwhile.
+    has_waited: bool,
     txn: Option<Attached>,
 }
 
@@ -81,6 +83,15 @@ impl State {
     fn deadline(&self) -> Duration {
         self.alive + Duration::from_millis(self.length_ms.into())
     }
+
+    /// A resumed lease counts from about when it became known, and may be shorter than the one that was asked for.
+    fn adopt(&mut self, length: Duration, now: Duration) {
+        let length_ms = length.as_millis() as u32;
+        if !self.has_waited || length_ms != self.length_ms {
+            (self.length_ms, self.alive) = (length_ms, now);
+            self.next_ping = self.next_ping.min(now + self.interval() * 5 / 4);
+        }
+    }
 }
 
 impl Lease {
@@ -88,7 +99,14 @@ impl Lease {
         let asked_ping =
             options.ping_ms.map_or(Duration::MAX, |ms| Duration::from_millis(ms.max(LEAST_PING_MS).into()));
         let zero = Duration::ZERO;
-        let state = State { length_ms: options.lease_ms, alive: zero, next_ping: zero, reports: 0, txn: None };
+        let state = State {
+            length_ms: options.lease_ms,
+            alive: zero,
+            next_ping: zero,
+            reports: 0,
+            has_waited: false,
+            txn: None,
+        };
         let lease = Lease { start: Instant::now(), asked_ping, state: Mutex::new(state) };
         lease.note_ping(options.member.is_some());
         lease
@@ -97,11 +115,16 @@ impl Lease {
     /// From now on the store renews the transaction only up to the application's last sign of life.
     pub fn attach(&self, txn: &Transaction) {
         let mut state = locked(&self.state);
-        state.length_ms = txn.lease_length().as_millis() as u32;
-        // A resumed lease counts from about now, and may be shorter than the one that was asked for.
-        state.alive = self.start.elapsed();
-        state.next_ping = state.next_ping.min(state.alive + state.interval() * 5 / 4);
+        state.adopt(txn.lease_length(), self.start.elapsed());
         state.txn = Some(Attached { vouch: Box::new(txn.on_behalf()), left: Box::new(txn.lease_probe()) });
+    }
+
+    /// For a resume that is still under way, with this lease. Gives the age of the application's last sign of life.
+    pub fn wait_under(&self, length: Duration) -> Duration {
+        let (mut state, now) = (locked(&self.state), self.start.elapsed());
+        state.adopt(length, now);
+        state.has_waited = true;
+        now.saturating_sub(state.alive)
     }
 
     pub fn between_pings(&self) -> Duration {

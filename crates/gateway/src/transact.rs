@@ -120,7 +120,7 @@ async fn run(
     let mut link = Link::new(inbox, outbox.clone(), backlog, lease.clone(), trace.clone(), turns.clone());
     let opened = async {
         link.receive(first)?;
-        link.during(open(db, caller, &asked, handle)).await
+        link.during(open(db, caller, &asked, handle, &lease)).await
     };
     let (mut txn, resumed) = match opened.await {
         Ok(Ok(opened)) => opened,
@@ -237,6 +237,7 @@ async fn open(
     caller: &Caller,
     asked: &api::Options,
     handle: Option<String>,
+    lease: &Lease,
 ) -> leasehold::Result<(Transaction, Option<Response>)> {
     #[expect(deprecated, reason = "it is refused")]
     if asked.resume_turn.is_some() {
@@ -255,7 +256,7 @@ async fn open(
     let Some(handle) = handle else {
         return Ok((db.begin_with(if asked.pinned { options.pinned() } else { options }).await?, None));
     };
-    let mut txn = db.resume_with(handle.parse()?, options).await?;
+    let mut txn = db.resume_on_behalf(handle.parse()?, options, |length| lease.wait_under(length)).await?;
     let (next_handle, turn) = txn.next_handle().zip(txn.turn()).expect("it has resumed a hold");
     let lease_ms = txn.lease_length().as_millis() as u32;
     let resumed = Kind::Resumed(api::Resumed { lease_ms, next_handle: next_handle.to_string(), turn });
