@@ -13,3 +13,9 @@ the check binds its own connection. It is repeated whenever gRPC has no connecti
 `test_a_list_shuts_out_neither_a_renewed_certificate_nor_several_behind_one_address`.
 
 **Cost.** A dependency, and with a list one more handshake for each address at each connection. Behind a load balancer with many different certificates, a first call may fail as transient.
+
+## The first list loaded a library
+
+A tester, which is a model, once saw two clients stall for 2 s near their first list on saturated cores, and one lose a lease. It did not repeat, so the cause is not known.
+One suspect is gone: `cryptography` was imported at that moment, on the loop that keeps the leases. That takes 40 ms of processor time, which `import leasehold` now pays.
+`test_a_first_list_loads_no_library_on_the_loop_that_keeps_leases` failed before.

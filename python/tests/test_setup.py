@@ -8,6 +8,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -334,3 +335,17 @@ def test_a_web_proxy_is_not_used(cluster: Cluster, closed_port: str, monkeypatch
     monkeypatch.setenv("no_grpc_proxy", "")
     with leasehold.Client(f" {cluster.gateway}, ") as db:
         assert db.get("nothing") is None
+
+
+def test_a_first_list_loads_no_library_on_the_loop_that_keeps_leases(theft: Theft) -> None:
+    script = """if True:
+        import shutil, sys
+        from leasehold._tls import Tls
+        tls, loaded = Tls(sys.argv[1]), set(sys.modules)
+        shutil.copy(sys.argv[2], sys.argv[1])
+        tls.refresh()
+        assert not tls.accepts(None) and "cryptography.x509" in loaded
+    """
+    subprocess.run(
+        [sys.executable, "-c", script, theft.folder(has_list=False), theft.client / "revoked.pem"], check=True
+    )

@@ -12,6 +12,7 @@ from pathlib import Path
 import grpc
 
 from leasehold import errors
+from leasehold._revoked import identity, listed_in
 
 Trusted = frozenset[bytes] | None
 """The gateways' certificates that a gRPC channel takes, or else all that the authority has signed."""
@@ -50,8 +51,6 @@ class Tls:
         """Whether none of these is revoked."""
         if not self._revoked:
             return True
-        from leasehold._revoked import identity
-
         return trusted is not None and self._revoked.isdisjoint(map(identity, trusted))
 
     def credentials(self, trusted: Trusted) -> grpc.ChannelCredentials:
@@ -67,9 +66,6 @@ class Tls:
         """Says what is wrong with it, if anything."""
         try:
             if os.path.lexists(self._list_path) and (pem := self._list_path.read_bytes()) != self._list:
-                # It is slow to load, and few clients need it.
-                from leasehold._revoked import listed_in
-
                 self._list, self._revoked = pem, self._revoked | listed_in(pem)
         except (OSError, ValueError) as error:
             return f"cannot use revoked.pem in {self.folder} for TLS: {error}"
