@@ -3,22 +3,23 @@
 //! Invariant: a share that is raised by [`Demand::slack`] admits no more transactions a second than it did during the burst.
 
 use crate::{MS, Micros};
+use std::collections::VecDeque;
 
 /// A count lasts this long, and until the burst would have brought so many. Chance then never passes for a lull.
 const PERIOD: Micros = 100 * MS;
 const ENOUGH: f64 = 48.0;
 /// In a lull, the burst's rate is at least this many times the present one.
 const LULL: f64 = 3.0;
-/// How far one count moves the burst's rate. One that spans the burst's end, or a stall's backlog, must not replace it.
-const WEIGHT: f64 = 0.1;
+/// The burst's rate is the mean of so many counts. One that spans its end, or a stall's backlog, must not replace it.
+const COUNTS: usize = 10;
 
 #[derive(Default)]
 pub(super) struct Demand {
     since: Micros,
     count: u32,
-    /// In the last counts that were no lull, in a microsecond.
+    /// Of the last counts that were no lull, in a microsecond.
+    rates: VecDeque<f64>,
     burst_rate: f64,
-    counts: u32,
     /// In the last count, if that was a lull.
     lull_rate: Option<f64>,
 }
@@ -43,8 +44,9 @@ impl Demand {
         }
         let rate = count.max(1.0) / elapsed as f64;
         if count * LULL > expected {
-            self.counts = self.counts.saturating_add(1);
-            self.burst_rate += (rate - self.burst_rate) * WEIGHT.max(1.0 / f64::from(self.counts));
+            self.rates.push_front(rate);
+            self.rates.truncate(COUNTS);
+            self.burst_rate = self.rates.iter().sum::<f64>() / self.rates.len() as f64;
         } else {
             self.lull_rate = Some(rate);
         }
@@ -76,7 +78,7 @@ mod tests {
             }
             demand.slack().round()
         };
-        let slacks = [(50, 100), (250, 60), (10, 3), (100, 3), (2, 60)].map(|(ticks, each)| slack_after(ticks, each));
+        let slacks = [(50, 100), (50, 60), (10, 3), (100, 3), (2, 60)].map(|(ticks, each)| slack_after(ticks, each));
         assert_eq!(slacks, [1.0, 1.0, 20.0, 20.0, 1.0]);
     }
 }
