@@ -314,6 +314,21 @@ fn a_live_lock_is_lost() {
 }
 
 #[test]
+fn a_lease_ends_in_a_stall_that_it_covers() {
+    let expired = |story: Story| story.at(20_000).commit_is("ann", "expired");
+    for (kind, stalled) in [("slow", &["ann"][..]), ("slow", &["a", "b", "c", "ann"]), ("pause", &["a", "b", "c"])] {
+        let stall = |story, ms: std::ops::Range<u64>| {
+            stalled.iter().fold(story, |story: Story, target| story.fault(kind, target, &[], ms.clone()))
+        };
+        expired(stall(held(), 2_000..4_000)).shows(&[Kind::LostLiveLock]);
+        expired(stall(held(), 2_000..4_100)).passes();
+        expired(stall(stall(held(), 2_000..3_000), 4_500..5_000)).passes();
+        expired(stall(held(), 2_000..3_000).fault("cut", "ann", &[], 9_000..9_100)).passes();
+    }
+    expired(["a", "b", "c"].iter().fold(held(), |story, node| story.fault("kill", node, &[], 2_000..2_100))).passes();
+}
+
+#[test]
 fn a_live_snapshot_is_collected() {
     let refused = || held().step("ann", json!({"type": "get", "keys": ["y"]})).failed("ann", "too_old");
     refused().shows(&[Kind::LostSnapshot]);
@@ -326,11 +341,11 @@ fn a_zombie_commits() {
     assert_eq!(paused(15_000).commit_is("ann", "expired").passes().judged.p6_zombies, 1);
     paused(15_000).commit("ann", 5).shows(&[Kind::ZombieCommit]);
     paused(15_000).commit_is("ann", "unknown").get("bob", 9, "x", "ann").shows(&[Kind::ZombieCommit]);
-    paused(9_000).commit("ann", 5).shows(&[Kind::ZombieCommit]);
-    paused(8_000).commit("ann", 5).passes();
+    paused(8_500).commit("ann", 5).shows(&[Kind::ZombieCommit]);
+    paused(8_400).commit("ann", 5).passes();
     let outage = |story: Story| story.fault("kill", "a", &[], 3_000..8_000).fault("kill", "b", &[], 3_000..8_000);
-    outage(paused(8_000)).commit("ann", 5).passes();
-    outage(paused(9_000)).commit("ann", 5).shows(&[Kind::ZombieCommit]);
+    outage(paused(8_400)).commit("ann", 5).passes();
+    outage(paused(8_500)).commit("ann", 5).shows(&[Kind::ZombieCommit]);
     let without_a_lock = Story::new().get("ann", 1, "x", "").fault("pause", "ann", &[], 2_000..20_000);
     without_a_lock.at(20_000).put("ann", "x").commit("ann", 5).passes();
 }
@@ -418,7 +433,8 @@ fn a_detached_hold_lasts_for_its_time_and_no_longer() {
     detached().at(20_000).try_resume("bob", "ann").failed("bob", "lapsed").shows(&[Kind::LostLiveLock]);
     detached().at(20_000).lock("bob", 2, "x", "").shows(&[Kind::LostLiveLock]);
     detached().at(32_000).try_resume("bob", "ann").failed("bob", "lapsed").passes();
-    detached().at(34_000).resume("bob", "ann").shows(&[Kind::ZombieCommit]);
+    detached().at(31_400).resume("bob", "ann").passes();
+    detached().at(31_600).resume("bob", "ann").shows(&[Kind::ZombieCommit]);
     let waits_until = |ms| detached().at(20_000).ask("bob", "x", 30_000).at(ms).rows("bob", 2, &[("x", "")]);
     assert_eq!(waits_until(32_000).passes().judged.p4_handoffs, 1);
     waits_until(34_000).shows(&[Kind::LateHandoff]);

@@ -4,7 +4,7 @@
 //!
 //! The kernel ties that signal to the *thread* that forked, so every child is forked by one thread that never ends.
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use std::io;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::LazyLock;
@@ -77,6 +77,14 @@ impl Process {
     /// SIGSTOP.
     pub fn pause(&mut self) {
         self.signal(Signal::STOP);
+    }
+
+    /// On a busy machine, its threads run on for a while after [`Process::pause`].
+    pub fn wait_until_paused(&mut self) {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        if self.exit_status().is_none() {
+            let _ = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(&self.child)), options));
+        }
     }
 
     /// SIGCONT.

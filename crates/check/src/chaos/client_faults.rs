@@ -144,7 +144,8 @@ impl Fleet<'_> {
         self.stage.say(&format!("{}: {kind:?} for {length:?} ms {detail}", victim.name));
         let mut fault = Fault::new(kind, &victim.name, now(), None, &detail);
         if pause {
-            victim.process.pause()
+            victim.process.pause();
+            victim.process.wait_until_paused()
         } else {
             victim.links.set(sends, hears)
         }

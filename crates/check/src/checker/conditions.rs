@@ -11,10 +11,16 @@ use crate::history::{Fault, FaultKind, Micros, SECOND};
 
 /// What P4 allows beyond the lease.
 pub const HANDOFF: Micros = 2 * SECOND;
+/// How much longer a lease or a ttl may be: 0.4 s at a replica that has just booted, and the error of the lease clocks.
+pub const OVERRUN: Micros = SECOND / 2;
 /// How long a process or a link gets to be of use again after a fault.
 const REJOIN: Micros = 2 * SECOND;
 /// How long a node with a lost disk gets to catch up, with no other node's fault in the way.
 const CATCH_UP: Micros = 5 * SECOND;
+
+pub fn heartbeat_interval(lease: Micros) -> Micros {
+    (lease / 5).min(SECOND)
+}
 
 /// Disjoint spans of time, in order.
 #[derive(Default)]
@@ -29,11 +35,18 @@ impl Spans {
         let is_bad = |t: Micros| {
             bad(&faults.iter().copied().filter(|effect| (effect.from..effect.until).contains(&t)).collect::<Vec<_>>())
         };
-        Self(edges.windows(2).map(|pair| (pair[0], pair[1])).filter(|span| is_bad(span.0)).collect())
+        let parts = Vec::from_iter(edges.windows(2).filter(|part| is_bad(part[0])));
+        Self(parts.chunk_by(|one, next| one[1] == next[0]).map(|run| (run[0][0], run[run.len() - 1][1])).collect())
+    }
+
+    /// Of those that touch this time.
+    fn lengths(&self, from: Micros, until: Micros) -> impl Iterator<Item = Micros> {
+        let later = &self.0[self.0.partition_point(|span| span.1 <= from)..];
+        later.iter().take_while(move |span| span.0 <= until).map(|span| span.1 - span.0)
     }
 
     fn overlap(&self, from: Micros, until: Micros) -> bool {
-        self.0.get(self.0.partition_point(|span| span.1 <= from)).is_some_and(|span| span.0 <= until)
+        self.lengths(from, until).next().is_some()
     }
 }
 
@@ -54,6 +67,11 @@ impl Effect<'_> {
         let cuts = |from: &str, to: &str| self.fault.target == from && self.fault.peers.iter().any(|peer| peer == to);
         self.stops(a) || self.stops(b) || cuts(a, b) || cuts(b, a)
     }
+}
+
+/// A process that has only stood still has kept its memory and its connections.
+fn without_stalls<'a>(effects: &[&'a Effect<'a>]) -> Vec<&'a Effect<'a>> {
+    effects.iter().copied().filter(|it| !matches!(it.fault.kind, FaultKind::Slow | FaultKind::Pause)).collect()
 }
 
 fn is_cut(fault: &Fault) -> bool {
@@ -92,7 +110,7 @@ pub struct Silence {
 impl Silence {
     /// The time from which a lease is counted: for lost replies, the first heartbeat's.
     pub fn start(&self, lease: Micros) -> Micros {
-        self.from + if self.replies_only { (lease / 5).min(SECOND) } else { 0 }
+        self.from + if self.replies_only { heartbeat_interval(lease) } else { 0 }
     }
 }
 
@@ -103,6 +121,8 @@ type Cited = (Micros, Micros, Line);
 struct Client {
     faulty: Spans,
     out_of_touch: Spans,
+    /// The same, from faults other than stalls.
+    cut_off: Spans,
     silences: Vec<Silence>,
     lines: Vec<Cited>,
 }
@@ -114,6 +134,8 @@ pub struct Conditions {
     lost_disks: Spans,
     node_faults: Spans,
     no_majority: Spans,
+    /// The same, from faults other than stalls.
+    outages: Spans,
     clients: Vec<Client>,
     lines: Vec<Cited>,
 }
@@ -136,6 +158,7 @@ impl Conditions {
             Client {
                 faulty: Spans::when(own, |active| !active.is_empty()),
                 out_of_touch: Spans::when(&[&of_nodes[..], own].concat(), lost),
+                cut_off: Spans::when(&without_stalls(&[&of_nodes[..], own].concat()), lost),
                 silences: silences(history, name),
                 lines: cited(own),
             }
@@ -151,6 +174,7 @@ impl Conditions {
             touched: nodes.iter().map(touched).collect(),
             node_faults: Spans::when(&of_nodes, |active| !active.is_empty()),
             no_majority: Spans::when(&of_nodes, |active| !every_shard(nodes, active, |_| true)),
+            outages: Spans::when(&without_stalls(&of_nodes), |active| !every_shard(nodes, active, |_| true)),
             clients: history.clients.iter().map(|name| client(name)).collect(),
             lines: cited(&of_nodes),
         }
@@ -165,6 +189,15 @@ impl Conditions {
     /// touch with its majority.
     pub fn in_touch(&self, txn: &Txn, from: Micros, until: Micros) -> bool {
         self.majority(from, until) && !self.client(txn).out_of_touch.overlap(from, until)
+    }
+
+    /// Whether it was [in touch](Self::in_touch) but for stalls, each over within the lease less a heartbeat interval.
+    pub fn only_stalled(&self, txn: &Txn, lease: Micros, from: Micros, until: Micros) -> bool {
+        let client = self.client(txn);
+        let is_brief = |spans: &Spans| spans.lengths(from, until).all(|it| it <= lease - heartbeat_interval(lease));
+        self.complete
+            && [&self.outages, &self.lost_disks, &client.cut_off].iter().all(|spans| !spans.overlap(from, until))
+            && [&self.no_majority, &client.out_of_touch].into_iter().all(is_brief)
     }
 
     /// Whether nothing was done to the transaction's client, nor to one replica of every shard, whatever became of the others.

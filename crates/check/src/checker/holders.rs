@@ -5,7 +5,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::conditions::{Conditions, HANDOFF};
+use super::conditions::{Conditions, OVERRUN, heartbeat_interval};
 use super::model::{Call, History, Key, Line, Moment, Txn, TxnId};
 use super::report::{Findings, Kind};
 use super::versions::Versions;
@@ -115,7 +115,10 @@ fn kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
     let expired = expired.filter(|at| gave_up.is_none_or(|told| at.t < told.at.t));
     let Some(end) = expired.or(txn.acknowledged().map(|ack| ack.at)) else { return };
     let from = txn.owned_from().t;
-    if !conditions.in_touch(txn, from, end.t) && !conditions.reached_one(txn, from, end.t) {
+    if !conditions.in_touch(txn, from, end.t)
+        && !conditions.reached_one(txn, from, end.t)
+        && !conditions.only_stalled(txn, lease, from, end.t)
+    {
         return;
     }
     findings.judged.p5_live_holders += 1;
@@ -145,8 +148,9 @@ fn snapshot_kept(txn: &Txn, conditions: &Conditions, findings: &mut Findings) {
 fn zombie(txn: &Txn, committed: Option<Line>, conditions: &Conditions, findings: &mut Findings) {
     let asked = txn.commit.or(txn.detach.map(|detach| detach.asked));
     let (Some(first), Some(lease), Some(commit)) = (txn.first_held, txn.lease, asked) else { return };
+    let longest = lease + heartbeat_interval(lease) + OVERRUN;
     let mut silences = conditions.silences(txn).iter();
-    let fatal = silences.find(|it| it.start(lease).max(first.t) + lease + HANDOFF <= it.until.min(commit.t));
+    let fatal = silences.find(|it| it.start(lease).max(first.t) + longest <= it.until.min(commit.t));
     let Some(silence) = fatal.filter(|_| !txn.writes.is_empty() || txn.detach.is_some()) else { return };
     findings.judged.p6_zombies += 1;
     if let Some(proof) = committed.or(txn.detach.and_then(|detach| Some(detach.answered?.line))) {

@@ -3,7 +3,7 @@
 //! Each owner has a name of its own in the history. [`join`] gives each resumer all that was detached, so that its locks
 //! and its commit are judged as those of one transaction. Snapshots and leases are judged owner by owner.
 
-use super::conditions::{Conditions, HANDOFF};
+use super::conditions::{Conditions, HANDOFF, OVERRUN};
 use super::model::{Call, History, Txn, TxnId};
 use super::report::{Findings, Kind};
 use crate::history::{Failure, Outcome};
@@ -85,7 +85,7 @@ fn detached(history: &History, id: TxnId, conditions: &Conditions, findings: &mu
         can_commit(txn, resumer, conditions, findings);
     }
     findings.judged.resumes += winners.len() as u64;
-    let end = answered.t + detach.ttl + HANDOFF;
+    let end = answered.t + detach.ttl + OVERRUN;
     if let Some(late) =
         winners.iter().find(|resume| history.before(end, resume.asked.t) && conditions.majority(detach.asked.t, end))
     {
