@@ -65,17 +65,21 @@ def an_error_of_the_work_rolls_back(w: World) -> None:
 
 @case()
 def a_refused_lock_names_its_row_and_the_transaction_goes_on(w: World) -> None:
+    def holder_at_a_timeout() -> object:
+        began = time.monotonic()
+        with fails("lock_timeout", keys=[held]) as timeout:
+            txn.lock([held], wait_ms=300)
+        # The shard has another 0.2 s to name the holder, which it may miss on a busy machine.
+        assert timeout.get("holder_name") == "ann" or (not timeout.get("holder") and time.monotonic() - began >= 0.5)
+        return timeout.get("holder_name")
+
     held, sold, free = w.key + "held", w.key + "sold", w.key + "free"
     w.db.put(sold, "")
     with w.db.transaction(name="ann") as other, w.db.transaction() as txn:
         other.lock([held])
         with fails("locked", keys=[held], transient=False, holder_name="ann"):
             txn.lock([free, held], wait_ms=0)
-        began = time.monotonic()
-        with fails("lock_timeout", keys=[held]) as timeout:
-            txn.lock([held], wait_ms=300)
-        # The shard has another 0.2 s to name the holder.
-        assert timeout.get("holder_name") == "ann" or (not timeout.get("holder") and time.monotonic() - began >= 0.5)
+        assert "ann" in [holder_at_a_timeout() for _ in range(20)]
         for wrong in ABSENT, "ann":
             with fails("unexpected", keys=[sold]):
                 txn.lock_if({sold: wrong})

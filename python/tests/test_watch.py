@@ -213,7 +213,7 @@ def test_a_consumer_that_restarts_from_its_saved_cursor_follows_a_quiet_range(
     def has_moved_or_is_lost() -> bool:
         commits.next_batch()
         age_ms, [consumer] = 1000 * (time.monotonic() - saved_at), forgetful.consumers()
-        return bool(consumer["lost"] or consumer["lag_ms"] < age_ms - 3000)
+        return bool(consumer["lost"] or consumer["lag_ms"] < age_ms - (3000 if acknowledges else 8000))
 
     with leasehold.Client(forgetful.gateway) as db:
         options: dict[str, Any] = {"prefix": key, "name": key, "manual_ack": True, "keep": None if acknowledges else 8}

@@ -219,11 +219,15 @@ fn a_named_snapshot_keeps_no_key_of_a_row_that_it_never_had() {
     shop.write(&[("ticket".into(), Some("valid".into()))]);
     shop.call(async |db| db.snapshot().await?.keep("night", None).await);
     shop.write(&[("ticket".into(), None)]);
-    shop.write(&[("passport".into(), Some("its-number".into()))]);
-    eventually(|| shop.files_with("its-number"), |files| files.iter().any(|it| it.ends_with(".table")));
-    shop.write(&[("passport".into(), None)]);
-    eventually(|| shop.files_with("its-number"), Vec::is_empty);
-    // The client's own pin of that snapshot may outlast the value.
-    eventually(|| shop.files_with("passport"), Vec::is_empty);
+    // Until the client's own pin of that snapshot has gone.
+    shop.await_a_purge();
+    // The second row's purge also takes the first one's deletion out of the log.
+    for (key, value) in [("passport", "its-number"), ("permit", "its-holder")] {
+        shop.write(&[(key.into(), Some(value.into()))]);
+        eventually(|| shop.files_with(value), |files| files.iter().any(|it| it.ends_with(".table")));
+        shop.write(&[(key.into(), None)]);
+        eventually(|| shop.files_with(value), Vec::is_empty);
+    }
+    assert_eq!(shop.files_with("passport"), [""; 0], "the deleted key stays");
     assert_eq!([&["scan"][..], &["scan", "--snapshot=night"]].map(|scan| shop.site.ok(scan)), ["", "ticket\tvalid\n"]);
 }

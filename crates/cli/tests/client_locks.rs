@@ -63,15 +63,22 @@ async fn a_call_that_fails_or_is_cancelled_keeps_nothing_and_loses_nothing() {
         let keys = [&low, &taken, &high];
         assert_eq!(txn.lock(keys).no_wait().await, Err(Error::Locked { key: key.clone(), holder: holder.clone() }));
         store.until(held, 0).await;
-        let began = std::time::Instant::now();
-        match txn.lock(keys).wait(brief).await.unwrap_err() {
-            // A shard has another 0.2 s to say who is in the way.
-            Error::LockTimeout { key, holder: None } if began.elapsed() >= brief + Duration::from_millis(200) => {
-                assert!(key == low || key == taken)
+        let mut named = 0;
+        for _ in 0..20 {
+            let began = std::time::Instant::now();
+            match txn.lock(keys).wait(brief).await.unwrap_err() {
+                // A shard has another 0.2 s to say who is in the way, which it may miss on a busy machine.
+                Error::LockTimeout { key, holder: None } if began.elapsed() >= brief + Duration::from_millis(200) => {
+                    assert!(key == low || key == taken)
+                }
+                error => {
+                    assert_eq!(error, Error::LockTimeout { key: key.clone(), holder: holder.clone() });
+                    named += 1;
+                }
             }
-            error => assert_eq!(error, Error::LockTimeout { key: key.clone(), holder: holder.clone() }),
+            store.until(held, 0).await;
         }
-        store.until(held, 0).await;
+        assert!(named > 0, "no timeout names the holder");
         assert!(tokio::time::timeout(brief, txn.lock(keys)).await.is_err());
         store.until(held, 0).await;
         txn.lock([&low, &high]).await.unwrap();
