@@ -7,6 +7,7 @@ Its open transactions failed, and so did later calls until the renewal. An expir
 
 **Fix.** A probe judges only the authority's signature and the list, and clears an address even if that refuses the client's own certificate. gRPC judges the dates of each new connection itself.
 That let a near gateway's expired certificate end the probes before a far, sound one had answered, as a tester found. So once gRPC has failed, the probes wait up to 2 s for all.
+Open transactions are [now judged](python-tls-probe-in-cuts.md#a-transaction-stayed-open-at-a-revoked-gateway) without probes.
 
 **Cost.** None. Later calls need a checked connection, which is a new one, so they are still refused until the renewal, with the expiry as the cause.
 

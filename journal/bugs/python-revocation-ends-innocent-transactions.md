@@ -5,13 +5,14 @@ Transactions were rolled back by a first list that named only a client, if a dia
 
 **Cause.** A channel ends when any certificate that it trusts is revoked. After a failed dial it trusted all, and otherwise all that its address had ever shown.
 
-**Fix.** A channel from before the first list is [judged by what its address shows then](python-tls-probe-in-cuts.md). That alone left the second case in a client that already had a list. So a checked channel's first try trusts only what the latest probes saw.
+**Fix.** A channel from before the first list is [judged by its own certificate](python-tls-probe-in-cuts.md). That alone left the second case in a client that already had a list. So a checked channel's first try trusts only what the latest probes saw.
 
 **Why the tests missed it.** No dial failed in them, and no address changed its certificate before a revocation.
 
-**Tests.** `test_an_unrelated_list_ends_no_transaction_after_a_failed_dial` and `test_revoking_a_replaced_certificate_ends_no_transaction`.
+**Tests.** `test_a_first_list_spares_a_transaction_although_no_new_connection_works` and `test_revoking_a_replaced_certificate_ends_no_transaction`.
 
 **Cost.** Behind a balancer with several certificates, the first try fails more often. Later tries trust all that the address has shown, and end with any of them.
 
 **TypeScript** had the second case too, since its channel does not say which of its connections are open. A channel that has lost its connection is now replaced at the next call, and its certificates are forgotten once its last call has ended. Until then a revocation ends only its own calls, which a second tester found missing.
+A third found the mirror image: revoking the new gateway ended the calls at the stopping one. Each call now remembers its channel's certificates.
 Only clearing the channel's list was rejected: gRPC can take up a spare connection without a new handshake. `typescript/test/tls.test.ts` shows it.

@@ -24,7 +24,7 @@ Their tests are the first one above with a list, and `test_a_first_call_survives
 
 **How it showed.** At the first list, 16 probes of the address decided whether open transactions went on. Behind a balancer they could all miss the revoked gateway.
 
-**Fix.** The probes are gone. I had been told that gRPC shows no peer's certificate, but its diagnostics (channelz) do, in 1.80 and in 1.86.
+**Fix.** The probes are gone. The earlier fixes assumed that gRPC shows no peer's certificate, but its diagnostics (channelz) do, in 1.80 and in 1.86.
 The transactions go on only if every open call to that address is counted on a connection whose certificate is not revoked. What cannot be traced within half a second ends.
 Counting is needed because a channel no longer lists a connection once its gateway has said that it is stopping.
 

@@ -49,8 +49,8 @@ export class Connection {
   #review: NodeJS.Timeout | undefined;
   /** The certificates that the channel has taken. It does not say which of those connections are still open. */
   #peers = new Map<string, Buffer>();
-  /** The calls that were open when the channel with these peers was replaced. */
-  readonly #left = new WeakMap<Map<string, Buffer>, grpc.Call[]>();
+  /** Those of the channel on which each call began. */
+  readonly #peersOf = new WeakMap<grpc.Call, Map<string, Buffer>>();
 
   constructor(readonly endpoint: Endpoint) {}
 
@@ -81,6 +81,7 @@ export class Connection {
   /** Keeps the channel open until the call has ended. */
   track<Call extends grpc.Call>(call: Call): Call {
     this.#calls.add(call);
+    this.#peersOf.set(call, this.#peers);
     (call as EventEmitter).on("error", () => undefined); // Its status says the same.
     call.on("metadata", () => this.hear());
     call.on("status", () => {
@@ -149,8 +150,7 @@ export class Connection {
   /** The calls that are open go on, as they do at a gateway that is stopping. */
   #replaceChannel(): void {
     const [client, review] = [this.#client, this.#review];
-    this.#left.set(this.#peers, [...this.#calls]);
-    const ends = [...this.#calls].map((call) => new Promise((ended) => call.on("status", ended)));
+    const ends = this.#callsAt(this.#peers).map((call) => new Promise((ended) => call.on("status", ended)));
     void Promise.all(ends).then(() => this.#closeChannel(client, review));
     this.#client = undefined;
   }
@@ -165,9 +165,8 @@ export class Connection {
       if (tls.revoked.size === reviewed) return;
       reviewed = tls.revoked.size;
       if (![...peers.values()].some((peer) => tls.revoked.has(peer))) return;
-      const left = this.#left.get(peers);
-      if (left) for (const call of left) call.cancel();
-      else this.#startAfresh();
+      if (peers === this.#peers) this.#startAfresh();
+      for (const call of this.#callsAt(peers)) call.cancel();
     }, REVIEW_MS).unref();
     return grpc.ChannelCredentials.createFromSecureContext(secureContext, {
       checkServerIdentity(host, peer) {
@@ -178,9 +177,14 @@ export class Connection {
     });
   }
 
+  #callsAt(peers: Map<string, Buffer>): grpc.Call[] {
+    return [...this.#calls].filter((call) => this.#peersOf.get(call) === peers);
+  }
+
   #startAfresh(): void {
-    this.close();
-    this.#client = this.#diagnosis = undefined;
+    this.#replaceChannel();
+    this.#unanswered?.stop();
+    this.#unanswered = this.#diagnosis = undefined;
     this.heardAt = -Infinity;
   }
 }

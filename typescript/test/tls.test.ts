@@ -24,16 +24,19 @@ async function renewal(t: TestContext) {
   await db.put("seat", "free");
 
   way.target = (await gateway("renewed")).address;
-  return { certs, old, way, db };
-}
-
-test("revoking a stopping gateway's certificate ends only the transactions there", async (t) => {
-  const { certs, old, way, db } = await renewal(t);
-  const atTheOldOne = db.transaction(async (first) => {
-    await first.lock(["other"]);
+  async function stopOld(): Promise<void> {
     const accepted = way.accepted;
     old.child.kill("SIGTERM");
     while (way.accepted === accepted) await sleep(500).then(() => db.get("seat").catch(() => undefined));
+  }
+  return { certs, stopOld, way, db };
+}
+
+test("revoking a stopping gateway's certificate ends only the transactions there", async (t) => {
+  const { certs, stopOld, db } = await renewal(t);
+  const atTheOldOne = db.transaction(async (first) => {
+    await first.lock(["other"]);
+    await stopOld();
     await db.transaction(async (second) => {
       await second.lock(["seat"]);
       certs("--revoke", "gateway");
@@ -44,6 +47,23 @@ test("revoking a stopping gateway's certificate ends only the transactions there
   });
   await assert.rejects(atTheOldOne);
   assert.equal(String(await db.get("seat")), "ann");
+});
+
+test("revoking its successor's certificate ends no transaction at a stopping gateway", async (t) => {
+  const { certs, stopOld, db } = await renewal(t);
+  await db.transaction(async (first) => {
+    await first.lock(["seat"]);
+    await stopOld();
+    const atTheNewOne = db.transaction(async (second) => {
+      await second.lock(["other"]);
+      certs("--revoke", "renewed");
+      await sleep(3000);
+      await second.get("price");
+    });
+    await assert.rejects(atTheNewOne);
+    await first.get("price");
+    first.put("seat", "ann");
+  });
 });
 
 test("revoking a replaced certificate ends no transaction", async (t) => {
