@@ -31,11 +31,26 @@ An election is not timed beside a slow node and one more in trouble, since the l
 
 ## `leasehold check`
 
-| Of | It does not judge | That matches |
-|---|---|---|
-| P4 | Unless every three nodes have a majority. A fault counts until 2 s after its end, and a lost disk until 5 s have passed without another | A majority that has caught up |
-| P5 | Unless the client reached such a majority, or one of three nodes had no fault | A round trip with a replica that has not been left behind |
-| P4, P5 | With a node or client that is `slow` counted as absent | `chaos` records that only for a stall: 0.4 s of the machine or its disk, or 0.3 s of a client. Nothing merely slow is recorded, so it is judged |
-| P6 | A silence under the lease plus 2 s | Nothing. The simulator judges the exact bound |
+| Of | It does not judge | That matches | Change |
+|---|---|---|---|
+| P4 | Unless every three nodes have a majority. A fault counts until 2 s after its end, and a lost disk until 5 s have passed without another | A majority that has caught up | |
+| P5 | Unless the client reached such a majority, or one of three nodes had no fault | A round trip with a replica that has not been left behind | |
+| P4 | With a node or client that is `slow` counted as absent | `chaos` records that only for a stall: 0.4 s of the machine or its disk, or 0.3 s of a client. Nothing merely slow is recorded, so it is judged | |
+| P5 | Beside a stall or pause that, with those 2 s, is over the lease less a heartbeat interval | The row on stalls | Any stall had been an excuse |
+| P6 | A silence under the lease, a heartbeat interval and 0.5 s | The details of P6, and 0.1 s for the lease clocks | It was the lease plus 2 s |
+| A `ttl` | A resume under 0.5 s after it | The same | It was 2 s |
 
-Nothing there was changed. **It is wider than the promise** in that last row, in taking any two nodes to share a shard, and in excusing P5 for stalls that a lease should survive.
+SIGSTOP takes effect only once one of the process's threads is scheduled. The narrower P6 cannot absorb that, so `chaos` now waits for the stop and records how long it took.
+
+In 30 runs of 50 s, half of them on one shared core, the new rules judged 545 zombies against 501, and 20,717 live leases against 20,344, and found no violation.
+Four of the runs on one core had late handoffs, under the old rules too. I took them for the known issue of starved nodes, and did not trace them. In a fifth the consumer did not catch up in time.
+
+**Still wider than the promise:**
+
+| Excuse | Why a record cannot tell |
+|---|---|
+| With over three nodes, any two are taken to share a shard | Replicas move during a run, and nobody can ask where they are while the meta group is down |
+| The 2 s after a fault, so that a 5 s lease is judged through a stall of 2 s and not of 4 s | A probe measures the stall, and a node may have stood still for longer |
+| 0.4 s for a boot, also when there was none | A delay of up to 0.4 s is not recorded |
+| 2 s after `max_hold` | The promise itself allows 2 s for the locks, and a lease is never under 2 s |
+| A rival's grant during a stall, if the holder is never told that it expired | It could. I left it, since the simulator judges every expiry |

@@ -5,3 +5,5 @@
 **Cause.** The test was wrong. That is the documented answer if no shard has replied when the wait ends.
 
 **Fix.** The test keeps its wait, checks that such a call has kept nothing too, and makes it again. The holder must be named within twenty calls. A second reader found that too loose, so such a call must also have taken its 0.25 s, and name a key that it had yet to get.
+
+A later change judged only the first call, and so no longer required a holder at all. Now it always makes twenty, judges each, and requires one.
