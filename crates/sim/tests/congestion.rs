@@ -42,6 +42,23 @@ fn a_congested_leader_is_replaced_on_time_whenever_its_queue_begins() {
     }
 }
 
+/// She reaches only `seat3`, which has to go through `seat2` for the leader.
+#[test]
+fn a_lease_is_kept_through_a_congested_follower_that_is_cut_from_its_leader() {
+    for helper in ["", "congest seat2 to 256000 behind 170ms"] {
+        for (verb, queue_ms) in [("cut", 200), ("cut", 300), ("mute", 200), ("mute", 300)] {
+            for cut_at in [2_000, 2_100, 2_200, 2_300] {
+                let script = format!(
+                    "own machines\ncongest seat3 to 64000 behind {queue_ms}ms\n{helper}\nann: begin lease:2s\nann: lock seat/A1\n\
+                    advance {cut_at}ms\n{verb} seat1 from seat3 &\ncut ann from seat1 seat2\nadvance 4s\n---\n"
+                );
+                let told = leasehold_sim::story::tell(&script, false).script;
+                assert!(told.contains("ann: holds") && !told.contains("lease expired"), "{told}");
+            }
+        }
+    }
+}
+
 /// The split's entry reaches `seat3` as late as all that follows it.
 #[test]
 fn a_childs_congested_leader_is_replaced_on_time_although_a_follower_is_born_late() {

@@ -10,7 +10,7 @@
 //! passes that test. The other kind falls silent, as after a clean cut.
 //!
 //! Padding and relaying both add traffic, which a congested link cannot take. Its round trips grow before it loses
-//! anything, so it is given that much longer.
+//! anything, so it is given that much longer. Only a group's small heartbeats go round it sooner, since leases depend on them.
 
 use crate::node::health::Delay;
 use crate::timing::{ELECTION_TIMEOUT, HEARTBEAT, LINK_TIMEOUT, MS, TICK};
@@ -131,6 +131,11 @@ impl Links {
 
     pub fn is_down(&self, now: u64, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_overdue(now, LINK_TIMEOUT))
+    }
+
+    /// Whether it has brought no answer for an election timeout, however congested it is.
+    pub fn may_be_down(&self, now: u64, peer: NodeId) -> bool {
+        self.links.get(&peer).and_then(|link| link.asked_at).is_some_and(|at| now >= at + ELECTION_TIMEOUT)
     }
 
     pub fn is_steady(&self, now: u64, peer: NodeId) -> bool {

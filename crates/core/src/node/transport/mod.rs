@@ -29,13 +29,15 @@ use crate::timing::LINK_TIMEOUT;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Bytes, ClusterMap, Issued, NodeId};
 use links::{Links, Stamps};
-use message::{Envelope, Part, PeerMessage};
+use message::{Body, Envelope, Part, PeerMessage};
 use meter::Meter;
 use std::collections::BTreeMap;
 use trials::Trials;
 
 /// A round's parts for one peer are split into messages of about this size.
 const MESSAGE_BYTES: usize = 2 << 20;
+
+const PACKET_BYTES: usize = 1_400;
 
 /// As large as a jumbo frame.
 static PADDING: [u8; 9_000] = [0; _];
@@ -238,8 +240,9 @@ impl Channel {
         }
         if part.wants_echo() {
             let doubted = links.is_down(now, to) || urgent && !links.is_sure(now, to);
+            let is_relayed = doubted || links.may_be_down(now, to) && is_small_heartbeat(&part);
             let back = links.way_back(now, to).filter(|_| !matches!(part, Part::Replica { .. }));
-            let helpers = helpers.filter(|&helper| doubted && helper != to && Some(helper) != back).chain(back);
+            let helpers = helpers.filter(|&helper| is_relayed && helper != to && Some(helper) != back).chain(back);
             // Even one whose own link is down: that may carry messages in this direction.
             for helper in helpers {
                 self.outbox.entry((helper, lane, Some(Detour { to, doubted }))).or_default().push(part.clone());
@@ -324,6 +327,11 @@ impl Channel {
             emit(&mut self.links, envelope.to, lane, Some(envelope), parts);
         }
     }
+}
+
+fn is_small_heartbeat(part: &Part) -> bool {
+    matches!(part, Part::Replica { body: Body::Heartbeat(_) | Body::HeartbeatAck(_) | Body::LeaseHeartbeat(_), .. })
+        && encoded_size(part) <= PACKET_BYTES
 }
 
 /// Takes off the parts that do not fit in one message.
