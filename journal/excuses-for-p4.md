@@ -26,7 +26,10 @@
 
 A slow resume has no excuse. Its lease is judged from its call on, and the planted bug `slow_resume_is_not_renewed` stands for it.
 
-**Still wider than the promise.** A group that has moved counts every node that it has ever had. A node with a stalled disk counts as out of reach for P5, although it notes heartbeats.
+**Narrowed later.** A node counted for a group even before it had a replica of it, so one move at the end of a run excused much before it. And a node with a stalled disk counted as out of reach for P5, although it notes heartbeats.
+Without both, 1,200 `sick` seeds lost no live lease. In return P5 is judged from [before any congestion or stall that has put a verdict off](seeds-under-stricter-judges.md).
+
+**Still wider than the promise.** A group that has moved counts the nodes that it has left.
 An election is not timed beside a slow node and one more in trouble, since the look for a leader allows only 50 ms for its answer.
 
 ## `leasehold check`

@@ -12,3 +12,14 @@ About 3,400 of each ran before the fixes below. Another 3,000 of `sick`, from 15
 | `rebooting` 153003718 | Recovery | A row was damaged on two replicas, and the third was behind every log. A child was born just before the nodes found that, so the judge allowed the loss only in its parent | It now allows the same range in the child |
 | `sick` 153003901 | An election, by 3 s | The new leader was damaged, and its only follower was behind its log. It [waited 3 s](borrowed-log.md) for the third replica's log before it overwrote that one's store | Left. That follower had not caught up, which the judge cannot see. It has no test: the seed now passes, and four scenarios with a rebuilt leader that has holes and a dead lender did not show the wait |
 | `sick` 153004784 | An election, by 0.05 s | [The test of one follower's link filled the leader's](bugs/padding-fills-a-narrow-link.md). I had guessed that a congested link is doubted too late | Open |
+
+## Later seeds, from 164000000 on
+
+| Seed | It broke | Cause | Result |
+|---|---|---|---|
+| `sick` 164000581 | P5 | [The way round a congested link was found too late](bugs/slow-way-round-a-congested-link.md) | Fixed |
+| `sick` 164002078 | P5 | No replica had a lease clock after their boots, which rightly ended the leases. Two congested replicas then put the verdict off, and the judge looked back only a lease from there | The judge looks back from when congestion began to keep the shard from a majority |
+| `sick` 164004594 | P5 | Likewise, after the coordinator had been deaf for 5.5 s | The same |
+| `rebooting` 164005409 | Service | An unrelated crash took the place of the planned power cut, and the node was still down when it was judged to have booted | The judge asks whether it runs |
+| `stormy` 164007992 | The feed | A consumer was silent for 4.3 s, and the meta group's clock leapt by 1.8 s. That passed its 6 s | The judge counts such leaps |
+| `sick` 164001957, 165000699 | An election | A congested leader was replaced late. In the second it reached each follower only through the other. Not traced further | Open, with [the others of the kind](bugs/congested-in-turn.md) |

@@ -35,7 +35,8 @@ impl Run<'_> {
     fn kept(&self, txn: &TxnRecord, findings: &mut Findings) {
         let Some(&(id, primary)) = txn.identities.last() else { return };
         let Some((verdict, decided)) = self.history.verdict(txn) else { return };
-        let from = decided.saturating_sub(lease(txn) + SECOND).max(txn.began.saturating_sub(SECOND));
+        let judged_from = self.timeline.held_up_since(primary, decided);
+        let from = judged_from.saturating_sub(lease(txn) + SECOND).max(txn.began.saturating_sub(SECOND));
         let ends = [self.history.given_up.get(&id).copied(), txn.ended, txn.detach.as_ref().map(|it| it.asked)];
         let abandoned = ends.into_iter().flatten().any(|when| when < decided);
         let expired = matches!(verdict, Verdict::RolledBack { reason: AbortReason::Expired, .. });

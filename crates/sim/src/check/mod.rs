@@ -103,12 +103,12 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     denials::check(history, &versions, findings);
     order::check(history, timeline, findings);
     feed::check(history, &versions, findings);
-    // A slow node is part of a majority, and a congested one still answers heartbeats in time.
+    // A slow node is part of a majority, and a congested or stalled one still answers heartbeats in time.
     let strict = &timeline.overlooking(Trouble::Slow);
     freed::check(history, strict, findings);
     freed::check_elections(history, timeline, findings);
     strays::check(history, timeline, findings);
-    leases::check(history, &strict.overlooking(Trouble::Congested), findings);
+    leases::check(history, &strict.overlooking(Trouble::Congested).overlooking(Trouble::Stalled), findings);
     holds::check(history, strict, findings);
     attempts::check(history, findings);
     deadlocks::check(history, timeline, findings);

@@ -85,6 +85,7 @@ impl Run {
             _ => timeline.never(Trouble::Node(node), from, now),
         };
         let is_promised = self.world.nodes().all(is_as_planned)
+            && timeline.never(Trouble::Stopped(booted), now - REJOIN, now)
             && [Trouble::Noise, Trouble::Leap].into_iter().all(|trouble| timeline.never(trouble, from, now))
             && (map.epoch == epoch && map.moves.is_empty() && map.planned().is_none())
             && !(map.meta.contains(&away) && map.meta.contains(&booted));

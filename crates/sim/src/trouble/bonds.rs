@@ -90,7 +90,7 @@ mod tests {
     /// Returns whether the two count as a majority at 20 s, when node 1 and the meta group have been down for 10 s.
     fn is_judged(bound_at_ms: u64, stops: &[(NodeId, u64, u64)], boots: &[(NodeId, u64)]) -> bool {
         let mut timeline = Timeline::default();
-        timeline.place(&Setup { nodes: 6, shards: 1, ..Setup::default() }.map());
+        timeline.place(&Setup { nodes: 6, shards: 1, ..Setup::default() }.map(), 0);
         let always = [(3, 1_000, 4_000), (1, 10_000, 30_000), (4, 0, 30_000), (META_NODE, 10_000, 30_000)];
         for &(node, from, until) in always.iter().chain(stops) {
             timeline.add(Trouble::Stopped(node), Spell { from: from * MS, until: until * MS });

@@ -12,10 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 pub enum Trouble {
     /// The node is down, paused, stalled, sick, cut off from some of its peers, or still catching up.
     Node(NodeId),
-    /// Its processor, disk or network is slow by some tens of milliseconds. This and the next end with their fault.
+    /// Its processor, disk or network is slow by some tens of milliseconds. This and the next two end with their fault.
     Slow(NodeId),
     /// Its link has a queue, in which a heartbeat's answer waits for less than a fifth of any lease.
     Congested(NodeId),
+    /// Its log or its stores make no progress. It still notes heartbeats.
+    Stalled(NodeId),
     /// The node begins to lead the group.
     Elected(GroupId, NodeId),
     /// A peer is cut off from the node, which may itself be well.
@@ -79,6 +81,8 @@ pub struct Timeline {
     pub onsets: Vec<(Trouble, Micros)>,
     /// Every node that has ever had a replica of the group.
     hosts: BTreeMap<GroupId, BTreeSet<NodeId>>,
+    /// When each first had it.
+    placed_at: FxHashMap<(GroupId, NodeId), Micros>,
     bonds: Vec<bonds::Bond>,
 }
 
@@ -102,9 +106,10 @@ impl Timeline {
     }
 
     /// Returns how many of the map's replicas are new.
-    pub fn place(&mut self, map: &ClusterMap) -> usize {
+    pub fn place(&mut self, map: &ClusterMap, now: Micros) -> usize {
         let replicas = map.groups().flat_map(|group| map.replicas(group).iter().map(move |&node| (group, node)));
-        replicas.filter(|&(group, node)| self.hosts.entry(group).or_default().insert(node)).count()
+        let new = replicas.filter(|&(group, node)| self.hosts.entry(group).or_default().insert(node));
+        new.inspect(|&replica| _ = self.placed_at.insert(replica, now)).count()
     }
 
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
@@ -114,6 +119,27 @@ impl Timeline {
     /// The nodes that have ever had a replica of the group.
     pub fn hosts(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
         self.hosts[&group].iter().copied()
+    }
+
+    /// Those that have had one by then.
+    fn hosts_by(&self, group: GroupId, until: Micros) -> impl Iterator<Item = NodeId> {
+        self.hosts(group).filter(move |&node| self.placed_at.get(&(group, node)).is_none_or(|&at| at <= until))
+    }
+
+    /// Since when congestion or stalls may have kept a verdict of the group from its majority, if that was applied `at` this time.
+    pub fn held_up_since(&self, group: GroupId, at: Micros) -> Micros {
+        let (mut since, hosts) = (at, || self.hosts_by(group, at));
+        loop {
+            let before = since.saturating_sub(RECOVERY);
+            let onset =
+                |trouble| self.spells(trouble).iter().find(|it| it.from < since && before < it.until).map(|it| it.from);
+            let slowed = |node| onset(Trouble::Congested(node)).max(onset(Trouble::Stalled(node)));
+            let is_out = |&node: &NodeId| slowed(node).or(onset(Trouble::Node(node))).is_some();
+            match hosts().filter_map(slowed).max() {
+                Some(from) if hosts().filter(is_out).count() > 1 => since = from,
+                _ => return since,
+            }
+        }
     }
 
     pub fn begin(&mut self, trouble: Trouble, now: Micros) {
@@ -175,7 +201,8 @@ impl Timeline {
     pub fn kept_clocks(&self, group: GroupId, until: Micros) -> bool {
         let boots = self.hosts[&group].iter().map(|&node| Trouble::Boot(node));
         // A replica that has moved in may have heard no reading yet.
-        self.hosts[&group].len() <= 3 && boots.chain([Trouble::Leap]).all(|trouble| self.never(trouble, 0, until))
+        self.hosts_by(group, until).count() <= 3
+            && boots.chain([Trouble::Leap]).all(|trouble| self.never(trouble, 0, until))
     }
 
     pub fn never(&self, trouble: Trouble, from: Micros, until: Micros) -> bool {
@@ -190,7 +217,7 @@ impl Timeline {
     /// Likewise, whatever the noise. Things only get worse when a spell begins, so those moments are enough to look at.
     pub fn majority_ran(&self, group: GroupId, from: Micros, until: Micros) -> bool {
         let is_out = |node, at| self.has(Trouble::Node(node), at) || self.must_be_ignored(group, node, at);
-        let troubled = |at| self.hosts[&group].iter().filter(|&&node| is_out(node, at)).count();
+        let troubled = |at| self.hosts_by(group, until).filter(|&node| is_out(node, at)).count();
         self.never(Trouble::Leap, from, until)
             && self.failures(group, from, until).chain([from]).all(|at| troubled(at) <= 1)
     }
@@ -199,7 +226,9 @@ impl Timeline {
     pub fn reached_one(&self, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
         let never = |troubles: &[Trouble]| troubles.iter().all(|&trouble| self.never(trouble, from, until));
         let is_open = |node| never(&[Trouble::Node(node), Trouble::Shunned(node), Trouble::Link(app, node)]);
-        never(&[Trouble::Silent(app), Trouble::Leap]) && self.hosts[&group].len() <= 3 && self.hosts(group).any(is_open)
+        never(&[Trouble::Silent(app), Trouble::Leap])
+            && self.hosts_by(group, until).count() <= 3
+            && self.hosts_by(group, until).any(is_open)
     }
 
     /// Likewise, if that replica was interrupted once for no longer than `gap`, and no way of the coordinator's was cut.
@@ -215,8 +244,8 @@ impl Timeline {
         };
         let cuts = self.hosts(group).map(|node| Trouble::Link(app, node));
         cuts.chain([Trouble::Silent(app), Trouble::Leap, Trouble::Noise]).all(|it| self.never(it, from, until))
-            && self.hosts[&group].len() <= 3
-            && self.hosts(group).any(is_open)
+            && self.hosts_by(group, until).count() <= 3
+            && self.hosts_by(group, until).any(is_open)
     }
 
     /// Whether the coordinator had a round trip with a member of that majority all the while.
@@ -226,7 +255,7 @@ impl Timeline {
 
     /// Likewise, whatever the noise.
     pub fn had_way(&self, app: usize, group: GroupId, from: Micros, until: Micros) -> bool {
-        let hosts = &self.hosts[&group];
+        let hosts = Vec::from_iter(self.hosts_by(group, until));
         let is_closed = |node, at| self.has(Trouble::Node(node), at) || self.has(Trouble::Link(app, node), at);
         let cuts = hosts.iter().flat_map(|&node| self.began(Trouble::Link(app, node), from, until));
         let mut moments = self.failures(group, from, until).chain(cuts).chain([from]);

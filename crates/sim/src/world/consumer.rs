@@ -117,6 +117,13 @@ impl World {
         self.consumers.iter_mut().for_each(|consumer| consumer.kept_until = 0);
     }
 
+    /// The meta group times a silent consumer by a clock that has jumped so far.
+    pub(super) fn age_consumers(&mut self, by: Micros) {
+        for Consumer { kept_until, calls: [read, keep], .. } in &mut self.consumers {
+            [kept_until, &mut read.sent_at, &mut keep.sent_at].into_iter().for_each(|at| *at = at.saturating_sub(by));
+        }
+    }
+
     /// The first, so that it has to learn of every split, unless that has too few shards for its parts.
     fn map_of_consumer(&self, index: usize) -> ClusterMap {
         let is_enough = self.consumers[index].who.part.1 <= self.map.layout;

@@ -100,11 +100,10 @@ impl Fault {
             Fault::Pause { host: Host::Node(node), suspend: true } => vec![Trouble::Node(node), Trouble::Frozen(node)],
             // A few milliseconds at a time excuse nothing.
             Fault::Sick(_, Sickness::FullHost(_) | Sickness::Capped(_)) => Vec::new(),
-            Fault::Crash { node, .. }
-            | Fault::Pause { host: Host::Node(node), .. }
-            | Fault::Sick(node, _)
-            | Fault::StallLog(node)
-            | Fault::StallStores(node) => vec![Trouble::Node(node)],
+            Fault::Crash { node, .. } | Fault::Pause { host: Host::Node(node), .. } | Fault::Sick(node, _) => {
+                vec![Trouble::Node(node)]
+            }
+            Fault::StallLog(node) | Fault::StallStores(node) => vec![Trouble::Node(node), Trouble::Stalled(node)],
             Fault::Pause { host: Host::App(app), .. } | Fault::Absent(app) => vec![Trouble::Silent(app)],
             Fault::Cut { host, ref others, .. } => {
                 let mut troubles: Vec<_> = (others.iter())
@@ -278,7 +277,10 @@ impl World {
         match host {
             Host::App(app) => self.timeline.begin(Trouble::Jump(app), self.now),
             // It ends leases early, at once or when the node is next heard.
-            Host::Node(_) => self.timeline.begin(Trouble::Leap, self.now),
+            Host::Node(_) => {
+                self.timeline.begin(Trouble::Leap, self.now);
+                self.age_consumers(by);
+            }
         }
         self.process(host).clock.jump(by);
         self.wake_soon(host);

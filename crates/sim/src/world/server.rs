@@ -77,7 +77,7 @@ impl World {
     }
 
     pub(super) fn found(&mut self) {
-        self.timeline.place(&self.map);
+        self.timeline.place(&self.map, 0);
         let nodes: Vec<_> = (0..self.setup.nodes).map(|_| self.add_machine()).collect();
         let starts = nodes.iter().filter_map(|&node| self.status(node)).map(|status| status.start).collect();
         let founding = Founding { map: (*self.map).clone(), starts };
@@ -293,7 +293,7 @@ impl World {
                     if map.epoch > self.history.map.epoch {
                         self.history.map = map.clone();
                     }
-                    let moved = self.timeline.place(map);
+                    let moved = self.timeline.place(map, self.now);
                     (0..moved).for_each(|_| self.findings.tally.count("replicas moved"));
                 }
                 _ => {}
