@@ -27,5 +27,7 @@ A first lock starts over under a new identity. A resumer gives its turn back, an
 
 **Cost.** A round trip or two in that case. Somebody else may get the row or the turn meanwhile.
 
-**Left.** The `ttl` of a detach or an extension at such a leader still loses the pause. [The promises](../../docs/promises.md) exclude a pause that is hidden from a machine's clocks.
-`a_holds_ttl_survives_a_hidden_pause_that_neither_leader_nor_caller_knows_of` shows it for an extension, and is expected to fail. A coordinator that sees the jump could extend the hold again, which has not been tried.
+An extension whose answer shows such a jump is sent again, which only repeats what its caller asked for. `a_holds_ttl_survives_a_hidden_pause_that_neither_leader_nor_caller_knows_of` shows that.
+
+**Left.** The `ttl` of a detach at such a leader still loses the pause. [The promises](../../docs/promises.md) exclude a pause that is hidden from a machine's clocks. `a_detachs_ttl_survives_a_hidden_pause_of_its_leader` is expected to fail.
+An extension cannot make up for it: that would outlast a later, shorter detach, and so keep a dead holder's rows whenever the wrong clock was the coordinator's.

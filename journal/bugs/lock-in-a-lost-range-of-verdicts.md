@@ -23,6 +23,11 @@ If no verdict since then can be lost, the primary logs that the transaction is *
 - The primary's leader got the hole with a snapshot, and was elected after the lock was taken. It knows no better bound on what it lost. `a_rebuilt_leader_frees_a_lock_from_before_its_election` is expected to fail.
 - The two shards are cut apart, until that heals. A question that a client relays has no timestamp. `a_lost_range_of_verdicts_keeps_no_lock_on_a_shard_that_is_cut_off` is expected to fail.
 
+Neither fix has been built. These stand in the way:
+
+- The first needs the snapshot's timestamp kept with the hole, across restarts, splits and mends. A bound that is too low frees the locks of a commit.
+- A client decodes what it relays, so one of 0.4.0 could not read a question with a timestamp, and the shard does not know its callers' formats. A mistake there would stop the relaying that sound shards depend on.
+
 **Why the seeds missed it.** They never damage one range on two replicas.
 
 **Tests.** `a_lost_range_of_verdicts_keeps_no_later_lock_on_a_sound_shard`, `a_transaction_that_has_lost_a_lock_cannot_open_in_a_lost_range_of_verdicts` and `freeing_the_late_lock_of_a_commit_whose_verdict_is_lost_does_not_roll_it_back`.

@@ -249,6 +249,21 @@ fn a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of() {
 /// An open bug: journal/bugs/lease-on-a-clock-that-is-behind.md.
 #[test]
 #[should_panic(expected = "the hold has ended early")]
+fn a_detachs_ttl_survives_a_hidden_pause_of_its_leader() {
+    let commits = |fault: &str| {
+        let script = format!(
+            "ann: begin lease:8s\nann: lock seat/A1\nann: put seat/A1 ann\nhold ann's detach to seat &\nann: detach 20s\n\
+            cut seat2 from seat3 &\ndeafen seat1 from seat2 seat3 &\npause ann &\n{fault} seat1\nadvance 3s\nresume seat1 &\n\
+            resume ann &\ndeliver &\nadvance 5ms\nheal seat1\nheal seat2\nadvance 18s\nbob: resume ann\nbob: commit\n---\n"
+        );
+        leasehold_sim::story::tell(&script, false).script
+    };
+    let told = ["pause", "suspend"].map(commits);
+    assert!(told[0].contains("bob: committed"), "{}", told[0]);
+    assert!(told[1].contains("bob: committed"), "the hold has ended early: {}", told[1]);
+}
+
+#[test]
 fn a_holds_ttl_survives_a_hidden_pause_that_neither_leader_nor_caller_knows_of() {
     let commits = |fault: &str| {
         let script = format!(

@@ -3,6 +3,7 @@
 //! Invariant: an extension never brings the end nearer, so a late or repeated one does no harm.
 
 use super::{Advance, Progress, pending, refusal};
+use crate::heartbeats;
 use crate::router::{Reading, Target};
 use crate::txn::Transaction;
 use crate::world::World;
@@ -13,13 +14,21 @@ pub(crate) struct Extending {
     handle: HoldHandle,
     ttl_ms: u32,
     answer: Option<Response>,
+    /// As of the last request.
+    reading: Reading,
     give_up_at: Micros,
 }
 
 impl Extending {
     pub fn new(world: &World, handle: HoldHandle, ttl: Micros) -> Result<Extending, Error> {
         handle.check(&world.router.map)?;
-        Ok(Extending { handle, ttl_ms: ttl_ms(ttl)?, answer: None, give_up_at: world.give_up_at() })
+        Ok(Extending {
+            handle,
+            ttl_ms: ttl_ms(ttl)?,
+            answer: None,
+            reading: Reading::default(),
+            give_up_at: world.give_up_at(),
+        })
     }
 
     pub fn reply(&mut self, response: Response) {
@@ -29,6 +38,7 @@ impl Extending {
     /// Ends with the time that the hold has left.
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Micros> {
         match self.answer.take() {
+            Some(Response::Extended { .. }) if self.is_cut_short(world) => {}
             Some(Response::Extended { left_ms }) => return Ok(Progress::Done(left_ms.saturating_mul(MS))),
             Some(Response::Decided(Verdict::RolledBack { reason, .. })) => return Err(Error::hold_ended(reason)),
             // The reply has brought a fresh reading.
@@ -39,12 +49,19 @@ impl Extending {
         if !txn.has_calls() {
             let HoldHandle { txn: hold, primary, secret, .. } = self.handle;
             // The shard counts from no later than the request's arrival, so this clock can only spare it an old reading.
-            let Reading { clock, heard_at, .. } = world.router.reading(primary);
+            self.reading = world.router.reading(primary);
+            let Reading { clock, heard_at, .. } = self.reading;
             let reading = if clock == 0 { 0 } else { clock + (world.now() - heard_at) / MS };
             let prefixes = txn.options.permissions().prefixes().into();
             let extend = ExtendHold { hold, secret, reading, ttl_ms: self.ttl_ms, prefixes };
             txn.call(world, Target::Leader(primary), Request::ExtendHold(Box::new(extend)));
         }
         Ok(progress)
+    }
+
+    /// Whether the leader has counted on a [clock that was behind](heartbeats::clock_has_jumped).
+    fn is_cut_short(&self, world: &mut World) -> bool {
+        let readings = self.reading.clock..world.router.reading(self.handle.primary).clock;
+        heartbeats::clock_has_jumped(limits::MIN_LEASE_MS, readings, world.now() - self.reading.heard_at)
     }
 }
