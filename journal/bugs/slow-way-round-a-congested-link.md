@@ -1,6 +1,6 @@
 # A live lease ended while a leader found its way round a congested link
 
-**Found by** `sick` seed 164000581.
+**Found by** `sick` seeds 164000581 and 164011536.
 
 **How it showed.** A holder reached only one follower, whose link was congested. That follower was then cut from the leader, although the third replica reached both. It noted every heartbeat, and the lease expired.
 In a story with a lease of 2 s, 8 of 48 such cuts ended it.

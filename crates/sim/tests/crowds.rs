@@ -187,12 +187,14 @@ fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
 #[test]
 #[should_panic(expected = "the shard refuses")]
 fn a_busy_shard_refuses_nobody_until_its_leader_has_left_a_full_host() {
-    let mut crowd = Crowd::new(1, 20, Capacity { bytes: 20_000_000, ..AMPLE });
-    let usual = crowd.run(2_000, 600, 5_000);
-    crowd.steal([80, 0, 0]);
-    let [starved, after] = [10_000, 2_000].map(|ms| crowd.run(ms, 600, 5_000));
-    assert_eq!((usual.refused, starved.elections, after.refused), (0, 1, 0));
-    assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
+    for seed in 1..=8 {
+        let mut crowd = Crowd::new(seed, 20, Capacity { bytes: 20_000_000, ..AMPLE });
+        let usual = crowd.run(2_000, 600, 5_000);
+        crowd.steal([80, 0, 0]);
+        let [starved, after] = [10_000, 2_000].map(|ms| crowd.run(ms, 600, 5_000));
+        assert_eq!((usual.refused, starved.elections, after.refused), (0, 1, 0));
+        assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
+    }
 }
 
 #[test]
