@@ -5,6 +5,7 @@
 **Cause.** A follower that waits for a snapshot answers its leader, which so stays in office. `status` took a leader for service.
 
 **Fix.** A shard does not serve if the voters that are up and need no snapshot are a minority. `status` then exits with 1, and names both cures.
+A second tester showed that a replica words its wait differently after a reboot. That counts too.
 
 **Not changed.** The metric `leader` is still 1, which is true. The alerts for the process that is down, the recovering replica and the disk do fire.
 

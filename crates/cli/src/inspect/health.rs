@@ -165,8 +165,8 @@ impl Replica {
         self.waiting.as_ref().is_some_and(|why| why.contains(words))
     }
 
-    fn lacks_snapshot(&self) -> bool {
-        self.says("waits for a snapshot") || self.says("is receiving a snapshot")
+    fn is_far_behind(&self) -> bool {
+        ["waits for a snapshot", "is receiving a snapshot", "it is catching up"].iter().any(|words| self.says(words))
     }
 }
 
@@ -177,11 +177,11 @@ impl Group {
         self.replicas.iter().filter(is_ready).count()
     }
 
-    /// A replica that lacks a snapshot keeps its leader in office, but takes no entry.
+    /// A replica that is far behind keeps its leader in office, but takes no new entry.
     fn serves(&self) -> bool {
         let voters = || self.replicas.iter().filter(|it| it.votes);
-        let able = voters().filter(|it| it.state != State::Down && !it.lacks_snapshot()).count();
-        self.leader.is_some() && (2 * able > voters().count() || !voters().any(Replica::lacks_snapshot))
+        let able = voters().filter(|it| it.state != State::Down && !it.is_far_behind()).count();
+        self.leader.is_some() && (2 * able > voters().count() || !voters().any(Replica::is_far_behind))
     }
 
     /// "db1:7400 and db2:7400".
@@ -424,8 +424,8 @@ fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) ->
         (Some(_), Some(replica)) if !group.serves() => (
             format!("not serving, because {}.", why(replica)),
             match down.is_empty() {
-                true => "Wait for a snapshot, which needs room on that node's disk.".into(),
-                false => format!("Start {down}. Or wait for the snapshot, which needs room on {}.", replica.address),
+                true => "Wait for it to catch up, which needs room on its disk.".into(),
+                false => format!("Start {down}. Or wait for {} to catch up, which needs room on its disk.", replica.address),
             },
         ),
         (Some(_), Some(replica)) => {
@@ -688,9 +688,13 @@ mod tests {
 
     #[test]
     fn a_leader_whose_only_follower_lacks_a_snapshot_does_not_serve() {
-        for (third, serves) in [(State::Follower, true), (State::Down, false)] {
+        let restarted = "it is behind its leader's log; it waits for a snapshot";
+        let rebooted = "it cannot prove that its disk is current; it is catching up to entry 9";
+        for (why, third, serves) in
+            [(restarted, State::Follower, true), (restarted, State::Down, false), (rebooted, State::Down, false)]
+        {
             let sound = |address, state| Replica { state, waiting: None, has_store: true, ..recovering(address, "") };
-            let behind = recovering("b", "it is behind its leader's log; it waits for a snapshot");
+            let behind = recovering("b", why);
             let replicas = vec![sound("a", State::Leader), behind, sound("c", third)];
             let group = Group { id: Some(0), leader: Some("a".into()), replicas, ..Group::default() };
             let (what, advice) = group_problem(&group, []).unwrap();
