@@ -9,6 +9,7 @@
 
 In both cases the job then goes to another replica. A limit on each call was not chosen, since a folder that is only slow would fail it, and calls that were given up would pile up.
 A read that fails in the command still counts as damage, so that one bad sector does not keep earlier moments from being restored.
+The first version left a restore's checks to the nodes alone, so a bad sector failed it after a minute and named no moment. A second tester found that. Every third attempt is now made in the command.
 
 **Cost.** A backup into a folder that is full for every node fails after a minute, not at once.
 

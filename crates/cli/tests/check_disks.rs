@@ -218,7 +218,8 @@ fn a_true_folder_that_is_put_back_after_an_old_image_has_every_commit() {
     current.come_back().unwrap();
     shop.cluster.restart(B).unwrap();
     await_asking(&shop);
-    assert!(shop.operator.run(&["accept-risk", &address, "--intact", "--yes"]).unwrap());
+    assert!(!shop.operator.run(&["accept-risk", &address, "--intact", "--yes"]).unwrap(), "a repair has begun");
+    assert!(shop.operator.run(&["accept-risk", &address, "--yes"]).unwrap());
     shop.assert_b_is_rebuilt();
     let resumed = shop.runtime.block_on(async { shop.connect(PATIENCE).await.unwrap().resume(handle).await.map(drop) });
     assert!(matches!(resumed, Err(Error::RolledBack(_))), "{resumed:?}");

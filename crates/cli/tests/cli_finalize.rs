@@ -57,7 +57,11 @@ fn no_cluster_is_finalized_with_an_unfinished_restore_that_has_closed_no_shard()
     let (source, half) = (with_a_backup(), Site::start(1, 1));
     let night = &local(&source, "night");
     interrupt(&half, night, &[]);
-    let marker = half.run(&["scan", "--prefix", MARKER, "--json"]).lines()[0].to_string();
+    let row = half.ok(&["get", MARKER, "--raw"]);
+    // The target's timestamps may be behind those of the cluster that it comes from.
+    let (head, _) = row.split_once(r#""owner""#).unwrap();
+    let row = format!(r#"{head}"owner":"1","deadline":"1","base_lanes":2,"stage":0,"done":[]}}"#);
+    let marker = serde_json::json!({ "key": MARKER, "value": row }).to_string();
     for cure in [&["restore", night, "--overwrite"], &["delete", "--prefix", MARKER]] {
         let (target, finalize) = (unfinalized(), &["finalize", "--ignore-silent-clients"]);
         import(&target, &marker);

@@ -99,6 +99,26 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     assert!(target.ok(&["scan", "--json"]) == expected);
 }
 
+/// A link to itself stands for a bad sector.
+#[test]
+fn a_part_that_nobody_can_read_is_damage_and_the_last_good_moment_is_named() {
+    let (source, target) = (Site::start(1, 1), Site::start(1, 1));
+    let url = &shared(&source, "live");
+    let mut follower = follow(&source, url);
+    kept(&source, url, "early");
+    let folder = source.folder.path().join("live/changes/parts");
+    let list = || Vec::from_iter(fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path()));
+    let sound = list();
+    kept(&source, url, "late");
+    follower.process.kill();
+    for part in list().into_iter().filter(|part| !sound.contains(part)) {
+        fs::remove_file(&part).unwrap();
+        std::os::unix::fs::symlink(&part, &part).unwrap();
+    }
+    let said = target.refused(&["restore", url]);
+    assert!(said.contains("--until"), "{said}");
+}
+
 #[test]
 fn a_part_that_is_missing_damaged_or_foreign_is_named_and_nothing_is_written() {
     let (source, target) = (Site::start(1, 2), Site::start(1, 3));

@@ -19,7 +19,7 @@ use leasehold_proto::{NodeId, Reply, Request, Response};
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 
 /// A task has its parts in memory. One that the command runs itself is smaller, since it runs many.
@@ -190,9 +190,13 @@ pub async fn check(
     });
     let (nodes, is_shared) = (&db.map().nodes, archive.store.is_shared());
     let (failed, is_recent) = (&RefCell::new(HashMap::new()), |at: &Instant| at.elapsed() < AVOIDED_FOR);
+    let in_the_command = &Semaphore::new(CHECKS_IN_THE_COMMAND);
     let check = async |(mut turn, parts): (usize, &[Part])| {
+        let first_turn = turn;
         let attempt = || {
             turn += 1;
+            // A node cannot tell a bad sector from a failure of its own mount, so it calls neither damage.
+            let is_for_a_node = is_shared && (turn - first_turn) % 3 != 0;
             // One that hangs would hold up every round.
             let in_turn = nodes.iter().map(|node| node.id).cycle().skip(turn % nodes.len()).take(nodes.len());
             let node = in_turn
@@ -200,10 +204,11 @@ pub async fn check(
                 .expect("a map has nodes");
             let (parts, archive) = (parts.to_vec(), archive.clone());
             async move {
-                if is_shared {
+                if is_for_a_node {
                     let checked = jobs::run_on(db, node, &Job::Check { grant: archive.grant().await?, parts }).await;
                     return checked.inspect_err(|_| _ = failed.borrow_mut().insert(node, Instant::now()));
                 }
+                let _turn = in_the_command.acquire().await;
                 on_any_thread(async move { task::check(&archive, parts).await }).await
             }
         };
