@@ -117,8 +117,21 @@ With only the client at a lower priority, the old build's row fell below 10 comm
 The simulator shows a like collapse in `a_hot_row_goes_on_through_a_burst_that_saturates_its_client`, which is expected to fail. A client that can handle 4,000 packets a second is given 4,000 payments a second.
 In the burst's first three seconds the row made 21, 1 and 0 commits, against 300 a second with no limit. That client has one queue for all its messages, and the real one lets heartbeats pass, so the causes may differ.
 There, each handoff takes one trip through that queue, which grows by the newcomers' refusals. The coordinator begins to refuse only after 2.4 s, when its answers take over a second. The row is back at 240 commits a second
-from 4.5 s, and falls again at 6.5 s, once the admitted share has grown to all. Any queue that this throttle tolerates is too long for a hot row, so the cure would be a bound on each key's unanswered first calls. That was not built.
+from 4.5 s, and falls again at 6.5 s, once the admitted share has grown to all. Any queue that this throttle tolerates is too long for a hot row, so the cure seemed to be a bound on each key's unanswered first calls. That was [tried later](#tried-and-not-kept-pacing-a-rows-newcomers).
 
 The same burst, once each on later builds: at ordinary priority and a load near 400 the row fell to 120 commits a second, and 7,300 still waited at the end. At high priority, with the rule for a crawling queue, it kept 781 and worked its queue off.
 
 Two more runs at ordinary priority failed. At a load of 160 the row made only 207 commits a second before the burst. At 60 it made 200 to 740 during and after it, and fell to 63 only as 12,000 waiters timed out together. That dip was not traced.
+
+### Tried, and not kept: pacing a row's newcomers
+
+I built the bound on each key's unanswered first calls. Once one had been unanswered for some time, a coordinator kept only eight on their way. The others waited in it, in order, within their `lock_wait`, and none was refused there.
+
+| Pacing began | In the simulator | On real nodes, with a starved client, beside the old build |
+|---|---|---|
+| After 50 ms | The saturated client's row kept 150 commits a second. But at 300 kB/s no gate refused the burst, and 2 seeds of 8 collapsed after a change of leader | Each client on its own busy core: 321 and 390 commits in the worst 3 s, against 86 and 190. On one core together, both stood still |
+| After 0.15 s, and not while the leader grants a window | The test passed. So did 32 seeds of 32 at 300 kB/s, and 70 of 70 at 250 kB/s | In four pairs of five the row crawled for 12 s, against 6 s |
+
+So it passes the simulator's test and lengthens the real collapse. That test limits packets, and a real client also runs out of time for newcomers that send nothing.
+My guess, not traced, is that pacing hides the pile of calls from the throttle. That refuses for free, whereas each paced newcomer costs a round trip. A next attempt should refuse at the row's gate, and be judged on real processes.
+In the simulator the row also stalled for up to 2 s whenever thousands of waiters timed out together, since each sends a last try and a rollback.

@@ -19,6 +19,8 @@ So a list of a thousand transactions crosses the replicas' links up to ten times
 
 None is in. Only the last cures it, and the last three give up what keeps a live lease when a link or a follower fails.
 
+**Also tried.** [Pacing a row's newcomers](../starved-hot-row.md#tried-and-not-kept-pacing-a-rows-newcomers) passed 70 seeds of 70 at 250 kB/s, and 13 of 14 at 200 kB/s. It leaves the cause, and made a starved client worse.
+
 **Not built.** Holding heartbeats back while a link is late, so that a newer one replaces an older. The leader would have to know that some are held back before it expires a lease, which needs a new message.
 
 **Test.** `a_hot_row_on_narrower_links_goes_on_eight_seconds_after_a_change_of_leader` is expected to fail. With no forwarding, 1 of its 30 seeds still fails, which was not traced.

@@ -18,4 +18,5 @@ Work that reads a busy counter and takes over a second [must still lock it](seri
 
 **Why the tests missed it.** One story showed that a prelock gives way, and another that a reader gets through beside rivals that wait. None had both. The seeds do not judge that a run gets through.
 
-**Test.** The story `a_third_attempt_gets_through_beside_rivals_that_do_not_wait`.
+**Test.** The story `a_third_attempt_gets_through_beside_rivals_that_do_not_wait`. In the tester's script, all 15 such runs commit at their third attempt.
+`slow_work_that_reads_a_busy_counter_gets_through` is expected to fail.

@@ -46,3 +46,18 @@ fn a_key_whose_release_was_lost_is_no_guard_key() {
     assert!(locks(""));
     assert!(locks("cut bob from seat; "), "she conflicts");
 }
+
+/// journal/bugs/readers-starve-beside-calls-that-do-not-wait.md.
+#[test]
+#[should_panic(expected = "her last attempt conflicts")]
+fn slow_work_that_reads_a_busy_counter_gets_through() {
+    let commits = |work| {
+        tell(&format!(
+            "shop: put seat/left 10; shop: commit; ann: begin attempt:9 serializable; ann: prelock seat/left; \
+            ann: get seat/left; bob: take 1 from seat/left; bob: commit; advance {work}; ann: put order/7 paid; ann: commit"
+        ))
+        .contains("ann: committed")
+    };
+    assert!(commits("300ms"));
+    assert!(commits("1300ms"), "her last attempt conflicts");
+}
