@@ -596,6 +596,26 @@ fn an_old_store_is_set_aside_although_the_snapshot_overtakes_its_leaders_probe()
 }
 
 #[test]
+fn a_new_leader_rebuilds_its_only_follower_at_once_although_it_has_just_learnt_that_it_is_old() {
+    let (mut cluster, _) = with_a_rebuilt_leader(13, 1);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+    cluster.start(3);
+    pass_without(&mut cluster, 200, "Mend(");
+    cluster.kill(2);
+    command(&mut cluster, 1, Command::Scrub);
+    cluster.kill(3);
+    cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).is_none());
+    cluster.step();
+    cluster.start(3);
+    // Node 3 reports to node 1 before either can know that it is behind.
+    pass_without(&mut cluster, 400, "AskVote");
+    cluster.wait_for(1_000, |cluster| cluster.said("shard 0: installed a snapshot") == 2);
+    cluster.start(2);
+    cluster.wait_for(5_000, agree);
+    assert!(cluster.has(1, &key(10)));
+}
+
+#[test]
 fn a_replaced_store_waits_for_a_lender_whose_log_has_yet_to_reach_the_snapshot() {
     let (mut cluster, _) = with_a_rebuilt_leader(13, 1);
     (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
@@ -976,6 +996,30 @@ fn a_move_keeps_the_last_copy_on_a_drained_node_that_only_the_leader_cannot_reac
     assert!(survives(Vec::new(), 3_000, 0));
     assert!(survives(vec![(1, 2), (2, 1)], 3_000, 0), "the move has deleted the last copy");
     assert!(survives(vec![(1, 2), (2, 1)], 10, 2_500) && survives(vec![(2, 1)], 10, 2_500));
+}
+
+/// An open bug: journal/bugs/drained-node-given-up.md.
+#[test]
+#[should_panic(expected = "the move has deleted the last copy")]
+fn a_node_that_is_down_for_long_while_it_is_drained_still_gives_its_last_copy() {
+    let survives = |is_drained| {
+        let mut cluster = selling(29, 10);
+        cluster.add_node();
+        cluster.pass(10_000);
+        let voters = cluster.replica(1, SHARD).unwrap().voters;
+        assert!(voters.contains(&2));
+        voters.into_iter().filter(|&id| id != 2).for_each(|id| damage(&mut cluster, id, 0..10, 0));
+        if is_drained {
+            assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
+        }
+        cluster.kill(2);
+        cluster.pass(cluster.tuning.dead_after_ms + 5_000);
+        cluster.start(2);
+        cluster.pass(5_000);
+        reads(&mut cluster, 9)
+    };
+    assert!(survives(false));
+    assert!(survives(true), "the move has deleted the last copy");
 }
 
 /// Two followers have nothing but greetings to send each other.

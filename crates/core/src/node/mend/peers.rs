@@ -50,7 +50,7 @@ pub struct Peer {
     /// The part in which that store has no hole, and its last entry.
     pub readable: RangeSet,
     pub at: LogEnd,
-    /// It may have mended something since. It is asked again once nothing else is left to fetch.
+    /// It may have mended something since. It is asked again once nothing else is left to fetch, or at once if it is awaited.
     has_gained: bool,
     pub checked_at: u64,
     rechecks: u32,
@@ -183,7 +183,7 @@ impl Peers {
     /// Whether a fetch from that peer keeps an awaited store from its turn.
     pub fn is_in_the_way(&self, id: NodeId, holes: &RangeSet) -> bool {
         self.peers.get(&id).is_some_and(|peer| !peer.is_awaited)
-            && self.peers.values().any(|peer| peer.is_awaited && !peer.may_cover(holes).is_empty())
+            && self.peers.values().any(|peer| peer.is_awaited && (peer.has_gained || !peer.may_cover(holes).is_empty()))
     }
 
     pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Peer> {
@@ -212,6 +212,7 @@ impl Peers {
 
     /// What to fetch next. The hole of `wanted` goes first, and an old store last unless it is awaited.
     pub fn choose(&mut self, now: u64, holes: &RangeSet, wanted: Option<(Part, &[u8])>) -> Option<Choice> {
+        self.peers.values_mut().filter(|peer| peer.has_gained && peer.is_awaited).for_each(Peer::forget);
         self.best(now, holes, wanted).or_else(|| {
             self.peers.values_mut().filter(|peer| peer.has_gained).for_each(Peer::forget);
             self.best(now, holes, wanted)
