@@ -20,7 +20,8 @@ Now a parent that is about to trim past a peer has its heirs on that node scrub,
 **Cost.** A long absence makes the other replicas read their stores once, at up to 400 MiB/s a node, and their logs grow meanwhile. A disk that has used up half its reserve does not wait, since a scrub needs room to end.
 Damage that strikes both replicas after that scrub still leaves only a store that is not current.
 
-**Why the tests missed it.** The simulator's seeds never damage one range on two replicas, and the scripted tests scrubbed before the log was trimmed, or damaged the rows afterwards.
+**Why the tests missed it.** The simulator's seeds never damaged one range on two replicas, and the scripted tests scrubbed before the log was trimmed, or damaged the rows afterwards.
+The seeds now do, about 1,350 times in 750 runs. They no longer excuse a loss beside an old store if the damage struck while all replicas were up and level.
 
 **Test.** `the_log_is_kept_for_an_absent_replica_although_nobody_has_met_the_damage_that_it_can_mend`, `a_parent_keeps_its_log_for_a_replica_that_has_missed_the_split_and_can_mend_the_child`, and the planted bug `trim_does_not_scrub`.
 

@@ -57,14 +57,16 @@ fn three_replicas_that_are_damaged_in_different_places_mend_each_other() {
         let harmed = sparing_last_copies(&rows, &mended);
         let mut spared = rows.clone();
         spared.iter_mut().zip(&harmed).for_each(|(rows, harmed)| rows.retain(|row| !harmed.contains(row)));
-        for turn in [harmed, spared].into_iter().filter(|turn| turn.iter().any(|rows| !rows.is_empty())) {
+        for mut turn in [harmed, spared].into_iter().filter(|turn| turn.iter().any(|rows| !rows.is_empty())) {
+            if !has_large_values(&turn) {
+                turn[0].push(0);
+            }
             site.damage(&turn);
-            let only_reads_meet = has_large_values(&turn) && !reads_first;
             mended.iter_mut().zip(turn).for_each(|(mended, rows)| mended.extend(rows));
             if reads_first {
                 site.assert_has_all_orders();
             }
-            assert!(site.scrub() > 0 || !only_reads_meet);
+            assert!(site.scrub() > 0 || reads_first);
             assert_all_is_mended(&site);
         }
         rows.rotate_left(1);

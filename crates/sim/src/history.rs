@@ -50,6 +50,8 @@ pub struct History {
     pub repairs: Vec<(Micros, Micros)>,
     /// A replica whose store was beyond every log while the leader had holes, and a range that another had damaged then.
     pub stranded: Vec<(leasehold_proto::GroupId, leasehold_proto::NodeId, leasehold_core::rows::Hole)>,
+    /// Each range that was damaged, and whether all the shard's replicas were up and level then.
+    pub damage: Vec<(leasehold_proto::GroupId, leasehold_core::rows::Hole, bool)>,
     /// When a shard called a key damaged, while the replicas that may have had a sound copy were away.
     pub last_copies: Vec<(leasehold_proto::GroupId, Option<Key>, Micros)>,
     /// The holds that an application has asked to roll back or to settle.

@@ -36,6 +36,7 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
         "judged: listings",
         "judged: leaders",
         "fault: bad disk",
+        "fault: range damaged on two replicas",
         "fault: power loss",
         "fault: relapse",
         "fault: machine shut down",

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use serde_json::Value;
 
 use super::disks;
 use super::node_faults::Nemesis;
@@ -51,6 +52,8 @@ impl Nemesis<'_> {
         }
         self.sleep(0..2_000);
         if self.rng.random_bool(0.5) {
+            // The others scrub once for each absence, so this one must not continue one from before the damage.
+            self.operator.wait_until(PATIENCE, has_caught_up)?;
             self.kill(&[victim])?;
         }
         if let Some(report) = self.operator.scrub(PATIENCE)? {
@@ -73,6 +76,12 @@ impl Nemesis<'_> {
         }
         Ok(flips)
     }
+}
+
+fn has_caught_up(status: &Value) -> bool {
+    let shards = status["shards"].as_array().into_iter().flatten();
+    let mut replicas = shards.filter_map(|shard| shard["replicas"].as_array()).flatten();
+    !status.is_null() && replicas.all(|it| it["state"] == "leader" || it["state"] == "follower")
 }
 
 fn list(dir: &Path) -> io::Result<Vec<PathBuf>> {

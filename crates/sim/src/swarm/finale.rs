@@ -40,7 +40,7 @@ impl Run {
         })?;
         // An old store with the last copy of a range neither catches up nor leaves, so its disk goes on counting as bad.
         let whole = self.attend_to_disks().and_then(|()| self.await_whole());
-        whole.or_else(|evidence| if self.lost_ranges().is_empty() { Err(evidence) } else { Ok(()) })?;
+        whole.or_else(|evidence| if self.lacks_only_old_stores() { Ok(()) } else { Err(evidence) })?;
         self.await_that("every transaction ends", 60 * SECOND, |run| run.is_idle())?;
         self.await_that("no lock is left", self.time_to_unlock(), Run::is_unlocked)?;
         // One whose keys have all been unlocked may be left. If it is late, that is for the checks to say.
@@ -52,12 +52,25 @@ impl Run {
                 .all(|it| verdicts.contains_key(&it))
         });
         self.await_that("every row with a ttl has expired", 30 * SECOND, |run| {
-            !run.mix.listing || run.world.history.yet_to_expire().is_empty() || !run.lost_ranges().is_empty()
+            let is_lost = |key: &Key| run.lost_ranges().iter().any(|it| it.0 == run.world.newest_map().shard_of(key));
+            !run.mix.listing || run.world.history.yet_to_expire().iter().all(is_lost)
         })?;
         let audit = self.audit()?;
         self.await_feeds()?;
         self.await_mended()?;
         Ok(audit)
+    }
+
+    /// Whether some range is lost, and every group is whole that cannot have an old store for one.
+    fn lacks_only_old_stores(&self) -> bool {
+        let (world, map, lost) = (&self.world, self.world.newest_map(), self.lost_ranges());
+        let is_whole = |group| {
+            let replica = |&node: &NodeId| world.status(node)?.replicas.into_iter().find(|it| it.group == group);
+            let mut replicas = map.replicas(group).iter().map(replica);
+            world.leader(group).is_some() && replicas.all(|it| it.is_some_and(|it| it.waiting.is_none()))
+        };
+        let may_keep = |group| lost.iter().any(|(shard, _)| map.lineage(*shard).any(|it| it == group));
+        !lost.is_empty() && map.groups().all(|group| may_keep(group) || map.planned() == Some(group) || is_whole(group))
     }
 
     fn await_mended(&mut self) -> Step {

@@ -1,6 +1,6 @@
 //! Damages ranges of the stores, on any number of a shard's replicas at once.
 //!
-//! No two of the ranges overlap, so every row stays sound on some replica. No node counts as being in trouble for it:
+//! Two of them may lose the same rows, which then stay sound on a third. No node counts as being in trouble for it:
 //! leases and handoffs must keep their times.
 
 use super::mix::pick;
@@ -8,6 +8,7 @@ use super::{Cue, Run};
 use crate::check::Promise;
 use crate::disk::Rot;
 use crate::time::{MS, SECOND};
+use crate::trouble::Trouble;
 use leasehold_coordinator::Error;
 use leasehold_core::range_set::RangeSet;
 use leasehold_core::rows::{Hole, Part, Space};
@@ -26,7 +27,12 @@ impl Run {
         if good_disks >= 2 && self.mislaid.is_none() {
             for _ in 0..=self.within(5) {
                 let (node, range) = (pick(&mut self.world.rng, &replicas), self.range_near(&key));
-                self.damage(node, shard, range);
+                self.damage(node, shard, range.clone());
+                // Unnoticed, so that only a scrub or a read finds it.
+                let twin = replicas[(self.world.now / MS) as usize % replicas.len()];
+                if self.world.now.is_multiple_of(3) && twin != node && self.leaves_a_sound_copy(twin, shard, &range) {
+                    self.lose(twin, shard, Rot { range, spared: 0, found_at: self.world.now + 10 * SECOND });
+                }
             }
         }
     }
@@ -46,28 +52,74 @@ impl Run {
     }
 
     fn damage(&mut self, node: NodeId, shard: GroupId, range: Hole) {
-        let overlaps =
-            |other| self.world.medium(other).damaged_ranges().any(|(of, it)| of == shard && it.overlaps(&range));
-        if self.world.nodes().filter(|&other| other != node).any(overlaps) {
+        if self.world.nodes().any(|other| other != node && self.has_lost(other, shard, &range)) {
             return;
         }
         let (spared, unnoticed) =
             (pick(&mut self.world.rng, &[0, 0, 1, 2]), pick(&mut self.world.rng, &[MS, 2 * SECOND]));
         let found_at = self.world.now + self.within(unnoticed);
-        self.world.note(format_args!("! n{node} loses {range:?} of shard {shard}, but for {spared} versions"));
-        self.world.findings.tally.count("fault: damaged range");
-        self.world.medium(node).damage_range(shard, Rot { range, spared, found_at });
+        self.lose(node, shard, Rot { range, spared, found_at });
     }
 
-    /// The only sound copy of a range can be on a replica that no log reaches, if the others find the damage after they have
-    /// trimmed theirs. These are the ranges that the leaders call lost, where the others were damaged while that was so.
+    fn lose(&mut self, node: NodeId, shard: GroupId, rot: Rot) {
+        let Rot { range, spared, .. } = &rot;
+        self.world.note(format_args!("! n{node} loses {range:?} of shard {shard}, but for {spared} versions"));
+        self.world.findings.tally.count("fault: damaged range");
+        if self.world.nodes().any(|other| other != node && self.has_lost(other, shard, range)) {
+            self.world.findings.tally.count("fault: range damaged on two replicas");
+        }
+        self.world.history.damage.push((shard, range.clone(), self.is_level(shard)));
+        self.world.medium(node).damage_range(shard, rot);
+    }
+
+    /// A store that has yet to apply a split has the child's rows.
+    fn has_lost(&self, node: NodeId, shard: GroupId, range: &Hole) -> bool {
+        let (medium, map) = (self.world.medium(node), self.world.newest_map());
+        let own = map.lineage(shard).find(|&it| medium.folder.stores.keys().any(|store| store.group == it));
+        medium.damaged_ranges().any(|(of, it)| Some(of) == own && it.overlaps(range))
+    }
+
+    /// Whether another replica will keep that range. It may be down, or behind.
+    fn leaves_a_sound_copy(&self, node: NodeId, shard: GroupId, range: &Hole) -> bool {
+        let (world, map) = (&self.world, self.world.newest_map());
+        let has_store = |&id: &NodeId| {
+            let medium = world.medium(id);
+            medium.folder.stores.keys().any(|store| store.group == shard) && !medium.has_damaged_store()
+        };
+        map.replicas(shard).iter().all(|id| has_store(id) && !world.is_bad(*id))
+            && map.moves.iter().all(|it| it.group != shard)
+            && map.replicas(shard).iter().any(|&other| other != node && !self.has_lost(other, shard, range))
+    }
+
+    /// Whether no replica has been away of late, and each has every entry that another could be about to trim.
+    fn is_level(&self, shard: GroupId) -> bool {
+        let world = &self.world;
+        let replica = |&node: &NodeId| {
+            let is_well = world.timeline.never(Trouble::Node(node), world.now.saturating_sub(SECOND), world.now);
+            let mut replicas = world.status(node).filter(|_| is_well && !world.is_bad(node))?.replicas.into_iter();
+            replicas.find(|it| it.group == shard && it.is_current && it.waiting.is_none())
+        };
+        let replicas: Option<Vec<_>> = world.newest_map().replicas(shard).iter().map(replica).collect();
+        replicas.is_some_and(|all| all.iter().all(|one| all.iter().all(|other| one.last_index >= other.checkpointed)))
+    }
+
+    /// The only sound copy of a range can be on a replica that no log reaches, if the others are damaged after they have
+    /// scrubbed for its absence. These are the ranges that the leaders call lost, where that may have been so. Damage that is
+    /// older than the absence excuses nothing.
     pub(super) fn lost_ranges(&self) -> Vec<(GroupId, DamagedRange)> {
         let stranded = &self.world.history.stranded;
         let of = |shard| {
             let replicas = self.world.status(self.world.leader(shard)?)?.replicas;
             let ranges = replicas.into_iter().find(|it| it.group == shard)?.integrity.lost_ranges;
+            let [early, late] = [true, false].map(|was_level| {
+                let is_inherited = |of| self.world.newest_map().lineage(shard).any(|it| it == of);
+                let damage = self.world.history.damage.iter().filter(|it| is_inherited(it.0) && it.2 == was_level);
+                RangeSet::from_iter(damage.map(|it| it.1.clone()))
+            });
+            let holes = RangeSet::from_iter(stranded.iter().filter(|it| it.0 == shard).map(|it| it.2.clone()));
+            let excused = holes.without(&early.without(&late));
             let is_explained = move |range: &DamagedRange| {
-                let mut holes = stranded.iter().filter(|it| it.0 == shard).map(|it| DamagedRange::from(&it.2));
+                let mut holes = excused.iter().map(DamagedRange::from);
                 let begins_before = |one: &DamagedRange, other: &DamagedRange| Some(&one.start) < other.end.as_ref();
                 holes.any(|it| it.contents == range.contents && begins_before(&it, range) && begins_before(range, &it))
             };
