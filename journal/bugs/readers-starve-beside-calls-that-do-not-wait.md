@@ -20,3 +20,12 @@ Work that reads a busy counter and takes over a second [must still lock it](seri
 
 **Test.** The story `a_third_attempt_gets_through_beside_rivals_that_do_not_wait`. In the tester's script, all 15 such runs commit at their third attempt.
 `slow_work_that_reads_a_busy_counter_gets_through` is expected to fail.
+
+## Work that also waits for a row
+
+The next tester, a model too, showed that all ten attempts still failed if the work also locked a row for which it had to wait. Every attempt released its weak prelocks before it stood in line.
+
+From a serializable run's third attempt on they now stay, and count as earlier locks, as firm ones do. If its wait closes a cycle, it releases them and goes on.
+**The cost:** writers of the row wait as long as that attempt does, and a rival that holds other rows and closes such a cycle fails as `deadlock`. 0.4.0 did both from the second attempt.
+
+**Test.** The story `a_third_attempt_keeps_its_prelocks_while_it_waits`.

@@ -305,7 +305,7 @@ impl InOrder {
     /// After it has been told of a cycle. Returns whether prelocks may have closed that, so that the call goes on.
     pub fn start_again_without_prelocks(&mut self, txn: &mut Transaction, world: &mut World) -> bool {
         let has_given_them_back = self.earlier && !txn.holds_any();
-        if txn.prelocks.firm.is_empty() && !has_given_them_back {
+        if !txn.waits_with_prelocks() && !has_given_them_back {
             return false;
         }
         self.undo(txn, world);
@@ -322,7 +322,7 @@ impl InOrder {
         start: &StartTs,
         give_up_at: Micros,
     ) -> Advance<()> {
-        if !txn.prelocks.weak.is_empty() && self.parts.iter().any(Part::is_blocked) {
+        if txn.must_release_before_waiting() && self.parts.iter().any(Part::is_blocked) {
             self.undo(txn, world);
             self.reset();
             txn.release_prelocks(world, |txn, key| txn.prelocks.weak.contains(key));
@@ -426,7 +426,7 @@ impl InOrder {
         let identity = txn.identity();
         // Until the record is durable only the primary may queue.
         let turn = if identity.opened { index == self.prefix } else { part.shard == identity.txn.primary };
-        let can_wait = self.wait_until.is_some() && txn.prelocks.weak.is_empty();
+        let can_wait = self.wait_until.is_some() && !txn.must_release_before_waiting();
         let may_wait = turn && can_wait && (part.is_in_line() || !self.parts.iter().any(Part::is_in_line));
         let left = self.wait_until.filter(|_| may_wait).map(|end| end.saturating_sub(world.now()));
         let at_once = if self.wait_until.is_none() && self.last_try.is_none() { Wait::Never } else { Wait::No };

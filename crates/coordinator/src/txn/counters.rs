@@ -94,7 +94,7 @@ impl Transaction {
         let resumes = self.identity.as_ref().and_then(|identity| identity.resumes.as_ref());
         resumes.is_some_and(|hold| hold.has_unlocked)
             || !self.held.is_empty()
-            || !self.prelocks.firm.is_empty()
+            || self.waits_with_prelocks()
             || self.counters.values().any(|counter| counter.reserved.is_some())
     }
 

@@ -37,6 +37,17 @@ impl Prelocks {
 }
 
 impl Transaction {
+    /// Whether it has prelocks that go before it waits for another row. A row that the work only reads never gets a firm one,
+    /// so from a serializable run's third attempt on the weak ones stay too.
+    pub fn must_release_before_waiting(&self) -> bool {
+        let keeps = self.options.serializable && self.options.nonce.is_some_and(|nonce| nonce.attempt > 1);
+        !self.prelocks.weak.is_empty() && !keeps
+    }
+
+    pub fn waits_with_prelocks(&self) -> bool {
+        !self.prelocks.firm.is_empty() || !self.prelocks.weak.is_empty() && !self.must_release_before_waiting()
+    }
+
     pub fn release_prelocks(&mut self, world: &mut World, which: impl Fn(&Transaction, &Key) -> bool) {
         let keys = self.prelocks.weak.union(&self.prelocks.firm).filter(|key| which(self, key));
         let keys = Vec::from_iter(keys.map(|key| (key.clone(), Expect::Any)));
