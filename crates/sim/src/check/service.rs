@@ -15,7 +15,13 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
             let (from, until) = (started.saturating_sub(SECOND), started + PROMPT);
             let steady =
                 |it| timeline.reached(txn.app, it, from, until) && timeline.failures(it, from, until).count() == 0;
-            if timeline.groups().all(steady) {
+            // A call waits for the only sound copy of a range, if that node has been in trouble since it was first needed.
+            let lacks_a_copy = history.sole_sources.iter().any(|&(node, at)| {
+                let mut seconds = (at..until).step_by(SECOND as usize);
+                at < until
+                    && seconds.all(|it| !timeline.never(Trouble::Node(node), it.min(started + SECOND), it + SECOND))
+            });
+            if timeline.groups().all(steady) && !lacks_a_copy {
                 findings
                     .broken(Promise::Service, format!("{} waited from {} to {}", name(txn), At(started), At(ended)));
             }

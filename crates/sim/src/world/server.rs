@@ -229,6 +229,17 @@ impl World {
         }
     }
 
+    fn witness_sole_sources(&mut self, id: NodeId, group: GroupId) {
+        let lost =
+            |node| Vec::from_iter(self.medium(node).damaged_ranges().filter(|it| it.0 == group).map(|it| it.1.clone()));
+        let sole = Vec::from_iter(lost(id).into_iter().filter_map(|hole| {
+            let replicas = self.newest_map().replicas(group).iter().copied();
+            let mut sound = replicas.filter(|&node| !lost(node).iter().any(|it| it.overlaps(&hole)));
+            Some((sound.next()?, self.now)).filter(|_| sound.next().is_none())
+        }));
+        self.history.sole_sources.extend(sole);
+    }
+
     /// The nodes say that no log can bring this replica up to date. That counts only if the running ones' logs bear it out,
     /// and only for the ranges that are damaged elsewhere now.
     fn witness_stranded(&mut self, id: NodeId, group: GroupId) {
@@ -268,6 +279,7 @@ impl World {
                 }
                 node::Event::Damaged { group, .. } => {
                     self.findings.tally.count("replicas found damaged");
+                    self.witness_sole_sources(id, group);
                     let earlier = self.history.stranded.iter().filter(|it| it.0 == group).map(|it| it.1);
                     std::collections::BTreeSet::from_iter(earlier)
                         .into_iter()
