@@ -256,7 +256,11 @@ async fn open(
     let Some(handle) = handle else {
         return Ok((db.begin_with(if asked.pinned { options.pinned() } else { options }).await?, None));
     };
-    let mut txn = db.resume_on_behalf(handle.parse()?, options, |length| lease.wait_under(length)).await?;
+    let wait_under = |length: Duration| {
+        caller.longest.raise_to(length.as_millis() as u32);
+        lease.wait_under(length)
+    };
+    let mut txn = db.resume_on_behalf(handle.parse()?, options, wait_under).await?;
     let (next_handle, turn) = txn.next_handle().zip(txn.turn()).expect("it has resumed a hold");
     let lease_ms = txn.lease_length().as_millis() as u32;
     let resumed = Kind::Resumed(api::Resumed { lease_ms, next_handle: next_handle.to_string(), turn });
