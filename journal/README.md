@@ -59,6 +59,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [steal-time](steal-time.md): A leader steps down if its host keeps taking its processor time.
 - [handoffs-on-a-saturated-machine](handoffs-on-a-saturated-machine.md): Slow transfers keep clear of handoffs, and a slow election is no outage.
 - [excuses-for-p4](excuses-for-p4.md): Which late handoffs the judges excuse, and why.
+- [strictness-of-tests](strictness-of-tests.md): A second reader's check of the tests that were changed in this round.
 - [log-for-an-absent-zone](log-for-an-absent-zone.md): Replicas keep log for a peer while that is cheaper than a snapshot.
 - [catching-up](catching-up.md): A snapshot is scanned while writes go on, and sent in a window of chunks.
 

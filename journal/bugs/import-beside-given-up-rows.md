@@ -11,3 +11,9 @@
 **Cost.** A new variant in format 7, and one more round of locks in that case.
 
 **Test.** `an_import_into_given_up_rows_waits_for_a_lock`.
+
+## A transaction with a token
+
+A tester, which is a model, showed that a Python transaction that only writes such rows fails as `damaged`, with no holder at all. It has a token and has read nothing, so its commit locks first, and those locks do not say that they are blind.
+The fix above begins again under a new identity, which a token forbids. It would have to lock again under the same one. There was no time for that, so it is open, and
+`a_transaction_that_has_a_token_and_has_read_nothing_writes_a_given_up_row` is expected to fail.

@@ -14,3 +14,8 @@ The other way round, a silent webhook whose client had 600 s kept a hold of 5 s 
 **Tests.** `a_resumer_that_waits_for_memory_survives_a_pause_within_its_holds_lease` and `a_silent_resumer_that_waits_for_memory_keeps_its_hold_only_for_the_holds_lease`.
 
 **Cost.** One timer for each resume at a gateway.
+
+## A cut while it waits
+
+The next tester, a model too, lost a hold with a lease of 30 s in a cut of 8 s. The resume was its connection's first call, and the gateway capped TCP's wait between retransmissions only once a transaction had opened.
+It now does so when the wait begins. The test is `a_resumer_that_waits_on_a_new_connection_is_pinged_soon_after_a_cut`.

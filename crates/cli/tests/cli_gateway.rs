@@ -263,13 +263,14 @@ async fn resumed_holds_stay_within_a_few_times_the_gateways_memory() {
 }
 
 /// A gateway whose memory for resumes is taken for as long as the returned application lives.
-async fn crowded_gateway(site: &Site) -> (Talk, GatewayClient<Channel>, App) {
+async fn crowded_gateway(site: &Site) -> (Talk, GatewayClient<Channel>, App, String) {
     let args = ["gateway", "--listen", "127.0.0.1:0", "--threads", "1", "--memory-mib", "2"];
     let mut process = Talk::start(site.command(&args));
-    let mut gateway = GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap();
+    let address = process.listening_on();
+    let mut gateway = GatewayClient::connect(format!("http://{address}")).await.unwrap();
     let mut other = App::open(&mut gateway, resume(large_hold(site, "other", 30, 600, 600).await, 600)).await;
     assert!(matches!(other.answer().await, Kind::Resumed(_)));
-    (process, gateway, other)
+    (process, gateway, other, address)
 }
 
 /// It writes 100 kB to each row. Times are in seconds.
@@ -288,7 +289,7 @@ fn resume(handle: String, lease: u32) -> Request {
 #[tokio::test]
 async fn a_resumer_that_waits_for_memory_survives_a_pause_within_its_holds_lease() {
     let site = Site::start(1, 1);
-    let (_process, mut gateway, other) = crowded_gateway(&site).await;
+    let (_process, mut gateway, other, _) = crowded_gateway(&site).await;
     let mut webhook = App::open(&mut gateway, resume(large_hold(&site, "seat", 1, 60, 6).await, 5)).await;
     tokio::time::sleep(Duration::from_secs(9)).await;
     drop(other);
@@ -300,10 +301,41 @@ async fn a_resumer_that_waits_for_memory_survives_a_pause_within_its_holds_lease
 #[tokio::test]
 async fn a_silent_resumer_that_waits_for_memory_keeps_its_hold_only_for_the_holds_lease() {
     let site = Site::start(1, 1);
-    let (_process, mut gateway, _other) = crowded_gateway(&site).await;
+    let (_process, mut gateway, _other, _) = crowded_gateway(&site).await;
     let _webhook = App::open(&mut gateway, resume(large_hold(&site, "seat", 1, 5, 6).await, 600)).await;
     let db = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap();
     db.begin().await.unwrap().lock(["seat/0"]).await.expect("the seat stays held");
+}
+
+/// With the relay's sockets that hear the application, and the gateway.
+#[cfg(target_os = "linux")]
+async fn relayed(address: &str) -> (GatewayClient<Channel>, [socket2::Socket; 2]) {
+    let mut far = tokio::net::TcpStream::connect(address).await.unwrap();
+    let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let gateway = tokio::spawn(GatewayClient::connect(format!("http://{}", relay.local_addr().unwrap())));
+    let (mut near, _) = relay.accept().await.unwrap();
+    let sockets = [&near, &far].map(|it| socket2::SockRef::from(it).try_clone().unwrap());
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+    (gateway.await.unwrap().unwrap(), sockets)
+}
+
+/// Uncapped, TCP resends the lost ping after about 6.6 s, and then not before 13 s.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_resumer_that_waits_on_a_new_connection_is_pinged_soon_after_a_cut() {
+    if !std::path::Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists() {
+        return eprintln!("skipped: this kernel cannot cap TCP's backoff");
+    }
+    let site = Site::start(1, 1);
+    let (_process, _, _other, address) = crowded_gateway(&site).await;
+    let (mut gateway, [_, socket]) = relayed(&address).await;
+    let mut webhook = App::open(&mut gateway, resume(large_hold(&site, "seat", 1, 60, 6).await, 60)).await;
+    assert!(timeout(Duration::from_secs(4), webhook.answer()).await.is_err(), "it does not wait");
+    socket.attach_filter(&[server_support::DEAF]).unwrap();
+    assert!(timeout(Duration::from_secs(8), webhook.answer()).await.is_err(), "it is not cut off");
+    socket.detach_filter().unwrap();
+    let heard = timeout(Duration::from_secs(4), webhook.responses.message()).await.expect("the ping is late");
+    assert!(matches!(heard.unwrap().unwrap().kind, Some(Kind::Ping(_))));
 }
 
 /// An open bug: docs/protocol.md, "Cuts that lose packets". The application's own TCP resends the lost echo after about
@@ -312,19 +344,11 @@ async fn a_silent_resumer_that_waits_for_memory_keeps_its_hold_only_for_the_hold
 #[tokio::test]
 #[should_panic(expected = "the cut has ended the lease")]
 async fn a_lease_outlasts_a_shorter_cut_that_loses_its_echoes() {
-    use socket2::SockRef;
-    use tokio::net::{TcpListener, TcpStream};
-
     let site = Site::start(1, 2);
     let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
-    let mut far = TcpStream::connect(process.listening_on()).await.unwrap();
-    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let gateway = tokio::spawn(GatewayClient::connect(format!("http://{}", relay.local_addr().unwrap())));
-    let (mut near, _) = relay.accept().await.unwrap();
-    let socket = SockRef::from(&near).try_clone().unwrap();
-    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+    let (mut gateway, [socket, _]) = relayed(&process.listening_on()).await;
 
-    let mut ann = App::lock_for(&mut gateway.await.unwrap().unwrap(), 9_000).await;
+    let mut ann = App::lock_for(&mut gateway, 9_000).await;
     assert!(matches!(ann.answer().await, Kind::Rows(_)));
     let Some(Kind::Ping(ping)) = ann.responses.message().await.unwrap().unwrap().kind else { panic!("no ping") };
     socket.attach_filter(&[server_support::DEAF]).unwrap();
