@@ -51,3 +51,5 @@ No rule can be on time for every stall. A follower must wake to pass its notes o
 **Tried again.** Counting a stall of under 1 s at its full length, and not as one moment, brought that handoff from 12.4 s after the lease to 3.4 s. Every `p5_` story still passed.
 I did not keep it. It still misses P4, and it leaves a follower two or three rounds for its notes, where it has fifteen. One that has been out of touch needs about that many just to get its echo, and no seed starves nodes, so I could not show that P5 holds.
 The safe form is for each follower to say up to when it has sent its notes, and for the grace to end early once all have. That needs a new message.
+
+A tester, which is a model, ran four `chaos` runs on each two cores, and 11 of 32 had late handoffs. In the one that it traced, a node was dead, and stalls of about 0.4 s in a second left shards without a leader for 1.8 s each.
