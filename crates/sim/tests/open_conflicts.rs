@@ -47,7 +47,7 @@ fn a_key_whose_release_was_lost_is_no_guard_key() {
     assert!(locks("cut bob from seat; "), "she conflicts");
 }
 
-/// journal/bugs/readers-starve-beside-calls-that-do-not-wait.md.
+/// This and the next two: journal/bugs/readers-starve-beside-calls-that-do-not-wait.md.
 #[test]
 #[should_panic(expected = "her last attempt conflicts")]
 fn slow_work_that_reads_a_busy_counter_gets_through() {
@@ -60,4 +60,32 @@ fn slow_work_that_reads_a_busy_counter_gets_through() {
     };
     assert!(commits("300ms"));
     assert!(commits("1300ms"), "her last attempt conflicts");
+}
+
+#[test]
+#[should_panic(expected = "her last attempt conflicts")]
+fn quick_work_that_reads_a_counter_and_waits_for_a_buyer_gets_through() {
+    let commits = |seat| {
+        tell(&format!(
+            "shop: put seat/left 10; shop: commit; bob: lock seat/A1; bob: take 1 from seat/left; \
+            ann: begin attempt:9 serializable; ann: prelock seat/left; ann: get seat/left; ann: lock {seat}; \
+            bob: commit; ann: put {seat} ann; ann: commit; advance 3s"
+        ))
+        .contains("ann: committed")
+    };
+    assert!(commits("seat/A2"));
+    assert!(commits("seat/A1"), "her last attempt conflicts");
+}
+
+#[test]
+#[should_panic(expected = "the resumer is the victim")]
+fn a_resumer_gets_a_row_that_a_waiting_retry_has_only_read() {
+    let story = |attempt| {
+        tell(&format!(
+            "ann: begin attempt:{attempt} serializable; ann: prelock seat/A1; ann: get seat/A1; bob: lock seat/A2; \
+            bob: detach 6s; ann: lock seat/A2; cat: resume bob; cat: lock seat/A1; advance 1s"
+        ))
+    };
+    assert!(story(1).contains("cat: holds seat/A1"));
+    assert!(!story(2).contains("cat: fails (deadlock)"), "the resumer is the victim");
 }
