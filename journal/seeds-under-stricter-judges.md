@@ -15,6 +15,12 @@ About 3,400 of each ran before the fixes below. Another 3,000 of `sick`, from 15
 
 ## Later seeds, from 164000000 on
 
+20,000 seeds each of `sick`, `stormy` and `rebooting` ran on 2dd8dedc, and 9, 2 and 1 failed.
+Of the nine `sick` ones only 164018803 (a late election, not traced) still fails on the final code. But the draws have changed since, and 164019545 and 164019607 (P5) were not traced.
+164011536 was the bug of 164000581, and 164012544 was the judge's mistake about a prelock. `stormy` 164009546 is [a drained node that was given up](bugs/drained-node-given-up.md).
+
+On the final code 400 new seeds of each of 15 shapes (not `customer`) ran, from 167000000 on. Four failed, which are in the last two rows.
+
 | Seed | It broke | Cause | Result |
 |---|---|---|---|
 | `sick` 164000581 | P5 | [The way round a congested link was found too late](bugs/slow-way-round-a-congested-link.md) | Fixed |
@@ -23,3 +29,5 @@ About 3,400 of each ran before the fixes below. Another 3,000 of `sick`, from 15
 | `rebooting` 164005409 | Service | An unrelated crash took the place of the planned power cut, and the node was still down when it was judged to have booted | The judge asks whether it runs |
 | `stormy` 164007992 | The feed | A consumer was silent for 4.3 s, and the meta group's clock leapt by 1.8 s. That passed its 6 s | The judge counts such leaps |
 | `sick` 164001957, 165000699 | An election | A congested leader was replaced late. In the second it reached each follower only through the other. Not traced further | Open, with [the others of the kind](bugs/congested-in-turn.md) |
+| `stealing` 167000273, `listing` 167000273, `sparing` 167000036 | Service | Two replicas had lost a range, and the third was paused or down, so `damaged` was true of that range. It was mended within 0.2 s of that node's return. The judge's excuse wants a hole in the named key's own part, but the key was tagged and the hole plain. Probably the calls were scans, which cross both parts | Left, and still failing. Probably the judge's mistake: the kind of call was not checked |
+| `stealing` 167000299 | Service | Likewise, with a plain key and a tagged hole. The third replica lost all packets over 200 bytes, and none of its messages reached the others, which the judge does not count as being away. The range was mended within 0.2 s of that fault's end | The same |
