@@ -1115,3 +1115,24 @@ fn an_old_store_is_kept_for_the_last_copy_of_a_version_that_has_been_overwritten
     }
     cluster.wait_for(3_000, |cluster| store_count(cluster, 3) == 1 && agree(cluster));
 }
+
+/// An open bug: journal/bugs/set-aside-store-keeps-deleted-rows.md. No purge erases a row that its store takes to be live.
+#[test]
+#[should_panic(expected = "the old store keeps a deleted row")]
+fn a_store_that_is_set_aside_keeps_no_deleted_row_outside_the_damage() {
+    let is_kept = |is_given_up| {
+        let mut cluster = with_an_old_store(Cluster::with_history(8, 3, 1, 30_000), 0);
+        cluster.pass(10_000);
+        assert_eq!((integrity(&cluster, 3).older_copy, store_count(&mut cluster, 3)), (Some(3), 2));
+        overwrite(&mut cluster, 50, None);
+        for lost in integrity(&cluster, 1).lost_ranges.into_iter().filter(|_| is_given_up) {
+            let give_up = Command::GiveUp(lost);
+            cluster.wait_for(3_000, |cluster| command(cluster, 1, give_up.clone()) == Some(Response::Done));
+        }
+        cluster.pass(90_000);
+        assert!(has_rejoined(&mut cluster, 3) && !stores(&mut cluster, 1, 50) && !stores(&mut cluster, 2, 50));
+        stores(&mut cluster, 3, 50)
+    };
+    assert!(!is_kept(true));
+    assert!(!is_kept(false), "the old store keeps a deleted row");
+}
