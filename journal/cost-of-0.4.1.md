@@ -31,3 +31,15 @@ After the fixes to runtimes' hangs, full disks and large commits:
 
 No run refused a transaction, lost a lease or failed its audit. Latency follows the host's load in both builds. Only the first pair had a quiet host, and there the latency is equal and the clients take 3% more CPU.
 The later changes to admission and to holds' saved reads were not timed.
+
+The release's code:
+
+| Build | Checkout p50, ms | p99, ms | Refused | Nodes' CPU, µs | Clients' | Waiting for the host, s |
+|---|---|---|---|---|---|---|
+| c5f087bb (0.4.0) | 7.3, 118.1, 12.3 | 50, none, none | 0, 41,737, 21,356 | 436, 266, 377 | 188, 171, 178 | 3, 1,217, 94 |
+| 675beecd | 8.9, 7.6, 7.7 | 53, 613, none | 0, 0, 77,585 | 420, 421, 422 | 199, 192, 191 | 226, 80, 24 |
+
+No run lost a lease or failed its audit. The host was busy, and both builds refused transactions, so these runs neither show a cost in latency nor rule one out. The last run's refusals came with little waiting for the host, and are not explained.
+Against the one quiet run of 0.4.0, the nodes take 3% less CPU and the clients 2 to 6% more.
+
+`bench heartbeats` had a `rate_ratio` of 0.86, 0.86 and 1.01 on 0.4.0, and of 1.09, 0.76 and 0.98 on 2dd8dedc, with no lost lease. `bench handoff` on 675beecd had no violation, and freed a dead holder's rows within 5.56 s.
