@@ -48,10 +48,7 @@ impl Until {
     /// Takes a time of day for the last moment at which this machine's zone showed it.
     pub fn dated(self) -> Result<Until> {
         let Until::TimeOfDay(time) = self else { return Ok(self) };
-        let zone = local_zone()?;
-        let now = zone.to_datetime(jiff::Timestamp::now());
-        let date = if time <= now.time() { now.date() } else { now.date().yesterday()? };
-        Ok(Until::Moment(in_zone(&zone, date.to_datetime(time))?))
+        last_shown(&local_zone()?, time, jiff::Timestamp::now()).map(Until::Moment)
     }
 
     /// In a backup that ends at `last`.
@@ -88,6 +85,20 @@ fn local_zone() -> Result<TimeZone> {
     })
 }
 
+/// Compares moments, since wall times go back when summer time ends, in some zones even to the day before.
+fn last_shown(zone: &TimeZone, time: Time, now: jiff::Timestamp) -> Result<jiff::Timestamp> {
+    let mut date = zone.to_datetime(now).date().tomorrow()?;
+    loop {
+        let local = date.to_datetime(time);
+        let shown = zone.to_ambiguous_timestamp(local);
+        match (shown.earlier()?, shown.later()?) {
+            (first, _) if first > now => date = date.yesterday()?,
+            (first, second) if second > now && zone.to_datetime(first) == local => return Ok(first),
+            _ => return in_zone(zone, local),
+        }
+    }
+}
+
 fn in_zone(zone: &TimeZone, local: DateTime) -> Result<jiff::Timestamp> {
     let moment = zone.to_ambiguous_timestamp(local).unambiguous();
     moment.with_context(|| format!("the clocks change at {local}: give the time with its offset"))
@@ -111,6 +122,25 @@ mod tests {
         assert_eq!("14:03".parse::<Until>().unwrap(), Until::TimeOfDay(jiff::civil::time(14, 3, 0, 0)));
         assert_eq!("20270106".parse::<Until>().unwrap(), Until::Timestamp(Timestamp(20_270_106)));
         assert!(["2027-01-06", "14:03+02:00", "14:03Z", "noon", ""].iter().all(|text| text.parse::<Until>().is_err()));
+    }
+
+    #[test]
+    fn a_time_of_day_is_the_last_that_has_passed_also_while_the_clocks_change() {
+        // At 01:00Z its clocks go from 02:00 to 03:00 on 28 March, and from 03:00 to 02:00 on 31 October.
+        let zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
+        for (now, time, expected) in [
+            ("2027-10-31T01:00:02Z", "02:59:59", Some("2027-10-31T00:59:59Z")),
+            ("2027-10-31T00:30:00Z", "02:15", Some("2027-10-31T00:15:00Z")),
+            ("2027-10-31T00:30:00Z", "02:45", Some("2027-10-30T00:45:00Z")),
+            ("2027-10-31T01:30:00Z", "02:15", None),
+            ("2027-10-31T01:30:00Z", "03:15", Some("2027-10-30T01:15:00Z")),
+            ("2027-03-28T01:10:00Z", "02:30", None),
+            ("2027-01-06T12:00:00Z", "13:00", Some("2027-01-06T12:00:00Z")),
+            ("2027-01-06T12:00:00Z", "13:01", Some("2027-01-05T12:01:00Z")),
+        ] {
+            let found = last_shown(&zone, time.parse().unwrap(), now.parse().unwrap());
+            assert_eq!(found.ok().map(|it| it.to_string()).as_deref(), expected, "{time} at {now}");
+        }
     }
 
     #[test]
