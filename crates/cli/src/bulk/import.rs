@@ -2,10 +2,11 @@
 //!
 //! Invariant: when it stops at a bad line, every line before that is loaded, and none after it.
 
+use super::backslashes::{Backslashes, Reader};
 use crate::backup::Progress;
 use crate::data::Common;
 use crate::file::FileArg;
-use crate::{output, spelling};
+use crate::output;
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use leasehold::{Client, Loader};
 use leasehold_flags as flags;
@@ -38,6 +39,9 @@ pub struct Args {
     /// How fast rows are written, in MiB a second [default: no limit into an empty cluster, otherwise 4 for each node]
     #[arg(long, value_name = "MIB", value_parser = flags::size(flags::MIB, 1..=1 << 20))]
     rate_mib: Option<u64>,
+    /// What a backslash within a key or value means [default: an escape if `scan --json` prints it so, otherwise refused]
+    #[arg(long, value_name = "MEANING")]
+    backslashes: Option<Backslashes>,
     #[command(flatten)]
     common: Common,
 }
@@ -58,10 +62,12 @@ struct Line<'a> {
 struct Block {
     rows: Vec<u8>,
     lines: u64,
+    /// The first of them whose escapes may have been meant literally.
+    doubtful: Option<u64>,
     next_is_bad: Option<Error>,
 }
 
-pub fn run(Args { file, overwrite, rate_mib, common }: Args) -> Result<ExitCode> {
+pub fn run(Args { file, overwrite, rate_mib, backslashes, common }: Args) -> Result<ExitCode> {
     let mut input = BufReader::new(file.open()?);
     let (rows, bytes) = common.target.with_threads(4, Client::builder().name("leasehold import"), async |db| {
         let is_empty = async || {
@@ -76,7 +82,7 @@ pub fn run(Args { file, overwrite, rate_mib, common }: Args) -> Result<ExitCode>
         let (loader, mut interrupts) =
             (db.loader().rate_limit(super::rate(db, rate_mib, is_empty)), Interrupts::catch()?);
         let loaded = tokio::select! {
-            loaded = load(loader, read(input), &file) => loaded,
+            loaded = load(loader, read(input, backslashes), &file) => loaded,
             _ = interrupts.next() => Err(anyhow!("interrupted")),
         };
         loaded.map_err(|error| super::incomplete(error, "import", "run it again with --overwrite"))
@@ -94,11 +100,19 @@ type Blocks = mpsc::Receiver<io::Result<JoinHandle<Block>>>;
 /// Gives the rows and their bytes.
 async fn load(mut loader: Loader, mut blocks: Blocks, file: &FileArg) -> Result<(usize, usize)> {
     let (mut lines, mut rows, mut bytes, mut progress) = (0, 0, 0, Progress::start());
+    let mut has_doubted = false;
     while let Some(block) = blocks.recv().await {
         let block = block.with_context(|| format!("cannot read {file}"))?.await?;
         for row in PackedRow::all_in(&block.rows) {
             (rows, bytes) = (rows + 1, bytes + row.bytes());
             loader.write(row).await?;
+        }
+        if let Some(line) = block.doubtful.filter(|_| !std::mem::replace(&mut has_doubted, true)) {
+            output::note(format_args!(
+                "Backslashes are read as the escapes of `scan --json`, first in line {}. If the file is not from that, \
+                 load it again with --overwrite --backslashes literal.",
+                lines + line + 1
+            ));
         }
         lines += block.lines;
         if let Some(problem) = block.next_is_bad {
@@ -112,7 +126,7 @@ async fn load(mut loader: Loader, mut blocks: Blocks, file: &FileArg) -> Result<
 }
 
 /// On a thread that the runtime does not wait for, since a pipe may never end.
-fn read(mut input: impl BufRead + Send + 'static) -> Blocks {
+fn read(mut input: impl BufRead + Send + 'static, backslashes: Option<Backslashes>) -> Blocks {
     let ((sender, blocks), runtime) = (mpsc::channel(BLOCKS_AT_ONCE), tokio::runtime::Handle::current());
     let mut next = move || {
         let mut text = Vec::with_capacity(BLOCK_BYTES as usize + (64 << 10));
@@ -125,7 +139,9 @@ fn read(mut input: impl BufRead + Send + 'static) -> Blocks {
         loop {
             let text: io::Result<Vec<u8>> = next();
             let is_last = !text.as_ref().is_ok_and(|text| text.len() as u64 >= BLOCK_BYTES);
-            if sender.blocking_send(text.map(|text| runtime.spawn_blocking(move || parse(&text)))).is_err() || is_last {
+            if sender.blocking_send(text.map(|text| runtime.spawn_blocking(move || parse(&text, backslashes)))).is_err()
+                || is_last
+            {
                 return;
             }
         }
@@ -133,12 +149,12 @@ fn read(mut input: impl BufRead + Send + 'static) -> Blocks {
     blocks
 }
 
-fn parse(mut text: &[u8]) -> Block {
+fn parse(mut text: &[u8], backslashes: Option<Backslashes>) -> Block {
     let mut block = Block::default();
     while !text.is_empty() {
         let rest = text;
         let line = &rest[..text.skip_until(b'\n').expect("reading memory cannot fail")];
-        if let Err(problem) = parse_line(line, &mut block.rows) {
+        if let Err(problem) = parse_line(line, backslashes, &mut block) {
             return Block { next_is_bad: Some(problem), ..block };
         }
         block.lines += 1;
@@ -146,7 +162,7 @@ fn parse(mut text: &[u8]) -> Block {
     block
 }
 
-fn parse_line(line: &[u8], rows: &mut Vec<u8>) -> Result<()> {
+fn parse_line(line: &[u8], backslashes: Option<Backslashes>, block: &mut Block) -> Result<()> {
     ensure!(line.len() <= MAX_LINE_BYTES, "it is longer than {} MiB", MAX_LINE_BYTES >> 20);
     let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_end();
     match line.trim_ascii_start() {
@@ -157,10 +173,12 @@ fn parse_line(line: &[u8], rows: &mut Vec<u8>) -> Result<()> {
     }
     let Line { key, value, ttl } = serde_json::from_slice(line)
         .map_err(|error| anyhow!(error.to_string().replace(" at line 1 column", " at column")))?;
-    let key = spelling::parse(&key).context("in its key")?;
-    let value = value.as_deref().map(spelling::parse).transpose().context("in its value")?;
+    let mut reader = Reader::new(backslashes, line);
+    let key = reader.bytes(&key).context("in its key")?;
+    let value = value.as_deref().map(|value| reader.bytes(value)).transpose().context("in its value")?;
     let row = PackedRow { key: &key, value: value.as_deref(), ttl };
     Loader::check(&row)?;
-    row.append_to(rows);
+    row.append_to(&mut block.rows);
+    block.doubtful = block.doubtful.or(reader.has_doubted.then_some(block.lines));
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! `import` and `delete --prefix`, and what they share with `restore`.
 
+mod backslashes;
 pub mod delete;
 pub mod import;
 
