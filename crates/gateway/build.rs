@@ -9,6 +9,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     tonic_prost_build::configure()
         .bytes(".")
         .boxed(".leasehold.v1.Response.waited")
+        .boxed(".leasehold.v1.Write.scan")
         .build_server(false)
         .compile_fds(descriptors.clone())?;
 

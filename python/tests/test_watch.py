@@ -312,14 +312,14 @@ def test_an_acknowledgement_that_is_repeated_opens_the_stream_again(
         db.put(key, value)
     with db.watch(prefix=key, name=key, since=since, manual_ack=True) as commits:
         first, inner = next(commits), commits._inner
-        broken, acknowledge = inner._open, inner._gateways.acknowledge
+        broken, ask = inner._open, inner._gateways.ask
 
         async def in_doubt(*arguments: Any) -> object:
             if inner._open is None or inner._open is broken:
                 raise leasehold.Unavailable("the name takes no acknowledgement")
-            return await acknowledge(*arguments)
+            return await ask(*arguments)
 
-        monkeypatch.setattr(inner._gateways, "acknowledge", in_doubt)
+        monkeypatch.setattr(inner._gateways, "ask", in_doubt)
         with pytest.raises(leasehold.Unavailable):
             commits.acknowledge(first.cursor)
         commits.acknowledge(first.cursor)

@@ -1,7 +1,7 @@
 /**
  * A watch's stream of messages, which it opens again at another gateway if one fails.
  *
- * Invariant: a stream is opened right after the last commit that arrived whole.
+ * Invariant: a stream is opened with the `resume` of the last message that was taken in.
  */
 
 import type { ClientReadableStream, StatusObject } from "@grpc/grpc-js";
@@ -16,18 +16,9 @@ import type { Commit } from "./watch.js";
 
 /** A message comes every half second. */
 const LEAST_PATIENCE_MS = 1000;
-const MOST_STALE_CALLS = 100;
-
-/** Each stale call means that another watch has opened under the name. */
-export function checkStaleCalls(count: number): void {
-  if (count >= MOST_STALE_CALLS)
-    throw new Unavailable("other watches keep opening under this name", { transient: true });
-}
 
 /** One stream. It is read only on demand, so a slow application holds the gateway back. */
 class Source {
-  /** How many timeouts its stall has lasted. */
-  stalledFor = 0;
   readonly #call: ClientReadableStream<pb.Commits>;
   readonly #messages: AsyncIterator<pb.Commits>;
   readonly #status: Promise<StatusObject>;
@@ -36,9 +27,9 @@ class Source {
 
   constructor(
     readonly connection: Connection,
-    request: pb.WatchRequest,
+    request: pb.Subscription,
   ) {
-    const { path, requestSerialize, responseDeserialize } = pb.GatewayService.watch;
+    const { path, requestSerialize, responseDeserialize } = pb.GatewayService.subscribe;
     this.#call = connection.client.makeServerStreamRequest(path, requestSerialize, responseDeserialize, request);
     this.#status = new Promise((resolve) => connection.track(this.#call).on("status", resolve));
     this.#messages = this.#call[Symbol.asyncIterator]();
@@ -81,98 +72,64 @@ class Source {
 }
 
 export class Feed {
+  /** The last message's. */
+  cursor = "";
   #source: Source | undefined;
-  /** Since the cursor last moved: how many streams have stalled or been refused. */
-  #setbacks = 0;
-  /** How many timeouts of a stall to wait out on a slow link. It grows, since each move asks for the same data again. */
-  #stay = 0;
-  /** The first cursor, which becomes empty once a commit has come. */
-  #quietSince: string | undefined;
+  /** How many gateways in a row have refused it for good, with no progress between. */
+  #refusals = 0;
 
-  /** `owed` gives the cursor from which commits are still to be acknowledged, if any are. */
   constructor(
     private readonly gateways: Gateways,
-    readonly request: pb.WatchRequest,
-    private readonly owed: () => string,
+    private readonly subscription: pb.Subscription,
     private readonly closed: AbortSignal,
   ) {}
 
-  /** Takes in one message. Fails if no gateway gives one within the timeout, or each has stalled for as long. */
+  get isOpen(): boolean {
+    return this.#source !== undefined;
+  }
+
+  /** Takes in one message. Fails if no gateway gives one within the timeout, or the feed has stalled. */
   async read(): Promise<Commit[]> {
     const { timeoutMs, size } = this.gateways;
     let total: Countdown | undefined;
     try {
-      for (let tries = 1, stale = 0; ; tries++) {
-        const source = this.connect();
+      for (let failures = 0; ;) {
+        this.closed.throwIfAborted();
+        const source = (this.#source ??= new Source(this.gateways.current(), { ...this.subscription }));
         let message;
         try {
           message = await source.read(Math.max(timeoutMs, LEAST_PATIENCE_MS));
+          this.closed.throwIfAborted();
+          if (message.resume.length > 0) this.subscription.resume = message.resume;
           if (message.ended) throw errorOf(message.ended);
         } catch (error) {
           this.closed.throwIfAborted();
           this.drop();
           if (!mayBeTheGateways(error) && !(error instanceof LeaseholdError && error.transient)) throw error;
           this.gateways.moveOn(source.connection, error);
-          if (message ?? !error.transient) this.#giveUpOrGoOn(error);
           total ??= new Countdown(timeoutMs, () => undefined);
-          if (total.leftMs <= 0 && tries - stale >= size) throw error;
+          this.#refusals = error.transient ? 0 : this.#refusals + 1;
+          if (this.#refusals >= size || (++failures >= size && total.leftMs <= 0)) throw error;
           await sleep(ROUND_PAUSE_MS, this.closed);
-          continue;
         }
-        this.hear(message.heard);
-        if (message.stale) {
-          this.drop();
-          checkStaleCalls(++stale);
-          continue;
+        if (message?.stalled) {
+          throw new Unavailable(`gateway ${source.connection.address}: ${message.stalled.message}`, {
+            transient: true,
+          });
         }
-        const commits = source.join(message);
-        this.#quietSince = message.commits.length > 0 ? "" : (this.#quietSince ?? message.cursor);
-        this.request.quietSince = this.#quietSince;
-        if (message.cursor !== this.request.cursor) {
-          this.#setbacks = 0;
-          this.#stay = Math.min(this.#stay, 2 * source.stalledFor);
-        }
-        [this.request.cursor, this.request.after] = [message.cursor, undefined];
-        if (message.stall && commits.length === 0) this.#noteStall(source, message.stall);
-        else source.stalledFor = 0;
-        return commits;
+        if (message?.again) this.drop();
+        if (!message?.cursor) continue;
+        if (message.cursor !== this.cursor) this.#refusals = 0;
+        this.cursor = message.cursor;
+        return source.join(message);
       }
     } finally {
       total?.stop();
     }
   }
 
-  hear(at: bigint): void {
-    if (at > (this.request.heard ?? 0n)) this.request.heard = at;
-  }
-
-  connect(): Source {
-    this.closed.throwIfAborted();
-    return (this.#source ??= new Source(this.gateways.current(), { ...this.request, acknowledged: this.owed() }));
-  }
-
   drop(): void {
     this.#source?.cancel();
     this.#source = undefined;
-  }
-
-  #noteStall(source: Source, { waitedMs, silentMs, why }: pb.Stall): void {
-    const { timeoutMs, size } = this.gateways;
-    const before = source.stalledFor;
-    source.stalledFor = Math.floor(Number(waitedMs) / timeoutMs);
-    if (source.stalledFor <= before) return;
-    const error = new Unavailable(`gateway ${source.connection.address}: ${why}`, { transient: true });
-    const isSlowLink = silentMs < timeoutMs;
-    if (size === 1 || (isSlowLink && source.stalledFor <= this.#stay)) throw error;
-    this.drop();
-    this.gateways.moveOn(source.connection);
-    if (isSlowLink && this.#setbacks + 1 >= size) this.#stay = 2 * this.#stay + 1;
-    this.#giveUpOrGoOn(error);
-  }
-
-  #giveUpOrGoOn(error: LeaseholdError): void {
-    if (++this.#setbacks < this.gateways.size) return;
-    this.#setbacks = 0;
-    throw error;
   }
 }

@@ -13,7 +13,6 @@ import { clientClosed, errorOf } from "./kinds.js";
 import type { Call, Link } from "./link.js";
 import { lastCommit, noteCommit } from "./order.js";
 import type * as pb from "./protocol.js";
-import { PagedScan } from "./scan.js";
 import type { Answer } from "./stream.js";
 import * as values from "./values.js";
 import type { Data, Expectations, Keys, PutOptions, Row, ScanOptions } from "./values.js";
@@ -21,6 +20,7 @@ import type { Data, Expectations, Keys, PutOptions, Row, ScanOptions } from "./v
 const PART_BYTES = 1 << 20;
 /** At least what a key and its value take in a message, beyond their own bytes. */
 const FRAMING_BYTES = 24;
+const EMPTY = Buffer.alloc(0);
 
 export interface WaitOptions {
   /** How long to wait while another holds a row. Zero does not wait. The default is the client's `lockWaitMs`. */
@@ -44,9 +44,8 @@ export class Transaction {
   readonly #link: Link;
   #state: State = "open";
   #writes: pb.Write[] = [];
-  #writesSent = 0;
   #hasWritten = false;
-  #scans: PagedScan[] = [];
+  #scans = 0;
   #isBusy = false;
   #isGivenUp = false;
   /** While it is open, why it cannot commit. Afterwards, why its commit failed. A signal's reason can be any value. */
@@ -74,16 +73,15 @@ export class Transaction {
 
   /** The rows of a range, in key order. */
   async scan(range: ScanOptions = {}): Promise<Row<Buffer>[]> {
-    const answer = await this.call({ scan: values.scanOf(range) });
-    return rowsOf(answer).map(({ key, value }) => ({ key, value: value ?? Buffer.alloc(0) }));
+    return scannedOf(await this.call({ scan: values.scanOf(range) }));
   }
 
   /** Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write. */
   scanIter(range: ScanOptions = {}): AsyncGenerator<Row<Buffer>, void> {
-    const scan = new PagedScan(values.scanOf(range), this.#writesSent + this.#writes.length);
+    const open = values.scanOf(range);
     this.#checkReady();
-    this.#scans.push(scan);
-    return this.#rowsOf(scan);
+    this.#writes.push({ key: EMPTY, scan: { id: ++this.#scans, open } });
+    return this.#rowsOf(this.#scans);
   }
 
   /** Locks all the keys or none, and gives their values. */
@@ -182,7 +180,6 @@ export class Transaction {
     const detach = { ttlMs: values.milliseconds("ttlMs", ttlMs) };
     return this.#alone(async () => {
       if (!this.#link.token) await this.#call({ token: {} });
-      await this.#readBeforeWriting([]);
       const recover = async (): Promise<Answer | undefined> => {
         const late = await this.#link.finish("detach").catch(() => undefined);
         return late?.handle === undefined ? undefined : late;
@@ -269,7 +266,6 @@ export class Transaction {
     if (this.#state === "open") {
       try {
         this.#checkReady();
-        this.#scans = [];
         if (!this.#hasWritten && !this.#link.token) {
           // That only checks its reads, so a lost answer leaves nothing in doubt.
           if (this.#link.isSerializable) await this.call({ commit: {} });
@@ -374,44 +370,25 @@ export class Transaction {
 
   async #call(call: Call): Promise<Answer> {
     this.#checkOpen();
-    if (this.#scans.length > 0) await this.#readBeforeWriting(call.take ? [call.take.key] : (call.unlock?.keys ?? []));
     return this.#check(await this.#exchange(call));
   }
 
-  async *#rowsOf(scan: PagedScan): AsyncGenerator<Row<Buffer>, void> {
+  async *#rowsOf(id: number): AsyncGenerator<Row<Buffer>, void> {
+    let isOpen = true;
     try {
-      while (!scan.isDone) {
-        yield* await this.#alone(async () => {
-          await this.#readBeforeWriting([]);
-          const answer = await this.#call({ scan: scan.request() });
-          return scan.page(rowsOf(answer), answer.rows?.rest);
-        });
+      while (isOpen) {
+        const answer = await this.call({ nextPage: id });
+        isOpen = answer.rows?.hasNextPage ?? false;
+        yield* scannedOf(answer);
       }
     } finally {
-      this.#scans = this.#scans.filter((other) => other !== scan);
+      if (isOpen) this.#writes.push({ key: EMPTY, scan: { id } });
     }
-  }
-
-  /** Gives the open scans their rows that the buffered writes, a take or an unlock are about to change. */
-  async #readBeforeWriting(changed: Buffer[]): Promise<void> {
-    for (const scan of this.#scans) {
-      const later = this.#writes.splice(Math.max(scan.writesShown - this.#writesSent, 0));
-      const needed = [...later.map((write) => write.key), ...changed].filter((key) => scan.needs(key));
-      try {
-        for (const keys of needed.length > 0 ? inParts(needed, (key) => key.length) : []) {
-          for (const row of rowsOf(this.#check(await this.#exchange({ get: { keys } })))) scan.keep(row);
-        }
-      } finally {
-        this.#writes = this.#writes.concat(later);
-      }
-    }
-    this.#checkOpen();
   }
 
   /** Sends a call with the buffered writes, in messages that are small enough for the gateway. */
   async #exchange(call: Call): Promise<Answer> {
-    this.#writesSent += this.#writes.length;
-    const writes = inParts(this.#writes.splice(0), ({ key, value }) => key.length + (value?.length ?? 0));
+    const writes = inParts(this.#writes.splice(0), sizeOf);
     const messages: Call[] = writes.map((writes) => ({ writes }));
     const last = { ...call, ...messages.pop() };
     if (call.lock) {
@@ -495,6 +472,14 @@ function inParts<Item>(items: Item[], sizeOf: (item: Item) => number): Item[][] 
 
 function rowsOf(answer: Answer): Row[] {
   return answer.rows?.rows.map(values.rowOf) ?? [];
+}
+
+function scannedOf(answer: Answer): Row<Buffer>[] {
+  return answer.rows?.rows.map(({ key, value }) => ({ key, value: value ?? EMPTY })) ?? [];
+}
+
+function sizeOf({ key, value, scan }: pb.Write): number {
+  return key.length + (value?.length ?? 0) + (scan?.open?.start.length ?? 0) + (scan?.open?.end?.length ?? 0);
 }
 
 function valuesOf(answer: Answer): (Buffer | null)[] {

@@ -3,15 +3,14 @@
  *
  * Invariant: no acknowledgement is past a commit that the application has yet to be done with.
  *
- * Invariant: a watch that is closing repeats no stale acknowledgement, since that could undo a later replay.
+ * Invariant: a watch that is closing repeats no call that a gateway has sent back, since that could undo a later replay.
  */
 
 import { Forbidden, Invalid, LeaseholdError, Unavailable } from "./errors.js";
-import { checkStaleCalls, Feed } from "./feed.js";
+import { Feed } from "./feed.js";
 import type { Gateways } from "./gateways.js";
 import { errorOf } from "./kinds.js";
 import * as pb from "./protocol.js";
-import { randomId } from "./random.js";
 import { now, sleep, waitAtMost } from "./time.js";
 import { checkOptions, count, flag, milliseconds, RANGE_OPTIONS, rangeOf, refuse, text } from "./values.js";
 import type { Range, Row } from "./values.js";
@@ -47,45 +46,32 @@ export interface WatchOptions extends Range {
   signal?: AbortSignal;
 }
 
-interface Position {
-  cursor: string;
-  /** Nothing has been returned between this and `cursor`. */
-  lastCommit: string;
-}
-
 /** Iterates over commits, whole and in timestamp order. After a transient error it can be used again, and misses nothing. */
 export class Watch implements AsyncIterableIterator<Commit> {
   readonly #gateways: Gateways;
   readonly #feed: Feed;
-  readonly #manualAck: boolean;
+  readonly #subscription: pb.Subscription;
   readonly #signal: AbortSignal | undefined;
-  readonly #id: bigint | undefined;
   readonly #stop = new AbortController();
   readonly #abort = (): void => void this.close();
   /** The next comes last. */
   #ready: Commit[] = [];
-  #returned: Position = { cursor: "", lastCommit: "" };
-  /** How far the application is done. */
-  #handled = this.#returned;
-  /** The last commit that the cluster has heard of. */
+  #cursor = "";
+  /** The cursor of the last commit that has been returned, until the application asks for more. */
+  #given = "";
+  /** The last `handled` that the cluster has heard of. */
   #reported = "";
-  /** The application may have had commits that it is not done with. */
-  #isOwing: boolean;
   #refusal: Error | undefined;
   #turn: Promise<unknown> = Promise.resolve();
-  #isReading = false;
+  /** How many reads are under way, or wait for their turn. */
+  #readers = 0;
   #closing: Promise<void> | undefined;
 
   private constructor(gateways: Gateways, options: WatchOptions) {
-    const request = requestOf(options, gateways.size === 1);
     this.#gateways = gateways;
-    this.#manualAck = flag("manualAck", options.manualAck);
-    if (this.#manualAck && !request.name) throw new Invalid("manualAck is for a watch with a name");
-    this.#isOwing = this.#manualAck && options.since !== undefined;
+    this.#subscription = subscriptionOf(options, gateways);
     this.#signal = options.signal;
-    this.#id = request.name ? undefined : randomId();
-    const owed = (): string => (this.#isOwing || this.#ready.length > 0 ? this.#handled.cursor : "");
-    this.#feed = new Feed(gateways, request, owed, this.#stop.signal);
+    this.#feed = new Feed(gateways, this.#subscription, this.#stop.signal);
   }
 
   /** @internal */
@@ -104,15 +90,14 @@ export class Watch implements AsyncIterableIterator<Commit> {
       gateways.checkOpen();
       throw error;
     }
-    watch.#reported = watch.#feed.request.cursor ?? "";
-    watch.#handled = watch.#returned = { cursor: watch.#reported, lastCommit: watch.#reported };
-    void watch.#keepAcknowledging();
+    watch.#cursor = watch.#feed.cursor;
+    void watch.#keepAdvancing();
     return watch;
   }
 
   /** Goes on after all that has been returned. It also moves while nothing commits. */
   get cursor(): string {
-    return this.#returned.cursor;
+    return this.#cursor;
   }
 
   [Symbol.asyncIterator](): this {
@@ -120,9 +105,7 @@ export class Watch implements AsyncIterableIterator<Commit> {
   }
 
   next(): Promise<IteratorResult<Commit, undefined>> {
-    const next = this.#turn.then(() => this.#next());
-    this.#turn = next.catch(() => undefined);
-    return next;
+    return this.#inTurn(() => this.#next());
   }
 
   /** Leaving a `for await` loop by `break`, `return` or `throw` closes the watch. */
@@ -133,19 +116,16 @@ export class Watch implements AsyncIterableIterator<Commit> {
 
   /** Moves the watch's name past `cursor`, or past all that has been returned. */
   async acknowledge(cursor?: string): Promise<void> {
-    if (this.#id !== undefined) throw new Invalid("only a watch with a name can acknowledge");
-    const isAll = cursor === undefined || cursor === this.#returned.cursor || cursor === this.#returned.lastCommit;
-    const position = isAll ? this.#returned : { cursor: text("a cursor", cursor), lastCommit: cursor };
-    // After a repair, a name takes no acknowledgement until a stream has said where it is.
-    if (!this.#closing) this.#feed.connect();
+    if (!this.#subscription.name) throw new Invalid("only a watch with a name can acknowledge");
+    const past = text("a cursor", cursor ?? this.#cursor) || refuse("a cursor", "one that a watch has given", cursor);
     try {
-      await this.#report(position);
+      // After a repair, a name takes no acknowledgement until a stream has said where it is.
+      if (!this.#closing && !this.#feed.isOpen && this.#readers === 0) await this.#inTurn(() => this.#feed.read());
+      await this.#advance(past);
     } catch (error) {
-      if (error instanceof Unavailable && !this.#isReading) this.#feed.drop();
+      if (error instanceof Unavailable && this.#readers === 0) this.#feed.drop();
       throw error;
     }
-    this.#handled = position;
-    if (position.lastCommit === this.#returned.lastCommit) this.#isOwing = false;
   }
 
   /** Tells the cluster how far a name has come, if it can. Otherwise the name's next run gets those commits again. */
@@ -155,17 +135,29 @@ export class Watch implements AsyncIterableIterator<Commit> {
 
   /** Or the last acknowledgement of one that its signal has just stopped would be stale. */
   async #waitForEarlierRuns(): Promise<void> {
-    for (const user of this.#id === undefined ? [...this.#gateways.users] : []) {
-      if (user instanceof Watch && user.#feed.request.name === this.#feed.request.name) await user.#closing;
+    const { name } = this.#subscription;
+    for (const user of name ? [...this.#gateways.users] : []) {
+      if (user instanceof Watch && user.#subscription.name === name) await user.#closing;
     }
+  }
+
+  #inTurn<T>(read: () => Promise<T>): Promise<T> {
+    this.#readers++;
+    const result = this.#turn.then(read).finally(() => this.#readers--);
+    this.#turn = result.catch(() => undefined);
+    return result;
+  }
+
+  get #hasNews(): boolean {
+    return this.#subscription.name !== "" && this.#subscription.handled !== this.#reported;
   }
 
   async #close(): Promise<void> {
     this.#signal?.removeEventListener("abort", this.#abort);
     this.#stop.abort();
-    if (this.#id === undefined && this.#handled.lastCommit !== this.#reported) {
+    if (this.#hasNews) {
       const late = new AbortController();
-      await waitAtMost(LAST_ACKNOWLEDGEMENT_MS, this.#reportOnce(this.#handled, late.signal));
+      await waitAtMost(LAST_ACKNOWLEDGEMENT_MS, this.#advance("", late.signal));
       late.abort();
     }
     this.#feed.drop();
@@ -173,21 +165,18 @@ export class Watch implements AsyncIterableIterator<Commit> {
   }
 
   async #next(): Promise<IteratorResult<Commit, undefined>> {
-    this.#isReading = true;
     try {
       for (;;) {
         this.#stop.signal.throwIfAborted();
         if (this.#refusal) throw this.#refusal;
-        if (!this.#manualAck) this.#isOwing = false;
-        if (!this.#isOwing) this.#handled = this.#returned;
+        if (this.#given && !this.#subscription.manualAck) [this.#subscription.handled, this.#given] = [this.#given, ""];
         const value = this.#ready.pop();
         if (value) {
-          this.#returned = { cursor: value.cursor, lastCommit: value.cursor };
-          this.#isOwing = true;
+          this.#cursor = this.#given = value.cursor;
           return { done: false, value };
         }
         this.#ready = (await this.#feed.read()).reverse();
-        if (this.#ready.length === 0) this.#returned = { ...this.#returned, cursor: this.#feed.request.cursor ?? "" };
+        if (this.#ready.length === 0) this.#cursor = this.#feed.cursor;
       }
     } catch (error) {
       if (!this.#closing) {
@@ -197,22 +186,18 @@ export class Watch implements AsyncIterableIterator<Commit> {
       await this.#closing;
       this.#signal?.throwIfAborted();
       return { done: true, value: undefined };
-    } finally {
-      this.#isReading = false;
     }
   }
 
   /** Also while the application is busy, since that is what keeps the history of a watch without a name. */
-  async #keepAcknowledging(): Promise<void> {
+  async #keepAdvancing(): Promise<void> {
     const { signal } = this.#stop;
     for (let due = 0; !signal.aborted; await sleep(ACKNOWLEDGE_MS, signal).catch(() => undefined)) {
-      const hasNews = this.#id === undefined && this.#handled.lastCommit !== this.#reported;
-      if ((this.#manualAck && this.#isOwing) || (!hasNews && now() < due)) continue;
       try {
-        due = now() + (await this.#report(this.#handled, signal)) - ACKNOWLEDGE_MS;
+        if (this.#hasNews || now() >= due) due = now() + (await this.#advance("", signal)) - ACKNOWLEDGE_MS;
       } catch (error) {
         // The next time makes up for any other. If the history has gone, the feed says so.
-        if (this.#id === undefined && (error instanceof Invalid || error instanceof Forbidden)) {
+        if (this.#subscription.name && (error instanceof Invalid || error instanceof Forbidden)) {
           this.#refusal = error;
           return;
         }
@@ -221,38 +206,31 @@ export class Watch implements AsyncIterableIterator<Commit> {
   }
 
   /** Says how soon to do so again. */
-  async #report(position: Position, signal?: AbortSignal): Promise<number> {
-    for (let calls = 1; ; calls++) {
-      const { stale, againMs } = await this.#reportOnce(position, signal);
-      if (!stale) return againMs;
+  async #advance(cursor: string, signal?: AbortSignal): Promise<number> {
+    const subscription = { ...this.#subscription };
+    for (;;) {
+      const answer = await this.#gateways.ask(pb.GatewayService.advance, { subscription, cursor }, { signal });
+      if (answer.error) throw errorOf(answer.error);
+      if (answer.resume.length === 0) {
+        this.#reported = cursor || subscription.handled;
+        if (cursor) this.#subscription.handled = cursor;
+        return answer.againMs;
+      }
       if (this.#stop.signal.aborted) throw new Invalid(SUPERSEDED);
-      checkStaleCalls(calls);
+      subscription.resume = answer.resume;
     }
-  }
-
-  async #reportOnce({ cursor, lastCommit }: Position, signal?: AbortSignal): Promise<pb.Acknowledged> {
-    const request = {
-      watch: { ...this.#feed.request, cursor },
-      lastCommit: this.#id === undefined ? lastCommit : "",
-      id: this.#id,
-    };
-    const check = ({ error }: pb.Acknowledged): void => {
-      if (error) throw errorOf(error);
-    };
-    const answer = await this.#gateways.ask(pb.GatewayService.acknowledge, request, { signal, check });
-    if (!this.#stop.signal.aborted) this.#feed.hear(answer.heard);
-    if (!answer.stale) this.#reported = lastCommit;
-    return answer;
   }
 }
 
-function requestOf(options: WatchOptions, patient: boolean): pb.WatchRequest {
+function subscriptionOf(options: WatchOptions, gateways: Gateways): pb.Subscription {
   checkOptions(options, [...RANGE_OPTIONS, "since", "part", "parts", "name", "keepMs", "manualAck", "signal"]);
   const [part, parts] = [count("part", options.part ?? 0), count("parts", options.parts ?? 1, 1)];
   if (part >= parts) throw new Invalid(`there is no part ${part} of ${parts}: they count from zero`);
   if (options.name === "") throw new Invalid("a watch's name cannot be empty");
   const { start, end } = rangeOf(options);
   const name = text("name", options.name ?? "");
+  const manualAck = flag("manualAck", options.manualAck);
+  if (manualAck && !name) throw new Invalid("manualAck is for a watch with a name");
   const keepMs = BigInt(
     options.keepMs === undefined ? 0 : milliseconds("keepMs", options.keepMs, 1, Number.MAX_SAFE_INTEGER),
   );
@@ -264,11 +242,12 @@ function requestOf(options: WatchOptions, patient: boolean): pb.WatchRequest {
     parts,
     name,
     keepMs,
-    patient,
+    manualAck,
     messageBytes: MESSAGE_BYTES,
-    acknowledged: "",
-    quietSince: "",
-    heard: 0n,
+    timeoutMs: BigInt(Math.ceil(gateways.timeoutMs)),
+    gateways: gateways.size,
+    resume: Buffer.alloc(0),
+    handled: "",
   };
 }
 

@@ -314,7 +314,7 @@ async fn a_gateway_holds_each_application_to_its_certificate() {
         let lock = api::Lock { keys: vec![api::LockKey { key: key.into(), expect: None }], ..Default::default() };
         let take = api::Take { key: format!("{key}/left").into(), ..Default::default() };
         let write = |value, add| api::Request {
-            writes: vec![api::Write { key: key.into(), value, add, ttl_ms: None }],
+            writes: vec![api::Write { key: key.into(), value, add, ..Default::default() }],
             ..call(Grpc::Commit(Empty {}))
         };
         let skip = api::Lock { skip_locked: Some(1), ..lock.clone() };

@@ -5,6 +5,7 @@ use crate::api::{self, Empty, Response, lock_key, request::Call};
 use crate::kept::Kept;
 use crate::link::Outbox;
 use crate::reads::{Answer, Reader};
+use crate::scans::Scans;
 use leasehold::{Client, Error, Expect, Holder, Key, Range, Result, Retry, Token, Transaction, Value, Waited};
 use std::time::Duration;
 
@@ -17,11 +18,13 @@ pub async fn execute(
     call: Call,
     outbox: &Outbox,
     kept: &mut Kept,
+    scans: &mut Scans,
 ) -> Result<Response> {
     let mut rows = Answer::new(outbox);
     Ok(match call {
         Call::Get(call) => Reader::Transaction(txn).get(call, outbox).await?,
         Call::Scan(call) => Reader::Transaction(txn).scan(call, outbox).await?,
+        Call::NextPage(id) => scans.next_page(id, Reader::Transaction(txn), outbox).await?,
         Call::Lock(call) => {
             kept.begin_lock(&call.keys)?;
             let taken = lock(txn, call, &mut rows.group).await;

@@ -19,6 +19,7 @@ mod metrics;
 mod multiplex;
 mod pieces;
 mod reads;
+mod scans;
 mod service;
 mod snapshot;
 mod traces;

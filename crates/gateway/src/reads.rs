@@ -3,13 +3,13 @@
 use crate::api::response::Kind;
 use crate::api::{self, Response, Row, Rows};
 use crate::link::Outbox;
-use leasehold::{Key, Range, Result, Snapshot, Transaction, Value};
+use leasehold::{Key, Page, Range, Result, Snapshot, Transaction, Value};
 
 /// One row can take a message past this. A ping waits behind a few of them.
 const MESSAGE_BYTES: usize = 64 << 10;
 const PAGE_ROWS: u64 = 1_024;
 /// A get is passed on in parts, since each key may bring a megabyte.
-const GET_KEYS: usize = 128;
+pub const GET_KEYS: usize = 128;
 
 /// Each call gives the last message of its answer. Those before it go to `outbox`.
 pub enum Reader<'a> {
@@ -37,13 +37,7 @@ impl Reader<'_> {
         let mut is_first = true;
         while let Some(range) = rest.filter(|_| left > 0 && !outbox.is_closed()) {
             self.begin_part(is_first);
-            let most = left.min(PAGE_ROWS) as usize;
-            let page = match &mut self {
-                Reader::Transaction(txn) if reverse => txn.scan_page_reverse(range, most).await,
-                Reader::Transaction(txn) => txn.scan_page(range, most).await,
-                Reader::Snapshot(snapshot) if reverse => snapshot.scan_page_reverse(range, most).await,
-                Reader::Snapshot(snapshot) => snapshot.scan_page(range, most).await,
-            };
+            let page = self.page(range, reverse, left).await;
             let page = self.end_part(std::mem::take(&mut is_first), page)?;
             (rest, left) = (page.rest, left - page.rows.len() as u64);
             rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
@@ -53,6 +47,17 @@ impl Reader<'_> {
             }
         }
         Ok(rows.finish())
+    }
+
+    /// At most so many rows, and fewer if that is over a page.
+    pub async fn page(&mut self, range: Range, reverse: bool, rows: u64) -> Result<Page> {
+        let most = rows.min(PAGE_ROWS) as usize;
+        match self {
+            Reader::Transaction(txn) if reverse => txn.scan_page_reverse(range, most).await,
+            Reader::Transaction(txn) => txn.scan_page(range, most).await,
+            Reader::Snapshot(snapshot) if reverse => snapshot.scan_page_reverse(range, most).await,
+            Reader::Snapshot(snapshot) => snapshot.scan_page(range, most).await,
+        }
     }
 
     fn begin_part(&mut self, is_first: bool) {
@@ -97,6 +102,10 @@ impl Answer<'_> {
     }
 
     pub fn finish(self) -> Response {
-        Kind::Rows(Rows { rows: self.rows, group: self.group, ..Rows::default() }).into()
+        Kind::Rows(self.last()).into()
+    }
+
+    pub fn last(self) -> Rows {
+        Rows { rows: self.rows, group: self.group, ..Rows::default() }
     }
 }

@@ -11,7 +11,7 @@ use crate::multiplex::{Batches, multiplex};
 use crate::server::gateway_server::{Gateway, GatewayServer};
 use crate::transact::{read_to_end, transact};
 use crate::turns::Turns;
-use crate::watch::{acknowledge, watch};
+use crate::watch::{self, legacy};
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome, Token, WatchMemory};
 use leasehold_net::Role;
@@ -51,7 +51,27 @@ impl Service {
         self.metrics.open.inc();
         Ok(())
     }
+
+    /// Runs a watch in a task of its own, if there is room for one more.
+    fn feed<F>(self, watch: impl FnOnce(Service, watch::Outbox) -> F) -> Result<tonic::Response<Feed>, Status>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        if self.metrics.watches.get() >= MAX_WATCHES {
+            return Err(Status::resource_exhausted(format!("the gateway has {MAX_WATCHES} watches open")));
+        }
+        self.metrics.watches.inc();
+        let (outbox, messages) = mpsc::channel(1);
+        let watch = watch(self.clone(), outbox);
+        tokio::spawn(async move {
+            self.turns.take(pin!(watch)).await;
+            self.metrics.watches.dec();
+        });
+        Ok(tonic::Response::new(ReceiverStream::new(messages)))
+    }
 }
+
+type Feed = ReceiverStream<Result<api::Commits, Status>>;
 
 /// It has a service once the cluster has been reached.
 #[derive(Clone, Default)]
@@ -82,19 +102,30 @@ impl Gateway for Methods {
     type TransactStream = ReceiverStream<Result<Response, Status>>;
     type MultiplexStream = Batches;
     type KeepAliveStream = ReceiverStream<Result<api::GroupPing, Status>>;
-    type WatchStream = ReceiverStream<Result<api::Commits, Status>>;
+    type SubscribeStream = Feed;
+    type WatchStream = Feed;
 
-    async fn watch(&self, request: tonic::Request<WatchRequest>) -> Result<tonic::Response<Self::WatchStream>, Status> {
-        let (service, (outbox, messages)) = (self.on_behalf_of(&request)?, mpsc::channel(1));
-        if service.metrics.watches.get() >= MAX_WATCHES {
-            return Err(Status::resource_exhausted(format!("the gateway has {MAX_WATCHES} watches open")));
+    async fn subscribe(&self, request: tonic::Request<api::Subscription>) -> Result<tonic::Response<Feed>, Status> {
+        let service = self.on_behalf_of(&request)?;
+        service.feed(|service, outbox| async move { watch::subscribe(&service, request.into_inner(), outbox).await })
+    }
+
+    async fn advance(
+        &self,
+        request: tonic::Request<api::AdvanceRequest>,
+    ) -> Result<tonic::Response<api::Advanced>, Status> {
+        let db = self.on_behalf_of(&request)?.db;
+        match watch::advance(&db, request.into_inner()).await {
+            Ok(answer) => Ok(tonic::Response::new(answer)),
+            Err(error) if error.is_transient() => Err(unanswered(error)),
+            Err(error @ (Error::Forbidden(_) | Error::Incompatible(_))) => Err(unanswered(error)),
+            Err(error) => Ok(tonic::Response::new(api::Advanced { error: Some(error.into()), ..Default::default() })),
         }
-        service.metrics.watches.inc();
-        tokio::spawn(async move {
-            service.turns.take(pin!(watch(&service, request.into_inner(), outbox))).await;
-            service.metrics.watches.dec();
-        });
-        Ok(tonic::Response::new(ReceiverStream::new(messages)))
+    }
+
+    async fn watch(&self, request: tonic::Request<WatchRequest>) -> Result<tonic::Response<Feed>, Status> {
+        let service = self.on_behalf_of(&request)?;
+        service.feed(|service, outbox| async move { legacy::watch(&service, request.into_inner(), outbox).await })
     }
 
     async fn acknowledge(
@@ -103,7 +134,7 @@ impl Gateway for Methods {
     ) -> Result<tonic::Response<api::Acknowledged>, Status> {
         let db = self.on_behalf_of(&request)?.db;
         let refused = |error: Error| api::Acknowledged { error: Some(error.into()), ..Default::default() };
-        Ok(tonic::Response::new(acknowledge(&db, request.into_inner()).await.unwrap_or_else(refused)))
+        Ok(tonic::Response::new(legacy::acknowledge(&db, request.into_inner()).await.unwrap_or_else(refused)))
     }
 
     async fn transact(

@@ -4,6 +4,7 @@ use crate::api::response::Kind;
 use crate::api::{self, Empty, Request, Response, request::Call};
 use crate::link::{Gone, Link, Outbox};
 use crate::reads::Reader;
+use crate::scans::{Scans, mark_of};
 use crate::service::Service;
 use leasehold::{At, Client, Error, Snapshot, Timestamp};
 use std::time::{Duration, UNIX_EPOCH};
@@ -12,7 +13,7 @@ use tonic::Status;
 
 /// Gives the error that ends the stream, unless the application goes first.
 pub async fn serve(
-    Service { db, metrics, .. }: &Service,
+    Service { db, metrics, write_room, .. }: &Service,
     call: api::Snapshot,
     mut link: Link<impl Stream<Item = Result<Request, Status>> + Unpin>,
     outbox: &Outbox,
@@ -22,10 +23,15 @@ pub async fn serve(
         Err(error) => return Ok(error),
     };
     link.send(Kind::StartTs(snapshot.timestamp().0).into()).await?;
+    let mut scans = Scans::new(write_room.clone());
     loop {
-        let Request { call, writes, .. } = link.next().await?.request;
-        let Some(call) = call.filter(|_| writes.is_empty()) else { return Ok(only_reads()) };
-        let answer = link.during(execute(&snapshot, call, outbox)).await?;
+        let Request { call, mut writes, .. } = link.next().await?.request;
+        if let Err(error) = writes.iter_mut().try_for_each(|write| scans.mark(mark_of(write)?.ok_or_else(only_reads)?))
+        {
+            return Ok(error);
+        }
+        let Some(call) = call else { continue };
+        let answer = link.during(execute(&snapshot, call, outbox, &mut scans)).await?;
         link.send(answer.unwrap_or_else(|error| Kind::Error(metrics.failure(error.into())).into())).await?;
     }
 }
@@ -40,10 +46,11 @@ async fn take(db: &Client, call: api::Snapshot) -> leasehold::Result<Snapshot> {
     db.snapshot_at(at).await
 }
 
-async fn execute(snapshot: &Snapshot, call: Call, outbox: &Outbox) -> leasehold::Result<Response> {
+async fn execute(snapshot: &Snapshot, call: Call, outbox: &Outbox, scans: &mut Scans) -> leasehold::Result<Response> {
     match call {
         Call::Get(call) => Reader::Snapshot(snapshot).get(call, outbox).await,
         Call::Scan(call) => Reader::Snapshot(snapshot).scan(call, outbox).await,
+        Call::NextPage(id) => scans.next_page(id, Reader::Snapshot(snapshot), outbox).await,
         Call::Keep(api::Keep { name, keep_ms }) => {
             snapshot.keep(&name, keep_ms.map(Duration::from_millis)).await?;
             Ok(Kind::Done(Empty {}).into())

@@ -132,7 +132,7 @@ fn note_error(span: &mut Span, response: &Response) {
 fn name_of(call: &Call) -> &'static str {
     match call {
         Call::Get(_) => "get",
-        Call::Scan(_) => "scan",
+        Call::Scan(_) | Call::NextPage(_) => "scan",
         Call::Lock(_) => "lock",
         Call::StartTs(_) => "start_ts",
         Call::Token(_) => "token",

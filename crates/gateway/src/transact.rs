@@ -19,6 +19,7 @@ use crate::kept::Kept;
 use crate::lease::Lease;
 use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
+use crate::scans::Scans;
 use crate::service::Service;
 use crate::snapshot;
 use crate::traces::Trace;
@@ -137,6 +138,7 @@ async fn run(
         return gone(why);
     }
     let mut kept = Kept::new(write_room.clone());
+    let mut scans = Scans::new(write_room.clone());
     let mut long_lock = LongLock::new(write_room.clone());
     // The latest error, and the ping in front of it.
     let mut failed: Option<(api::Error, u64)> = None;
@@ -154,7 +156,7 @@ async fn run(
             return ended(api::Error { message, ..error });
         }
         let (after, is_first) = (request.after, std::mem::take(&mut is_fresh) && request.writes.is_empty());
-        let applied = async { apply_writes(&mut txn, request, &mut kept).and_then(|call| long_lock.join(call)) };
+        let applied = async { long_lock.join(apply_writes(&mut txn, request, &mut kept, &mut scans).await?) };
         let call = match link.during(applied).await {
             Ok(Ok(Some(call))) => call,
             Ok(Ok(None)) => continue,
@@ -204,7 +206,8 @@ async fn run(
             _ => {
                 let is_lock = matches!(call, Call::Lock(_));
                 let may_wait = is_lock || matches!(call, Call::Take(_) | Call::Detach(_));
-                let result = match link.during(calls::execute(db, &mut txn, call, outbox, &mut kept)).await {
+                let result = match link.during(calls::execute(db, &mut txn, call, outbox, &mut kept, &mut scans)).await
+                {
                     Ok(result) => result,
                     Err(why) => return gone(why),
                 };
@@ -287,30 +290,46 @@ async fn catch_up<T>(timestamp: impl Future<Output = leasehold::Result<T>>) {
 }
 
 fn changes_rows(request: &Request) -> bool {
-    !request.writes.is_empty() || matches!(request.call, Some(Call::Commit(_) | Call::Detach(_)))
+    request.writes.iter().any(|write| write.scan.is_none())
+        || matches!(request.call, Some(Call::Commit(_) | Call::Detach(_)))
 }
 
 /// Returns the request's call.
-fn apply_writes(txn: &mut Transaction, request: Request, kept: &mut Kept) -> leasehold::Result<Option<Call>> {
+async fn apply_writes(
+    txn: &mut Transaction,
+    request: Request,
+    kept: &mut Kept,
+    scans: &mut Scans,
+) -> leasehold::Result<Option<Call>> {
     if request.options.is_some() {
         return Err(Error::Invalid("options belong in a stream's first message".into()));
     }
     kept.receive(&request)?;
-    for api::Write { key, value, add, ttl_ms } in request.writes {
-        match (value, add, ttl_ms) {
-            (Some(value), None, None) => txn.try_put(key, value)?,
-            (Some(value), None, Some(ttl)) => txn.try_put_with_ttl(key, value, Duration::from_millis(ttl))?,
-            (None, None, None) => txn.try_delete(key)?,
-            (None, Some(amount), None) => match txn.try_add(&key, amount) {
-                // That depends on the row, which no client can check. It is the commit's error, and not that of the next call.
-                Err(Error::Invalid(_)) => txn.add(key, amount),
-                added => added?,
-            },
-            (None, _, Some(_)) => return Err(Error::Invalid("only a write with a value can have a ttl".into())),
-            (Some(_), Some(_), _) => return Err(Error::Invalid("a write has a value or an add, not both".into())),
-        }
+    if scans.concern(&request.writes) {
+        // Boxed, or every transaction's task would have room for it.
+        Box::pin(scans.write(txn, request.writes, request.call.as_ref(), apply)).await?;
+    } else {
+        request.writes.into_iter().try_for_each(|write| apply(txn, write))?;
     }
     Ok(request.call)
+}
+
+fn apply(txn: &mut Transaction, api::Write { key, value, add, ttl_ms, .. }: api::Write) -> leasehold::Result<()> {
+    match (value, add, ttl_ms) {
+        (Some(value), None, None) => txn.try_put(key, value),
+        (Some(value), None, Some(ttl)) => txn.try_put_with_ttl(key, value, Duration::from_millis(ttl)),
+        (None, None, None) => txn.try_delete(key),
+        (None, Some(amount), None) => match txn.try_add(&key, amount) {
+            // That depends on the row, which no client can check. It is the commit's error, and not that of the next call.
+            Err(Error::Invalid(_)) => {
+                txn.add(key, amount);
+                Ok(())
+            }
+            added => added,
+        },
+        (None, _, Some(_)) => Err(Error::Invalid("only a write with a value can have a ttl".into())),
+        (Some(_), Some(_), _) => Err(Error::Invalid("a write has a value or an add, not both".into())),
+    }
 }
 
 #[cfg(test)]

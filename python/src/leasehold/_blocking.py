@@ -246,8 +246,8 @@ class Transaction:
         """Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write."""
 
         def rows(scan: PagedScan) -> Iterator[tuple[bytes, bytes]]:
-            while not scan.done:
-                yield from _finish(self._inner._page(scan), self._inner)
+            while scan.is_open:
+                yield from _finish(scan.page(), self._inner)
 
         return rows(self._inner._begin_scan(scan_of(start, end, prefix, limit, reverse)))
 

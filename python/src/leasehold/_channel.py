@@ -21,8 +21,8 @@ from leasehold._stream import now
 from leasehold._tls import Tls, Trusted
 from leasehold.v1 import gateway_pb2 as pb
 
-_Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.WatchRequest, pb.Commits]"
-WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.WatchRequest, pb.Commits]"
+_Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.Subscription, pb.Commits]"
+WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.Subscription, pb.Commits]"
 Answer = TypeVar("Answer", bound=Message)
 _Sent = TypeVar("_Sent", bound=Message)
 _Call = TypeVar("_Call", bound=grpc.aio.Call)
@@ -153,9 +153,9 @@ class Channel:
         start = self._connect().stream_stream(f"/leasehold.v1.Gateway/{name}", sent.SerializeToString, kind.FromString)
         return self._track(start(messages), is_finite=kind is not pb.GroupPing)
 
-    def watch(self, request: pb.WatchRequest) -> WatchCall:
-        method = "/leasehold.v1.Gateway/Watch"
-        watch: _Watch = self._connect().unary_stream(method, pb.WatchRequest.SerializeToString, pb.Commits.FromString)
+    def watch(self, request: pb.Subscription) -> WatchCall:
+        method = "/leasehold.v1.Gateway/Subscribe"
+        watch: _Watch = self._connect().unary_stream(method, pb.Subscription.SerializeToString, pb.Commits.FromString)
         return self._track(watch(request), is_finite=False)
 
     async def ask(self, name: str, request: Message, kind: type[Answer], seconds: float) -> Answer:
@@ -168,13 +168,6 @@ class Channel:
             await self.check(seconds)
             await self._connect().channel_ready()
 
-    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> pb.Acknowledged:
-        """Its answer may wait behind the watch's commits, so it proves no silence."""
-        answer = await self.ask("Acknowledge", request, pb.Acknowledged, seconds)
-        if answer.HasField("error"):
-            raise errors._from_message(answer.error)
-        return answer
-
     async def _ask(self, name: str, request: Message, kind: type[Answer], seconds: float) -> Answer | errors.Error:
         """Returns its error: a traceback through this frame would keep the call, and so gRPC, alive."""
         deadline, method = now() + seconds, f"/leasehold.v1.Gateway/{name}"
@@ -182,7 +175,8 @@ class Channel:
         ask: grpc.aio.UnaryUnaryMultiCallable[Message, Answer]
         ask = self._connect().unary_unary(method, type(request).SerializeToString, kind.FromString)
         self._questions.add(call := self._track(ask(request, timeout=deadline - now()), is_finite=True))
-        is_prompt = kind is not pb.Acknowledged
+        # That answer may wait behind its watch's commits, so it proves no silence.
+        is_prompt = kind is not pb.Advanced
         may_detour = is_prompt and not self._is_detour
         again = self.session.ask_again(name, request, kind, deadline, weakref.ref(call)) if may_detour else None
         try:

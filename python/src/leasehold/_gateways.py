@@ -141,16 +141,6 @@ class Gateways:
     async def finish(self, request: pb.FinishRequest) -> pb.Response:
         return await self.ask("Finish", request, pb.Response, _FINISH_PATIENCE)
 
-    async def acknowledge(self, request: pb.AcknowledgeRequest, seconds: float) -> pb.Acknowledged:
-        """After a failure the next gateway is used."""
-        self.enter()
-        channel = self.current()
-        try:
-            return await channel.acknowledge(request, min(seconds, self.timeout))
-        except MAY_BE_THE_GATEWAYS as error:
-            self.failed(channel, error)
-            raise
-
     async def flush_bookmarks(self, name: str | None = None) -> None:
         await asyncio.gather(*(one.flush() for one in list(self.bookmarks) if name in (None, one.name)))
 

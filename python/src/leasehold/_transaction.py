@@ -13,7 +13,6 @@ import contextlib
 import copy
 import enum
 import operator
-import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from types import TracebackType
 from typing import Self, TypeVar
@@ -21,7 +20,7 @@ from typing import Self, TypeVar
 from leasehold import _order, errors
 from leasehold._gateways import Gateways
 from leasehold._link import Link
-from leasehold._scan import PagedScan, ScanRows
+from leasehold._scan import PagedScan
 from leasehold._values import (
     Data,
     Expect,
@@ -84,9 +83,8 @@ class Transaction:
     def __init__(self, gateways: Gateways, options: pb.Options) -> None:
         self._link = Link(gateways, options)
         self._writes: list[pb.Write] = []
-        self._writes_sent = 0
         self._wrote = False
-        self._scans: list[weakref.ref[PagedScan]] = []
+        self._scans = 0
         self._state = _State.OPEN
         self._busy = False
         self._committing = asyncio.Lock()
@@ -146,7 +144,7 @@ class Transaction:
         reverse: bool = False,
     ) -> AsyncIterator[tuple[bytes, bytes]]:
         """Like `scan`, but keeps only a page at a time. Calls may be made between rows, and it shows no later write."""
-        return ScanRows(self._begin_scan(scan_of(start, end, prefix, limit, reverse)), self._page)
+        return self._begin_scan(scan_of(start, end, prefix, limit, reverse))
 
     async def lock(self, keys: Iterable[Data], *, wait: float | None = None) -> list[bytes | None]:
         """Locks all the keys or none, and gives their values. `wait` is in seconds, and zero does not wait."""
@@ -311,7 +309,6 @@ class Transaction:
                 return self._close(_State.COMMITTED)
             self._link.gateways.enter()
             self._link.gateways.check_open()
-            self._scans.clear()
             await self.token()
             self._check_open()
         except BaseException as error:
@@ -409,26 +406,12 @@ class Transaction:
         return [value for _, value in rows]
 
     def _begin_scan(self, range_: pb.Scan) -> PagedScan:
-        scan = PagedScan(range_, self._writes_sent + len(self._writes))
-        self._scans = [*(one for one in self._scans if one()), weakref.ref(scan)]
-        return scan
+        self._scans += 1
+        self._mark(pb.ScanMark(id=self._scans, open=range_))
+        return PagedScan(self._scans, self._call, self._mark)
 
-    async def _page(self, scan: PagedScan) -> list[tuple[bytes, bytes]]:
-        self._check_open()
-        await self._read_before_writing()
-        return scan.page(await self._call(scan.request()))
-
-    async def _read_before_writing(self, *taken: bytes) -> None:
-        """Gives the open scans their rows that the buffered writes, a take or an unlock are about to change."""
-        for scan in filter(None, [one() for one in self._scans]):
-            shown = max(scan.writes_shown - self._writes_sent, 0)
-            later = self._writes[shown:]
-            if keys := [key for key in {*(write.key for write in later), *taken} if scan.needs(key)]:
-                del self._writes[shown:]
-                try:
-                    scan.earlier.update(zip(keys, await self.batch_get(keys), strict=True))
-                finally:
-                    self._writes += later
+    def _mark(self, mark: pb.ScanMark) -> None:
+        self._writes.append(pb.Write(scan=mark))
 
     async def _rows_in_parts(self, parts: list[pb.Request]) -> list[Row]:
         rows: list[Row] = []
@@ -449,9 +432,6 @@ class Transaction:
     async def _call(self, request: pb.Request) -> list[pb.Response]:
         self._check_open()
         self._link.gateways.enter()
-        if self._scans:
-            await self._read_before_writing(*([request.take.key] if request.HasField("take") else request.unlock.keys))
-            self._check_open()
         answers = await self._exchange(request)
         if answers[-1].HasField("ended"):
             self._fail(errors._from_message(answers[-1].ended))
@@ -473,7 +453,6 @@ class Transaction:
     def _with_writes(self, call: pb.Request) -> list[pb.Request]:
         """The messages for a call and the buffered writes, each small enough for the gateway."""
         writes, self._writes = self._writes, []
-        self._writes_sent += len(writes)
         if call.ByteSize() + sum(map(pb.Write.ByteSize, writes)) < _CHUNK_BYTES:
             call.writes.extend(writes)
             return [call]

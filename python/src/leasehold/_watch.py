@@ -1,8 +1,6 @@
 """The feed of commits.
 
-Invariant: a broken stream is opened again right after the last commit that arrived whole.
-
-Invariant: no acknowledgement is past a commit that the application has yet to be given, or to acknowledge by hand.
+Invariant: a broken stream is opened again with the `resume` of the last message that was taken in.
 """
 
 import asyncio
@@ -10,8 +8,6 @@ import collections
 import contextlib
 import dataclasses
 import math
-import secrets
-import weakref
 from typing import Self
 
 import grpc
@@ -24,13 +20,7 @@ from leasehold._stream import now
 from leasehold._values import Row
 from leasehold.v1 import gateway_pb2 as pb
 
-_ACKNOWLEDGE_COMMITS_SECONDS = 0.25
-_ACKNOWLEDGE_QUIET_SECONDS = 2.0
 _BATCH_SECONDS = 0.5
-_KEEPER_PATIENCE_SECONDS = 3.0
-_MOST_STALE_CALLS = 100
-_ALWAYS_STALE = "other watches keep opening under this name"
-_SUPERSEDED = "the watch is closed, and another has opened under its name, so it can no longer acknowledge"
 _MESSAGE_BYTES = 16 << 10
 """gRPC shows only whole messages, so one must arrive within the timeout even on a slow link."""
 
@@ -51,47 +41,27 @@ class Watch:
     After a transient error it can be used again, and misses nothing.
     """
 
-    def __init__(self, gateways: Gateways, request: pb.WatchRequest, manual_ack: bool) -> None:
-        self._gateways, self._request = gateways, request
+    def __init__(self, gateways: Gateways, settings: pb.Subscription) -> None:
+        settings.timeout_ms, settings.gateways = math.ceil(1000 * gateways.timeout), len(gateways)
+        self._gateways, self._bookmark = gateways, Bookmark(gateways, settings)
+        self._manual_ack = settings.manual_ack
         gateways.watches.add(self)
-        self._loop = asyncio.get_running_loop()
+        self._loop, self._turn = asyncio.get_running_loop(), asyncio.Lock()
         self._open: tuple[Channel, WatchCall] | None = None
         self._reading: asyncio.Task[pb.Commits | errors.Error] | None = None
         """It outlives a wait that is cancelled, which would otherwise end the stream."""
+        self._keeper: asyncio.Task[errors.Error] | None = None
         self._partial: list[Row] = []
         self._value_parts: list[bytes] = []
         self._ready: collections.deque[Committed] = collections.deque()
-        self._before_ready = ""
-        self._turn = asyncio.Lock()
-        self._closed = False
-        self._stalls = 0
-        """How many gateways have reported no progress, or been of no use, since there last was some."""
-        self._silences = 0
-        """How many streams have fallen silent since then."""
-        self._met_slow_link = False
-        """One of those gateways was still getting data from the nodes."""
-        self._stalled_for = 0
-        """How many timeouts the stream's stall has lasted."""
-        self._stay = 0
-        """How many of those to wait out on a slow link before it moves. This grows while no gateway does better, since
-        each move begins anew."""
-        self._last_commit = ""
-        """Nothing has been returned between this and `cursor`."""
-        self._has_given = False
-        """A commit, since the application last asked for more."""
-        self._manual_ack = manual_ack
-        self._owes_ack = manual_ack and request.WhichOneof("from") is not None
-        """The application may have had commits that it has yet to acknowledge by hand."""
-        self._handled = ""
-        """The last cursor that was acknowledged, or else where the watch began."""
-        self._id = None if request.name else secrets.randbits(64)
-        self._keeper: asyncio.Task[None] | None = None
-        self._acknowledging: asyncio.Task[errors.Error | None] | None = None
-        self._acknowledged = (now(), "")
-        """When that last began, and the last commit by then."""
-        self._bookmark = Bookmark(gateways, request)
+        self._before_ready = self._after_ready = ""
+        self._given = ""
+        """The cursor of the last commit that has been returned, until the application asks for more."""
+        self._refusals = 0
+        """How many gateways in a row have refused it for good, with no progress between."""
 
     def __del__(self) -> None:
+        self._bookmark.is_closed = True
         if not _process.is_forked():
             # A loop that is closed has ended its streams.
             with contextlib.suppress(RuntimeError):
@@ -102,7 +72,7 @@ class Watch:
     @property
     def cursor(self) -> str:
         """Goes on after all that has been returned. It also moves while nothing commits."""
-        return self._before_ready if self._ready else self._request.cursor
+        return self._before_ready if self._ready else self._after_ready
 
     def __aiter__(self) -> Self:
         return self
@@ -120,40 +90,24 @@ class Watch:
 
     async def acknowledge(self, cursor: str | None = None) -> None:
         """Moves the watch's name past `cursor`, or past all that has been returned."""
-        if not self._request.name:
+        if not self._bookmark.name:
             raise errors.Invalid("only a watch with a name can acknowledge")
-        if not cursor or cursor in (self._last_commit, self.cursor):
-            self._owes_ack = False
-        request = self._acknowledgement(cursor or self.cursor, cursor or self._last_commit)
+        cursor = cursor or self.cursor
+        self._gateways.enter()
         # After a repair a name takes no acknowledgement until a stream has said where it is. The stream may have broken
         # unnoticed, and the application need not read on before it tries again.
         try:
             if self._open is None and self._is_idle():
-                await self._reopen()
-            for _ in range(_MOST_STALE_CALLS):
-                request.watch.heard = self._request.heard
-                if await self._bookmark.send(request):
-                    return
-                if self._closed:
-                    raise errors.Invalid(_SUPERSEDED)
-            raise errors.Unavailable(_ALWAYS_STALE)
+                async with self._turn:
+                    await self._receive()
+            await self._bookmark.advance(cursor)
         except errors.Unavailable:
             if self._is_idle():
                 self._drop()
             raise
 
-    async def _reopen(self) -> None:
-        self._gateways.enter()
-        async with self._turn:
-            channel = self._gateways.current()
-            try:
-                await self._connect(channel, self._handled)
-            except MAY_BE_THE_GATEWAYS as error:
-                self._gateways.failed(channel, error)
-                raise
-
     def _is_idle(self) -> bool:
-        return not self._closed and not self._turn.locked()
+        return not self._bookmark.is_closed and not self._turn.locked()
 
     async def __aenter__(self) -> Self:
         return self
@@ -162,7 +116,7 @@ class Watch:
         await self.close()
 
     async def close(self) -> None:
-        self._closed = self._bookmark.is_closed = True
+        self._bookmark.is_closed = True
         try:
             await self._bookmark.flush()
         finally:
@@ -174,47 +128,25 @@ class Watch:
         self._loop, self._turn = loop, asyncio.Lock()
 
     def _stop(self) -> None:
-        for task in filter(None, [self._acknowledging, self._keeper]):
-            # A loop that is closed has ended its tasks.
-            with contextlib.suppress(RuntimeError):
-                task.cancel()
-        self._acknowledging = self._keeper = None
+        # A loop that is closed has ended its tasks.
+        with contextlib.suppress(RuntimeError):
+            if self._keeper:
+                self._keeper.cancel()
+        self._keeper = None
         self._drop()
 
     def _note_handled(self) -> None:
         """To ask for more is to be done with what came before, unless that waits to be acknowledged by hand."""
-        if self._has_given and self._request.name and not self._manual_ack and not self._closed:
-            self._has_given = False
-            self._bookmark.note(self._last_commit)
+        if self._given and not self._manual_ack and not self._bookmark.is_closed:
+            self._bookmark.note(self._given)
+            self._given = ""
 
     def _pop(self) -> Committed:
-        self._has_given = True
-        self._owes_ack = self._manual_ack
-        self._before_ready = self._last_commit = self._ready[0].cursor
+        self._before_ready = self._given = self._ready[0].cursor
         return self._ready.popleft()
 
     def _pop_all(self) -> list[Committed]:
         return [self._pop() for _ in range(len(self._ready))]
-
-    def _acknowledgement(self, cursor: str, last_commit: str) -> pb.AcknowledgeRequest:
-        request = pb.AcknowledgeRequest(watch=self._request, last_commit=last_commit, id=self._id)
-        request.watch.cursor = self._handled = cursor
-        return request
-
-    def _acknowledge_if_due(self) -> None:
-        self._note_handled()
-        if self._acknowledging is not None:
-            if not self._acknowledging.done():
-                return
-            last, self._acknowledging = self._acknowledging, None
-            if not last.cancelled() and (refusal := last.result()):
-                raise refusal
-        began, last_commit = self._acknowledged
-        pause = _ACKNOWLEDGE_QUIET_SECONDS if last_commit == self._last_commit else _ACKNOWLEDGE_COMMITS_SECONDS
-        if self._request.name and self._last_commit and not self._owes_ack and now() >= began + pause:
-            self._acknowledged = (now(), self._last_commit)
-            request = self._acknowledgement(self.cursor, self._last_commit)
-            self._acknowledging = asyncio.create_task(self._bookmark.report(request))
 
     async def _fill_batch(self) -> None:
         """A large commit takes many messages."""
@@ -224,67 +156,61 @@ class Watch:
             await self._fill()
 
     async def _fill(self) -> None:
-        """Takes in one message, unless commits are at hand. Tries each gateway in turn until the timeout."""
+        """Takes in one message, unless commits are at hand."""
         self._gateways.enter()
         async with self._turn:
-            if not self._closed:
-                self._acknowledge_if_due()
-            deadline = stall = None
-            while not self._ready:
-                if self._closed:
-                    raise errors.Invalid("the watch is closed")
-                channel = self._open[0] if self._open else self._gateways.current()
-                try:
-                    stall = self._take(channel, message := await self._receive(channel))
-                    is_slow = message.stall.silent_ms / 1000 < self._gateways.timeout
-                    if stall is None or (is_slow and self._stalled_for <= self._stay) or len(self._gateways) == 1:
-                        break
-                    self._stalls += 1
-                    self._met_slow_link |= is_slow
-                    raise stall
-                except errors.Error as error:
+            self._note_handled()
+            if self._keeper and self._keeper.done():
+                keeper, self._keeper = self._keeper, None
+                if not keeper.cancelled():
+                    raise keeper.result()
+            if not self._ready:
+                await self._receive()
+
+    async def _receive(self) -> None:
+        """Tries each gateway in turn until the timeout."""
+        deadline, failures = math.inf, 0
+        while True:
+            self._check_open()
+            channel, message = self._open[0] if self._open else self._gateways.current(), pb.Commits()
+            try:
+                message = await self._read(channel)
+                self._bookmark.resume = message.resume or self._bookmark.resume
+                if message.again:
                     self._drop()
-                    is_lasting = not error.transient
-                    if isinstance(error, MAY_BE_THE_GATEWAYS) or not is_lasting:
-                        self._gateways.failed(channel, error)
-                    if is_lasting and not isinstance(error, MAY_BE_THE_GATEWAYS):
-                        raise
-                    # A gateway that is set up wrongly is no reason to stop waiting for another that restarts.
-                    self._stalls += is_lasting and (self._stalls > 0 or not error.transient)
-                    self._silences += channel.silent
-                    deadline = deadline or now() + self._gateways.timeout
-                    if now() >= deadline or max(self._stalls, self._silences - 1) >= len(self._gateways):
-                        self._stay = 2 * self._stay + 1 if self._met_slow_link else self._stay
-                        self._stalls, self._silences, self._met_slow_link = 0, 0, False
-                        raise
-                await asyncio.sleep(0.05)
-            if stall is not None:
-                raise stall
+                    continue
+                if message.HasField("ended"):
+                    raise errors._from_message(message.ended)
+                self._take(message)
+            except errors.Error as error:
+                self._drop()
+                if not error.transient and not isinstance(error, MAY_BE_THE_GATEWAYS):
+                    raise
+                self._gateways.failed(channel, error)
+                deadline, failures = min(deadline, now() + self._gateways.timeout), failures + 1
+                self._refusals = 0 if error.transient else self._refusals + 1
+                if max(self._refusals, failures if now() >= deadline else 0) >= len(self._gateways):
+                    raise
+            if message.HasField("stalled"):
+                raise errors.Unavailable(f"gateway {channel.endpoint.address}: {message.stalled.message}")
+            if self._open:
+                return
+            await asyncio.sleep(0.05)
 
-    async def _connect(self, channel: Channel, acknowledged: str) -> tuple[Channel, WatchCall]:
-        await channel.check(max(self._gateways.timeout, 1))
-        if self._closed:
+    def _check_open(self) -> None:
+        if self._bookmark.is_closed:
             raise errors.Invalid("the watch is closed")
-        self._request.patient, self._stalled_for = len(self._gateways) == 1, 0
-        self._request.acknowledged = acknowledged
-        self._open = (channel, channel.watch(self._request))
-        return self._open
 
-    async def _receive(self, channel: Channel) -> pb.Commits:
-        for _ in range(_MOST_STALE_CALLS):
-            message = await self._receive_any(channel)
-            self._request.heard = max(self._request.heard, message.heard)
-            if not message.stale:
-                return message
-            self._drop()
-        raise errors.Unavailable(_ALWAYS_STALE)
-
-    async def _receive_any(self, channel: Channel) -> pb.Commits:
+    async def _read(self, channel: Channel) -> pb.Commits:
         patience = max(self._gateways.timeout, 1)
-        stream = self._open or await self._connect(channel, self._handled if self._owes_ack else "")
+        if self._open is None:
+            await channel.check(patience)
+            self._check_open()
+            self._open = (channel, channel.watch(self._bookmark.subscription()))
         if self._reading is None:
-            self._reading = asyncio.create_task(_read(*stream, patience, 0 if self._request.cursor else patience))
+            self._reading = asyncio.create_task(_read(*self._open, patience, 0 if self._after_ready else patience))
         await asyncio.wait([reading := self._reading])
+        self._check_open()
         if reading is not self._reading:
             raise errors.Unavailable("the stream was closed")
         self._reading = None
@@ -292,24 +218,11 @@ class Watch:
             raise message
         return message
 
-    def _take(self, channel: Channel, message: pb.Commits) -> errors.Error | None:
-        """Gives an error each time that a stall has lasted another timeout."""
-        if message.HasField("ended"):
-            error = errors._from_message(message.ended)
-            # The caller counts those that last.
-            self._stalls += error.transient
-            raise error
-        before, self._stalled_for = self._stalled_for, int(message.stall.waited_ms / 1000 / self._gateways.timeout)
-        if message.cursor != self._request.cursor:
-            self._stalls, self._silences, self._met_slow_link = 0, 0, False
-            self._stay = min(self._stay, 2 * before)
-        if self._id is not None and self._keeper is None:
-            self._keeper = asyncio.create_task(_keep_history(weakref.ref(self)))
-        if message.commits or not self._last_commit:
-            self._request.quiet_since = "" if message.commits else message.cursor
-        self._last_commit = self._last_commit or message.cursor
-        self._handled = self._handled or message.cursor
-        self._before_ready = self._request.cursor
+    def _take(self, message: pb.Commits) -> None:
+        self._keeper = self._keeper or asyncio.create_task(self._bookmark.keep_advancing())
+        if message.cursor != self._after_ready:
+            self._refusals = 0
+        self._before_ready, self._after_ready = self.cursor, message.cursor
         for commit in message.commits:
             rows = [(row.key, row.value if row.HasField("value") else None) for row in commit.writes]
             unfinished = [rows.pop()[1] or b""] if commit.more_of_value else []
@@ -321,10 +234,6 @@ class Watch:
             if not commit.more:
                 self._ready.append(Committed(commit.commit_ts, commit.cursor, self._partial))
                 self._partial = []
-        self._request.cursor = message.cursor
-        if self._stalled_for > before and not self._ready:
-            return errors.Unavailable(f"gateway {channel.endpoint.address}: {message.stall.why}")
-        return None
 
     def _drop(self) -> None:
         if self._open:
@@ -348,22 +257,9 @@ async def _read(channel: Channel, call: WatchCall, patience: float, to_diagnose:
     return errors.Unavailable(f"the stream from gateway {channel.endpoint.address} has stopped")
 
 
-async def _keep_history(of: weakref.ref[Watch]) -> None:
-    """For a watch without a name, however long the application takes. Its gateway knows only what it has sent."""
-    while (watch := of()) and not _process.is_forked():
-        gateways, request = watch._gateways, watch._acknowledgement(watch.cursor, "")
-        del watch
-        try:
-            pause = (await gateways.acknowledge(request, _KEEPER_PATIENCE_SECONDS)).again_ms / 1000
-        except errors.Error as error:
-            # If the history has gone, the feed says so.
-            pause = _ACKNOWLEDGE_COMMITS_SECONDS if error.transient else _ACKNOWLEDGE_QUIET_SECONDS
-        await asyncio.sleep(max(pause, _ACKNOWLEDGE_COMMITS_SECONDS))
-
-
-def request_of(
+def subscription_of(
     range_: pb.Scan, since: str | int | None, part: int, parts: int, name: str | None, keep: float | None
-) -> pb.WatchRequest:
+) -> pb.Subscription:
     if name == "":
         raise errors.Invalid("a consumer's name cannot be empty")
     if keep is not None and not 0 < keep < 2**32:
@@ -371,13 +267,11 @@ def request_of(
     if not 0 <= part < parts:
         raise errors.Invalid(f"there is no part {part} of {parts}: they count from zero")
     end = range_.end if range_.HasField("end") else None
-    request = pb.WatchRequest(
-        start=range_.start, end=end, part=part, parts=parts, name=name, message_bytes=_MESSAGE_BYTES, heard=0
-    )
-    request.keep_ms = math.ceil(1000 * (keep or 0))
+    settings = pb.Subscription(start=range_.start, end=end, part=part, parts=parts, name=name)
+    settings.keep_ms, settings.message_bytes = math.ceil(1000 * (keep or 0)), _MESSAGE_BYTES
     # A timestamp from the command's JSON is a string of digits, which no cursor is.
     if isinstance(since, str) and not since.isdecimal():
-        request.cursor = since
+        settings.cursor = since
     elif since is not None:
-        request.after = int(since)
-    return request
+        settings.after = int(since)
+    return settings

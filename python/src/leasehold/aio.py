@@ -13,7 +13,7 @@ from leasehold._retry import Retries
 from leasehold._snapshot import At, NamedSnapshot, Snapshot, snapshot_of
 from leasehold._transaction import Transaction
 from leasehold._values import Data, Outcome, add_of, delete_of, milliseconds, put_of, scan_of
-from leasehold._watch import Watch, request_of
+from leasehold._watch import Watch, subscription_of
 from leasehold.v1 import gateway_pb2 as pb
 
 __all__ = ["Client", "Snapshot", "Transaction", "Watch"]
@@ -160,10 +160,11 @@ class Client:
         history is kept until it is `keep` seconds behind, or a day. Asking for more acknowledges all that came before,
         unless `manual_ack` leaves that to `Watch.acknowledge`.
         """
-        request = request_of(scan_of(start, end, prefix, None), since, part, parts, name, keep)
+        settings = subscription_of(scan_of(start, end, prefix, None), since, part, parts, name, keep)
+        settings.manual_ack = bool(name and manual_ack)
         if name:
             await self._gateways.flush_bookmarks(name)
-        watch = Watch(self._gateways, request, manual_ack)
+        watch = Watch(self._gateways, settings)
         await watch._fill()
         return watch
 

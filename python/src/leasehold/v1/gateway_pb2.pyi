@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Request(_message.Message):
-    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take", "give_back", "rerun", "unlock", "snapshot", "keep", "after")
+    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take", "give_back", "rerun", "unlock", "snapshot", "keep", "next_page", "after")
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     PONG_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
@@ -27,6 +27,7 @@ class Request(_message.Message):
     UNLOCK_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     KEEP_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     options: Options
     pong: int
@@ -47,8 +48,9 @@ class Request(_message.Message):
     unlock: Unlock
     snapshot: Snapshot
     keep: Keep
+    next_page: int
     after: int
-    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., rerun: _Optional[_Union[Rerun, _Mapping]] = ..., unlock: _Optional[_Union[Unlock, _Mapping]] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., keep: _Optional[_Union[Keep, _Mapping]] = ..., after: _Optional[int] = ...) -> None: ...
+    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., rerun: _Optional[_Union[Rerun, _Mapping]] = ..., unlock: _Optional[_Union[Unlock, _Mapping]] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., keep: _Optional[_Union[Keep, _Mapping]] = ..., next_page: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
@@ -222,16 +224,26 @@ class GroupPing(_message.Message):
     def __init__(self, number: _Optional[int] = ..., leases: _Optional[_Mapping[int, Lease]] = ...) -> None: ...
 
 class Write(_message.Message):
-    __slots__ = ("key", "value", "add", "ttl_ms")
+    __slots__ = ("key", "value", "add", "ttl_ms", "scan")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     ADD_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     add: int
     ttl_ms: int
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., add: _Optional[int] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+    scan: ScanMark
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., add: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., scan: _Optional[_Union[ScanMark, _Mapping]] = ...) -> None: ...
+
+class ScanMark(_message.Message):
+    __slots__ = ("id", "open")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    OPEN_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    open: Scan
+    def __init__(self, id: _Optional[int] = ..., open: _Optional[_Union[Scan, _Mapping]] = ...) -> None: ...
 
 class Take(_message.Message):
     __slots__ = ("key", "amount", "wait_ms")
@@ -378,16 +390,18 @@ class Ping(_message.Message):
     def __init__(self, number: _Optional[int] = ..., lease_in_doubt: bool = ...) -> None: ...
 
 class Rows(_message.Message):
-    __slots__ = ("rows", "more", "rest", "group")
+    __slots__ = ("rows", "more", "rest", "group", "has_next_page")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
+    HAS_NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     more: bool
     rest: bytes
     group: int
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., rest: _Optional[bytes] = ..., group: _Optional[int] = ...) -> None: ...
+    has_next_page: bool
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., rest: _Optional[bytes] = ..., group: _Optional[int] = ..., has_next_page: bool = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("key", "value")
@@ -481,6 +495,92 @@ class Outcome(_message.Message):
     cause: Error
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., timestamp: _Optional[int] = ..., cause: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
+class Subscription(_message.Message):
+    __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms", "message_bytes", "manual_ack", "timeout_ms", "gateways", "resume", "handled")
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    PART_FIELD_NUMBER: _ClassVar[int]
+    PARTS_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    KEEP_MS_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    MANUAL_ACK_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    GATEWAYS_FIELD_NUMBER: _ClassVar[int]
+    RESUME_FIELD_NUMBER: _ClassVar[int]
+    HANDLED_FIELD_NUMBER: _ClassVar[int]
+    start: bytes
+    end: bytes
+    cursor: str
+    after: int
+    part: int
+    parts: int
+    name: str
+    keep_ms: int
+    message_bytes: int
+    manual_ack: bool
+    timeout_ms: int
+    gateways: int
+    resume: bytes
+    handled: str
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ..., message_bytes: _Optional[int] = ..., manual_ack: bool = ..., timeout_ms: _Optional[int] = ..., gateways: _Optional[int] = ..., resume: _Optional[bytes] = ..., handled: _Optional[str] = ...) -> None: ...
+
+class Commits(_message.Message):
+    __slots__ = ("commits", "cursor", "ended", "resume", "again", "stalled", "stall", "heard", "stale")
+    COMMITS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    ENDED_FIELD_NUMBER: _ClassVar[int]
+    RESUME_FIELD_NUMBER: _ClassVar[int]
+    AGAIN_FIELD_NUMBER: _ClassVar[int]
+    STALLED_FIELD_NUMBER: _ClassVar[int]
+    STALL_FIELD_NUMBER: _ClassVar[int]
+    HEARD_FIELD_NUMBER: _ClassVar[int]
+    STALE_FIELD_NUMBER: _ClassVar[int]
+    commits: _containers.RepeatedCompositeFieldContainer[Commit]
+    cursor: str
+    ended: Error
+    resume: bytes
+    again: bool
+    stalled: Error
+    stall: Stall
+    heard: int
+    stale: bool
+    def __init__(self, commits: _Optional[_Iterable[_Union[Commit, _Mapping]]] = ..., cursor: _Optional[str] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., resume: _Optional[bytes] = ..., again: bool = ..., stalled: _Optional[_Union[Error, _Mapping]] = ..., stall: _Optional[_Union[Stall, _Mapping]] = ..., heard: _Optional[int] = ..., stale: bool = ...) -> None: ...
+
+class Commit(_message.Message):
+    __slots__ = ("commit_ts", "cursor", "writes", "more", "more_of_value")
+    COMMIT_TS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    MORE_FIELD_NUMBER: _ClassVar[int]
+    MORE_OF_VALUE_FIELD_NUMBER: _ClassVar[int]
+    commit_ts: int
+    cursor: str
+    writes: _containers.RepeatedCompositeFieldContainer[Row]
+    more: bool
+    more_of_value: bool
+    def __init__(self, commit_ts: _Optional[int] = ..., cursor: _Optional[str] = ..., writes: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., more_of_value: bool = ...) -> None: ...
+
+class AdvanceRequest(_message.Message):
+    __slots__ = ("subscription", "cursor")
+    SUBSCRIPTION_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    subscription: Subscription
+    cursor: str
+    def __init__(self, subscription: _Optional[_Union[Subscription, _Mapping]] = ..., cursor: _Optional[str] = ...) -> None: ...
+
+class Advanced(_message.Message):
+    __slots__ = ("error", "again_ms", "resume")
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    AGAIN_MS_FIELD_NUMBER: _ClassVar[int]
+    RESUME_FIELD_NUMBER: _ClassVar[int]
+    error: Error
+    again_ms: int
+    resume: bytes
+    def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., again_ms: _Optional[int] = ..., resume: _Optional[bytes] = ...) -> None: ...
+
 class WatchRequest(_message.Message):
     __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms", "message_bytes", "patient", "acknowledged", "heard", "quiet_since")
     START_FIELD_NUMBER: _ClassVar[int]
@@ -533,22 +633,6 @@ class Acknowledged(_message.Message):
     stale: bool
     def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., again_ms: _Optional[int] = ..., heard: _Optional[int] = ..., stale: bool = ...) -> None: ...
 
-class Commits(_message.Message):
-    __slots__ = ("commits", "cursor", "ended", "stall", "heard", "stale")
-    COMMITS_FIELD_NUMBER: _ClassVar[int]
-    CURSOR_FIELD_NUMBER: _ClassVar[int]
-    ENDED_FIELD_NUMBER: _ClassVar[int]
-    STALL_FIELD_NUMBER: _ClassVar[int]
-    HEARD_FIELD_NUMBER: _ClassVar[int]
-    STALE_FIELD_NUMBER: _ClassVar[int]
-    commits: _containers.RepeatedCompositeFieldContainer[Commit]
-    cursor: str
-    ended: Error
-    stall: Stall
-    heard: int
-    stale: bool
-    def __init__(self, commits: _Optional[_Iterable[_Union[Commit, _Mapping]]] = ..., cursor: _Optional[str] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., stall: _Optional[_Union[Stall, _Mapping]] = ..., heard: _Optional[int] = ..., stale: bool = ...) -> None: ...
-
 class Stall(_message.Message):
     __slots__ = ("waited_ms", "why", "silent_ms")
     WAITED_MS_FIELD_NUMBER: _ClassVar[int]
@@ -558,17 +642,3 @@ class Stall(_message.Message):
     why: str
     silent_ms: int
     def __init__(self, waited_ms: _Optional[int] = ..., why: _Optional[str] = ..., silent_ms: _Optional[int] = ...) -> None: ...
-
-class Commit(_message.Message):
-    __slots__ = ("commit_ts", "cursor", "writes", "more", "more_of_value")
-    COMMIT_TS_FIELD_NUMBER: _ClassVar[int]
-    CURSOR_FIELD_NUMBER: _ClassVar[int]
-    WRITES_FIELD_NUMBER: _ClassVar[int]
-    MORE_FIELD_NUMBER: _ClassVar[int]
-    MORE_OF_VALUE_FIELD_NUMBER: _ClassVar[int]
-    commit_ts: int
-    cursor: str
-    writes: _containers.RepeatedCompositeFieldContainer[Row]
-    more: bool
-    more_of_value: bool
-    def __init__(self, commit_ts: _Optional[int] = ..., cursor: _Optional[str] = ..., writes: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., more_of_value: bool = ...) -> None: ...

@@ -1,14 +1,13 @@
-//! One application's stream of commits.
+//! Passes a watch's commits on, in messages.
 //!
 //! Invariant: the batches that a watch holds count against the gateway's memory for watches.
 //!
 //! Those of a reader that has stopped are dropped, and fetched again when it goes on. So it keeps no other waiting.
 
-use crate::api::{AcknowledgeRequest, Acknowledged, Commit, Commits, Row, Stall, WatchRequest, watch_request};
+use crate::api::{Commit, Commits, Row};
 use crate::service::Service;
-use leasehold::{Client, Committed, Cursor, Error, Range, Timestamp, Watch, WatchOptions};
+use leasehold::{Committed, Cursor, Result, Watch};
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -22,34 +21,14 @@ const BETWEEN_CURSORS: Duration = Duration::from_millis(300);
 /// One row can take a message past this. An unread watch has about three on their way.
 const MESSAGE_BYTES: usize = 128 << 10;
 const LEAST_MESSAGE_BYTES: usize = 1 << 10;
-const PAGE_BYTES: usize = 256 << 10;
 
 /// How long a reader may keep its batch waiting while memory is scarce, and otherwise.
 const PATIENCE: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(5)];
 
-type Outbox = mpsc::Sender<Result<Commits, Status>>;
+pub type Outbox = mpsc::Sender<Result<Commits, Status>>;
 
-/// A gateway that is not ready ends a stream for which the nodes have been silent this long. Readiness alone would not
-/// do: the timestamp that proves it waits behind a large answer.
-const GIVE_UP: Duration = Duration::from_secs(5);
-
-pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
-    let work = async {
-        let cut_at = request.message_bytes.map(|bytes| (bytes as usize).clamp(LEAST_MESSAGE_BYTES, MESSAGE_BYTES));
-        let give_up = if request.patient { Duration::MAX } else { GIVE_UP };
-        let heard = request.heard.map(Timestamp);
-        let (range, options) = settings(request)?;
-        let options = options.page(PAGE_BYTES).memory(service.watch_memory.clone());
-        let opened = match heard {
-            Some(heard) => service.db.watch_unless_stale(range, options, heard).await?,
-            None => Ok(service.db.watch_with(range, options).await?),
-        };
-        match opened {
-            Ok(watch) => pass_on(service, watch, cut_at, give_up, &outbox).await?,
-            Err(now) => _ = outbox.send(Ok(Commits { heard: now.0, stale: true, ..Commits::default() })).await,
-        }
-        Ok::<_, Error>(())
-    };
+/// Does the work for as long as the application reads, and makes its error the last message.
+pub async fn serve(outbox: &Outbox, work: impl Future<Output = Result<()>>) {
     tokio::select! {
         result = work => {
             if let Err(error) = result {
@@ -60,48 +39,15 @@ pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
     }
 }
 
-pub async fn acknowledge(
-    db: &Client,
-    AcknowledgeRequest { watch, last_commit, id }: AcknowledgeRequest,
-) -> Result<Acknowledged, Error> {
-    let watch = watch.filter(|watch| watch.name.is_empty() == id.is_some());
-    let Some(ref watch @ WatchRequest { from: Some(watch_request::From::Cursor(ref handled)), .. }) = watch else {
-        return Err(Error::Invalid("to acknowledge takes a cursor, and either a name or an id".into()));
-    };
-    let (range, options) = settings(watch.clone())?;
-    let last_commit = cursor(if last_commit.is_empty() { handled } else { &last_commit })?;
-    let done = db.acknowledge(range, options, id, last_commit, cursor(handled)?, watch.heard.map(Timestamp)).await?;
-    Ok(Acknowledged { error: None, again_ms: done.again.as_millis() as u32, heard: done.heard.0, stale: done.is_stale })
-}
-
-fn cursor(text: &str) -> Result<Cursor, Error> {
-    text.parse().map_err(|_| Error::Invalid("that is not a cursor".into()))
-}
-
-fn settings(request: WatchRequest) -> Result<(Range, WatchOptions), Error> {
-    let WatchRequest { start, end, from, part, parts, name, keep_ms, acknowledged, quiet_since, .. } = request;
-    // What has been sent may never be read, so only the application can acknowledge.
-    let options = WatchOptions::default().part(part as usize, parts.max(1) as usize).manual_ack();
-    let options = if name.is_empty() { options } else { options.name(name) };
-    let options = if acknowledged.is_empty() { options } else { options.acknowledged(cursor(&acknowledged)?) };
-    let options = if quiet_since.is_empty() { options } else { options.quiet_since(cursor(&quiet_since)?) };
-    let options = if keep_ms == 0 { options } else { options.keep(Duration::from_millis(keep_ms)) };
-    let options = match from {
-        None => options,
-        Some(watch_request::From::After(at)) => options.since(Timestamp(at)),
-        Some(watch_request::From::Cursor(text)) => options.since(cursor(&text)?),
-    };
-    Ok((Range { start, end }, options))
-}
-
-async fn pass_on(
+/// `complete` gets each message, and may make it the last.
+pub async fn pass_on(
     service: &Service,
     mut watch: Watch,
-    cut_at: Option<usize>,
-    give_up: Duration,
+    message_bytes: Option<u32>,
     outbox: &Outbox,
-) -> Result<(), Error> {
-    let heard = watch.consumer().heard().0;
+    mut complete: impl FnMut(&Watch, Commits) -> Commits,
+) -> Result<()> {
+    let cut_at = message_bytes.map(|bytes| (bytes as usize).clamp(LEAST_MESSAGE_BYTES, MESSAGE_BYTES));
     let mut unsent = Unsent { commits: VecDeque::new(), rows_sent: 0, value_sent: 0, cursor: watch.cursor(), cut_at };
     loop {
         let blocked_at = Instant::now();
@@ -117,19 +63,13 @@ async fn pass_on(
             }
         };
         let Ok(slot) = slot else { return Ok(()) };
-        let stall = watch.stall();
-        if let Some(stall) = stall.as_ref().filter(|it| it.silent >= give_up && !it.shards.is_empty())
-            && !service.metrics.ready.load(Relaxed)
-        {
-            return Err(Error::Unavailable(format!("the gateway cannot reach the cluster: {stall}")));
-        }
-        let stall = stall.map(|it| Stall {
-            waited_ms: it.waited.as_millis() as u64,
-            silent_ms: it.silent.as_millis() as u64,
-            why: it.to_string(),
-        });
         let commits = unsent.next_message(watch.cursor());
-        slot.send(Ok(Commits { commits, cursor: unsent.cursor.to_string(), ended: None, stall, heard, stale: false }));
+        let message = complete(&watch, Commits { commits, cursor: unsent.cursor.to_string(), ..Commits::default() });
+        let is_last = message.ended.is_some();
+        slot.send(Ok(message));
+        if is_last {
+            return Ok(());
+        }
 
         let sent_at = Instant::now();
         while unsent.commits.is_empty() && sent_at.elapsed() < BETWEEN_CURSORS {
