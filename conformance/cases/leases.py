@@ -131,6 +131,34 @@ def an_event_loop_that_is_blocked_for_longer_than_the_timeout_does_not_blame_the
     assert w.db.get(w.key) == "ann"
 
 
+@case(slow=True)
+def an_event_loop_that_is_only_busy_keeps_its_locks(w: World) -> None:
+    w.needs("event_loop")
+    app = w.client(lease_ms=10_000)
+    with app.transaction() as early:
+        early.lock([w.key])
+        late = app.transaction()
+        busy = later(w.driver.call, None, "busy", for_ms=35_000, round_ms=2500)
+        time.sleep(1)
+        late.lock([w.key + "late"])
+        busy.result()
+        for txn, key in (early, w.key), (late, w.key + "late"):
+            txn.put(key, "ann")
+        late.leave()
+    assert w.db.get(w.key) == w.db.get(w.key + "late") == "ann"
+
+
+@case(slow=True)
+def an_event_loop_that_was_busy_and_then_hangs_loses_its_locks_in_time(w: World) -> None:
+    w.needs("event_loop")
+    with fails("expired"), holder(w) as txn:
+        txn.driver.call(None, "busy", for_ms=1500, round_ms=100)
+        hanging = later(txn.call, "stall", for_ms=7000)
+        take_over(w)
+        assert hanging.result()
+    assert w.db.get(w.key) == "rival"
+
+
 @case(holds=[1, 8])
 def pings_that_come_late_prove_nothing(w: World, holds: int) -> None:
     """As after a pause, when they wait in the socket."""

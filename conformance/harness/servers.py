@@ -97,12 +97,13 @@ class Gateway:
 
 
 class MeteredGateway(Gateway):
-    def __init__(self, spawn: Spawn, endpoints: str) -> None:
-        with reserved_address() as self._metrics:
-            super().__init__(spawn, endpoints, "--metrics", self._metrics)
+    def __init__(self, spawn: Spawn, endpoints: str, *arguments: str) -> None:
+        with reserved_address() as self.metrics_address:
+            super().__init__(spawn, endpoints, "--metrics", self.metrics_address, *arguments)
 
     def page(self, path: str) -> list[str]:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{self._metrics}{path}") as page:
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with direct.open(f"http://{self.metrics_address}{path}") as page:
             return list(page.read().decode().splitlines())
 
     def metrics(self) -> list[str]:

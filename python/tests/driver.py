@@ -113,6 +113,12 @@ def read(rows: Iterator[Any] | AsyncIterator[Any], count: int | None) -> Any:
     return list(itertools.islice(rows, count)) if isinstance(rows, Iterator) else gather(rows)
 
 
+async def keep_busy(until: float, round_seconds: float) -> None:
+    while time.monotonic() < until:
+        time.sleep(round_seconds)  # noqa: ASYNC251
+        await asyncio.sleep(0)
+
+
 def perform(number: int, on: Any, call: str, options: dict[str, Any]) -> Any:
     target = objects[on]
     match call:
@@ -124,9 +130,11 @@ def perform(number: int, on: Any, call: str, options: dict[str, Any]) -> Any:
             own = {"application": ZeroDivisionError(), "unavailable": leasehold.Unavailable("from the payment")}
             return endings.pop(on).set_exception(own.get(options["error"]) or errors[options["error"]])
         case "stall":
-            # This keeps the GIL, so it stops the client's own thread too.
-            ctypes.PyDLL(None).usleep(int(options["for"] * 1e6))
+            # The second keeps the GIL, so it stops the client's own thread too.
+            time.sleep(options["for"]) if IS_ASYNC else ctypes.PyDLL(None).usleep(int(options["for"] * 1e6))
             return target.lease_lost
+        case "busy":
+            return keep_busy(time.monotonic() + options["for"], options["round"])
         case "reuse":
             while buffers:
                 buffers.pop()[:] = b"reused"
@@ -162,6 +170,6 @@ def answer(request: dict[str, Any]) -> None:
 
 
 threading.Thread(target=loop.run_forever, daemon=True).start()
-say(features=["stall", "reuse", "cancel"] if IS_ASYNC else ["stall", "reuse"])
+say(features=["stall", "reuse", "multiplex", "keep_alive", *["cancel", "event_loop"] * IS_ASYNC])
 for line in sys.stdin:
     threading.Thread(target=answer, args=[json.loads(line)], daemon=True).start()

@@ -169,7 +169,7 @@ def signal_in_the_first_call() -> None:
         if steps > 0:
             return attempt(own_client)
         assert loops == {loop}
-        leasehold._blocking._loops.clear()
+        leasehold._background._loops.clear()
 
 
 def commit_from_atexit() -> None:

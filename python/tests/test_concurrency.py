@@ -74,7 +74,7 @@ def test_it_names_the_cure(cluster: Cluster, key: str, name: str, cure: str) -> 
 def test_a_call_does_not_wait_for_a_stuck_thread(
     db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("leasehold._blocking._STUCK_SECONDS", 2)
+    monkeypatch.setattr("leasehold._background.STUCK_SECONDS", 2)
     with (held := threading.Lock()):
         leasehold._blocking._loop().call_soon_threadsafe(held.acquire)
         with pytest.raises(RuntimeError, match="stuck"):

@@ -318,7 +318,7 @@ def test_it_moves_on_to_a_gateway_that_refused_it_long_ago(
             first.refuses = True
             await db.put(key, "ann")
             first.refuses = False
-            await db._gateways._channels[1]._connect().channel_ready()
+            await db._gateways._channels[1].connect(60)
             monkeypatch.setattr("leasehold._channel.now", lambda: now() + 3600)
             second.close()
             assert await db.get(key) == b"ann"

@@ -2,6 +2,7 @@
 
 import type { EventEmitter } from "node:events";
 import { isIP } from "node:net";
+import { Readable } from "node:stream";
 import * as grpc from "@grpc/grpc-js";
 import { diagnose } from "./diagnosis.js";
 import { Forbidden, Incompatible, Invalid, type LeaseholdError, Overloaded, Unavailable } from "./errors.js";
@@ -10,6 +11,7 @@ import { Countdown, now } from "./time.js";
 import type { TlsFolder } from "./tls.js";
 
 const REVIEW_MS = 1000;
+const CROWD = 64;
 
 const OPTIONS: grpc.ChannelOptions = {
   // Or a new channel would share the connection of the one that it replaces.
@@ -42,6 +44,8 @@ export class Connection {
   readonly session: Session = new Session(this, () => new Connection(this.endpoint));
   heardAt = -Infinity;
   readonly #calls = new Set<grpc.Call>();
+  /** The calls that may last long. */
+  #streams = 0;
   #client: grpc.Client | undefined;
   #unanswered: Countdown | undefined;
   #diagnosis: Promise<string | undefined> | undefined;
@@ -72,19 +76,28 @@ export class Connection {
     return (this.#client = new grpc.Client(`dns:///${address}`, credentials, { ...OPTIONS, ...name }));
   }
 
-  converse<Sent, Received>(method: grpc.MethodDefinition<Sent, Received>): grpc.ClientDuplexStream<Sent, Received> {
-    return this.track(
-      this.client.makeBidiStreamRequest(method.path, method.requestSerialize, method.responseDeserialize),
-    );
+  /** Proxies allow 100 streams on a connection, and gRPC makes any more wait. */
+  get isCrowded(): boolean {
+    return this.#streams >= CROWD;
+  }
+
+  converse<Sent, Received>(
+    { path, requestSerialize, responseDeserialize }: grpc.MethodDefinition<Sent, Received>,
+    headers = new grpc.Metadata(),
+  ): grpc.ClientDuplexStream<Sent, Received> {
+    return this.track(this.client.makeBidiStreamRequest(path, requestSerialize, responseDeserialize, headers));
   }
 
   /** Keeps the channel open until the call has ended. */
   track<Call extends grpc.Call>(call: Call): Call {
+    const streams = Number(call instanceof Readable);
+    this.#streams += streams;
     this.#calls.add(call);
     this.#peersOf.set(call, this.#peers);
     (call as EventEmitter).on("error", () => undefined); // Its status says the same.
     call.on("metadata", () => this.hear());
     call.on("status", () => {
+      this.#streams -= streams;
       this.#calls.delete(call);
       if (this.#calls.size === 0) this.#onIdle?.();
     });

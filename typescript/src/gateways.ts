@@ -14,6 +14,7 @@ import { refuse, text } from "./values.js";
 const FIRST_TRY_MS = 2000;
 export const ROUND_PAUSE_MS = 50;
 const CLOSE_MS = 1000;
+const DIAL_MS = 10_000;
 
 export interface Question<Answer> {
   signal?: AbortSignal;
@@ -27,6 +28,7 @@ export class Gateways {
   /** The one in use comes first. */
   readonly #connections: Connection[] = [];
   readonly #retired = new Set<Connection>();
+  #successor: Connection | undefined;
   /** By their latest failures. */
   readonly #setUpWrongly = new Set<Endpoint>();
   readonly #questions = new Set<Promise<unknown>>();
@@ -64,7 +66,27 @@ export class Gateways {
     if (this.#closed || !connection) throw clientClosed();
     // Calls that are aborted sooner than they would time out must not keep the client on a dead gateway.
     connection.expectWord(this.timeoutMs / 2, () => this.moveOn(connection));
+    if (connection.isCrowded && !this.#successor) this.#dialSuccessor(connection);
     return connection;
+  }
+
+  /** A crowded connection is replaced only once the new one works, since its name may no longer resolve. */
+  #dialSuccessor(connection: Connection): void {
+    const successor = (this.#successor = new Connection(connection.endpoint));
+    successor.client.waitForReady(Date.now() + Math.min(this.timeoutMs, DIAL_MS), (failure) => {
+      this.#successor = undefined;
+      if (failure || this.#closed || connection !== this.#connections[0]) {
+        successor.close();
+      } else {
+        this.#connections[0] = successor;
+        this.#retire(connection);
+      }
+    });
+  }
+
+  #retire(connection: Connection): void {
+    this.#retired.add(connection);
+    connection.retire(() => this.#retired.delete(connection));
   }
 
   /**
@@ -82,8 +104,7 @@ export class Gateways {
     if (place < 0 || this.#closed) return;
     this.#connections.splice(place, 1);
     this.#connections.push(new Connection(connection.endpoint));
-    this.#retired.add(connection);
-    connection.retire(() => this.#retired.delete(connection));
+    this.#retire(connection);
   }
 
   /** Asks each gateway in turn until the timeout. */
@@ -110,6 +131,7 @@ export class Gateways {
     await waitAtMost(CLOSE_MS, Promise.allSettled(this.#questions));
     this.#closed = true;
     for (const connection of [...this.#connections, ...this.#retired]) connection.close();
+    this.#successor?.close();
   }
 
   async #goRound<Request, Answer>(

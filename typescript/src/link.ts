@@ -14,7 +14,6 @@ import { Countdown, now, waitAtMost } from "./time.js";
 const ROLLBACK_MS = 1000;
 /** A gateway sends no ping until a stream's first message is whole, so a larger one goes behind the options. */
 const FIRST_BYTES = 4 << 10;
-const MAY_BE_THE_GATEWAYS = ["unavailable", "forbidden", "incompatible"];
 
 export type Call = Partial<pb.Request>;
 
@@ -60,8 +59,8 @@ export class Link {
     this.waited = answer.waited;
     this.resumed ??= answer.resumed;
     this.#isDecided ||= answer.ended !== undefined;
-    const kind = (answer.error ?? answer.ended)?.kind;
-    if (kind && MAY_BE_THE_GATEWAYS.includes(kind) && this.#stream) this.gateways.moveOn(this.#stream.connection);
+    if ((answer.error ?? answer.ended)?.tryAnotherGateway && this.#stream)
+      this.gateways.moveOn(this.#stream.connection);
     return answer;
   }
 

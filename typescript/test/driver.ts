@@ -85,6 +85,15 @@ async function read(rows: AsyncIterator<lh.Row>, count: unknown): Promise<lh.Row
   return all;
 }
 
+const stall = (ms: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+
+async function keepBusy(until: number, roundMs: number): Promise<void> {
+  while (performance.now() < until) {
+    stall(roundMs);
+    await new Promise(setImmediate);
+  }
+}
+
 function perform(id: number, target: unknown, call: string, { cancelAfterMs, ...options }: Options): unknown {
   const own = blocks.get(target);
   switch (call) {
@@ -104,8 +113,10 @@ function perform(id: number, target: unknown, call: string, { cancelAfterMs, ...
       else own?.reject(errors.get(options.error));
       return;
     case "stall":
-      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, options.forMs as number);
+      stall(options.forMs as number);
       return (target as lh.Transaction).leaseLost;
+    case "busy":
+      return keepBusy(performance.now() + (options.forMs as number), options.roundMs as number);
     case "reuse": // `answer` does that after every call.
       return;
     case "sleep":
@@ -143,6 +154,6 @@ async function answer(request: { id: number; on: string; call: string; with: Opt
   }
 }
 
-say({ features: ["stall", "reuse", "cancel"] });
+say({ features: ["stall", "reuse", "cancel", "event_loop", "multiplex", "keep_alive"] });
 for await (const line of createInterface(process.stdin)) void answer(JSON.parse(line) as never);
 process.exit();

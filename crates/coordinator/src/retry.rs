@@ -135,16 +135,15 @@ impl Retry {
     }
 
     /// No bytes stand for a run that has learnt nothing. So does another run's state, which comes with the error of a
-    /// transaction that the work has opened. 0.4.0's gateways name no run, and ignore the name.
+    /// transaction that the work has opened.
     pub fn decode(bytes: &[u8], run: Option<u64>) -> Result<Retry, Error> {
         if bytes.is_empty() {
             return Ok(Retry::default());
         }
-        let retry = (bytes.len() <= 2 * ENCODED_KEY_BYTES).then(|| leasehold_proto::format::decode(bytes).ok());
-        let retry = retry.flatten().filter(|retry: &Retry| retry.contested.is_sorted());
-        let retry = retry.ok_or_else(|| Error::Invalid("that is not the state of an error's retry".into()))?;
-        let is_foreign = leasehold_proto::format::decode(bytes).is_ok_and(|(_, of): (Retry, Option<u64>)| of != run);
-        Ok(if is_foreign { Retry::default() } else { retry })
+        let state = (bytes.len() <= 2 * ENCODED_KEY_BYTES).then(|| leasehold_proto::format::decode(bytes).ok());
+        let state = state.flatten().filter(|(retry, _): &(Retry, Option<u64>)| retry.contested.is_sorted());
+        let (retry, of) = state.ok_or_else(|| Error::Invalid("that is not the state of an error's retry".into()))?;
+        Ok(if of == run { retry } else { Retry::default() })
     }
 }
 
@@ -203,7 +202,6 @@ mod tests {
         retry.after(&Error::Conflict { keys: vec!["seat".into()] }, 0);
         assert_eq!(Retry::decode(&retry.encode(Some(7)), Some(7)), Ok(retry.clone()));
         assert_eq!(Retry::decode(&retry.encode(Some(7)), Some(8)), Ok(Retry::default()));
-        assert_eq!(Retry::decode(&leasehold_proto::format::encode(&retry), Some(8)), Ok(retry.clone()));
         retry.after(&Error::Conflict { keys: (0..100_000).map(|n| format!("ticket/{n}").into()).collect() }, 0);
         let travelled = Retry::decode(&retry.encode(None), None).unwrap();
         assert!((10_000..100_000).contains(&travelled.contested.len()) && travelled.failures == 2);

@@ -178,6 +178,7 @@ impl From<Error> for api::Error {
             transient: error.is_transient(),
             keys,
             retry: None,
+            try_another_gateway: matches!(error, Error::Unavailable(_) | Error::Forbidden(_) | Error::Incompatible(_)),
         }
     }
 }

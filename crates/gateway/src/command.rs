@@ -91,6 +91,7 @@ async fn serve(args: Args, exporter: Option<&Exporter>) -> Result<()> {
         last_commit: Arc::default(),
         tracer: exporter.map(Exporter::tracer),
         members: Arc::default(),
+        successors: Arc::default(),
         routes: Routes::new(health_service),
         stopping,
     };

@@ -19,6 +19,10 @@ use tokio::time::Instant;
 /// The shortest time between pings that an application may ask for.
 const LEAST_PING_MS: u32 = 50;
 
+/// A member gets a ping of its own this often, however many its group gets. Proxies end a stream that carries nothing for
+/// 50 or 60 s.
+const LONGEST_QUIET: Duration = Duration::from_secs(15);
+
 /// The pings and echoes of one stream.
 pub struct Pings {
     start: Instant,
@@ -63,6 +67,7 @@ struct State {
     /// The application's last sign of life.
     alive: Duration,
     next_ping: Duration,
+    last_own_ping: Duration,
     reports: u64,
     /// Its resume has been slow, and the application's signs of life have counted meanwhile.
     has_waited: bool,
@@ -103,6 +108,7 @@ impl Lease {
             length_ms: options.lease_ms,
             alive: zero,
             next_ping: zero,
+            last_own_ping: zero,
             reports: 0,
             has_waited: false,
             txn: None,
@@ -134,7 +140,11 @@ impl Lease {
     /// Puts off the stream's own next ping, and by a little more if its group's should come first.
     pub fn note_ping(&self, of_group: bool) {
         let pause = self.between_pings() * if of_group { 5 } else { 4 } / 4;
-        locked(&self.state).next_ping = self.start.elapsed() + pause;
+        let (mut state, now) = (locked(&self.state), self.start.elapsed());
+        if !of_group {
+            state.last_own_ping = now;
+        }
+        state.next_ping = (now + pause).min(state.last_own_ping + LONGEST_QUIET);
     }
 
     pub fn until_ping(&self) -> Duration {
@@ -165,5 +175,25 @@ impl Lease {
         state.reports += 1;
         let good_ms = good.as_millis().try_into().unwrap_or(u32::MAX);
         api::Lease { received: pings.received, good_ms, serial: state.reports }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_gets_a_ping_of_its_own_before_a_proxy_takes_its_stream_for_idle() {
+        let lease = Lease::new(&Options { lease_ms: 5_000, member: Some(Default::default()), ..Options::default() });
+        let mut own = Vec::new();
+        for second in 1..=50 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            lease.note_ping(true);
+            if lease.until_ping().is_zero() {
+                lease.note_ping(false);
+                own.push(second);
+            }
+        }
+        assert_eq!(own, [15, 30, 45]);
     }
 }

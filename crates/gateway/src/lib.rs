@@ -22,6 +22,7 @@ mod reads;
 mod scans;
 mod service;
 mod snapshot;
+mod succession;
 mod traces;
 mod transact;
 mod turns;

@@ -12,7 +12,8 @@ use crate::connection::Caller;
 use crate::encoded::Encoded;
 use crate::link::Outbox;
 use crate::service::Service;
-use crate::transact::transact;
+use crate::succession::{Entry, Leg};
+use crate::transact::{read_to_end, transact};
 use leasehold::Error;
 use leasehold::limits::MAX_FRAME_BYTES;
 use prost::Message;
@@ -39,16 +40,17 @@ type Answers = mpsc::Sender<Result<Response, Status>>;
 pub async fn multiplex(
     service: Service,
     caller: Caller,
-    mut inbox: impl Stream<Item = Result<Encoded, Status>> + Unpin,
+    mut leg: Leg<Batches>,
+    entry: Entry<Batches>,
     answers: &Answers,
 ) -> Result<(), Status> {
     let shared = Arc::new((service, caller));
     let (mut lanes, mut highest, mut sweep_at) = (BTreeMap::<u32, Lane>::new(), 0, 0);
-    while let Some(Encoded(message)) = inbox.try_next().await? {
+    while let Some(Encoded(message)) = leg.inbox.try_next().await? {
         if message.len() > MESSAGE_BYTES {
             return Err(Status::invalid_argument(format!("a message of fragments may have {MESSAGE_BYTES} bytes")));
         }
-        let Fragments { fragments } =
+        let Fragments { fragments, next } =
             Fragments::decode(message).map_err(|error| Status::internal(error.to_string()))?;
         for Fragment { stream, data, more, cancel } in fragments {
             if stream > highest {
@@ -65,6 +67,11 @@ pub async fn multiplex(
         if lanes.len() > sweep_at {
             lanes.retain(|_, lane| !lane.requests.is_closed());
             sweep_at = 2 * lanes.len();
+        }
+        if !next.is_empty() {
+            let next =
+                entry.take_successor(&next).ok_or_else(|| Status::unavailable("no stream goes on with this one"))?;
+            tokio::spawn(read_to_end(leg.hand_over(next)));
         }
     }
     Ok(())

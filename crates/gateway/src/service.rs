@@ -9,6 +9,7 @@ use crate::link::Outbox;
 use crate::metrics::Metrics;
 use crate::multiplex::{Batches, multiplex};
 use crate::server::gateway_server::{Gateway, GatewayServer};
+use crate::succession::{Body, Leg, NAME_HEADER, Successors};
 use crate::transact::{read_to_end, transact};
 use crate::turns::Turns;
 use crate::watch::{self, legacy};
@@ -40,6 +41,7 @@ pub struct Service {
     pub last_commit: Arc<AtomicU64>,
     pub tracer: Option<Arc<SdkTracer>>,
     pub turns: Turns,
+    pub successors: Arc<Successors<Batches>>,
 }
 
 impl Service {
@@ -100,7 +102,7 @@ impl Methods {
 #[tonic::async_trait]
 impl Gateway for Methods {
     type TransactStream = ReceiverStream<Result<Response, Status>>;
-    type MultiplexStream = Batches;
+    type MultiplexStream = Body<Batches>;
     type KeepAliveStream = ReceiverStream<Result<api::GroupPing, Status>>;
     type SubscribeStream = Feed;
     type WatchStream = Feed;
@@ -166,17 +168,31 @@ impl Gateway for Methods {
         Ok(tonic::Response::new(ReceiverStream::new(responses)))
     }
 
-    async fn multiplex(&self, request: tonic::Request<Streaming<Encoded>>) -> Result<tonic::Response<Batches>, Status> {
+    async fn multiplex(
+        &self,
+        request: tonic::Request<Streaming<Encoded>>,
+    ) -> Result<tonic::Response<Self::MultiplexStream>, Status> {
         let (service, caller) = (self.on_behalf_of(&request)?, Caller::of(&request).clone());
-        let (metrics, (answers, responses)) = (service.metrics.clone(), mpsc::channel(32));
-        metrics.multiplexes.fetch_add(1, Relaxed);
-        tokio::spawn(async move {
-            if let Err(status) = multiplex(service, caller, request.into_inner(), &answers).await {
-                _ = answers.try_send(Err(status));
-            }
-            metrics.multiplexes.fetch_sub(1, Relaxed);
-        });
-        Ok(tonic::Response::new(Batches::new(responses)))
+        let asked = request.metadata().get(NAME_HEADER).cloned();
+        let (mut leg, body) = Leg::new(request.into_inner());
+        let name = if let Some(first) = asked {
+            service.successors.offer(first.to_str().unwrap_or_default(), caller.access(), leg)?
+        } else {
+            let (entry, metrics) = (service.successors.enter(caller.access()), service.metrics.clone());
+            let (name, (answers, responses)) = (entry.name.clone(), mpsc::channel(32));
+            leg.begin(Batches::new(responses));
+            metrics.multiplexes.fetch_add(1, Relaxed);
+            tokio::spawn(async move {
+                if let Err(status) = multiplex(service, caller, leg, entry, &answers).await {
+                    _ = answers.try_send(Err(status));
+                }
+                metrics.multiplexes.fetch_sub(1, Relaxed);
+            });
+            name
+        };
+        let mut response = tonic::Response::new(body);
+        response.metadata_mut().insert(NAME_HEADER, name.parse().expect("it is in hex"));
+        Ok(response)
     }
 
     async fn keep_alive(

@@ -242,10 +242,6 @@ async fn open(
     handle: Option<String>,
     lease: &Lease,
 ) -> leasehold::Result<(Transaction, Option<Response>)> {
-    #[expect(deprecated, reason = "it is refused")]
-    if asked.resume_turn.is_some() {
-        return Err(Error::Invalid("`resume_turn` is gone: end the hold with `Finish`, or upgrade the client".into()));
-    }
     let options = TxnOptions::default().name(&asked.name).lease(Duration::from_millis(asked.lease_ms.into()));
     let options = asked
         .max_hold_ms

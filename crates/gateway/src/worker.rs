@@ -5,8 +5,10 @@ use crate::arriving;
 use crate::connection::Connection;
 use crate::group::Members;
 use crate::metrics::Metrics;
+use crate::multiplex::Batches;
 use crate::pieces;
 use crate::service::{Methods, Service};
+use crate::succession::Successors;
 use crate::turns::Turns;
 use anyhow::Result;
 use leasehold::{ClientBuilder, WatchMemory};
@@ -62,6 +64,7 @@ pub struct Shared {
     pub last_commit: Arc<AtomicU64>,
     pub tracer: Option<Arc<SdkTracer>>,
     pub members: Arc<Members>,
+    pub successors: Arc<Successors<Batches>>,
     /// The health service, to which each worker adds the rest.
     pub routes: Routes,
     /// Changes once, to tell applications to start their next transactions elsewhere.
@@ -114,6 +117,7 @@ impl Worker {
             last_commit: shared.last_commit.clone(),
             tracer: shared.tracer.clone(),
             turns: self.turns.clone(),
+            successors: shared.successors.clone(),
         });
         Ok(())
     }

@@ -3,19 +3,17 @@
 So pings are answered while the application's own thread is busy, and an open transaction costs no thread.
 """
 
-import _thread
 import asyncio
 import collections
 import contextlib
 import functools
 import os
 import queue
-import sys
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from leasehold import _process, aio, errors
+from leasehold import _background, aio, errors
 from leasehold._retry import Retries
 from leasehold._scan import PagedScan
 from leasehold._transaction import Transaction as _Inner
@@ -26,47 +24,12 @@ T = TypeVar("T")
 W = TypeVar("W")
 P = ParamSpec("P")
 
-_STUCK_SECONDS = 10
-_STUCK = (
-    "the Leasehold client's thread is stuck, so this call counts as interrupted. It may need a lock that this"
-    " thread holds, as in a signal handler or a finalizer: set a flag there, and call the client afterwards"
-)
-
-_loops: dict[int, tuple[asyncio.AbstractEventLoop, int]] = {}
-"""One for each process, since threads do not survive a fork. No lock guards it: a signal could find that held."""
-
 
 def _loop() -> asyncio.AbstractEventLoop:
-    _process.check()
-    if sys.is_finalizing():
-        raise errors.Invalid("Python is shutting down, and has stopped the client's thread. Make the call from atexit")
-    if os.getpid() not in _loops:
-        # `threading` and `asyncio` take locks to make a thread or a loop, and a signal handler's call would need them.
-        started: queue.SimpleQueue[Exception | None] = queue.SimpleQueue()
-        _thread.start_new_thread(_run_loop, (started,))
-        try:
-            failure = started.get(timeout=_STUCK_SECONDS)
-        except queue.Empty:
-            raise RuntimeError(_STUCK) from None
-        if failure is not None:
-            raise failure
-    loop, thread = _loops[os.getpid()]
-    if thread == _thread.get_ident():
+    loop = _background.loop()
+    if _background.is_this_thread():
         raise errors.Invalid("a finalizer cannot call the client from the client's own thread. Use a `with` block")
     return loop
-
-
-def _run_loop(started: queue.SimpleQueue[Exception | None]) -> None:
-    """Of the loops that first calls start at once, one runs."""
-    try:
-        loop = asyncio.new_event_loop()
-    except Exception as error:
-        return started.put(error)
-    with contextlib.closing(loop):
-        chosen, _ = _loops.setdefault(os.getpid(), (loop, _thread.get_ident()))
-        started.put(None)
-        if chosen is loop:
-            loop.run_forever()
 
 
 class _Starts:
@@ -134,12 +97,12 @@ def _finish(coroutine: Coroutine[Any, Any, T], of: _Inner | None = None, detache
 def _wait(loop: asyncio.AbstractEventLoop, ended: queue.SimpleQueue[T]) -> T:
     """The loop keeps every timeout, so this only watches that it runs."""
     probes: list[None] = []
-    while len(probes) < _STUCK_SECONDS:
+    while len(probes) < _background.STUCK_SECONDS:
         with contextlib.suppress(queue.Empty):
             return ended.get(timeout=1)
         probes.append(None)
         loop.call_soon_threadsafe(probes.clear)
-    raise RuntimeError(_STUCK)
+    raise RuntimeError(_background.STUCK)
 
 
 def _clean_up(coroutine: Coroutine[Any, Any, None], of: _Inner | None = None) -> None:

@@ -5,11 +5,9 @@ those that are open end. Transactions and questions from before the first list g
 """
 
 import asyncio
-import contextlib
 import copy
 import weakref
-from collections.abc import AsyncIterator
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, TypeAlias
 
 import grpc
 from google.protobuf.message import Message
@@ -19,14 +17,10 @@ from leasehold._endpoint import Endpoint
 from leasehold._session import Session
 from leasehold._stream import now
 from leasehold._tls import Tls, Trusted
+from leasehold._wire import Answer, Call, State, Wire
 from leasehold.v1 import gateway_pb2 as pb
 
-_Watch: TypeAlias = "grpc.aio.UnaryStreamMultiCallable[pb.Subscription, pb.Commits]"
-WatchCall: TypeAlias = "grpc.aio.UnaryStreamCall[pb.Subscription, pb.Commits]"
-Answer = TypeVar("Answer", bound=Message)
-_Sent = TypeVar("_Sent", bound=Message)
-_Call = TypeVar("_Call", bound=grpc.aio.Call)
-_State = grpc.ChannelConnectivity
+WatchCall: TypeAlias = Call[pb.Commits]
 
 _OPTIONS: list[tuple[str, int | str]] = [
     # A gateway that comes back is used again within a second, not gRPC's two minutes, even at a new IP address.
@@ -43,6 +37,8 @@ _OPTIONS: list[tuple[str, int | str]] = [
 ]
 _DIAGNOSIS_SECONDS = 3.0
 _REVIEW_SECONDS = 1.0
+_CROWD = 64
+"""Proxies allow 100 streams on a connection, and gRPC makes any more wait."""
 _DIALS = (1, 4, 16)
 """A load balancer may show one gateway's certificate, and then send gRPC to another. So each try dials more often."""
 
@@ -59,24 +55,32 @@ class Channel:
         self.asked_at: float | None = None
         """When the first stream was opened since the gateway was last heard."""
         self.heard_at = 0.0
-        self._channel: grpc.aio.Channel | None = None
+        self._wire: Wire | None = None
         self.session = Session(self)
-        self._questions: set[grpc.aio.Call] = set()
+        self._questions: set[asyncio.Future[None]] = set()
         self._diagnosis: asyncio.Task[str | None] | None = None
         self._diagnosed_at = 0.0
         self._checking: asyncio.Task[errors.Unavailable | None] | None = None
-        self._retired: dict[asyncio.Task[None], grpc.aio.Channel] = {}
+        self._retired: dict[asyncio.Task[None], Wire] = {}
         self._trusted: Trusted = None
-        self._calls = weakref.WeakKeyDictionary[grpc.aio.Call, Trusted]()
+        self._calls = weakref.WeakKeyDictionary[Call[Any], Trusted]()
         self._is_reviewed = False
-        self._finite = weakref.WeakSet[grpc.aio.Call]()
+        self._finite = weakref.WeakSet[Call[Any]]()
         """The calls that end by themselves. Watches and keep-alives do not, but lose nothing by being opened again."""
         self._clearing: asyncio.Task[None] | None = None
+
+    @property
+    def is_connected(self) -> bool:
+        return self._wire is not None and self._wire.state is State.READY
+
+    @property
+    def is_crowded(self) -> bool:
+        return self._wire is not None and self._wire.streams >= _CROWD
 
     def must_check(self) -> bool:
         if not (tls := self.endpoint.tls):
             return False
-        if self._channel and self._channel.get_state() is _State.READY:
+        if self.is_connected:
             return self._trusted is None and not tls.accepts(None)
         tls.refresh()
         return not tls.accepts(None)
@@ -95,7 +99,7 @@ class Channel:
         self.asked_at = None
         if not checking.cancelled() and (error := checking.result()):
             raise copy.copy(error)
-        if self._channel is None:
+        if self._wire is None:
             raise self.closed()
 
     async def _connect_checked(self) -> errors.Unavailable | None:
@@ -106,35 +110,31 @@ class Channel:
             # gRPC's channel keeps the certificates that it was made with.
             self._retire()
             # A channel ends with any certificate that it trusts. A detour is brief, and has no time for a second try.
-            channel = self._connect(only_latest=dials == 1 and not self._is_detour)
-            while (state := channel.get_state(try_to_connect=True)) in (_State.IDLE, _State.CONNECTING):
-                await channel.wait_for_state_change(state)
-            if state is _State.READY:
+            if await self._connect(only_latest=dials == 1 and not self._is_detour).dial(gives_up=True):
                 break
         return None
 
     def end_backoff(self) -> None:
         """After a failed dial, gRPC fails calls with that error until it dials again by itself."""
-        if self._channel and self._channel.get_state() is _State.TRANSIENT_FAILURE:
+        if self._wire and self._wire.state is State.TRANSIENT_FAILURE:
             self._retire()
 
     def _retire(self) -> None:
         """The calls that are open go on, as they do at a gateway that is stopping."""
 
-        async def close(channel: grpc.aio.Channel, ends: list[asyncio.Future[Any]]) -> None:
+        async def close(wire: Wire, ends: list[asyncio.Future[Any]]) -> None:
             if ends:
                 await asyncio.wait(ends)
-            await _process.close_channel(channel)
+            await wire.close()
 
         self.session.seal()
-        channel, self._channel = self._channel, None
-        if channel is not None:
-            self._retired[task := asyncio.create_task(close(channel, self._ends()))] = channel
+        wire, self._wire = self._wire, None
+        if wire is not None:
+            self._retired[task := asyncio.create_task(close(wire, self._ends()))] = wire
             task.add_done_callback(self._retired.pop)
 
     def _ends(self) -> list[asyncio.Future[Any]]:
-        questions = (asyncio.ensure_future(call.code()) for call in self._questions)
-        return [*(self.session.tasks - {self.session.watching}), *questions]
+        return [*(self.session.tasks - {self.session.watching}), *self._questions]
 
     def hear(self) -> float:
         self.heard_at, self.asked_at = now(), None
@@ -146,56 +146,44 @@ class Channel:
     def unanswered_for(self) -> float:
         return now() - self.asked_at if self.asked_at else 0.0
 
-    def converse(
-        self, name: str, sent: type[_Sent], kind: type[Answer], messages: AsyncIterator[_Sent] | None = None
-    ) -> "grpc.aio.StreamStreamCall[_Sent, Answer]":
-        start: grpc.aio.StreamStreamMultiCallable[_Sent, Answer]
-        start = self._connect().stream_stream(f"/leasehold.v1.Gateway/{name}", sent.SerializeToString, kind.FromString)
-        return self._track(start(messages), is_finite=kind is not pb.GroupPing)
+    def converse(self, name: str, kind: type[Answer], headers: dict[str, str] | None = None) -> Call[Answer]:
+        return self._track(Call(self._connect(), name, kind, headers=headers), is_finite=kind is not pb.GroupPing)
 
     def watch(self, request: pb.Subscription) -> WatchCall:
-        method = "/leasehold.v1.Gateway/Subscribe"
-        watch: _Watch = self._connect().unary_stream(method, pb.Subscription.SerializeToString, pb.Commits.FromString)
-        return self._track(watch(request), is_finite=False)
+        return self._track(Call(self._connect(), "Subscribe", pb.Commits, request), is_finite=False)
 
     async def ask(self, name: str, request: Message, kind: type[Answer], seconds: float) -> Answer:
-        if isinstance(answer := await self._ask(name, request, kind, seconds), errors.Error):
-            raise answer
-        return answer
+        deadline, answers = now() + seconds, list[Answer]()
+        await self.check(seconds)
+        call = self._track(Call(self._connect(), name, kind, request, deadline - now()), is_finite=True)
+        call.listen(answers.append)
+        self._questions.add(asked := asyncio.get_running_loop().create_future())
+        # That answer may wait behind its watch's commits, so it proves no silence.
+        is_prompt = kind is not pb.Advanced
+        may_detour = is_prompt and not self._is_detour
+        again = self.session.ask_again(name, request, kind, deadline, call) if may_detour else None
+        try:
+            await call.ended()
+            if answers:
+                return answers[0]
+            if call.error:
+                self.silent |= is_prompt and call.error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
+                raise await self.explain(call.error, deadline - now())
+            if again and again.done() and not again.cancelled() and (answer := again.result()) is not None:
+                self.silent = True
+                return answer
+            raise self.closed()
+        finally:
+            if again:
+                again.cancel()
+            self._questions.discard(asked)
+            asked.cancel()
 
     async def connect(self, seconds: float) -> None:
         async with asyncio.timeout(seconds):
             await self.check(seconds)
-            await self._connect().channel_ready()
-
-    async def _ask(self, name: str, request: Message, kind: type[Answer], seconds: float) -> Answer | errors.Error:
-        """Returns its error: a traceback through this frame would keep the call, and so gRPC, alive."""
-        deadline, method = now() + seconds, f"/leasehold.v1.Gateway/{name}"
-        await self.check(seconds)
-        ask: grpc.aio.UnaryUnaryMultiCallable[Message, Answer]
-        ask = self._connect().unary_unary(method, type(request).SerializeToString, kind.FromString)
-        self._questions.add(call := self._track(ask(request, timeout=deadline - now()), is_finite=True))
-        # That answer may wait behind its watch's commits, so it proves no silence.
-        is_prompt = kind is not pb.Advanced
-        may_detour = is_prompt and not self._is_detour
-        again = self.session.ask_again(name, request, kind, deadline, weakref.ref(call)) if may_detour else None
-        try:
-            return await call
-        except grpc.aio.AioRpcError as error:
-            self.silent |= is_prompt and error.code() is grpc.StatusCode.DEADLINE_EXCEEDED
-            return await self.explain(error, deadline - now())
-        except asyncio.CancelledError:
-            # gRPC also raises this for a call whose channel was closed.
-            if (task := asyncio.current_task()) and task.cancelling():
-                raise
-            if again and again.done() and not again.cancelled() and (answer := again.result()) is not None:
-                self.silent = True
-                return answer
-            return self.closed()
-        finally:
-            if again:
-                again.cancel()
-            self._questions.discard(call)
+            if not await self._connect().dial(gives_up=False):
+                raise self.closed()
 
     async def explain(self, status: grpc.aio.AioRpcError, seconds: float) -> errors.Error:
         """The error for a call that failed. Takes up to `seconds` to find out why there is no connection."""
@@ -217,47 +205,42 @@ class Channel:
         return errors.Unavailable(f"{where}: {details}")
 
     async def close_when_idle(self) -> None:
-        """Waits for the calls that are open. No more may be started."""
+        """Waits for the calls that are open, but not for watches that hear nothing. No more may be started."""
         await asyncio.gather(*self._ends(), return_exceptions=True)
+        while self._wire and self._wire.streams and not self.silent:  # noqa: ASYNC110
+            await asyncio.sleep(_REVIEW_SECONDS)
         await self.close()
 
     async def close(self) -> None:
-        channels = self._channels()
+        wires = self._wires()
         tasks = [task for task in (self._checking, self._clearing, *self._retired, *self.session.tasks) if task]
-        self._channel = self._checking = None
+        self._wire = self._checking = None
         for task in tasks:
             task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-        for channel in channels:
-            await _process.close_channel(channel)
+        await asyncio.gather(*tasks, *(wire.close() for wire in wires), return_exceptions=True)
 
     async def close_after_its_loop(self) -> None:
-        """Its tasks will never run again, so they cannot end its calls."""
-        for call in list(self._calls):
-            # gRPC cancels the call, and then fails to wake its waiters.
-            with contextlib.suppress(RuntimeError):
-                call.cancel()
-        for channel in self._channels():
-            await _process.close_channel(channel)
+        """Its tasks will never run again."""
+        await asyncio.gather(*(wire.close() for wire in self._wires()))
 
-    def _channels(self) -> list[grpc.aio.Channel]:
-        return [one for one in (self._channel, *self._retired.values()) if one is not None]
+    def _wires(self) -> list[Wire]:
+        return [one for one in (self._wire, *self._retired.values()) if one is not None]
 
-    def _connect(self, only_latest: bool = False) -> grpc.aio.Channel:
-        if self._channel is None:
+    def _connect(self, only_latest: bool = False) -> Wire:
+        if self._wire is None:
             credentials = None
             if tls := self.endpoint.tls:
                 self._trusted = None if tls.accepts(None) else self.endpoint.checked(only_latest)
                 credentials = tls.credentials(self._trusted)
                 self._review_later(tls)
-            self._channel = _process.open_channel(self._target, credentials, _OPTIONS)
-        return self._channel
+            self._wire = Wire(self._target, credentials, _OPTIONS)
+        return self._wire
 
-    def _track(self, call: _Call, is_finite: bool) -> _Call:
+    def _track(self, call: Call[Answer], is_finite: bool) -> Call[Answer]:
         if is_finite:
             self._finite.add(call)
         self._calls[call] = self._trusted
-        return _process.track(call)
+        return call
 
     def _review_later(self, tls: Tls) -> None:
         if not self._is_reviewed:
@@ -267,7 +250,7 @@ class Channel:
 
     def _review(self, tls: Tls) -> None:
         self._is_reviewed = False
-        if _process.is_forked() or (self._channel is None and all(call.done() for call in self._calls)):
+        if _process.is_forked() or (self._wire is None and all(call.done() for call in self._calls)):
             return
         self._review_later(tls)
         tls.refresh()

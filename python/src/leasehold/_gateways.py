@@ -13,10 +13,11 @@ from google.protobuf.message import Message
 
 from leasehold import _order, _process, errors
 from leasehold._bookmark import Bookmark
-from leasehold._channel import Answer, Channel
+from leasehold._channel import Channel
 from leasehold._endpoint import Endpoint
 from leasehold._stream import now
 from leasehold._tls import Tls
+from leasehold._wire import Answer
 from leasehold.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
@@ -27,6 +28,8 @@ _shuffle = random.SystemRandom().shuffle
 
 _CLOSE_SECONDS = 1.0
 """How long closing waits for the rollbacks that are under way."""
+_MOVE_SECONDS = 1.0
+"""How long new work waits for a new connection, after the old one's gateway has failed it."""
 _FINISH_PATIENCE = 2.0
 """Its stream has just failed, so its connection may be stuck while a new one would work."""
 MAY_BE_THE_GATEWAYS = (errors.Unavailable, errors.Overloaded, errors.Forbidden, errors.Incompatible)
@@ -36,7 +39,11 @@ _LONGEST_TIMEOUT = 1e8
 
 
 class Gateways:
-    """Uses one gateway, drawn at random, until it fails, and then the next. A silent connection takes no new work."""
+    """Uses one gateway, drawn at random, until it fails, and then the next.
+
+    An address may be a balancer's, so a connection that has failed is replaced. If it still works, that waits until
+    the new one does, since its name may no longer resolve.
+    """
 
     def __init__(
         self, addresses: str | Iterable[str] | None, tls: str | os.PathLike[str] | None, timeout: float
@@ -58,6 +65,9 @@ class Gateways:
         self._channels: list[Channel] = []
         """The one in use comes first."""
         self._replaced: dict[asyncio.Task[None], Channel] = {}
+        self._dials: dict[Channel, tuple[asyncio.Task[None], Channel]] = {}
+        """For a connection that is to be replaced: the dial, and the connection that it makes."""
+        self._failed_at = -math.inf
         self._settling: set[asyncio.Task[None]] = set()
         self.watches: weakref.WeakSet[Watch] = weakref.WeakSet()
         self.bookmarks: set[Bookmark] = set()
@@ -79,8 +89,8 @@ class Gateways:
         for task in asyncio.all_tasks(self._loop) if self._loop else ():
             with contextlib.suppress(RuntimeError):
                 task.cancel()
-        left = [*self._channels, *self._replaced.values()]
-        self._loop, self._replaced, self._settling = loop, {}, set()
+        left = self._all_channels()
+        self._loop, self._replaced, self._dials, self._settling = loop, {}, {}, set()
         for watch in self.watches:
             watch._move_to(loop)
         for channel in left:
@@ -98,7 +108,14 @@ class Gateways:
         if (channel := self._channels[0]).unanswered_for() > self.timeout / 2:
             channel.silent = True
             self.failed(channel)
+        elif channel.is_crowded:
+            self._dial_successor(channel)
         return self._channels[0]
+
+    async def moved(self) -> None:
+        """Await it before `current`, so that a call after a failure gets the new connection if that comes soon."""
+        if (dial := self._dials.get(self._channels[0])) and (left := self._failed_at + _MOVE_SECONDS - now()) > 0:
+            await asyncio.wait([dial[0]], timeout=left)
 
     def failed(self, channel: Channel, error: errors.Error | None = None) -> None:
         """Moves on. An error of this gateway's setup is made transient, unless all the others have one too."""
@@ -114,11 +131,39 @@ class Gateways:
             self._channels[0].asked_at = None
             if len(self) > 1:
                 self._channels[0].end_backoff()
-        if channel.silent and channel in self._channels and not self._closed:
-            self._channels[self._channels.index(channel)] = Channel(channel.endpoint)
-            closing = asyncio.create_task(channel.close_when_idle())
-            self._replaced[closing] = channel
-            closing.add_done_callback(self._replaced.pop)
+        if channel.silent:
+            self._replace(channel, Channel(channel.endpoint))
+        elif channel.is_connected and self._dial_successor(channel):
+            self._failed_at = now()
+
+    def _dial_successor(self, channel: Channel) -> bool:
+        """Says whether that has begun only now."""
+
+        async def dial() -> None:
+            with contextlib.suppress(errors.Error, TimeoutError):
+                await successor.connect(self.timeout)
+                if self._replace(channel, successor):
+                    return
+            await successor.close()
+
+        if channel in self._dials or channel not in self._channels or self._closed:
+            return False
+        successor, dials = Channel(channel.endpoint), self._dials
+        dials[channel] = (task := asyncio.create_task(dial())), successor
+        task.add_done_callback(lambda _: dials.pop(channel))
+        return True
+
+    def _replace(self, channel: Channel, successor: Channel) -> bool:
+        if channel not in self._channels or self._closed:
+            return False
+        self._channels[self._channels.index(channel)] = successor
+        closing = asyncio.create_task(channel.close_when_idle())
+        self._replaced[closing] = channel
+        closing.add_done_callback(self._replaced.pop)
+        return True
+
+    def _all_channels(self) -> list[Channel]:
+        return [*self._channels, *self._replaced.values(), *(successor for _, successor in self._dials.values())]
 
     async def outcome(self, token: str, *, settle: bool) -> pb.Outcome:
         """No error of this is transient: the work may have committed."""
@@ -167,6 +212,7 @@ class Gateways:
         deadline = now() + self.timeout
         while True:
             for others in reversed(range(len(self))):
+                await self.moved()
                 channel, seconds = self.current(), min((deadline - now()) / (2 if others else 1), patience)
                 try:
                     answer = await channel.ask(name, request, kind, seconds)
@@ -199,7 +245,9 @@ class Gateways:
         # One that the application keeps would keep gRPC alive, and so a forked child from working.
         for watch in self.watches:
             watch._stop()
-        for channel in [*self._channels, *self._replaced.values()]:
-            await channel.close()
-        await asyncio.gather(*self._replaced)
+        channels, tasks = self._all_channels(), [*self._replaced, *(dial for dial, _ in self._dials.values())]
+        await asyncio.gather(*(channel.close() for channel in channels))
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
         await _process.let_grpc_stop()

@@ -18,8 +18,6 @@ ROLLBACK_SECONDS = 1.0
 """How long a rollback waits for its own gateway, and then for the others."""
 _FIRST_BYTES = 1 << 12
 """A gateway sends no ping until a stream's first message is whole, so a larger one goes behind the options."""
-_MAY_BE_THE_GATEWAYS = {"unavailable", "incompatible", "forbidden"}
-"""It may be cut off, or refused by the nodes."""
 
 
 class Link:
@@ -108,6 +106,7 @@ class Link:
 
     async def _attempt(self, requests: list[pb.Request], to_accept: float, patience: float) -> list[pb.Response]:
         if self._stream is None:
+            await self.gateways.moved()
             if (channel := self.gateways.current()).must_check():
                 to_accept -= await self._check_channel(channel, to_accept)
             self._check_not_closed_meanwhile()
@@ -134,7 +133,7 @@ class Link:
         self.token = answer.token or self.token
         if answer.HasField("error") or answer.HasField("ended"):
             self.is_decided |= answer.HasField("ended")
-            if (answer.error.kind or answer.ended.kind) in _MAY_BE_THE_GATEWAYS:
+            if answer.error.try_another_gateway or answer.ended.try_another_gateway:
                 self.gateways.failed(stream.channel)
         return answers
 

@@ -12,7 +12,6 @@ import asyncio
 import atexit
 import contextlib
 import ctypes
-import functools
 import gc
 import inspect
 import os
@@ -20,13 +19,8 @@ import time
 import weakref
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TypeVar
-
-import grpc
 
 from leasehold import errors
-
-_Call = TypeVar("_Call", bound=grpc.aio.Call)
 
 _THREAD_NAMES = {"event_engine", "lifeguard", "grpc_global_tim"}
 _STOP_SECONDS = 2.0
@@ -35,12 +29,11 @@ _COLLECT_SECONDS = 0.1
 
 _running_in: int | None = None
 """The process in which a client has started gRPC, until it is seen to have stopped."""
-_channels: weakref.WeakSet[grpc.aio.Channel] = weakref.WeakSet()
+_channels: weakref.WeakSet[object] = weakref.WeakSet()
 _opened = _opened_at_fork = 0
 """Counts of channels."""
 _is_shared = False
 """Something else in the process seems to use gRPC, so that it will not stop."""
-_calls: weakref.WeakSet[grpc.aio.Call] = weakref.WeakSet()
 
 
 def is_forked() -> bool:
@@ -61,36 +54,18 @@ def check() -> None:
         )
 
 
-def open_channel(
-    address: str, secure: grpc.ChannelCredentials | None, options: list[tuple[str, int | str]]
-) -> grpc.aio.Channel:
+def note_opened(channel: object) -> None:
+    """Comes before gRPC hears of it."""
     global _running_in, _opened, _is_shared
     if _running_in is None:
         _is_shared = _has_threads() and _running_in is None
     _opened, _running_in = _opened + 1, os.getpid()
     # By default gRPC starts threads in every forked child, which then abort it even if it never makes a call.
     os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
-    channel = (
-        grpc.aio.secure_channel(address, secure, options) if secure else grpc.aio.insecure_channel(address, options)
-    )
     _channels.add(channel)
-    return channel
 
 
-def track(call: _Call) -> _Call:
-    _calls.add(call)
-    call.cancel = functools.partial(_cancel, weakref.ref(call))  # type: ignore[method-assign]
-    return call
-
-
-def _cancel(of: weakref.ref[grpc.aio.Call]) -> bool:
-    """`asyncio.run` ends by cancelling every task, also in a child, and gRPC's own tasks then cancel their calls."""
-    _disown()
-    return not is_forked() and (call := of()) is not None and type(call).cancel(call)
-
-
-async def close_channel(channel: grpc.aio.Channel) -> None:
-    await channel.close(None)
+def note_closed(channel: object) -> None:
     _channels.discard(channel)
 
 
@@ -137,7 +112,7 @@ def _disown() -> None:
     """A child that collected what it has inherited would cancel that on the parent's connection."""
     if is_forked():
         # Python's exit would collect whatever a variable holds.
-        ctypes.pythonapi.Py_IncRef(ctypes.py_object([*_channels, *_calls]))
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object([*_channels]))
 
 
 # A fork from C, such as uWSGI's, runs no hooks.

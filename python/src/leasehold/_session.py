@@ -12,20 +12,19 @@ import contextlib
 import itertools
 import random
 import secrets
-import weakref
 from collections.abc import AsyncIterator
 from typing import TYPE_CHECKING, Any
 
-import grpc
 from google.protobuf.message import Message
 
 from leasehold import _process, errors
 from leasehold._multiplex import Multiplex
 from leasehold._stream import SLICE_SECONDS, Departures, Stream, Stuck, now
+from leasehold._wire import Answer, Call
 from leasehold.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
-    from leasehold._channel import Answer, Channel
+    from leasehold._channel import Channel
 
 _PATIENCE = 2.0
 """For a new connection, and for each ping on it."""
@@ -62,14 +61,14 @@ class Session:
         self._multiplex = None
 
     def ask_again(
-        self, name: str, request: Message, kind: type["Answer"], deadline: float, first: weakref.ref[grpc.aio.Call]
-    ) -> "asyncio.Task[Answer | None]":
+        self, name: str, request: Message, kind: type[Answer], deadline: float, first: Call[Answer]
+    ) -> asyncio.Task[Answer | None]:
         """Soon asks on a new connection too, and cancels the first call if that answers sooner.
 
         It dials until it is connected, but asks only once, since the answer may only be slow.
         """
 
-        async def ask() -> "Answer | None":
+        async def ask() -> Answer | None:
             dial_at, answer, has_asked = now() + min(_PATIENCE, (deadline - now()) / 2), None, False
             while not has_asked:
                 await asyncio.sleep(dial_at - now())
@@ -80,8 +79,8 @@ class Session:
                     await channel.connect(_PATIENCE)
                     has_asked = True
                     answer = await channel.ask(name, request, kind, deadline - now())
-            if answer is not None and (call := first()):
-                call.cancel()
+            if answer is not None:
+                first.cancel()
             return answer
 
         return self._keep(asyncio.create_task(ask()))
@@ -136,32 +135,37 @@ class Session:
                 await channel.close()
 
     async def _renew(self, channel: "Channel") -> None:
-        is_detour, departures, echo = channel is not self._own, Departures(), pb.GroupEcho(group=self.group)
+        patience: asyncio.TimerHandle | None = None
+
+        def echo(message: pb.GroupEcho) -> None:
+            nonlocal patience
+            if is_detour:
+                message.elsewhere.extend(self._stuck())
+                if patience:
+                    patience.cancel()
+                patience = loop.call_later(_PATIENCE, call.cancel)
+            departures.append(now())
+            call.write(message)
+
+        def receive(ping: pb.GroupPing) -> None:
+            echo(pb.GroupEcho(pong=ping.number))
+            for number, lease in ping.leases.items():
+                stream, counts_from = self.members.get(number), departures.of(lease)
+                if stream and is_detour:
+                    stream.detoured_at = now()
+                elif stream:
+                    stream.heard_at = channel.hear()
+                    stream.note_lease(lease, counts_from)
+
+        is_detour, departures, loop = channel is not self._own, Departures(), asyncio.get_running_loop()
         try:
-            call = channel.converse("KeepAlive", pb.GroupEcho, pb.GroupPing)
+            call = channel.converse("KeepAlive", pb.GroupPing)
         except errors.Unavailable:
             # The gateway has just been revoked, which ends the members too.
             return
-        # The traceback of a cancellation would keep the call, and so gRPC, alive.
-        with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError, asyncio.CancelledError, TimeoutError):
-            while True:
-                async with asyncio.timeout(_PATIENCE if is_detour else None):
-                    echo.elsewhere.extend(self._stuck() if is_detour else ())
-                    departures.append(now())
-                    await call.write(echo)
-                    if is_detour and not echo.pong:
-                        await call.initial_metadata()
-                        if not call.done():
-                            # A gateway that has only stood still answers on both connections.
-                            asyncio.get_running_loop().call_later(2 * SLICE_SECONDS, self._begin_again)
-                    if not isinstance(ping := await call.read(), pb.GroupPing):
-                        break
-                echo = pb.GroupEcho(pong=ping.number)
-                for number, lease in ping.leases.items():
-                    stream, counts_from = self.members.get(number), departures.of(lease)
-                    if stream and is_detour:
-                        stream.detoured_at = now()
-                    elif stream:
-                        stream.heard_at = channel.hear()
-                        stream.note_lease(lease, counts_from)
-        call.cancel()
+        call.listen(receive)
+        echo(pb.GroupEcho(group=self.group))
+        if is_detour and await call.taken():
+            # A gateway that has only stood still answers on both connections.
+            loop.call_later(2 * SLICE_SECONDS, self._begin_again)
+        await call.ended()

@@ -132,7 +132,7 @@ class Stream:
             self.note_lease(lease := response.lease, self._departures.of(lease))
         if kind == "ping":
             self._pong = response.ping.number
-            return self._multiplex.give_turn(self)
+            return self._multiplex.give_turn(self, is_urgent=True)
         if kind == "resumed":
             self._lease = response.resumed.lease_ms / 1000
         if kind is not None:

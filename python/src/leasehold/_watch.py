@@ -171,6 +171,8 @@ class Watch:
         """Tries each gateway in turn until the timeout."""
         deadline, failures = math.inf, 0
         while True:
+            if not self._open:
+                await self._gateways.moved()
             self._check_open()
             channel, message = self._open[0] if self._open else self._gateways.current(), pb.Commits()
             try:

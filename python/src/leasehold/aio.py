@@ -1,6 +1,6 @@
 """The client for asyncio.
 
-Pings are answered by a task, so an event loop that is blocked for a whole lease loses its locks.
+The application's event loop answers the pings, so one that is blocked for a whole lease loses its locks.
 """
 
 import os

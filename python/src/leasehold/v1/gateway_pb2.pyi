@@ -57,10 +57,12 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Fragments(_message.Message):
-    __slots__ = ("fragments",)
+    __slots__ = ("fragments", "next")
     FRAGMENTS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
     fragments: _containers.RepeatedCompositeFieldContainer[Fragment]
-    def __init__(self, fragments: _Optional[_Iterable[_Union[Fragment, _Mapping]]] = ...) -> None: ...
+    next: str
+    def __init__(self, fragments: _Optional[_Iterable[_Union[Fragment, _Mapping]]] = ..., next: _Optional[str] = ...) -> None: ...
 
 class Fragment(_message.Message):
     __slots__ = ("stream", "data", "more", "cancel")
@@ -161,7 +163,7 @@ class FinishRequest(_message.Message):
     def __init__(self, token: _Optional[str] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ...) -> None: ...
 
 class Options(_message.Message):
-    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "resume_turn", "serializable", "traceparent")
+    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "serializable", "traceparent")
     NAME_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     PINNED_FIELD_NUMBER: _ClassVar[int]
@@ -172,7 +174,6 @@ class Options(_message.Message):
     RUN_ID_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
-    RESUME_TURN_FIELD_NUMBER: _ClassVar[int]
     SERIALIZABLE_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     name: str
@@ -185,10 +186,9 @@ class Options(_message.Message):
     run_id: int
     attempt: int
     member: Member
-    resume_turn: int
     serializable: bool
     traceparent: str
-    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., resume_turn: _Optional[int] = ..., serializable: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., serializable: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("group", "number")
@@ -418,20 +418,22 @@ class Committed(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("kind", "message", "transient", "keys", "holder", "retry")
+    __slots__ = ("kind", "message", "transient", "keys", "holder", "retry", "try_another_gateway")
     KIND_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     TRANSIENT_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     RETRY_FIELD_NUMBER: _ClassVar[int]
+    TRY_ANOTHER_GATEWAY_FIELD_NUMBER: _ClassVar[int]
     kind: str
     message: str
     transient: bool
     keys: _containers.RepeatedScalarFieldContainer[bytes]
     holder: Holder
     retry: Retry
-    def __init__(self, kind: _Optional[str] = ..., message: _Optional[str] = ..., transient: bool = ..., keys: _Optional[_Iterable[bytes]] = ..., holder: _Optional[_Union[Holder, _Mapping]] = ..., retry: _Optional[_Union[Retry, _Mapping]] = ...) -> None: ...
+    try_another_gateway: bool
+    def __init__(self, kind: _Optional[str] = ..., message: _Optional[str] = ..., transient: bool = ..., keys: _Optional[_Iterable[bytes]] = ..., holder: _Optional[_Union[Holder, _Mapping]] = ..., retry: _Optional[_Union[Retry, _Mapping]] = ..., try_another_gateway: bool = ...) -> None: ...
 
 class Retry(_message.Message):
     __slots__ = ("after_ms", "state")

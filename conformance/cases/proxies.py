@@ -1,0 +1,72 @@
+"""Balancers, and proxies with their default limits: docs/proxies.md."""
+
+import time
+
+from harness.balancers import KINDS, start_balancer
+from harness.proxy import Proxy
+from harness.remote import Client, Transaction
+from harness.servers import MeteredGateway
+from harness.world import LONG_MS, World, case, later
+
+
+def behind(w: World, kind: str) -> Client:
+    gateways = [MeteredGateway(w.spawn, w.cluster.endpoints, "--threads", "2") for _ in range(2)]
+    return w.client(start_balancer(w, kind, gateways), lease_ms=LONG_MS)
+
+
+def hold(app: Client, key: str) -> Transaction:
+    txn = app.transaction()
+    txn.lock([key])
+    txn.put(key, "ann")
+    return txn
+
+
+@case(slow=True, kind=KINDS[:3])
+def holds_outlast_the_idle_limit_and_outnumber_the_streams_of_a_connection(w: World, kind: str) -> None:
+    app, began, holds = behind(w, kind), time.monotonic(), list[Transaction]()
+    with app.watch(prefix=w.key) as watch:
+        for number in range(135):
+            holds.append(hold(app, f"{w.key}{number}"))
+            # No two share a stream.
+            time.sleep(0.26)
+        time.sleep(max(began + (62 if kind == "nginx" else 52) - time.monotonic(), 0))
+        assert all(txn.commit() for txn in holds)
+        assert watch.values(len(holds)) == ["ann"] * len(holds)
+
+
+@case(heavy=True)
+def the_writes_of_others_do_not_count_against_a_holds_size_limit(w: World) -> None:
+    def write(number: int) -> None:
+        txn = holds[number]
+        txn.put(f"{w.key}{number}", str(number % 10) * 100_000)
+        txn.leave()
+
+    app = behind(w, "nginx-with-its-size-limit")
+    holds = [holding.result() for holding in [later(hold, app, f"{w.key}{number}") for number in range(40)]]
+    writers = [number for number in range(40) if number % 8]
+    for writing in [later(write, number) for number in writers]:
+        writing.result()
+    assert all(txn.commit() for txn in holds[::8])
+    assert all(w.db.get(f"{w.key}{number}") == str(number % 10) * 100_000 for number in writers)
+
+
+@case(heavy=True, kind=KINDS)
+def a_large_transaction_arrives_whole(w: World, kind: str) -> None:
+    if kind.endswith("limit"):
+        w.needs("multiplex")
+    rows = [(f"{w.key}{number}", str(number) * 700_000) for number in range(5)]
+    with (app := behind(w, kind)).transaction() as txn:
+        txn.put_all(rows)
+        assert txn.scan(prefix=w.key) == rows
+    assert app.run(lambda txn: txn.scan(prefix=w.key)) == rows
+
+
+@case(slow=True)
+def it_leaves_a_gateway_that_is_cut_off_although_it_has_only_the_balancers_address(w: World) -> None:
+    gateway, links = w.gateway_with_links()
+    app = w.client(balancer := Proxy(gateway.address), timeout_ms=60_000)
+    app.put(w.key, "ann")
+    balancer.targets = [w.cluster.gateway]
+    for link in links:
+        link.cut("requests")
+    assert app.run(lambda txn: txn.get(w.key), attempts=2) == "ann"
