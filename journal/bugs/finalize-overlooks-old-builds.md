@@ -11,7 +11,7 @@ The first version began a new series of dials after each failed call, so they gr
 
 **What no fix can reach.** The second half is in the client, so it protects the upgrades after this one. An idle Rust client of 0.4.0 sends nothing, and the 0.4.0 nodes that knew it wrote nothing down. No later build can tell it from one that has ended.
 With the real 0.4.0, such a client's next call failed as `incompatible`. One that had an open transaction without locks got `unknown` for its commit, which had not happened. Nothing was lost, and one that held a lock was seen.
-`finalize_names_a_client_of_0_4_0_that_has_been_idle_since_the_restarts` is expected to fail.
+That ended with format 8, whose nodes admit no client of 0.4.0.
 
 **Why the tests missed it.** Their old clients were always busy.
 

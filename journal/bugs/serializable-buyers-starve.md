@@ -23,7 +23,7 @@ At first `leasehold locks` left such a prelock out, so `abort KEY` could not end
 **Result.** The tester's 400 runs commit in 805 attempts, against 812 on 0.4.0. With a basket and six plain buyers beside them, 192 runs of 192 took two attempts, and the slowest of 1,076 plain sales took 0.17 s.
 
 **Cost.** A commit on a counter may wait a second, and again at its primary if it has counters on several shards. Work that takes longer than that cannot pass beside steady sales: it could only if they stopped for as long.
-Before `finalize` a prelock is an ordinary lock, as in 0.4.0. It then waits only 1 s, so behind a basket each attempt stops the sales for that long.
+In format 6 a prelock was an ordinary lock. It waited only 1 s, so behind a basket each attempt stopped the sales for that long. No build uses that format since format 8.
 
 **Why the tests missed it.** The seeds' runs make three attempts, and nothing judges that they get through.
 

@@ -35,9 +35,11 @@ are refused by their layout. It makes the child log its commit for the feed, but
 
 **After an upgrade.** Until `finalize`, the leader of a shard that has split sweeps its table once, and logs the removal of each hold without keys as an entry that 0.4.0 applies too.
 It cannot tell those from a hold that released all its keys there after the split. A copy of that one's lock request, seconds late, would lock the key again until the hold ends. So the sweep stops with `finalize`.
-Until then `a_late_lock_takes_nothing_for_a_hold_that_a_new_leader_has_dismissed` shows it, and is expected to fail. Format 6 does not record whether a hold came before the split.
+Format 6 does not record whether a hold came before the split.
 
 **What stays.** A hold that a split of format 6 has divided is charged its whole commit on each shard that has one of its keys, until it ends. Nothing records how many keys it had.
-After four doublings, 1,000 holds of four keys are charged 126 MB, against 38 MB in format 7. `a_hold_that_was_split_before_finalize_is_charged_once` is expected to fail.
+After four doublings, 1,000 holds of four keys are charged 126 MB, against 38 MB in format 7.
 
-**Tests.** `a_child_gets_only_the_holds_that_have_its_keys`, `after_four_doublings_a_hold_is_charged_only_where_it_has_keys_and_for_those` and `a_leader_dismisses_the_holds_that_an_earlier_release_has_left_without_keys`.
+**Since format 8** no build makes a split of format 6, so the sweep is gone, and both bugs with it.
+
+**Tests.** `a_child_gets_only_the_holds_that_have_its_keys`, `after_four_doublings_a_hold_is_charged_only_where_it_has_keys_and_for_those` and `a_late_lock_takes_nothing_for_a_hold_that_has_given_its_key_back`.

@@ -35,7 +35,7 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
     let survey = Survey::take(&dialler)?;
     check(&survey, shard)?;
     list_locks_in_doubt(&dialler, &survey, shard)?;
-    let meanwhile = until_restored(shard, survey.map.format);
+    let meanwhile = until_restored(shard);
     ensure!(
         yes,
         "every row of shard {shard} would be lost for good. {meanwhile} Its files would be deleted, and its verdicts with them, \

@@ -138,7 +138,7 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
         if shown.replace(left.len()) != Some(left.len()) {
             output::note(format_args!("{} left on {address}", count(left.len(), "replica")));
             moved_at = Instant::now();
-        } else if copies.have_advanced(survey.nodes.values().flatten(), survey.map.format) {
+        } else if copies.have_advanced(survey.nodes.values().flatten()) {
             moved_at = Instant::now();
         }
         ensure!(
@@ -165,7 +165,6 @@ fn drop_consumer(dialler: &Dialler, name: String) -> Result<String> {
     let known = meta.activity.consumers.iter().find(|it| it.name == name || spell(&it.name) == name);
     let known = known.with_context(|| format!("the cluster has no consumer {name:?}: see `leasehold status`"))?;
     let command = match now {
-        _ if survey.map.format < 7 => Command::DropConsumer { name: known.name.clone() },
         Some(Response::Timestamp(now)) => {
             Command::DropConsumerUnlessStale(leasehold_proto::format::New((known.name.clone(), now)))
         }

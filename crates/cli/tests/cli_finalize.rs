@@ -6,7 +6,7 @@ mod cli_support;
 use backup_support::{MARKER, import, interrupt, local};
 use cli_support::{Site, eventually};
 use leasehold_proto::wire::{Hello, Lane};
-use leasehold_proto::{Build, ClusterMap, Command, Founding, META, Request, Response};
+use leasehold_proto::{Build, ClusterMap, Command, Founding, META, Request, Response, format};
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
@@ -20,7 +20,7 @@ fn with_a_backup() -> Site {
     site
 }
 
-/// An empty cluster, as it is between an upgrade from 0.4.0 and `finalize`.
+/// An empty cluster, as it is between an upgrade with a stop from 0.4.0 and `finalize`.
 fn unfinalized() -> Site {
     let mut site = Site::start(1, 1);
     site.cluster.kill(0);
@@ -71,9 +71,9 @@ fn no_cluster_is_finalized_with_an_unfinished_restore_that_has_closed_no_shard()
     }
 }
 
-/// All that an idle Rust client of 0.4.0 does. Gives its connection, once `finalize` has named it.
+/// All that an idle Rust client of the release before does. Gives its connection, once `finalize` has named it.
 fn connect_as_old(site: &Site) -> TcpStream {
-    let hello = Hello { format: 6, build: Build { format: 6, ..Build::own() }, ..Hello::new(0, None, Lane::Work) };
+    let hello = Hello { build: Build { format: format::OLDEST, ..Build::own() }, ..Hello::new(0, None, Lane::Work) };
     let mut stream = TcpStream::connect(&site.cluster.node(0).address).unwrap();
     stream.write_all(&hello.frame()).unwrap();
     eventually(|| site.run(&["finalize", "--dry-run"]), |ran| ran.err.contains("Upgrade or stop it"));
@@ -93,14 +93,4 @@ fn finalize_gives_old_clients_time_to_dial_nodes_that_have_restarted() {
     eventually(|| site.run(&["finalize", "--dry-run"]), |ran| ran.code == 0);
     assert!(stopped.elapsed() >= Duration::from_secs(5), "it has gone ahead after {:?}", stopped.elapsed());
     connect_as_old(&site);
-}
-
-/// An open bug: journal/bugs/finalize-overlooks-old-builds.md.
-#[test]
-#[should_panic(expected = "the old client is overlooked")]
-fn finalize_names_a_client_of_0_4_0_that_has_been_idle_since_the_restarts() {
-    let mut site = unfinalized();
-    let _client = connect_as_old(&site);
-    restart(&mut site);
-    assert!(site.run(&["finalize"]).err.contains("(format 6)"), "the old client is overlooked");
 }

@@ -2,6 +2,7 @@
 
 use crate::{Client, Error, NamedSnapshot, Result, Snapshot, Timestamp};
 use leasehold_coordinator::Op;
+use leasehold_proto::format::New;
 use leasehold_proto::limits::MAX_NAME_BYTES;
 use leasehold_proto::{DEFAULT_KEEP_MS, META, NameChange, Past, Request, Response, SnapshotCall};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -68,7 +69,7 @@ impl Client {
 
     async fn change_name(&self, mut change: NameChange) -> Result<()> {
         for _ in 0..MOST_TRIES {
-            match self.snapshot_call(change.clone().in_format(self.map().format)).await? {
+            match self.snapshot_call(SnapshotCall::Change(New(change.clone()))).await? {
                 Response::Done => return Ok(()),
                 Response::Timestamp(heard) => change.heard = heard,
                 refusal => return Err(refusal.into()),

@@ -20,7 +20,7 @@ pub struct Subscription {
     began: FeedPlace,
     /// It knows nothing of the commits between its bookmark and this: it began here, or another run has stepped back.
     skipped_to: Option<FeedPlace>,
-    /// Where it began, if that is past its bookmark and the cluster can keep a stretch ahead of that.
+    /// Where it began, if that is past its bookmark.
     ahead_since: Option<FeedPlace>,
     /// The bookmark once all that the application has been given is acknowledged.
     given: Option<Bookmark>,
@@ -47,7 +47,7 @@ fn check(map: &ClusterMap, who: &Subscriber) -> Result<(), Error> {
 
 fn opening(map: &ClusterMap, who: &Subscriber, opening: Opening, heard: Timestamp) -> Result<Request, Error> {
     check(map, who)?;
-    let step = if map.format >= 7 { Subscribe::OpenUnlessStale(format::New((opening, heard))) } else { opening.into() };
+    let step = Subscribe::OpenUnlessStale(format::New((opening, heard)));
     Ok(Request::Subscribe(Box::new(who.clone()), step))
 }
 
@@ -103,7 +103,7 @@ impl Subscription {
         Ok(Subscription {
             began: ahead.map(|ahead| ahead.place).or(from).unwrap_or(bookmark.place),
             skipped_to,
-            ahead_since: skipped_to.filter(|_| map.format >= 7),
+            ahead_since: skipped_to,
             confirmed: Some(*bookmark),
             confirmed_at,
             called_at: Some(now),

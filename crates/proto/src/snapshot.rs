@@ -44,16 +44,6 @@ pub struct NameChange {
     pub heard: Timestamp,
 }
 
-impl NameChange {
-    pub fn in_format(self, format: crate::Format) -> SnapshotCall {
-        match self {
-            change if format >= 7 => SnapshotCall::Change(New(change)),
-            NameChange { name, at, keep_ms: Some(keep_ms), .. } => SnapshotCall::Keep { name, at, keep_ms },
-            NameChange { name, at, .. } => SnapshotCall::Drop { name, at },
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NamedSnapshot {
     pub name: String,

@@ -181,8 +181,6 @@ pub struct Asked {
 pub struct Prelock {
     pub key: Key,
     pub strength: Strength,
-    /// The cluster's, as its coordinator knew it.
-    pub format: leasehold_proto::format::Format,
     pub asked: Micros,
     pub granted: Option<Micros>,
     /// It was granted, and the work has made no call since that could have released it.

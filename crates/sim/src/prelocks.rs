@@ -3,11 +3,10 @@
 use crate::history::{Asked, Prelock, TxnRecord};
 use crate::time::{Micros, NEVER};
 use leasehold_coordinator::{Answer, Error, Op, Strength};
-use leasehold_proto::format::Format;
 use leasehold_proto::{Expect, Key};
 
 impl TxnRecord {
-    pub(crate) fn begin_beside_prelocks(&mut self, op: &Op, format: Format, now: Micros) {
+    pub(crate) fn begin_beside_prelocks(&mut self, op: &Op, now: Micros) {
         let wants = |key: &Key| match op {
             Op::Lock { keys, .. } | Op::SkipLocked { keys, .. } => keys.iter().any(|(it, _)| it == key),
             Op::LockFirst(groups) => groups.keys().any(|it| it == key),
@@ -20,7 +19,6 @@ impl TxnRecord {
             let prelock = |key| Prelock {
                 key,
                 strength,
-                format,
                 asked: now,
                 granted: None,
                 is_intact: false,

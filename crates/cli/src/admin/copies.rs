@@ -1,7 +1,6 @@
 //! Tells whether the replicas that are being copied are getting anywhere.
 
-use leasehold_proto::format::Format;
-use leasehold_proto::{GroupId, NodeId, NodeStatus, ReplicaStatus};
+use leasehold_proto::{GroupId, NodeId, NodeStatus};
 use std::collections::BTreeMap;
 
 /// A copy may begin anew once, as after an election. Later attempts are no progress.
@@ -12,7 +11,7 @@ pub struct Copies(BTreeMap<(NodeId, GroupId), Progress>);
 
 impl Copies {
     /// Since the last call. Any copy counts, since a node's replicas may wait behind it.
-    pub fn have_advanced<'a>(&mut self, nodes: impl Iterator<Item = &'a NodeStatus>, format: Format) -> bool {
+    pub fn have_advanced<'a>(&mut self, nodes: impl Iterator<Item = &'a NodeStatus>) -> bool {
         let mut have_advanced = false;
         for node in nodes {
             for replica in &node.replicas {
@@ -21,17 +20,11 @@ impl Copies {
                     *progress = Progress { was_current: true, ..Progress::default() };
                 } else {
                     have_advanced |= progress.advance(replica.last_index, replica.snapshot.0);
-                    // Earlier formats do not say how far a snapshot has come.
-                    have_advanced |= format < 7 && is_being_rebuilt(replica);
                 }
             }
         }
         have_advanced
     }
-}
-
-fn is_being_rebuilt(replica: &ReplicaStatus) -> bool {
-    replica.leader.is_some() && replica.waiting.as_ref().is_some_and(|why| !why.contains("waits"))
 }
 
 #[derive(Default)]

@@ -152,7 +152,6 @@ async fn read_page(db: &Client, portion: Portion, scan: &Scan) -> Result<Called>
     let called = db.call_portion(portion, Request::Scan(scan.clone())).await?;
     let marker = async { db.snapshot_at(scan.at).await?.get(RESTORE_MARKER).await };
     if matches!(&called, Called::Answered(it) if matches!(**it, Response::Damaged { .. } | Response::TooOld))
-        && db.map().format >= 7
         && db.is_operator()
         && matches!(marker.await, Ok(Some(_)))
     {

@@ -118,7 +118,7 @@ async fn client(home: &Home, restores: bool) -> Result<Arc<Client>> {
             Arc::new(builder.loaded_tls(home.tls()).connect([&home.advertised]).await?)
         }
     };
-    if restores && db.map().format >= 7 {
+    if restores {
         db.see_missing_rows_as_absent();
     }
     *shared = Arc::downgrade(&db);

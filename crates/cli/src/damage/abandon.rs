@@ -67,7 +67,7 @@ pub fn run(Args { shard, key, yes, target }: Args) -> Result<ExitCode> {
         .any(|range| range.contents == Contents::Records)
         .then_some("The outcome of a commit whose verdict is among them could no longer be learnt. ");
     let has_rows = chosen.iter().any(|range| range.contents == Contents::Rows);
-    let meanwhile = if has_rows { format!(" {}", until_restored(shard, survey.map.format)) } else { String::new() };
+    let meanwhile = if has_rows { format!(" {}", until_restored(shard)) } else { String::new() };
     ensure!(
         yes,
         "what cannot be read there would be deleted for good, and what can would stay.{meanwhile} {}The shard would lose its \

@@ -117,17 +117,8 @@ pub async fn activity(db: &Client, shard: GroupId) -> Result<Box<Activity>> {
     }
 }
 
-/// What becomes of rows that are given up in a cluster of this format, as a sentence.
-pub fn until_restored(shard: GroupId, format: leasehold_proto::Format) -> String {
+/// What becomes of rows that are given up, as a sentence.
+pub fn until_restored(shard: GroupId) -> String {
     let restore = format!("`leasehold restore BACKUP --shard {shard}`");
-    if format >= 7 {
-        format!(
-            "Calls that need those rows fail until {restore} has ended, or you run `leasehold reopen --shard {shard}`."
-        )
-    } else {
-        format!(
-            "The cluster's upgrade is not finalized, so those rows read as absent, and a sold seat looks free: keep the \
-             applications away until {restore} has ended."
-        )
-    }
+    format!("Calls that need those rows fail until {restore} has ended, or you run `leasehold reopen --shard {shard}`.")
 }

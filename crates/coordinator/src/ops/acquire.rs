@@ -25,9 +25,6 @@ use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use std::collections::BTreeSet;
 
-/// The shard takes it for an ordinary lock, so a counter's sales wait behind it while it waits for a reservation.
-const WEAK_WAIT_BEFORE_FORMAT_7: Micros = 1_000 * MS;
-
 /// Where one call leaves the start timestamp.
 #[derive(Clone, Copy)]
 pub(super) struct StartTs {
@@ -168,10 +165,9 @@ impl Acquire {
         let is_useful = txn.lacks_snapshot && (strength == Strength::Firm || txn.options.max_hold_ms.is_none());
         let keys = BTreeSet::from_iter(keys.into_iter().filter(|_| is_useful));
         txn.prelocks.asked.extend(keys.iter().cloned());
-        let (expect, wait) = match strength {
-            Strength::Weak if world.router.map.format >= 7 => (Expect::Weak(format::New(())), wait),
-            Strength::Weak => (Expect::Any, wait.min(WEAK_WAIT_BEFORE_FORMAT_7)),
-            Strength::Firm => (Expect::Any, wait),
+        let expect = match strength {
+            Strength::Weak => Expect::Weak(format::New(())),
+            Strength::Firm => Expect::Any,
         };
         let keys = keys.into_iter().map(|key| (key, expect.clone())).collect();
         let plan = InOrder::new(world, keys, wait, txn.holds_any());

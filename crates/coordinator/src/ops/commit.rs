@@ -244,7 +244,7 @@ impl Committing {
         };
         let is_refused = matches!((&cause, &self.stage), (Error::Damaged { .. }, Stage::Locking(_)));
         if helps && std::mem::take(&mut self.may_restart) {
-            self.may_say_it_is_blind = self.blind && world.router.map.format >= 7;
+            self.may_say_it_is_blind = self.blind;
         } else if is_refused && std::mem::take(&mut self.may_say_it_is_blind) {
             txn.says_it_is_blind = true;
         } else {

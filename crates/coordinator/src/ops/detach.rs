@@ -61,7 +61,7 @@ impl Detaching {
         } else if txn.phase != Phase::Established {
             return Err(Error::Invalid("only a transaction that has a lock or a token can be detached".into()));
         }
-        txn.save_reads_as_hashes(world);
+        txn.save_reads_as_hashes();
         let unlocked = txn.writes.keys().filter(|key| !txn.held.contains_key(*key));
         let is_taken = |key, delta: i64| delta < 0 && txn.reserved(key) == Some(delta.unsigned_abs());
         let unreserved = txn.deltas().filter(|&(key, delta)| !is_taken(key, delta)).map(|(key, _)| key);

@@ -263,10 +263,10 @@ impl Transaction {
 
     /// Before a detach. An owner who may read more than the hold's first leaves its keys whole, so that a node can keep them
     /// from the next.
-    pub fn save_reads_as_hashes(&mut self, world: &World) {
+    pub fn save_reads_as_hashes(&mut self) {
         let permissions = self.options.permissions();
         let is_as_limited = self.turn().is_none_or(|turn| permissions.number(turn.hold.number) == turn.hold.number);
-        self.footprint.hashes_keys = world.router.map.format >= 7 && is_as_limited;
+        self.footprint.hashes_keys = is_as_limited;
     }
 
     /// The keys and the ranges that its present owner has read without a lock.

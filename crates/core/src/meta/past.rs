@@ -36,33 +36,28 @@ impl Leader {
                     .map_or(Response::TooOld, |at| self.unless_unreadable(at)),
             },
             SnapshotCall::Keep { name, at, keep_ms } => {
-                self.change_name(cx, owner, NameChange { name, at, keep_ms: Some(keep_ms), heard })
+                self.change_name(owner, NameChange { name, at, keep_ms: Some(keep_ms), heard })
             }
-            SnapshotCall::Drop { name, at } => {
-                self.change_name(cx, owner, NameChange { name, at, keep_ms: None, heard })
-            }
-            SnapshotCall::Change(change) => self.change_name(cx, owner, change.0),
+            SnapshotCall::Drop { name, at } => self.change_name(owner, NameChange { name, at, keep_ms: None, heard }),
+            SnapshotCall::Change(change) => self.change_name(owner, change.0),
             SnapshotCall::List => Response::Snapshots(self.safe_point.named.list(owner, &self.timeline)),
         }
     }
 
-    fn change_name(&mut self, cx: &Context, owner: u64, change: NameChange) -> Response {
+    fn change_name(&mut self, owner: u64, change: NameChange) -> Response {
         let NameChange { name, at, keep_ms, heard } = change;
         let (found, latest, named) = (self.unless_unreadable(at), self.timeline.latest(), &mut self.safe_point.named);
         let changed = match keep_ms {
             None => named.remove(owner, name, at, heard, latest),
             Some(_) if found != Response::Readable(at) => return found,
             Some(_) if heard < named.last_drop(&name, latest) => return Response::Timestamp(latest),
-            Some(keep_ms) => {
-                let heard = if cx.map.format >= 7 { heard.min(latest) } else { Timestamp::NONE };
-                named.keep(owner, name, at, keep_ms, self.timeline.now_ms(), heard)
-            }
+            Some(keep_ms) => named.keep(owner, name, at, keep_ms, self.timeline.now_ms(), heard.min(latest)),
         };
         changed.map_or_else(Response::Invalid, |()| Response::Done)
     }
 
-    pub(super) fn pin(&mut self, cx: &Context, pins: Pins) -> Response {
-        let late = pins.snapshots.iter().copied().filter(|&at| cx.map.format >= 7 && !self.has_history(at)).collect();
+    pub(super) fn pin(&mut self, pins: Pins) -> Response {
+        let late = pins.snapshots.iter().copied().filter(|&at| !self.has_history(at)).collect();
         self.safe_point.coordinators.pin(pins, late, self.timeline.now_ms())
     }
 

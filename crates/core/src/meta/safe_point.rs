@@ -178,8 +178,7 @@ impl SafePoint {
         let safe_point = live.filter_map(|pins| pins.from).chain(from).fold(window, Ord::min);
         let unreported = (!all_reported).then_some(Timestamp::NONE);
         let verdicts = all().filter_map(|pins| pins.from).chain(unreported).fold(safe_point, Ord::min);
-        // A store of format 6 drops every deletion below this, also one that hides a version which a name keeps.
-        let named = self.named.timestamps_of(|name| map.format < 7 || name.starts_with(RESTORE_SNAPSHOT));
+        let named = self.named.timestamps_of(|name| name.starts_with(RESTORE_SNAPSHOT));
         let oldest = all().flat_map(|pins| &pins.snapshots).copied().chain(named).fold(verdicts, Ord::min);
         Some(Retention { safe_point, snapshots, oldest, verdicts })
     }

@@ -126,7 +126,7 @@ impl Splits {
             self.answer(wish, Response::Invalid(format!("shard {parent} cannot split now: {why}")));
         }
         let since = |child| self.planned.filter(|&(known, _)| known == child).unwrap_or((child, micros));
-        self.planned = applied.planned().filter(|_| applied.format >= 7).map(since);
+        self.planned = applied.planned().map(since);
         self.under_way_ms.0 = self.planned.map_or(0, |(_, since)| (micros - since) / MS);
         let go =
             applied.planned().filter(|_| is_known).and_then(|child| Some((applied.parent(child)?, Step::Go { child })));

@@ -194,7 +194,7 @@ fn judge(
 fn empty_store(io: &mut Io, raft: &Consensus, at: LogEnd, members: Members) -> Result<Snapshot, StoreError> {
     let id = StoreId { group: raft.group, generation: io.new_generation() };
     let mut checkpoint = record::encode(&CheckpointHeader { cluster: io.map.cluster, group: id.group, at });
-    checkpoint.extend(Shard::abandoned(id.group, io.tuning.lock_table.clone(), io.map.format).checkpoint().0.flatten());
+    checkpoint.extend(Shard::abandoned(id.group, io.tuning.lock_table.clone()).checkpoint().0.flatten());
     let opened = io.disk.open(id).and_then(|opened| State::restore(io, id.group, opened.store, Some(&checkpoint)));
     let (mut state, _) = opened.inspect_err(|_| io.disk.destroy(id))?;
     state.store.checkpoint(at.index, checkpoint.into());

@@ -36,7 +36,7 @@ impl Shard {
 
     /// Logs that `range` has nothing but the newest versions that still read. `kept` are those that the store shows now.
     pub fn give_up(&mut self, cx: &Context, from: ReplyTo, range: Hole, kept: Vec<Put>) -> Result {
-        self.step_surely(cx, |leader| leader.give_up(cx, from, range, kept))
+        self.step_surely(cx, |leader| leader.give_up(from, range, kept))
     }
 
     /// The range that the last applied entry has erased. Its writes come after that.

@@ -116,12 +116,10 @@ impl Shard {
     }
 
     /// In place of one whose rows and verdicts an operator has given up. A repair must follow.
-    pub fn abandoned(id: GroupId, tuning: TableTuning, format: Format) -> Shard {
+    pub fn abandoned(id: GroupId, tuning: TableTuning) -> Shard {
         let mut shard = Shard::new(id, tuning);
         shard.applied.verdicts_erased = Timestamp(u64::MAX);
-        if format >= 7 {
-            shard.applied.missing = table::missing::Missing::everything();
-        }
+        shard.applied.missing = table::missing::Missing::everything();
         shard
     }
 
@@ -200,7 +198,7 @@ impl Shard {
     fn flush_by(&mut self, cx: &Context, flush: fn(&mut Leader, &Context) -> Result<Batch>) -> Result<Batch> {
         let batch = self.leader.as_mut().map_or(Ok(Batch::default()), |leader| flush(leader, cx))?;
         let is_refusal = |output: &Output| matches!(output, Output::Reply(_, Response::LockMemoryFull));
-        if cx.map.format >= 7 && batch.immediate.iter().any(is_refusal) {
+        if batch.immediate.iter().any(is_refusal) {
             self.lacks_memory_until = cx.now + REFUSAL_SHOWN_MS;
         }
         Ok(batch)
@@ -319,10 +317,7 @@ impl Machine for Shard {
 
     fn tick(&mut self, cx: &Context) -> Result {
         self.meter.tick(cx.micros);
-        self.step_surely(cx, |leader| {
-            leader.dismiss_step(cx);
-            leader.tick(cx)
-        })
+        self.step_surely(cx, |leader| leader.tick(cx))
     }
 
     fn leader_changed(&mut self, group: GroupId) {

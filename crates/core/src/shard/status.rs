@@ -264,7 +264,6 @@ pub struct Questions {
     deliveries: Vec<LeaseTime>,
     /// The rounds that it takes to ask them all.
     rounds: usize,
-    format: format::Format,
 }
 
 impl Questions {
@@ -277,7 +276,6 @@ impl Questions {
 
     /// It may have values for any shard that is new to it.
     pub fn follow_map(&mut self, cx: &Context) {
-        self.format = cx.map.format;
         self.list_shards(cx.now, cx.map);
     }
 
@@ -541,7 +539,7 @@ impl Questions {
         if guest.ask_at <= now {
             guest.is_watched = true;
             guest.forget_old_rivals(now, graph);
-            let since = holder.filter(|_| guest.is_unanswered && self.format >= 7).map(|holder| New(holder.oldest));
+            let since = holder.filter(|_| guest.is_unanswered).map(|holder| New(holder.oldest));
             let need = since.map_or(Need::Verdict, Need::VerdictSince);
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, need));
             (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));

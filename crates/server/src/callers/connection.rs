@@ -11,7 +11,7 @@ use crate::intake::Intake;
 use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::stopwatch::Stopwatch;
-use leasehold_proto::format::{Format, New};
+use leasehold_proto::format::New;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Call, Issued, NodeId, Notice, OldClient, Reply, Request, Response};
 use std::collections::VecDeque;
@@ -74,8 +74,6 @@ pub struct Connection {
     pub counted: usize,
     /// The highest in its replies.
     pub issued: Issued,
-    /// That the other side can read, from its hello.
-    pub newest_format: Format,
     /// As it counts in [`super::OldClients`].
     pub old_client: Option<Box<OldClient>>,
 }
@@ -99,7 +97,6 @@ impl Connection {
             heard: false,
             counted: 0,
             issued: Issued::default(),
-            newest_format: 0,
             old_client: None,
         }
     }
@@ -131,7 +128,7 @@ impl Connection {
                         None
                     }
                     Some(Opened::Onward(envelope)) => Some(Response::Errand(envelope.errand(call.group))),
-                    None => self.link.access().admit(&mut call.request).err().map(|why| self.forbidden(why)),
+                    None => self.link.access().admit(&mut call.request).err().map(|why| Response::Forbidden(New(why))),
                 };
                 if let Some(response) = refusal {
                     self.answer(&call, response);
@@ -144,10 +141,6 @@ impl Connection {
             }
         }
         Ok(true)
-    }
-
-    fn forbidden(&self, why: String) -> Response {
-        if self.newest_format >= 7 { Response::Forbidden(New(why)) } else { Response::Invalid(why) }
     }
 
     fn open_envelope(&self, caller: u64, call: &Call, now: u64, intake: &Intake, pairs: &mut Pairs) -> Option<Opened> {

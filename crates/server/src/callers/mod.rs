@@ -324,7 +324,6 @@ impl Callers {
             return Ok(());
         };
         (connection.kind, connection.class, connection.offer) = (kind, class, offer);
-        connection.newest_format = hello.build.format;
         connection.old_client = self.shared.old_clients.connected(connection.from.ip(), hello);
         if kind == Kind::Client {
             SockRef::from(connection.link.socket()).set_tcp_user_timeout(Some(STALL))?;

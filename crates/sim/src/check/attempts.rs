@@ -43,8 +43,7 @@ pub fn check(history: &History, findings: &mut Findings) {
         for (_, _, when) in
             history.txns.iter().flat_map(|it| &it.blocked_takes).filter(|it| it.0 == key && is(txn, it.1))
         {
-            // Format 6 has no weak request: see `no_take_waits_for_a_prelock_before_finalize`.
-            if prelock.strength == Strength::Weak && prelock.format >= 7 && *when < prelock.wanted {
+            if prelock.strength == Strength::Weak && *when < prelock.wanted {
                 let evidence =
                     format!("a take from {key:?} failed at {} because {} had prelocked it", At(*when), name(txn));
                 findings.broken(Promise::Service, evidence);

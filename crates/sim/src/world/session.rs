@@ -127,8 +127,7 @@ impl World {
             self.history.txns[txn].ended.get_or_insert(self.now);
         }
         self.stops_waiting(txn);
-        let format = self.apps[app].coordinator.as_ref().map_or(0, |it| it.map().format);
-        self.history.txns[txn].begin_beside_prelocks(&op, format, self.now);
+        self.history.txns[txn].begin_beside_prelocks(&op, self.now);
         if let Op::Lock { wait: 1.., .. }
         | Op::Prelock { wait: 1.., .. }
         | Op::Take { wait: 1.., .. }

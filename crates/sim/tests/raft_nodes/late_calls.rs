@@ -21,7 +21,7 @@ fn elect_another(cluster: &mut Cluster) {
 
 fn change(cluster: &mut Cluster, at: Timestamp, keep_ms: Option<u64>) -> Request {
     let change = NameChange { name: "night".into(), at, keep_ms, heard: now(cluster) };
-    let request = Request::Snapshot(0, change.in_format(7).into());
+    let request = Request::Snapshot(0, SnapshotCall::Change(format::New(change)).into());
     match ask(cluster, META, request.clone()) {
         Some(Response::Timestamp(_)) => self::change(cluster, at, keep_ms),
         Some(Response::Done) => request,

@@ -775,8 +775,8 @@ fn a_replica_whose_commits_were_given_up_rejoins_beside_lost_verdicts() {
 }
 
 /// Node 1 has lost rows 10 to 19. Node 3 is older than the change log, and node 2 is about to start from a still older copy.
-fn with_two_old_stores(seed: u64, format: format::Format) -> Cluster {
-    let unborn = Cluster::unborn(seed, 3, |tuning| (tuning.log_for_store, tuning.newest_format) = (0, format));
+fn with_two_old_stores(seed: u64) -> Cluster {
+    let unborn = Cluster::unborn(seed, 3, |tuning| tuning.log_for_store = 0);
     let mut cluster = unborn.founded(seed, 1, 3_000);
     (0..50).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
@@ -796,22 +796,20 @@ fn with_two_old_stores(seed: u64, format: format::Format) -> Cluster {
 
 #[test]
 fn a_shard_with_two_old_stores_keeps_the_newer_and_gets_a_leader() {
-    for format in [6, 7] {
-        let mut cluster = with_two_old_stores(20, format);
-        for id in [2, 3] {
-            cluster.start(id);
-            damage(&mut cluster, id, 12..14, 0);
-        }
-        cluster.wait_for(3_000, |cluster| has_rejoined(cluster, 2));
-        cluster.pass(3_000);
-        assert!(matches!(get(&mut cluster, Timestamp::NONE, 10), Some(Response::Damaged { .. })));
-        assert!(cluster.has(1, &key(20)) && stores(&mut cluster, 3, 10));
+    let mut cluster = with_two_old_stores(20);
+    for id in [2, 3] {
+        cluster.start(id);
+        damage(&mut cluster, id, 12..14, 0);
     }
+    cluster.wait_for(3_000, |cluster| has_rejoined(cluster, 2));
+    cluster.pass(3_000);
+    assert!(matches!(get(&mut cluster, Timestamp::NONE, 10), Some(Response::Damaged { .. })));
+    assert!(cluster.has(1, &key(20)) && stores(&mut cluster, 3, 10));
 }
 
 #[test]
 fn a_shard_that_needs_both_of_two_old_stores_serves_and_keeps_them() {
-    let mut cluster = with_two_old_stores(21, 7);
+    let mut cluster = with_two_old_stores(21);
     [2, 3].into_iter().for_each(|id| cluster.start(id));
     damage(&mut cluster, 3, 12..14, 0);
     cluster.pass(15_000);
@@ -820,19 +818,6 @@ fn a_shard_that_needs_both_of_two_old_stores_serves_and_keeps_them() {
         let is_aside = (integrity(&cluster, id).older_copy.is_some(), store_count(&mut cluster, id)) == (true, 2);
         assert!(is_aside || stores(&mut cluster, id, row), "node {id}'s old store is gone");
     }
-}
-
-#[test]
-fn a_shard_that_needs_both_of_two_old_stores_asks_for_an_operator_before_finalize() {
-    let mut cluster = with_two_old_stores(21, 6);
-    [2, 3].into_iter().for_each(|id| cluster.start(id));
-    damage(&mut cluster, 3, 12..14, 0);
-    cluster.pass(15_000);
-    assert!(stores(&mut cluster, 2, 12) && stores(&mut cluster, 3, 10));
-    assert!(cluster.replica(1, SHARD).unwrap().damage.unwrap().contains("waits for an operator"));
-    cluster.wait_for(3_000, |cluster| command(cluster, 1, Command::GiveUp(rows(10..20))) == Some(Response::Done));
-    cluster.wait_for(3_000, agree);
-    assert!(!cluster.has(2, &key(12)) && cluster.has(2, &key(299)));
 }
 
 #[test]

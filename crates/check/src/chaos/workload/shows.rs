@@ -7,16 +7,10 @@ use anyhow::Result;
 use super::{LEASE, Workload};
 use crate::chaos::recorded::{Mode, Recorded, Start};
 
-/// Until an upgrade to this format is finalized, a node may run a release that is known to get these sales wrong.
-const FIRST_FORMAT: leasehold::proto::format::Format = 7;
-
 const PATIENT: Mode = Mode::Wait(LEASE);
 
 impl<'a> Workload<'a> {
     pub(super) async fn show(&mut self) -> Result<()> {
-        if self.session.db().map().format < FIRST_FORMAT {
-            return Ok(());
-        }
         let Some(mut stock) = self.session.begin(LEASE, Start::Usual).await? else { return Ok(()) };
         let show = format!("{}show/{}/", self.prefix, stock.name());
         stock.add(&format!("{show}left"), 4)?;

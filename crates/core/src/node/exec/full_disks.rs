@@ -153,7 +153,7 @@ impl Executor {
                 .state
                 .as_ref()
                 .map_or(leftover_bytes, |it| it.store.scrub().total_bytes + (disks.most_free - free));
-            let report = Message::Room(io.room, bytes, Since(still_deletes && io.map.format >= 7));
+            let report = Message::Room(io.room, bytes, Since(still_deletes));
             raft.send(leader, Body::FullDisk(Box::new(report)));
         }
         let stuck = disks.stuck.take();

@@ -32,7 +32,7 @@ impl LoggedBoot {
 
 impl Consensus {
     pub(super) fn note_boot(&mut self, io: &Io) {
-        if self.group == META || io.map.format < 7 {
+        if self.group == META {
             return;
         }
         let own = self.incarnations.of(io.id);

@@ -105,7 +105,7 @@ impl Leader {
         self.retry_damaged_if_due();
     }
 
-    pub fn give_up(&mut self, cx: &Context, from: ReplyTo, mut range: Hole, kept: Vec<Put>) {
+    pub fn give_up(&mut self, from: ReplyTo, mut range: Hole, kept: Vec<Put>) {
         // The store erases one range with each entry.
         if self.damage.erased_in > self.out.applied() {
             return self.out.reply_now(from, Response::Overloaded);
@@ -125,7 +125,7 @@ impl Leader {
         let retention =
             Retention { verdicts: retained.verdicts, ..Retention::at(max_read_ts.max(retained.safe_point)) };
         self.emit(Effect::Retain { retention, max_read_ts });
-        if range.part != Part::Verdicts && cx.map.format >= 7 {
+        if range.part != Part::Verdicts {
             self.emit(Effect::Missing(New(range.clone())));
         }
         self.emit(Effect::Erase { range, kept });

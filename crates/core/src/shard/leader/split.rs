@@ -8,10 +8,8 @@ use crate::machine::Context;
 use crate::node::Founders;
 use crate::shard::Result;
 use crate::shard::table::carried;
-use crate::shard::table::division::DISMISSED;
-use crate::shard::table::effect::{Change, Effect, Values};
+use crate::shard::table::effect::Effect;
 use crate::shard::table::lineage::Split;
-use crate::shard::table::sweep::Sweep;
 use crate::shard::waits::parked::Event;
 use crate::timing::MS;
 use leasehold_proto::format::Since;
@@ -29,8 +27,6 @@ pub struct Splitting {
     told_at: Option<u64>,
     /// The number of this leader's entry that has the last split, or zero.
     pub entry: u64,
-    /// Looks for the holds that the splits up to this layout have left without keys.
-    dismissal: (Layout, Sweep),
 }
 
 impl Leader {
@@ -58,24 +54,6 @@ impl Leader {
         self.state.is_dividing()
     }
 
-    /// A split of format 6 leaves every hold in both halves. The leader takes those without keys out, by entries that every
-    /// build applies.
-    pub fn dismiss_step(&mut self, cx: &Context) {
-        let ((layout, sweep), state, mut keyless) = (&mut self.splitting.dismissal, &self.state, Vec::new());
-        if cx.map.format < 7 && *layout < state.lineage.layout && !state.is_dividing() {
-            *layout = state.lineage.layout;
-            sweep.begin();
-        }
-        if !self.out.is_behind() {
-            sweep
-                .step(state.table.txns(), |slot| keyless.extend(state.is_keyless_hold(&slot.state).then_some(slot.id)));
-        }
-        for txn in keyless {
-            let values = Values::default();
-            self.change(cx, txn, &Change::Finish { verdict: DISMISSED, store_verdict: false, values, keep: 0 });
-        }
-    }
-
     /// The planned child, if that is this shard's and its log does not have the split.
     pub(super) fn due_child(&self, cx: &Context) -> Option<GroupId> {
         cx.map.planned().filter(|&child| self.next_child(cx, child + 1) == Some(child))
@@ -99,8 +77,7 @@ impl Leader {
 
     fn log_split(&mut self, cx: &Context, child: GroupId, founders: Option<Bytes>) {
         let [kept, given] = [self.id, child].map(|shard| cx.map.slots_of(shard, child + 1));
-        let trims_holds = Since(cx.map.format >= 7);
-        self.emit(Effect::Split(Box::new(Split { child, kept, given, founders, trims_holds })));
+        self.emit(Effect::Split(Box::new(Split { child, kept, given, founders, trims_holds: Since(true) })));
         (self.splitting.told_at, self.splitting.entry) = (None, self.out.entries());
         self.out.end_entry();
         self.parked.wake_if(|call| call.request.depends_on_layout());

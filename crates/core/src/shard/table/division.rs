@@ -76,7 +76,7 @@ impl State {
     }
 
     /// Whether it is another primary's hold that has neither a key nor a resumer here. A resumer needs no such entry.
-    pub fn is_keyless_hold(&self, holder: &TxnState) -> bool {
+    fn is_keyless_hold(&self, holder: &TxnState) -> bool {
         let has_nothing = holder.locks.end() == 0 && holder.counters.is_empty();
         has_nothing && holder.awaits_verdict() && holder.prepared.is_some() && self.holds.kin(holder.txn.id).is_none()
     }
@@ -168,4 +168,4 @@ impl State {
 }
 
 /// Takes a hold without keys out of a table. Nobody hears of it.
-pub const DISMISSED: Verdict = Verdict::RolledBack { reason: AbortReason::Requested, floor: Timestamp::NONE };
+const DISMISSED: Verdict = Verdict::RolledBack { reason: AbortReason::Requested, floor: Timestamp::NONE };

@@ -135,7 +135,6 @@ fn a_wide_request_is_tried_and_searched_from_once_however_many_of_its_rows_come_
 fn only_a_restore_is_granted_a_row_that_was_closed_while_it_waited() {
     for (restores, is_replayed) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut rig = Rig::new();
-        rig.map.format = 7;
         rig.lock(txn(1, 0), Expect::Any);
         rig.advance(10);
         let lock = rig.lock_request(txn(2, 1), vec![(SEAT, Expect::Any)], in_line(Holding::Nothing));

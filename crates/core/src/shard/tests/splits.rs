@@ -300,14 +300,14 @@ fn a_checkpoint_during_the_division_has_all_of_it() {
 }
 
 /// What 1,000 holds of so many baskets are charged on one shard, and on the 16 that it becomes.
-fn memory_across_four_doublings(format: Format, baskets: u64) -> [usize; 2] {
+fn memory_across_four_doublings(baskets: u64) -> [usize; 2] {
     let mut first = Rig::new();
     for number in 0..1_000 {
         let keys = Vec::from_iter((0..baskets).map(|basket| Key::from(format!("{number}/{basket}"))));
         first.prepare_hold(Txn { lease_ms: 600_000, ..txn(number, 0) }, &keys);
     }
     first.settle();
-    let (mut map, mut rigs) = (ClusterMap { format, ..first.map.clone() }, vec![first]);
+    let (mut map, mut rigs) = (first.map.clone(), vec![first]);
     let memory = |rigs: &[Rig]| rigs.iter().map(|rig| rig.shard.applied.table.totals().memory.total()).sum();
     let before = memory(&rigs);
     for parent in [1, 2, 4, 8].into_iter().flat_map(|shards| 0..shards) {
@@ -334,51 +334,31 @@ fn memory_across_four_doublings(format: Format, baskets: u64) -> [usize; 2] {
 
 #[test]
 fn after_four_doublings_a_hold_is_charged_only_where_it_has_keys_and_for_those() {
-    for (format, baskets) in [(6, 1), (7, 1), (7, 4)] {
-        let [before, after] = memory_across_four_doublings(format, baskets);
+    for baskets in [1, 4] {
+        let [before, after] = memory_across_four_doublings(baskets);
         // Each shard with a key has an entry for the hold, and keeps room for its resumer's.
         let entries = 1_000 * baskets as usize * 2 * table::TXN_BYTES;
-        assert!((before..=before + entries).contains(&after), "{before} became {after} in format {format}");
+        assert!((before..=before + entries).contains(&after), "{before} became {after}");
     }
 }
 
 #[test]
-fn a_leader_dismisses_the_holds_that_an_earlier_release_has_left_without_keys() {
-    let (mut rig, [ann, bob]) = (Rig::new(), [txn(1, 1), txn(2, 1)]);
-    rig.map.format = 6;
-    rig.prepare_hold(ann, &[STAYS]);
-    rig.prepare_hold(bob, &[SEAT]);
-    let [_, mut child] = rig.halves();
-    assert_eq!(child.keys_of(ann), Some(Vec::new()));
-    child.advance(20);
-    assert_eq!([ann, bob].map(|hold| child.keys_of(hold)), [None, Some(vec![SEAT])]);
-}
-
-/// An open bug: journal/bugs/split-multiplies-holds.md.
-#[test]
-#[should_panic(expected = "the hold has the key again")]
-fn a_late_lock_takes_nothing_for_a_hold_that_a_new_leader_has_dismissed() {
-    let is_locked_again = |format| {
-        let (mut rig, ann) = (Rig::new(), txn(1, 1));
-        rig.map.format = format;
-        let [mut rig, _] = rig.halves();
-        let lock = Lock { seq: 1, ..rig.lock_request(ann, vec![(STAYS, Expect::Any)], Wait::No) };
-        let (terms, rows) = Default::default();
-        let prepare = Prepare { txn: ann, terms, rows, writes: 0, write_bytes: 0, ttl_ms: 60_000 };
-        let release = Release { txn: ann, seq: 2, keys: vec![STAYS], shares: Vec::new(), unlock: None };
-        for request in [Request::Lock(lock.clone()), Request::Release(release), Request::Prepare(prepare)] {
-            rig.send_under(AFTER, 1, request);
-            rig.advance(20);
-        }
-        assert_eq!(rig.keys_of(ann), Some(Vec::new()));
-        rig.restart();
-        rig.advance(6_000);
-        rig.send_under(AFTER, 1, Request::Lock(lock));
+fn a_late_lock_takes_nothing_for_a_hold_that_has_given_its_key_back() {
+    let ([mut rig, _], ann) = (Rig::new().halves(), txn(1, 1));
+    let lock = Lock { seq: 1, ..rig.lock_request(ann, vec![(STAYS, Expect::Any)], Wait::No) };
+    let (terms, rows) = Default::default();
+    let prepare = Prepare { txn: ann, terms, rows, writes: 0, write_bytes: 0, ttl_ms: 60_000 };
+    let release = Release { txn: ann, seq: 2, keys: vec![STAYS], shares: Vec::new(), unlock: None };
+    for request in [Request::Lock(lock.clone()), Request::Release(release), Request::Prepare(prepare)] {
+        rig.send_under(AFTER, 1, request);
         rig.advance(20);
-        rig.keys_of(ann) == Some(vec![STAYS])
-    };
-    assert!(!is_locked_again(7));
-    assert!(!is_locked_again(6), "the hold has the key again");
+    }
+    assert_eq!(rig.keys_of(ann), Some(Vec::new()));
+    rig.restart();
+    rig.advance(6_000);
+    rig.send_under(AFTER, 1, Request::Lock(lock));
+    rig.advance(20);
+    assert_ne!(rig.keys_of(ann), Some(vec![STAYS]));
 }
 
 #[test]
@@ -408,19 +388,9 @@ fn a_child_frees_locks_before_all_of_its_table_is_divided() {
     assert!(!child.is_inheriting(), "the child frees no lock yet");
 }
 
-/// An open bug: journal/bugs/split-multiplies-holds.md.
-#[test]
-#[should_panic(expected = "each shard charges the whole hold")]
-fn a_hold_that_was_split_before_finalize_is_charged_once() {
-    let [[_, old], [_, new]] = [6, 7].map(|format| memory_across_four_doublings(format, 4));
-    let entries = 1_000 * 4 * table::TXN_BYTES;
-    assert!(old <= new + entries, "each shard charges the whole hold: {old} bytes, and {new} after `finalize`");
-}
-
 /// A resumer unlocks some of its hold's keys, and commits after the split. Returns those that the parent counts as guards.
-fn guards_after_a_split(format: Format, held: &[Key], keys: Vec<Key>, overtakes: bool) -> Vec<Key> {
+fn guards_after_a_split(held: &[Key], keys: Vec<Key>, overtakes: bool) -> Vec<Key> {
     let (mut rig, [hold, resumer]) = (Rig::slow(), [txn(1, 1), txn(2, 1)]);
-    rig.map.format = format;
     rig.prepare_hold(hold, held);
     let resumes = Some(Turn { hold: hold.id, number: 1, floor: Timestamp::NONE });
     let unlock = Some(Unlock { start_ts: rig.timestamp(), terms: Terms { resumes, ..Terms::default() } });
@@ -443,21 +413,21 @@ fn guards_after_a_split(format: Format, held: &[Key], keys: Vec<Key>, overtakes:
 #[test]
 fn a_hold_keeps_its_guard_key_if_its_verdict_overtakes_a_division() {
     for overtakes in [false, true] {
-        assert_eq!(guards_after_a_split(7, &[SEAT, STAYS], vec![SEAT], overtakes), [STAYS]);
+        assert_eq!(guards_after_a_split(&[SEAT, STAYS], vec![SEAT], overtakes), [STAYS]);
     }
 }
 
 #[test]
 fn a_key_that_the_last_resumer_unlocks_is_no_guard_key() {
     // Every other key moves. The larger hold takes several steps to clear.
-    for (format, count) in [(6, 4), (7, 4), (6, 40), (7, 40)] {
+    for count in [4, 40] {
         let key = |n: usize| Key::from(format!("{n:02}{{{}}}", ["seat", "stays"][n % 2]));
         let held = Vec::from_iter((0..count).map(key));
         for (choice, overtakes) in (1..16).flat_map(|choice| [(choice, false), (choice, true)]) {
             let is_unlocked = |n: &usize| choice >> (n * 4 / count) & 1 == 1;
             let unlocked = (0..count).filter(is_unlocked).map(key).collect();
             let kept = Vec::from_iter((0..count).filter(|n| n % 2 == 1 && !is_unlocked(n)).map(key));
-            assert_eq!(guards_after_a_split(format, &held, unlocked, overtakes), kept, "{format} {overtakes}");
+            assert_eq!(guards_after_a_split(&held, unlocked, overtakes), kept, "{overtakes}");
         }
     }
 }

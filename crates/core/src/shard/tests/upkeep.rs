@@ -12,9 +12,8 @@ fn key(row: usize) -> Key {
 
 impl Rig {
     /// A pass takes a step for each record.
-    fn of_format(format: Format) -> Rig {
+    fn with_small_steps() -> Rig {
         let mut rig = Rig { shard: Shard::new(0, TableTuning { step_bytes: 512, ..Default::default() }), ..Rig::new() };
-        rig.map.format = format;
         rig.restart();
         rig.settle();
         rig
@@ -48,21 +47,14 @@ impl Rig {
 }
 
 #[test]
-fn deleted_keys_leave_the_queue_through_elections_and_an_upgrade_and_the_others_stay_due_as_they_were() {
-    for format in [6, 7] {
-        let mut rig = Rig::of_format(format);
-        rig.write_rows((0..300).map(key), Some(DAY));
-        let before = rig.queued();
-        rig.write_rows((1..100).step_by(2).map(key), Some(0));
-        rig.write_rows((1..300).step_by(2).map(key), None);
-        if format == 6 {
-            rig.advance(3_000);
-            assert_eq!(rig.queued(), before, "the earlier release could not apply a rewrite");
-            rig.map.format = 7;
-        }
-        rig.advance_through_elections(3_000);
-        assert_eq!(rig.queued(), Vec::from_iter(before.into_iter().step_by(2)));
-    }
+fn deleted_keys_leave_the_queue_through_elections_and_the_others_stay_due_as_they_were() {
+    let mut rig = Rig::with_small_steps();
+    rig.write_rows((0..300).map(key), Some(DAY));
+    let before = rig.queued();
+    rig.write_rows((1..100).step_by(2).map(key), Some(0));
+    rig.write_rows((1..300).step_by(2).map(key), None);
+    rig.advance_through_elections(3_000);
+    assert_eq!(rig.queued(), Vec::from_iter(before.into_iter().step_by(2)));
 }
 
 #[test]
@@ -88,12 +80,11 @@ fn a_key_that_expires_leaves_no_record_of_its_earlier_and_longer_ttl() {
 }
 
 #[test]
-fn halves_that_an_earlier_release_has_split_drop_each_others_keys() {
-    let mut rig = Rig::of_format(6);
+fn the_halves_of_a_split_drop_each_others_keys() {
+    let mut rig = Rig::with_small_steps();
     rig.write_rows([key(1), SEAT], Some(DAY));
     let before = rig.queued();
     let after = rig.halves().map(|mut half| {
-        half.map.format = 7;
         half.advance(1_000);
         half.queued()
     });
@@ -102,22 +93,19 @@ fn halves_that_an_earlier_release_has_split_drop_each_others_keys() {
 
 #[test]
 fn rows_whose_records_were_given_up_get_their_whole_ttl_again() {
-    for format in [6, 7] {
-        let mut rig = Rig::of_format(format);
-        rig.write_rows((0..40).map(key), Some(20));
-        rig.write_rows([key(40)], Some(0));
-        rig.advance(10_000);
-        let record = rig.rows.entries.keys().find(|(_, key)| Position::of(key).is_some()).unwrap().clone();
-        rig.rows.entries.remove(&record);
-        let lost = Hole { part: Part::Verdicts, ..Hole::of_key(record.0, &record.1) };
-        rig.with(|shard, cx| shard.give_up(cx, reply_to(1), lost, Vec::new())).unwrap();
-        rig.settle();
-        rig.map.format = 7;
-        let mut left_after = |ms| {
-            rig.advance(ms);
-            let rows = rig.rows.entries.iter().filter(|((space, _), _)| *space == Space::Rows);
-            (rows.filter(|(_, versions)| versions.len() == 1).count(), rig.queued().len())
-        };
-        assert_eq!([9_000, 11_000, 6_000].map(&mut left_after), [(41, 48), (33, 32), (1, 0)]);
-    }
+    let mut rig = Rig::with_small_steps();
+    rig.write_rows((0..40).map(key), Some(20));
+    rig.write_rows([key(40)], Some(0));
+    rig.advance(10_000);
+    let record = rig.rows.entries.keys().find(|(_, key)| Position::of(key).is_some()).unwrap().clone();
+    rig.rows.entries.remove(&record);
+    let lost = Hole { part: Part::Verdicts, ..Hole::of_key(record.0, &record.1) };
+    rig.with(|shard, cx| shard.give_up(cx, reply_to(1), lost, Vec::new())).unwrap();
+    rig.settle();
+    let mut left_after = |ms| {
+        rig.advance(ms);
+        let rows = rig.rows.entries.iter().filter(|((space, _), _)| *space == Space::Rows);
+        (rows.filter(|(_, versions)| versions.len() == 1).count(), rig.queued().len())
+    };
+    assert_eq!([9_000, 11_000, 6_000].map(&mut left_after), [(41, 48), (33, 32), (1, 0)]);
 }
