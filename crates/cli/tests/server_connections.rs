@@ -62,7 +62,7 @@ impl Name {
 
 fn greet(address: &str, hello: &Hello) -> Result<TcpStream, Refusal> {
     let (mut stream, mut bytes) = (TcpStream::connect(address).unwrap(), Vec::new());
-    stream.write_all(&frame(hello)).unwrap();
+    stream.write_all(&hello.frame()).unwrap();
     loop {
         if let Some((theirs, _)) = wire::decode::<Hello>(&bytes).unwrap() {
             return theirs.check(hello).map(|()| stream);
@@ -221,7 +221,10 @@ fn status_tells_a_node_that_refuses_from_one_that_is_down() {
     std::thread::spawn(move || {
         for mut stream in older.incoming().flatten() {
             // All that a hello of version 3 holds.
-            let _ = stream.write_all(&frame(&(wire::MAGIC, 3u16, 0u64, Some(3u64), Lane::Work)));
+            let mut hello = frame(&(wire::MAGIC, 3u16, 0u64, Some(3u64), Lane::Work));
+            // A hello's header names no format.
+            hello[3] = 0;
+            let _ = stream.write_all(&hello);
             std::thread::spawn(move || std::io::copy(&mut stream, &mut std::io::sink()));
         }
     });

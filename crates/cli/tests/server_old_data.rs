@@ -284,13 +284,13 @@ fn an_old_folder_that_has_lost_its_log_knows_no_peer_and_opens() {
         assert_eq!(node.exit_status(), None);
         // Neither an old client nor a new node holds it up.
         dial(&address, &old_hello(None));
-        dial(&address, &frame(&Hello::new(0, Some(2), Lane::Work)));
+        dial(&address, &Hello::new(0, Some(2), Lane::Work).frame());
         folder.join(format_file()).exists()
     });
 }
 
 fn old_hello(node: Option<u64>) -> Vec<u8> {
-    frame(&Hello { format: 4, ..Hello::new(0, node, Lane::Work) })
+    Hello { format: 4, ..Hello::new(0, node, Lane::Work) }.frame()
 }
 
 fn dial(address: &str, hello: &[u8]) {

@@ -73,7 +73,7 @@ fn a_wrong_hello_is_answered_and_the_connection_closed() {
     {
         let mut stream = TcpStream::connect(&cluster.node(0).address).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        stream.write_all(&frame(&hello)).unwrap();
+        stream.write_all(&hello.frame()).unwrap();
         let (theirs, _) = wire::decode::<Hello>(&until_closed(stream)).unwrap().unwrap();
         assert_eq!((theirs.format, theirs.node), (leasehold_proto::format::NEWEST, Some(1)));
     }
@@ -87,7 +87,7 @@ fn a_wrong_hello_is_answered_and_the_connection_closed() {
 fn no_bytes_from_a_client_harm_a_node() {
     let (_dir, mut cluster) = start(1);
     write_and_read(&cluster, "a key that no random call names", b"kept");
-    let (address, hello) = (cluster.node(0).address.clone(), frame(&Hello::new(0, None, Lane::Work)));
+    let (address, hello) = (cluster.node(0).address.clone(), Hello::new(0, None, Lane::Work).frame());
     for seed in 0..200 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let group = rng.random_range(0..3);
@@ -123,7 +123,7 @@ fn no_bytes_from_a_peer_panic_a_node() {
     let id = Session::open(&address, None, PATIENCE).unwrap().status().unwrap().cluster;
     for seed in 0..100 {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let mut bytes = frame(&Hello::new(id, Some(2), Lane::Work));
+        let mut bytes = Hello::new(id, Some(2), Lane::Work).frame();
         for _ in 0..200 {
             let prefix =
                 postcard::to_stdvec(&(id, rng.random_range(0..5u64), 1u64, rng.random_range(0..4u32))).unwrap();

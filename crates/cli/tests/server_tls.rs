@@ -94,7 +94,7 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         let tls = rustls::ClientConnection::new(load(&certs, name).client_config(), Tls::server_name()).unwrap();
         let mut stream = rustls::StreamOwned::new(tls, socket);
-        stream.write_all(&frame(&Hello::new(0, Some(2), Lane::Work))).unwrap();
+        stream.write_all(&Hello::new(0, Some(2), Lane::Work).frame()).unwrap();
         until_closed(stream);
     }
     let log = || std::fs::read_to_string(&cluster.node(0).log).unwrap();

@@ -199,7 +199,7 @@ mod tests {
         let map = ClusterMap::new(1, vec![(address.clone(), String::new())], 1, 1, 600_000).unwrap();
         let (response, mut answer) = (Response::Map(Some(map)), Vec::new());
         let reply = Reply { id: 1, group: META, term: 1, clock: 1, issued: Issued::default(), ways: None, response };
-        wire::encode(&Hello::new(1, Some(1), Lane::Work), &mut answer);
+        answer.extend(Hello::new(1, Some(1), Lane::Work).frame());
         wire::encode(&Notice::Reply(reply), &mut answer);
         tokio::spawn(async move {
             let mut sockets = Vec::<tokio::net::TcpStream>::new();

@@ -367,7 +367,7 @@ mod tests {
         let hello = Hello { refusal, ..Hello::new(0, None, Lane::Work) };
         tokio::spawn(async move {
             while let Ok((mut socket, _)) = listener.accept().await {
-                send(&mut socket, &hello).await.unwrap();
+                socket.write_all(&hello.frame()).await.unwrap();
                 sockets.push(socket);
             }
         });
@@ -422,7 +422,7 @@ mod tests {
         let far = listener.local_addr().unwrap();
         assert_eq!(race(&dialer, Duration::ZERO, vec![far]).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
         let (mut first, _) = listener.accept().await.unwrap();
-        send(&mut first, &Hello::new(0, None, Lane::Work)).await.unwrap();
+        first.write_all(&Hello::new(0, None, Lane::Work).frame()).await.unwrap();
         assert_eq!(race(&dialer, Duration::ZERO, vec![far]).await.unwrap(), far);
     }
 

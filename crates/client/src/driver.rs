@@ -485,7 +485,7 @@ mod tests {
         while Hello::decode(&input)?.map(|(_, length)| input.drain(..length)).is_none() {
             socket.read_buf(&mut input).await?;
         }
-        wire::encode(&Hello::new(1, Some(1), Lane::Work), &mut output);
+        output.extend(Hello::new(1, Some(1), Lane::Work).frame());
         loop {
             while let Some((Call { id, group, request, .. }, length)) = wire::decode(&input).unwrap() {
                 input.drain(..length);

@@ -246,8 +246,7 @@ mod tests {
 
     /// The next connection that brings a call.
     async fn accept(listener: &TcpListener) -> TcpStream {
-        let mut hello = Vec::new();
-        wire::encode(&Hello::new(1, Some(1), Lane::Pulse), &mut hello);
+        let hello = Hello::new(1, Some(1), Lane::Pulse).frame();
         loop {
             let ((mut socket, _), mut input) = (listener.accept().await.unwrap(), Vec::new());
             _ = socket.write_all(&hello).await;

@@ -223,8 +223,7 @@ mod tests {
         let targets = [&silent, &node].map(|listener| listener.local_addr().unwrap());
         let opening =
             std::thread::spawn(move || Session::open_any(targets.into_iter(), None, Duration::from_secs(600)));
-        let (mut socket, mut hello) = (node.accept().unwrap().0, Vec::new());
-        wire::encode(&Hello::new(0, None, Lane::Work), &mut hello);
+        let (mut socket, hello) = (node.accept().unwrap().0, Hello::new(0, None, Lane::Work).frame());
         socket.write_all(&hello).unwrap();
         opening.join().unwrap().unwrap();
     }

@@ -413,8 +413,7 @@ mod tests {
         let mut outputs = Outputs::default();
         node.poll(0, &mut outputs);
         let (lane, message) = outputs.peers.iter().find(|(_, message)| message.to == to).unwrap();
-        let mut sent = Vec::new();
-        wire::encode(&Hello { callee: Some((to, listening)), ..hello(&node, *lane) }, &mut sent);
+        let mut sent = Hello { callee: Some((to, listening)), ..hello(&node, *lane) }.frame();
         wire::encode(message, &mut sent);
 
         let poll = mio::Poll::new().unwrap();

@@ -61,7 +61,7 @@ pub fn frame(message: &impl Serialize) -> Vec<u8> {
 pub fn connect(address: &str) -> TcpStream {
     let mut stream = TcpStream::connect(address).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    stream.write_all(&frame(&Hello::new(0, None, Lane::Work))).unwrap();
+    stream.write_all(&Hello::new(0, None, Lane::Work).frame()).unwrap();
     stream
 }
 
