@@ -246,7 +246,7 @@ export class Client {
       throw error;
     });
     const outcome = OUTCOMES[answer.state];
-    if (!outcome) throw new TooOld("the store no longer remembers that transaction");
+    if (!outcome) throw new TooOld("the store no longer remembers that transaction, or it was another cluster's");
     noteCommit(answer.timestamp);
     return outcome;
   }

@@ -99,6 +99,26 @@ async fn a_silent_application_loses_the_seat_to_one_that_answers() {
     assert_eq!(outcome.unwrap().into_inner().state(), State::RolledBack);
 }
 
+/// As after a restore. `invalid` would have the webhook take a paid order for a forgery.
+#[tokio::test]
+async fn another_clusters_handle_and_token_send_a_webhook_to_the_rows() {
+    let (lost, site) = (Site::start(1, 4), Site::start(1, 1));
+    let mut ann = lost.shell(&[]);
+    let handle = ann.ok(&["begin", "put seat ann", "detach 5m"])["handle"].as_str().unwrap().to_owned();
+    let mut bob = leasehold::Client::connect(lost.cluster.endpoints()).await.unwrap().begin().await.unwrap();
+    let token = bob.token().await.unwrap().to_string();
+    for line in [format!("resume {handle}"), format!("extend {handle} 1m")] {
+        assert_eq!(site.shell(&[]).ask(&line)["kind"], "too_old");
+    }
+
+    let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));
+    let mut gateway = GatewayClient::connect(format!("http://{}", process.listening_on())).await.unwrap();
+    for settle in [false, true] {
+        let outcome = gateway.get_outcome(api::GetOutcomeRequest { token: token.clone(), settle }).await;
+        assert_eq!(outcome.unwrap().into_inner().state(), State::TooOld);
+    }
+}
+
 #[tokio::test]
 async fn an_application_that_sends_ahead_outlasts_a_wait_for_its_first_lease() {
     let mut site = Site::start(1, 2);

@@ -58,7 +58,8 @@ pub enum Error {
     DiskFull { shard: GroupId },
     #[error("unavailable: {0}")]
     Unavailable(String),
-    #[error("the timestamp or outcome is older than the history that the store keeps")]
+    /// Also for the handle of another cluster, from whose backup this one may have been restored.
+    #[error("the timestamp or outcome is older than the history that the store keeps, or is of another cluster")]
     TooOld,
     /// The row is damaged on every replica that answers, or awaits a restore.
     /// With no key, that is a verdict or a record of the change feed.
@@ -233,14 +234,13 @@ impl Error {
             Error::Overloaded => "overloaded",
             Error::DiskFull { .. } => "disk_full",
             Error::Unavailable(_) => "unavailable",
-            Error::TooOld => "too_old",
+            Error::TooOld | Error::ForeignToken { .. } => "too_old",
             Error::Damaged { .. } => "damaged",
             Error::Unknown { .. } => "unknown",
             Error::Detached => "detached",
             Error::AlreadyResumed => "already_resumed",
             Error::HandleReplaced => "replaced",
             Error::Committed { .. } => "committed",
-            Error::ForeignToken { .. } => "foreign_token",
             Error::Forbidden(_) => "forbidden",
             Error::Incompatible(_) => "incompatible",
         }

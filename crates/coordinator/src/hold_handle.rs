@@ -22,9 +22,12 @@ impl HoldHandle {
         HoldHandle { secret, ..self }
     }
 
+    /// This cluster may have been restored from the handle's, with or without the sale. Only the rows can tell.
     pub(crate) fn check(&self, map: &ClusterMap) -> Result<(), Error> {
-        if self.cluster != map.cluster || self.primary as usize >= map.shards.len() {
-            return Err(Error::Invalid("the handle is from another cluster".into()));
+        if self.cluster != map.cluster {
+            return Err(Error::TooOld);
+        } else if self.primary as usize >= map.shards.len() {
+            return Err(Error::Invalid("the handle names a shard that this cluster does not have".into()));
         }
         Ok(())
     }

@@ -27,8 +27,8 @@ pub async fn finish(db: &Client, token: Token, FinishRequest { call, resumed, ..
         (Ok(Outcome::Undecided), _) => return Err(Error::Unknown { token }),
         // A hold can outlast its resumer's verdict, and its turn shows whether it is still this one's to end.
         (Err(Error::TooOld), Call::Rollback(_)) if resumed.is_some() => AbortReason::Requested,
-        (Err(Error::TooOld), Call::Commit(_)) => return refusal(Error::Unknown { token }),
-        (Err(Error::TooOld), _) => return refusal(Error::TooOld),
+        (Err(Error::TooOld | Error::ForeignToken { .. }), Call::Commit(_)) => return refusal(Error::Unknown { token }),
+        (Err(Error::TooOld | Error::ForeignToken { .. }), _) => return refusal(Error::TooOld),
         (Err(error), _) => return Err(error),
     };
     match (call, resumed.zip(token.hold)) {

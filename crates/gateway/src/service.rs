@@ -272,7 +272,7 @@ impl Gateway for Methods {
             Ok(Outcome::Committed(at)) => (State::Committed, at.0, None),
             Ok(Outcome::RolledBack(reason)) => (State::RolledBack, 0, Some(Error::RolledBack(reason).into())),
             Ok(Outcome::Undecided) => (State::Undecided, 0, None),
-            Err(Error::TooOld) => (State::TooOld, 0, None),
+            Err(Error::TooOld | Error::ForeignToken { .. }) => (State::TooOld, 0, None),
             Err(error) => return Err(unanswered(error)),
         };
         Ok(tonic::Response::new(api::Outcome { state: state.into(), timestamp, cause }))
@@ -286,7 +286,7 @@ fn parse_token(text: &str) -> Result<Token, Status> {
 /// For a question about a transaction or a snapshot.
 fn unanswered(error: Error) -> Status {
     match error {
-        Error::ForeignToken { .. } | Error::Invalid(_) => Status::invalid_argument(error.to_string()),
+        Error::Invalid(_) => Status::invalid_argument(error.to_string()),
         Error::Forbidden(why) => Status::permission_denied(why),
         Error::Incompatible(why) => Status::failed_precondition(why),
         error => Status::unavailable(error.to_string()),

@@ -173,7 +173,7 @@ class Gateways:
             error.transient = False
             raise
         if answer.state == pb.Outcome.TOO_OLD:
-            raise errors.TooOld("the store no longer remembers that transaction")
+            raise errors.TooOld("the store no longer remembers that transaction, or it was another cluster's")
         _order.note_commit(answer.timestamp)
         return answer
 
