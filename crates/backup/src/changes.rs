@@ -11,7 +11,7 @@ use crate::frame::Kind;
 use crate::{Archive, Frame, Part, blocking};
 use anyhow::Result;
 use leasehold_coordinator::Cursor;
-use leasehold_proto::{Key, SLOTS, Timestamp, Value, format, slot};
+use leasehold_proto::{Key, SLOTS, Timestamp, Undated, Value, format, slot};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -46,6 +46,8 @@ pub struct Synced {
     pub cursor: Cursor,
     /// The next generation's journal goes on from here.
     pub is_last: bool,
+    /// Each is listed no later than its first commit.
+    pub undated: format::Since<8, Vec<Undated>>,
 }
 
 #[derive(Clone, Default)]

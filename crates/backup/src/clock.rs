@@ -1,13 +1,13 @@
 //! Turns a time of day into a timestamp, from readings of both clocks that a follower took together.
 //!
-//! Invariant: the timestamp for a time is one that the oracle showed within 2 s of it.
+//! Invariant: the timestamp for a time is one that the oracle showed within 2 s of it, and is not [`Undated`].
 //!
 //! A timestamp counts the oracle's running time, which stands still while there is no oracle and jumps when a new one starts.
 //! The two can cancel out. So between two readings that are far apart it is counted only if the oracle vouches that it ran
 //! steadily all the while. If not, only a time close to one of the two readings has a timestamp: that reading's.
 
 use anyhow::{Result, bail, ensure};
-use leasehold_proto::Timestamp;
+use leasehold_proto::{Timestamp, Undated};
 use serde::{Deserialize, Serialize};
 
 /// In microseconds, like the rest. A reading is dated to the middle of its call, so it is off by half of this at most.
@@ -52,9 +52,9 @@ fn time(micros: i64) -> jiff::Timestamp {
     jiff::Timestamp::from_microsecond(micros).expect("a clock has shown it")
 }
 
-/// In the order taken.
+/// In the order taken, and the stretches that they cannot date.
 #[derive(Default)]
-pub struct Readings(Vec<Reading>);
+pub struct Readings(Vec<Reading>, Vec<Undated>);
 
 impl Readings {
     /// Leaves out a reading that neither neighbour bears out, as when the follower was paused in the middle of it.
@@ -62,7 +62,11 @@ impl Readings {
         let borne_out = |index: usize| {
             all[index.saturating_sub(1)..all.len().min(index + 2)].array_windows().any(|[a, b]| a.keeps_pace_with(b))
         };
-        Readings((0..all.len()).filter(|&index| borne_out(index)).map(|index| all[index]).collect())
+        Readings((0..all.len()).filter(|&index| borne_out(index)).map(|index| all[index]).collect(), Vec::new())
+    }
+
+    pub fn except(self, undated: Vec<Undated>) -> Readings {
+        Readings(self.0, undated)
     }
 
     /// When the oracle showed the timestamp, or else the time of the last reading before that.
@@ -82,6 +86,16 @@ impl Readings {
 
     /// The timestamp for a time, in a backup that ends at `last`.
     pub fn place(&self, moment: jiff::Timestamp, last: Timestamp) -> Result<Timestamp> {
+        let at = self.shown_at(moment, last)?;
+        match Undated::around(&self.1, at) {
+            Some(stretch) => {
+                bail!("{moment} cannot be placed: {}", Undated { until: stretch.until.min(last), ..stretch })
+            }
+            None => Ok(at),
+        }
+    }
+
+    fn shown_at(&self, moment: jiff::Timestamp, last: Timestamp) -> Result<Timestamp> {
         let ((first, end), micros) = (self.span(last)?, moment.as_microsecond());
         let mut around = (self.0.array_windows())
             .filter(|[before, after]| before.at <= last && (before.micros..after.micros).contains(&micros));

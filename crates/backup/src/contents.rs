@@ -86,7 +86,7 @@ impl Contents {
             damage: None,
         };
         let manifest = contents.read_manifest().await?;
-        let (followed, mut readings) = (manifest.as_ref().and_then(|it| it.followed), Vec::new());
+        let (followed, mut times) = (manifest.as_ref().and_then(|it| it.followed), (Vec::new(), Vec::new()));
         let (mut generation, last) = match &manifest {
             Some(manifest) => {
                 let oldest = manifest.bases.first().context("its first copy of the rows is not whole yet")?;
@@ -102,7 +102,7 @@ impl Contents {
             let mut listed =
                 Listed { generation, base, changes: Vec::new(), start: None, through: Timestamp::NONE, goes_on: false };
             if contents.is_continuous {
-                contents.read_changes(&mut listed, followed, &mut readings).await?;
+                contents.read_changes(&mut listed, followed, &mut times).await?;
                 contents.join(&mut listed).await?;
             }
             let has_next = listed.goes_on || last.is_some_and(|last| generation < last);
@@ -113,7 +113,7 @@ impl Contents {
             }
         }
         contents.expect_a_base()?;
-        contents.readings = Readings::new(readings);
+        contents.readings = Readings::new(times.0).except(times.1);
         contents.followed_to =
             contents.through().max(followed.map_or(Timestamp::NONE, |it| it.cursor.complete_through()));
         Ok(contents)
@@ -164,7 +164,7 @@ impl Contents {
         &mut self,
         listed: &mut Listed,
         followed: Option<Followed>,
-        readings: &mut Vec<Reading>,
+        (readings, undated): &mut (Vec<Reading>, Vec<leasehold_proto::Undated>),
     ) -> Result<()> {
         let name = listed.generation.changes();
         let Entries::<Synced> { read, rest, .. } = Entries::after(&self.archive, &name, Position::default()).await?;
@@ -179,6 +179,7 @@ impl Contents {
             listed.start.get_or_insert(start);
             listed.changes.extend(synced.parts);
             readings.extend(synced.readings);
+            undated.extend(synced.undated.0);
         }
         if !is_whole {
             listed.goes_on = false;

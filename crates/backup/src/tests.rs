@@ -62,7 +62,13 @@ async fn follow_with(archive: &Archive, generations: &[(u32, u64, RangeInclusive
             let (mut segment, cursor) = (Segment::after(Timestamp(at - 1)), Cursor::after(1, Timestamp(at)));
             ["a", "b"].into_iter().for_each(|key| segment.push(Timestamp(at), &key.into(), Some(&number(at)), None));
             let stored = journal.put(segment.seal(archive).await?).await?;
-            let synced = Synced { parts: segment.stored(stored), readings: vec![], cursor, is_last: at == 12 };
+            let synced = Synced {
+                parts: segment.stored(stored),
+                readings: vec![],
+                cursor,
+                is_last: at == 12,
+                undated: Default::default(),
+            };
             end = journal.append(end, journal.entry(end, &synced)?).await?;
             manifest.followed = Some(Followed { generation, end, cursor });
         }
@@ -184,7 +190,8 @@ async fn doubts_after_retain(begins: u64, first_entry: u64) -> [Option<u64>; 2] 
     follow_with(&archive, &[(1, begins.0 - 1, begins.0..=begins.0)]).await.unwrap();
     let bases = vec![write_base(&archive, generation, base.0).await.unwrap()];
     let (journal, cursor) = (Journal::open(&archive, "changes.2", start).unwrap(), Cursor::after(1, first));
-    let quiet = journal.entry(start, &Synced { parts: vec![], readings: vec![], cursor, is_last: false });
+    let quiet = journal
+        .entry(start, &Synced { parts: vec![], readings: vec![], cursor, is_last: false, undated: Default::default() });
     let end = journal.append(start, quiet.unwrap()).await.unwrap();
     Manifest { bases, followed: Some(Followed { generation, end, cursor }) }.publish(&archive).await.unwrap();
     for name in ["base", "changes"] {

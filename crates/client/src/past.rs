@@ -4,7 +4,7 @@ use crate::{Client, Error, NamedSnapshot, Result, Snapshot, Timestamp};
 use leasehold_coordinator::Op;
 use leasehold_proto::format::New;
 use leasehold_proto::limits::MAX_NAME_BYTES;
-use leasehold_proto::{DEFAULT_KEEP_MS, META, NameChange, Past, Request, Response, SnapshotCall};
+use leasehold_proto::{DEFAULT_KEEP_MS, META, NameChange, Past, Request, Response, SnapshotCall, Undated};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// Each further try of a `keep` takes an election, or a drop of the same name.
@@ -34,16 +34,42 @@ impl From<SystemTime> for At {
 
 impl Client {
     /// The committed state as it was. It fails with [`Error::TooOld`] if that is no longer kept, and with [`Error::Invalid`]
-    /// for the future or an unknown name.
+    /// for the future, an unknown name, or a time around which commits were made without the meta group.
     pub async fn snapshot_at(&self, at: impl Into<At>) -> Result<Snapshot> {
         let past = match at.into() {
             At::Timestamp(at) => Past::Timestamp(at),
-            At::Time(time) => Past::Time(
-                time.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_micros().try_into().unwrap_or(u64::MAX)),
-            ),
+            At::Time(time) => Past::Timestamp(self.timestamp_of(time).await?),
             At::Name(name) => Past::Name(name),
         };
         Snapshot::take(self, Op::StartAt(past)).await
+    }
+
+    async fn timestamp_of(&self, time: SystemTime) -> Result<Timestamp> {
+        let micros = time.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_micros().try_into().unwrap_or(u64::MAX));
+        let at = match self.snapshot_call(SnapshotCall::Find(Past::Time(micros))).await? {
+            Response::Readable(at) => return Ok(at),
+            Response::MayBeUndated(New(at)) => at,
+            refusal => return Err(refusal.into()),
+        };
+        match self.undated(at).await.map(|all| Undated::around(&all, at)) {
+            Ok(None) => Ok(at),
+            Ok(Some(stretch)) => Err(Error::Invalid(format!("that time cannot be placed: {stretch}"))),
+            Err(Error::Unavailable(why)) => Err(Error::Unavailable(format!(
+                "{why}. Every shard must confirm that the timestamp {at} has no commit from after that time"
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Every shard's stretches that begin by `at`, as far as their history is kept. No more can come.
+    #[doc(hidden)]
+    pub async fn undated(&self, at: Timestamp) -> Result<Vec<Undated>> {
+        let mut all = Vec::new();
+        for answer in self.call_portions(self.portions(), Request::Undated(New(at))).await? {
+            let Response::Undated(New(stretches)) = answer else { return Err(answer.into()) };
+            all.extend(stretches);
+        }
+        Ok(all)
     }
 
     /// By name. A certificate with prefixes sees only those that were named under the same prefixes.

@@ -153,6 +153,8 @@ pub enum Request {
     Reopen(format::New<7, Reopen>),
     /// To a shard: [`Response::Done`].
     Replay(format::New<7, Replay>),
+    /// To a shard: [`Response::Undated`], with all that begin by this timestamp. No later commit there lands at or below it.
+    Undated(format::New<8, Timestamp>),
     /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
     #[cfg(feature = "next-format")]
     Mark(format::New<{ format::NEXT }, u64>),
@@ -177,6 +179,8 @@ impl Request {
             Lock(lock) => !lock.keys.is_empty(),
             Release(_) | Prewrite(_) | Commit(_) | Resolve { .. } | Prepare(_) | Replay(_) => true,
             Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Locks { .. } | Held { .. } => true,
+            // Its answer must not be taken for a child's too.
+            Undated(_) => true,
             _ => false,
         }
     }
@@ -490,6 +494,9 @@ pub enum Response {
     },
     /// The caller's certificate does not allow the request. A client that lacks the format gets [`Response::Invalid`].
     Forbidden(format::New<7, String>),
+    /// The timestamp for a time of day, unless a shard has it in a stretch that is [`Request::Undated`].
+    MayBeUndated(format::New<8, Timestamp>),
+    Undated(format::New<8, Vec<Undated>>),
 }
 
 impl Notice {

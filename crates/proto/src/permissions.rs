@@ -133,7 +133,7 @@ impl Permissions {
             // A name belongs to one range and one owner, so nobody moves a bookmark that is not theirs.
             Request::Subscribe(subscriber, _) => self.read_range(&subscriber.start, subscriber.end.as_deref()),
             // A name belongs to one owner, and gives others only a timestamp.
-            Request::Snapshot(..) => Ok(()),
+            Request::Snapshot(..) | Request::Undated(_) => Ok(()),
             Request::Held { start, end, limit: _ } => self.read_range(start, end.as_deref()),
             Request::Locks { prefix, limit: _ } => self.read_range(prefix, prefix_end(prefix).as_deref()),
             Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _, terms }) => {
@@ -258,6 +258,8 @@ impl Permissions {
             | Response::Map(_)
             | Response::Timestamp(_)
             | Response::OracleClock { .. }
+            | Response::MayBeUndated(_)
+            | Response::Undated(_)
             | Response::Echo(_)
             | Response::JobDone(_)
             | Response::Missing { .. }

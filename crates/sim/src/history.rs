@@ -69,6 +69,10 @@ pub struct History {
     pub waits: Vec<LockWait>,
     /// The deletions of expired rows that were logged: by which shard, when, and of which keys.
     pub expiries: BTreeMap<TxnId, (GroupId, Micros, Vec<Key>)>,
+    /// Each primary's stretches of commits without the oracle, with the lowest end that was logged.
+    pub undated: BTreeMap<(GroupId, Timestamp), Timestamp>,
+    /// The cluster has had a format that logs those from its start.
+    pub logs_undated: bool,
     /// Each named snapshot, and from when until when it is promised.
     pub named: BTreeMap<String, (Timestamp, Micros, Micros)>,
 }

@@ -1,9 +1,16 @@
 //! Answers the calls about snapshots of the past.
+//!
+//! Invariant: it gives a timestamp for a time of day only if no shard has it in an [`Undated`] stretch, or with the advice to ask them.
 
 use super::calendar::Reading;
 use super::{Effect, Leader};
 use crate::machine::Context;
 use leasehold_proto::*;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// What each shard has last reported to be in no stretch. So one that is down keeps nobody from an earlier time.
+pub type Dated = BTreeMap<GroupId, RangeInclusive<Timestamp>>;
 
 /// A caller's clock may be this far ahead. Such a time stands for the present.
 const SKEW_MICROS: u64 = 500_000;
@@ -30,10 +37,7 @@ impl Leader {
                     "that time is {:.1} s in the future, by the cluster's clock",
                     ahead as f64 / 1e6
                 )),
-                _ => self
-                    .calendar
-                    .place(wall, self.timeline.latest())
-                    .map_or(Response::TooOld, |at| self.unless_unreadable(at)),
+                _ => self.find_time(cx, wall),
             },
             SnapshotCall::Keep { name, at, keep_ms } => {
                 self.change_name(owner, NameChange { name, at, keep_ms: Some(keep_ms), heard })
@@ -41,6 +45,16 @@ impl Leader {
             SnapshotCall::Drop { name, at } => self.change_name(owner, NameChange { name, at, keep_ms: None, heard }),
             SnapshotCall::Change(change) => self.change_name(owner, change.0),
             SnapshotCall::List => Response::Snapshots(self.safe_point.named.list(owner, &self.timeline)),
+        }
+    }
+
+    fn find_time(&self, cx: &Context, wall: u64) -> Response {
+        let is_dated = |at, shard| self.dated.get(&(shard as GroupId)).is_some_and(|dated| dated.contains(&at));
+        match self.calendar.place(wall, self.timeline.latest()).map(|at| self.unless_unreadable(at)) {
+            Some(Response::Readable(at)) if cx.map.has(8) && !(0..self.map.shards.len()).all(|it| is_dated(at, it)) => {
+                Response::MayBeUndated(format::New(at))
+            }
+            found => found.unwrap_or(Response::TooOld),
         }
     }
 

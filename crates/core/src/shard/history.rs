@@ -121,6 +121,7 @@ impl Reports {
             unresolved,
             unrenewed_ms,
             safe_point,
+            undated_until: format::Since(state.header.undated.0.end()),
         })
     }
 }

@@ -30,6 +30,7 @@ pub(crate) mod table;
 #[cfg(test)]
 mod tests;
 mod timestamps;
+mod undated;
 mod waits;
 mod withdrawn;
 
@@ -146,6 +147,11 @@ impl Shard {
     /// The term of that shard's last repair, or zero.
     pub fn last_fence_for(&self, shard: GroupId) -> u64 {
         self.applied.repairs.fences.get(&shard).copied().unwrap_or(0)
+    }
+
+    /// For the simulator. An open stretch ends at the highest timestamp.
+    pub fn undated(&self) -> &[Undated] {
+        self.applied.header.undated.0.all()
     }
 
     pub fn has_just_split(&self) -> bool {

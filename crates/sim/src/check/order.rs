@@ -1,5 +1,6 @@
 //! A commit that begins after another's acknowledgement lands above it: always through one client, and otherwise
-//! if they are 50 ms apart and the meta group has a majority. One that does not has waited for the oracle first.
+//! if they are 50 ms apart and the meta group has a majority. One that does not has waited for the oracle first,
+//! and its primary calls the other's timestamp undated, so that no time of day shows it too early.
 
 use super::{Findings, Promise, name};
 use crate::history::{History, TxnRecord};
@@ -40,8 +41,17 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
         let (Some(began), Some(at)) = (txn.commit_began, history.committed_at(txn)) else { continue };
         let (&(_, primary), until) = (txn.identities.last().expect("it has a verdict"), history.undecided_until(txn));
         let has_oracle = [META, primary].into_iter().all(|group| timeline.majority(group, began, until));
-        let is_promised = timeline.clocks_ran(primary, began.saturating_sub(SECOND), until)
-            && (has_oracle || until - began < LEAST_WAIT);
+        let clocks_ran = timeline.clocks_ran(primary, began.saturating_sub(SECOND), until);
+        let is_promised = clocks_ran && (has_oracle || until - began < LEAST_WAIT);
+        let passed = all.before(began.saturating_sub(APART)).filter(|&(_, earlier_at, _)| earlier_at >= at);
+        if let Some((when, earlier_at, _)) = passed.filter(|_| clocks_ran && history.logs_undated) {
+            findings.tally.count("judged: undated commits");
+            if !history.undated.range((primary, Timestamp::NONE)..=(primary, at)).any(|(_, &end)| earlier_at < end) {
+                let (name, when, began) = (name(txn), At(when), At(began));
+                findings
+                    .broken(Promise::Snapshots, format!("{name} began to commit at {began}, and shows as of {when}"));
+            }
+        }
         let own = by_app.get(&txn.app).and_then(|own| own.before(began));
         let any = all.before(began.saturating_sub(APART)).filter(|_| is_promised);
         for (when, earlier_at, earlier) in own.into_iter().chain(any) {

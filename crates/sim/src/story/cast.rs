@@ -20,6 +20,7 @@
 //! | `detach 30s`, `resume bob [attempt:2]`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret. Attempts share a nonce |
 //! | `extend bob 5m` | With his last handle |
 //! | `abort bob`, `announce bob to SHARD`, `held SHARD` | `announce` tells a shard of his verdict |
+//! | `date on SHARD` | Asks whether her snapshot shows later commits of that primary |
 //! | `follow [from bob] [part 2 of 4] [as NAME]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
 
@@ -186,6 +187,10 @@ impl Story {
                 let request = Request::Held { start: Key::new(), end: None, limit: 100 };
                 Op::Raw { group: self.group(shard).expect("a shard"), layout: self.world.newest_map().layout, request }
             }
+            ["date", "on", shard] => {
+                let request = Request::Undated(format::New(self.world.txn_status(txn).expect("a transaction").start_ts));
+                Op::Raw { group: self.group(shard).expect("a shard"), layout: self.world.newest_map().layout, request }
+            }
             ["stop", "at", step] => {
                 let step = Step::ALL.into_iter().find(|it| format!("{it:?}") == step).expect("a step");
                 return self.world.stop_at(txn, step);
@@ -306,6 +311,11 @@ impl Story {
             }
             (_, Ok(Answer::Extended(left))) => format!("extended, {} s left", (left + SECOND / 2) / SECOND),
             (Op::Resume(_), Ok(_)) => "resumed".into(),
+            (Op::Raw { request: Request::Undated(at), .. }, Ok(Answer::Reply(reply)))
+                if let Response::Undated(all) = &reply.response =>
+            {
+                Undated::around(&all.0, at.0).map_or("has a time of day", |_| "has no time of day").into()
+            }
             (_, Ok(Answer::Reply(reply))) => match reply.response {
                 Response::Held { keys, .. } => {
                     format!("sees held: {:?}", Vec::from_iter(keys.iter().map(|key| plain(key))))

@@ -183,7 +183,7 @@ impl World {
             rng: SmallRng::seed_from_u64(seed),
             layout: map.layout,
             scanned: None,
-            history: History { map: map.clone(), ..History::default() },
+            history: History { map: map.clone(), logs_undated: map.has(8), ..History::default() },
             map: Arc::new(map),
             timeline: Timeline::default(),
             findings: Findings::default(),

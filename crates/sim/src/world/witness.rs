@@ -112,9 +112,12 @@ impl World {
             self.entries.entry((*group, entry.term, entry.index)).or_insert_with(|| {
                 // A verdict is stored whatever state it is applied to.
                 let mut puts = WriteBatch::default();
-                Shard::new(*group, Default::default())
-                    .apply(&entry.data, &mut puts)
-                    .expect("a leader logs sound entries");
+                let mut shard = Shard::new(*group, Default::default());
+                shard.apply(&entry.data, &mut puts).expect("a leader logs sound entries");
+                for &Undated { from, until } in shard.undated() {
+                    let end = self.history.undated.entry((*group, from)).or_insert(until);
+                    *end = until.min(*end);
+                }
                 let decides = Vec::from_iter(puts.iter().filter_map(|put| verdict_in(&put.into())));
                 for (txn, at) in decides.iter().map(|(txn, verdict)| (*txn, verdict.timestamp())) {
                     if txn == TxnId::of_expiry(*group, at) {

@@ -17,6 +17,7 @@ use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use leasehold::{Client, Consumer, Cursor, Timestamp};
 use leasehold_backup::clock::Reading;
 use leasehold_backup::*;
+use leasehold_proto::format::Since;
 use std::pin::pin;
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
@@ -29,6 +30,7 @@ const DAY: Duration = Duration::from_secs(86_400);
 pub struct Cut {
     pub parts: JoinSet<Result<Vec<ChangePart>>>,
     pub readings: Vec<Reading>,
+    pub undated: Vec<leasehold_proto::Undated>,
     pub cursor: Cursor,
     /// Of the next generation, which begins after it.
     pub next: Option<Journal>,
@@ -161,18 +163,20 @@ impl Keeper {
 
     async fn list(&mut self, mut cuts: Vec<Cut>) -> Result<()> {
         for cuts in cuts.split_inclusive_mut(|cut| cut.next.is_some()) {
-            let (mut parts, mut readings) = (Vec::new(), Vec::new());
+            let (mut parts, mut readings, mut undated) = (Vec::new(), Vec::new(), Since(Vec::new()));
             for cut in cuts.iter_mut() {
                 parts.extend(cut.parts.join_next().await.expect("it has one task")??);
                 readings.append(&mut cut.readings);
+                undated.0.append(&mut cut.undated);
             }
             let Cut { cursor, next, .. } = cuts.last_mut().expect("none is empty");
             let (start, cursor) = (self.followed.cursor, *cursor);
             // It shows where the commits begin, also once the generation before has been deleted.
             if self.followed.end == Position::default() {
-                self.append(Synced { parts: Vec::new(), readings: Vec::new(), cursor: start, is_last: false }).await?;
+                let (parts, readings, undated) = Default::default();
+                self.append(Synced { parts, readings, cursor: start, is_last: false, undated }).await?;
             }
-            self.append(Synced { parts, readings, cursor, is_last: next.is_some() }).await?;
+            self.append(Synced { parts, readings, cursor, is_last: next.is_some(), undated }).await?;
             if let Some(next) = next.take() {
                 (self.journal, self.followed) = (next, self.followed.next());
                 self.writer.not_before = cursor.complete_through();

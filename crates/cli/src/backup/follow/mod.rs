@@ -7,6 +7,7 @@
 //! [keeper] then lists them in order.
 
 mod checks;
+mod clocks;
 mod keeper;
 mod place;
 mod upgrade;
@@ -16,26 +17,26 @@ use crate::data::Common;
 use crate::output;
 use crate::target::{patiently, runtime};
 use anyhow::Result;
+use clocks::Dates;
 use futures_util::{StreamExt, stream};
 use keeper::{Cut, Keeper};
 use leasehold::{Client, Cursor, Error, Watch, WatchOptions};
-use leasehold_backup::clock::{MAX_ROUND_TRIP, Reading};
+use leasehold_backup::clock::Reading;
 use leasehold_backup::{Journal, Location, Manifest, Secret, Segment};
 use leasehold_flags::duration;
 use leasehold_local::Interrupts;
-use leasehold_proto::{META, Reply, Request, Response};
+use leasehold_proto::Undated;
 use place::{Opened, Place};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 const BETWEEN_SYNCS: Duration = Duration::from_millis(400);
 /// Each is four requests, and one more for every restore.
 const BETWEEN_BUCKET_SYNCS: Duration = Duration::from_secs(1);
-const BETWEEN_READINGS: Duration = Duration::from_millis(200);
 /// With so many waiting for the store, the feed is not read.
 const SEGMENTS_AT_ONCE: usize = 8;
 /// How long the last sync may take. What it would have stored, the cluster keeps.
@@ -126,6 +127,7 @@ struct Cutter {
     journal: Journal,
     segment: Segment,
     readings: Vec<Reading>,
+    undated: Vec<Undated>,
     /// After the last commit in the segment.
     cursor: Cursor,
     room: Arc<Semaphore>,
@@ -135,7 +137,7 @@ struct Cutter {
 impl Cutter {
     fn new(journal: Journal, cursor: Cursor, cuts: mpsc::UnboundedSender<Cut>) -> Cutter {
         let (segment, room) = (Segment::after(cursor.complete_through()), Semaphore::new(SEGMENTS_AT_ONCE).into());
-        Cutter { journal, segment, readings: Vec::new(), cursor, room, cuts }
+        Cutter { journal, segment, readings: Vec::new(), undated: Vec::new(), cursor, room, cuts }
     }
 
     async fn run(
@@ -145,11 +147,11 @@ impl Cutter {
         mut next_journals: mpsc::UnboundedReceiver<Journal>,
         mut stop: tokio::sync::watch::Receiver<()>,
     ) -> Result<()> {
+        let (dates, mut readings) = Dates::start(db);
         // A stream, so that a slow call is not begun again each time that something else is due.
-        let mut batches =
-            pin!(stream::unfold(watch, async |mut watch| Some(((watch.next_batch().await, watch.cursor()), watch))));
-        let (sender, mut readings) = mpsc::channel(64);
-        tokio::spawn(read_clocks(db.clone(), sender));
+        let mut batches = pin!(stream::unfold((watch, dates), async |(mut watch, mut dates)| {
+            Some(((dates.next_batch(&mut watch).await, watch.cursor()), (watch, dates)))
+        }));
         let mut syncs =
             interval(if self.journal.archive.store.is_shared() { BETWEEN_BUCKET_SYNCS } else { BETWEEN_SYNCS });
         syncs.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -157,7 +159,9 @@ impl Cutter {
         loop {
             tokio::select! {
                 Some((batch, cursor)) = batches.next() => {
-                    for committed in batch? {
+                    let (batch, undated) = batch?;
+                    self.undated.extend(undated);
+                    for committed in batch {
                         for (key, value) in &committed.writes {
                             self.segment.push(committed.commit_ts, key, value.as_ref(), committed.ttl(key));
                         }
@@ -195,6 +199,7 @@ impl Cutter {
         _ = self.cuts.send(Cut {
             parts,
             readings: std::mem::take(&mut self.readings),
+            undated: std::mem::take(&mut self.undated),
             cursor: self.cursor,
             next,
             _room: room,
@@ -221,19 +226,5 @@ impl Lag {
             self.said_at = Some(now);
             output::note(format_args!("{} s behind the cluster, after {} commits", now - reached, self.commits));
         }
-    }
-}
-
-/// A task of its own, so that no write to the disk comes between the two halves of a reading.
-async fn read_clocks(db: Client, readings: mpsc::Sender<Reading>) {
-    while !readings.is_closed() {
-        let now = || jiff::Timestamp::now().as_microsecond();
-        let (asked, answer, answered) = (now(), db.call_leader(META, Request::OracleClock).await, now());
-        if let Ok(Reply { response: Response::OracleClock { at, steady_after }, .. }) = answer
-            && (0..=MAX_ROUND_TRIP).contains(&(answered - asked))
-        {
-            _ = readings.try_send(Reading { micros: asked.midpoint(answered), at, steady_after });
-        }
-        sleep(BETWEEN_READINGS).await;
     }
 }

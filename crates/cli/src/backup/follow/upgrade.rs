@@ -73,7 +73,8 @@ async fn rewrite_changes(old: &contents::Contents, promised: Cursor, archive: &A
         let mut segment = std::mem::replace(segment, Segment::after(through));
         let stored = journal.put(segment.seal(archive).await?).await?;
         let (parts, cursor) = (segment.stored(stored), after(through));
-        let entry = Synced { parts, readings: std::mem::take(readings), cursor, is_last: false };
+        let entry =
+            Synced { parts, readings: std::mem::take(readings), cursor, is_last: false, undated: Default::default() };
         let end = journal.append(followed.end, journal.entry(followed.end, &entry)?).await?;
         followed = Followed { end, cursor, ..followed };
         anyhow::Ok(())

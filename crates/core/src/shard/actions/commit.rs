@@ -44,7 +44,8 @@ pub fn commit<'a>(
         return Err(Response::Demoted.into());
     }
     let has_given_up = matches!(waited, Some(Until::RecentTimestamp { last_tick }) if last_tick <= s.oracle.ticks());
-    if commit.patience_ms > 0 && !s.oracle.is_recent(call.arrived) && !has_given_up {
+    let is_undated = commit.patience_ms > 0 && !s.oracle.is_recent(call.arrived);
+    if is_undated && !has_given_up {
         let patience = (u64::from(commit.patience_ms) * MS).saturating_sub(s.cx.micros - call.arrived);
         return Err(Until::RecentTimestamp { last_tick: s.oracle.last_tick_for(patience) }.into());
     }
@@ -58,6 +59,7 @@ pub fn commit<'a>(
         return Err(Response::Demoted.into());
     }
     let at = at.ok_or(Until::Timestamp)?;
+    fx.undated = is_undated.then_some(at);
     if let Some(packed) = &commit.packed {
         return super::packed::commit(s, commit, packed, at, fx);
     }

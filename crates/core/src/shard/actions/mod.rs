@@ -96,6 +96,8 @@ pub struct Effects<'a> {
     /// The oracle has answered this ticket.
     pub stamped: Option<(u64, Timestamp)>,
     pub replay: Option<Replay>,
+    /// It commits here, without a recent timestamp.
+    pub undated: Option<Timestamp>,
 }
 
 /// A transaction that has been given rows or shares.
@@ -217,6 +219,11 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::ListWrites(list) => feed::list_writes(s, list, waited, fx),
         Request::Held { start, end, limit } => inspect::held(s, call, start, end.as_deref(), *limit, waited),
         Request::Locks { prefix, limit } => inspect::locks(s, prefix, *limit, waited),
+        Request::Undated(at) => {
+            fx.read_at = at.0;
+            let stretches = s.state.header.undated.0.through(at.0).ok_or(Until::Timestamp)?;
+            Ok(Response::Undated(format::New(stretches)).into())
+        }
         Request::Leases { txns } => Ok(Response::Leases(inspect::leases(s, txns)).into()),
         _ => Ok(invalid("a shard does not take this request")),
     };

@@ -187,6 +187,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         | Request::Scan(Scan { at, .. }) => *at,
         Request::ListWrites(list) => list.txns.iter().map(|&(at, _)| at).max().unwrap_or_default(),
         Request::Reopen(reopen) => reopen.0.at,
+        Request::Undated(at) => at.0,
         Request::Replay(replay) => replay.0.owner.max(replay.0.ended_at.unwrap_or_default()),
         // The leader has unwrapped it.
         Request::Restoring(_) => Timestamp::NONE,

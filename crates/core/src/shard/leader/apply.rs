@@ -30,6 +30,10 @@ impl Leader {
         if let Some((ticket, at)) = effects.stamped {
             self.oracle_answered(cx, ticket, at, caller);
         }
+        if let Some(at) = effects.undated.filter(|_| cx.map.has(8)) {
+            self.dating_ticket = self.oracle.ask();
+            self.log_undated(self.state.header.undated.0.opened_at(at));
+        }
         effects.leaves.and_then(|txn| self.queues.leave(txn));
         // A hold and its resumer share one verdict.
         let ended = effects.changes.iter().find_map(|(txn, change)| match *change {
@@ -64,6 +68,10 @@ impl Leader {
             let lowest = counter.in_doubt(at).take(FLOORS_AT_ONCE).filter_map(|txn| self.state.table.get(txn));
             lowest.for_each(|holder| self.questions.need_promise(cx.now, holder, at));
         }
+    }
+
+    pub(super) fn log_undated(&mut self, stretch: Option<Undated>) {
+        stretch.into_iter().for_each(|stretch| self.emit(Effect::Undated(format::New(stretch))));
     }
 
     /// Logs an effect on no transaction in particular.

@@ -88,6 +88,8 @@ pub enum Effect<'a> {
     Bar(New<7, (TxnId, Timestamp)>),
     /// A commit below this, whose verdict is lost, may have held some key here.
     UnknownHolder(New<7, Timestamp>),
+    /// Opens or closes a stretch of [commits without the oracle](crate::shard::undated).
+    Undated(New<8, Undated>),
     #[cfg(feature = "next-format")]
     Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }

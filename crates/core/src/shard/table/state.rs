@@ -25,6 +25,7 @@ use crate::shard::mvcc::change_log::ChangeLog;
 use crate::shard::mvcc::expiry_queue::ExpiryQueue;
 use crate::shard::mvcc::upkeep::Upkeep;
 use crate::shard::mvcc::versions::Puts;
+use crate::shard::undated::Stretches;
 use crate::{format, migrate};
 use leasehold_proto::format::New;
 use leasehold_proto::*;
@@ -45,6 +46,7 @@ pub struct Header {
     pub read_ceiling: Timestamp,
     /// A speculative state adds nothing to it, and is given the applied one's.
     pub change_log: ChangeLog,
+    pub undated: leasehold_proto::format::Since<8, Stretches>,
 }
 
 /// What has been done about repairs. Each goes by its first term.
@@ -212,6 +214,7 @@ impl State {
             }
             Effect::Retain { ref retention, max_read_ts } => {
                 header.retention.clone_from(retention);
+                header.undated.0.retain(retention);
                 self.unwritten.drop_before(retention.oldest);
                 self.barred =
                     self.barred.clone().into_iter().filter(|&(_, floor)| floor >= retention.verdicts).collect();
@@ -247,6 +250,7 @@ impl State {
                 header.high = header.high.max(floor);
             }
             Effect::UnknownHolder(below) => self.unwritten.note_unknown(below.0),
+            Effect::Undated(stretch) => header.undated.0.apply(stretch.0),
             Effect::Reopen(at) => self.missing.reopen(at.0),
             Effect::Split(ref split) => self.split(split, puts),
             Effect::CommitLayout(layout) => self.lineage.commit_layout = layout,
