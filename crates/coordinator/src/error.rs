@@ -166,9 +166,8 @@ impl Error {
             // Somebody wanted it to end.
             Error::RolledBack(Aborted | MaxHold) => false,
             // The hold is gone, or is no longer this caller's.
-            Error::RolledBack(HoldExpired | HoldRolledBack | Detached) | Error::HandleReplaced | Error::Detached => {
-                false
-            }
+            Error::RolledBack(HoldExpired | HoldRolledBack | Rebooted(_) | Detached) => false,
+            Error::HandleReplaced | Error::Detached => false,
             // The application has asked for this answer, and decides what follows.
             Error::Locked { .. } | Error::LockTimeout { .. } => false,
             Error::Unexpected { .. } | Error::Insufficient { .. } => false,
@@ -230,6 +229,7 @@ impl Error {
             Error::Conflict { .. } | Error::StaleWrite { .. } => "conflict",
             Error::Deadlock => "deadlock",
             Error::RolledBack(AbortReason::Expired | AbortReason::MaxHold | AbortReason::HoldExpired) => "expired",
+            Error::RolledBack(AbortReason::Rebooted(_)) => "expired",
             Error::RolledBack(_) => "rolled_back",
             Error::Overloaded => "overloaded",
             Error::DiskFull { .. } => "disk_full",
@@ -266,6 +266,9 @@ fn explain(reason: AbortReason) -> &'static str {
         AbortReason::Detached => "it was detached again",
         AbortReason::Blocked => "a row that it wrote was locked",
         AbortReason::HoldExpired => "the hold's lease expired, since nobody resumed it within its ttl",
+        AbortReason::Rebooted(_) => {
+            "the hold ended when all of its primary's machines or containers restarted together"
+        }
         AbortReason::HoldRolledBack => "a rollback of the hold was requested",
     }
 }

@@ -61,6 +61,8 @@ pub enum AbortReason {
     HoldExpired,
     /// The hold that was to be resumed has been rolled back or settled.
     HoldRolledBack,
+    /// It was a hold, and every replica of its primary lost its clock, so nobody could tell how much of the ttl was left.
+    Rebooted(crate::format::New<8>),
 }
 
 /// Creates the primary's record, and starts the lease.

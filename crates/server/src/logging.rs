@@ -34,6 +34,9 @@ pub(crate) fn event(event: &Event) {
         Event::Ended { group, txn, name, lease_ms, reason } => match reason {
             AbortReason::Aborted => tracing::warn!(shard = group, %txn, ?name, "aborted by an operator"),
             AbortReason::MaxHold => limited!(info, shard = group, %txn, ?name, "held past its max_hold"),
+            AbortReason::Rebooted(_) => {
+                limited!(info, shard = group, %txn, ?name, "hold ended by a reboot of all replicas")
+            }
             _ => limited!(info, shard = group, %txn, ?name, lease_ms, "lease expired"),
         },
         Event::Damaged { .. } => tracing::error!("{event}"),

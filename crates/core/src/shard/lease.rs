@@ -162,7 +162,8 @@ impl Leases {
     }
 
     /// Whose expiry must be logged before anything is said of `txn`: its own, or that of its resumer.
-    pub fn expired(&self, state: &State, txn: TxnId, now: LeaseTime) -> Option<(TxnId, AbortReason)> {
+    pub fn expired(&self, state: &State, txn: TxnId, cx: &Context) -> Option<(TxnId, AbortReason)> {
+        let now = cx.now;
         let Slot { lease: Some(lease), state: holder, .. } = state.table.slot(txn)? else { return None };
         let horizon = if lease.is_fixed() { now } else { self.horizon(now) };
         if horizon <= lease.deadline {
@@ -170,10 +171,12 @@ impl Leases {
         }
         // A hold outlives its time only while it is resumed.
         if let Some(resumer) = state.holds.resumer_of(txn) {
-            return self.expired(state, resumer, now);
+            return self.expired(state, resumer, cx);
         }
         if lease.is_revoked() {
             return Some((txn, AbortReason::Aborted));
+        } else if holder.has_no_owner() && now - lease.deadline > OTHER_ERA_MS && cx.map.has(8) {
+            return Some((txn, AbortReason::Rebooted(format::New(()))));
         }
         let at_limit = holder.record.as_ref()?.hold_until == Some(lease.deadline);
         Some((txn, if at_limit { AbortReason::MaxHold } else { AbortReason::Expired }))

@@ -144,6 +144,7 @@ impl Hold<'_> {
                 }
                 decided + early < end
             }
+            AbortReason::Rebooted(_) => self.timeline.kept_clocks(self.primary, decided),
             AbortReason::Expired | AbortReason::Aborted | AbortReason::MaxHold => false,
             _ => !self.history.ends_asked.contains(&self.id),
         };

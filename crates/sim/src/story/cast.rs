@@ -188,7 +188,9 @@ impl Story {
                 Op::Raw { group: self.group(shard).expect("a shard"), layout: self.world.newest_map().layout, request }
             }
             ["date", "on", shard] => {
-                let request = Request::Undated(format::New(self.world.txn_status(txn).expect("a transaction").start_ts));
+                let request = Request::Undated(leasehold_proto::format::New(
+                    self.world.txn_status(txn).expect("a transaction").start_ts,
+                ));
                 Op::Raw { group: self.group(shard).expect("a shard"), layout: self.world.newest_map().layout, request }
             }
             ["stop", "at", step] => {
@@ -311,10 +313,12 @@ impl Story {
             }
             (_, Ok(Answer::Extended(left))) => format!("extended, {} s left", (left + SECOND / 2) / SECOND),
             (Op::Resume(_), Ok(_)) => "resumed".into(),
-            (Op::Raw { request: Request::Undated(at), .. }, Ok(Answer::Reply(reply)))
+            (Op::Raw { request: Request::Undated(at), .. }, Ok(Answer::Reply(ref reply)))
                 if let Response::Undated(all) = &reply.response =>
             {
-                Undated::around(&all.0, at.0).map_or("has a time of day", |_| "has no time of day").into()
+                leasehold_proto::Undated::around(&all.0, at.0)
+                    .map_or("has a time of day", |_| "has no time of day")
+                    .into()
             }
             (_, Ok(Answer::Reply(reply))) => match reply.response {
                 Response::Held { keys, .. } => {
@@ -344,7 +348,8 @@ impl Story {
     /// Tells of the verdicts that a primary reaches by itself.
     pub(super) fn announce(&mut self, id: TxnId, verdict: Verdict) {
         if let Verdict::RolledBack {
-            reason: why @ (AbortReason::Expired | AbortReason::NeverOpened | AbortReason::MaxHold),
+            reason:
+                why @ (AbortReason::Expired | AbortReason::NeverOpened | AbortReason::MaxHold | AbortReason::Rebooted(_)),
             ..
         } = verdict
         {

@@ -80,6 +80,7 @@ pub fn rolled_back(reason: AbortReason) -> String {
     let why = match reason {
         AbortReason::Requested | AbortReason::HoldRolledBack => "on request",
         AbortReason::Expired | AbortReason::HoldExpired => "lease expired",
+        AbortReason::Rebooted(_) => "every replica rebooted",
         AbortReason::NeverOpened => "it had no record",
         AbortReason::Conflict => "write conflict",
         AbortReason::Aborted => "aborted",

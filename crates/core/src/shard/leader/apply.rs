@@ -155,10 +155,11 @@ impl Leader {
             return None;
         };
         self.counters.rollbacks += 1;
-        let is_unasked = matches!(reason, AbortReason::Expired | AbortReason::MaxHold | AbortReason::Aborted);
+        let is_expiry = matches!(reason, AbortReason::Expired | AbortReason::Rebooted(_));
+        let is_unasked = is_expiry || matches!(reason, AbortReason::MaxHold | AbortReason::Aborted);
         let holder = self.state.table.get(txn).filter(|_| is_unasked)?;
         let counter = if holder.detached().is_some() { &mut self.counters.lapses } else { &mut self.counters.expiries };
-        *counter += u64::from(reason == AbortReason::Expired);
+        *counter += u64::from(is_expiry);
         let name = holder.record.as_ref().map(Record::name).unwrap_or_default();
         Some(Output::Ended { txn, name, lease_ms: holder.txn.lease_ms, reason })
     }

@@ -324,6 +324,9 @@ impl Entry {
             txn.put(&mut self.txns);
             self.bytes.push(codec::NEXT_TXN);
         }
+        if let Change::Finish { verdict: Verdict::RolledBack { reason, .. }, .. } = change {
+            self.bytes[0] = self.bytes[0].max(leasehold_proto::format::needed_by(reason));
+        }
         if !codec::put(change, &mut self.bytes) {
             self.append(&(VARIANT, change));
         }
