@@ -29,5 +29,18 @@ A first lock starts over under a new identity. A resumer gives its turn back, an
 
 An extension whose answer shows such a jump is sent again, which only repeats what its caller asked for. `a_holds_ttl_survives_a_hidden_pause_that_neither_leader_nor_caller_knows_of` shows that.
 
-**Left.** The `ttl` of a detach at such a leader still loses the pause. [The promises](../../docs/promises.md) exclude a pause that is hidden from a machine's clocks. `a_detachs_ttl_survives_a_hidden_pause_of_its_leader` is expected to fail.
-An extension cannot make up for it: that would outlast a later, shorter detach, and so keep a dead holder's rows whenever the wrong clock was the coordinator's.
+## The ttl of a detach
+
+A detach at such a leader lost the pause too: a hold of 20 s had 17 s left when its handle came.
+
+**Fix.** If the answer's reading is over a second past the request's, the coordinator has the leader start the ttl again, before it gives the handle. If that fails, so does the detach, before the payment. It waits for `finalize`.
+
+| Tried first | Why not |
+|---|---|
+| Fail if the shard's clock has moved further than the coordinator's | It has not. The coordinator waits through the pause, so both have moved by 3 s. To it, a hidden pause before the leader took the detach looks like slow disks after that, which cost the same time |
+| Fail whenever the answer is late | Every stall of a second would refuse checkouts whose holds have minutes left |
+| An ordinary extension | It would outlast a later, shorter detach, and so keep a dead holder's rows |
+
+**Tests.** `a_detachs_ttl_survives_a_hidden_pause_of_its_leader`, the story `p5_a_detach_whose_answer_is_late_starts_its_ttl_again`, and the planted bugs `late_detach_keeps_its_ttl` and `restart_is_an_extension`.
+
+**Cost.** A round trip and a log entry, only after a late answer.

@@ -173,7 +173,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             fates: vec![(txn.id, Fate::Decided(Verdict::Committed(Timestamp(1)), Vec::new()))],
         })),
         Request::Sealed(vec![0; 64].into()),
-        Request::ExtendHold(ExtendHold { hold: txn.id, secret: 0, reading: 0, ttl_ms: 1, prefixes: Vec::new() }.into()),
+        Request::ExtendHold(ExtendHold { hold: txn.id, secret: 0, reading: 0, ttl_ms: 1, prefixes: Vec::new(), restarts: Default::default() }.into()),
         Request::EndHold(Turn { hold: txn.id, number: 1, floor: Timestamp::NONE }),
         Request::Heartbeat(Heartbeat { capped: vec![(1, vec![number])], ..heartbeat }),
     ]

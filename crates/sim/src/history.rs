@@ -326,6 +326,9 @@ impl History {
                 return self.resumes_arrived.entry(resume.hold).or_default().push((resume.txn, now));
             }
             Request::Detach(detach) => return self.detaches_arrived.entry(detach.txn.id).or_default().push(now),
+            Request::ExtendHold(restart) if restart.restarts.0 => {
+                return self.detaches_arrived.entry(restart.hold).or_default().push(now);
+            }
             Request::ExtendHold(extend) => {
                 let ttl = Micros::from(extend.ttl_ms) * MS;
                 return self.extensions_arrived.entry(extend.hold).or_default().push((now, ttl));

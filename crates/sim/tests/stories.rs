@@ -246,9 +246,7 @@ fn a_lease_survives_a_hidden_pause_that_neither_leader_nor_holder_knows_of() {
     assert!(!told.contains("lease expired"), "a live holder's lease ended");
 }
 
-/// An open bug: journal/bugs/lease-on-a-clock-that-is-behind.md.
 #[test]
-#[should_panic(expected = "the hold has ended early")]
 fn a_detachs_ttl_survives_a_hidden_pause_of_its_leader() {
     let commits = |fault: &str| {
         let script = format!(

@@ -7,10 +7,14 @@
 //! identity. So an old owner has nothing left to send, and a detach that fails may roll back: nobody has its handle.
 //! What is prepared cannot be taken back, so all that could be refused as invalid is judged with the locks, which can.
 //!
+//! The ttl counts from when the leader takes the detach, by a clock that may have missed a pause. If the answer shows that much
+//! of it has gone, it is started again before anybody pays, or else the detach fails.
+//!
 //! A resumer is a transaction of its own. Rolling that back, as any failure or drop does, leaves the hold as it was.
 //! If it detaches, each shard gives the hold what it has prepared there, on hearing that verdict.
 
 use super::acquire::Acquire;
+use super::extend::Extending;
 use super::resume_queue::{Next, Queued};
 use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
 use crate::heartbeats;
@@ -25,6 +29,9 @@ use std::collections::BTreeMap;
 /// More than a lock adds to what is saved, beside its key. It may be the first on its shard.
 const SAVED_LOCK_BYTES: usize = 16;
 
+/// A ttl that has lost more than this when its answer comes is started again. An election takes less.
+const MOST_LOST_MS: u64 = 1_000;
+
 enum Stage {
     /// The keys that are written, and neither held nor just taken from.
     Locking(Box<Acquire>),
@@ -32,6 +39,8 @@ enum Stage {
     Preparing,
     /// With the parts that are durable, and the sequence number of the next once that has been sent.
     Saving(usize, Option<u32>),
+    /// It is detached, and its ttl is being started again.
+    Restarting(Box<Extending>),
 }
 
 pub(crate) struct Detaching {
@@ -41,6 +50,8 @@ pub(crate) struct Detaching {
     /// A shard has split before it had answered. What is saved then names another shard too.
     pub must_prepare_again: bool,
     saved: Bytes,
+    /// The last that was sent. The ttl counts from about then, or later.
+    reading: LeaseTime,
     failure: Option<Error>,
     give_up_at: Micros,
 }
@@ -71,7 +82,7 @@ impl Detaching {
         txn.release_prelocks(world, |txn, key| !txn.writes.contains_key(key));
         let stage = Stage::Locking(Acquire::for_commit(txn, world, keys, wait, txn.pinned).into());
         let (saved, must_prepare_again) = (Bytes::new(), false);
-        Ok(Detaching { ttl_ms, secret, stage, must_prepare_again, saved, failure: None, give_up_at: Micros::MAX })
+        Ok(Detaching { ttl_ms, secret, stage, must_prepare_again, saved, reading: 0, failure: None, give_up_at: Micros::MAX })
     }
 
     pub fn locking(&mut self) -> Option<&mut Acquire> {
@@ -80,6 +91,7 @@ impl Detaching {
 
     pub fn reply(&mut self, world: &World, response: Response) {
         match (&mut self.stage, response) {
+            (Stage::Restarting(restart), response) => return restart.reply(response),
             (Stage::Preparing, Response::Done) => {}
             (Stage::Saving(parts, _), Response::Done) => self.stage = Stage::Saving(*parts + 1, None),
             // The reply has brought a fresh reading.
@@ -95,6 +107,13 @@ impl Detaching {
     }
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<HoldHandle> {
+        if let Stage::Restarting(restart) = &mut self.stage {
+            return match restart.advance(txn, world) {
+                Ok(Progress::Until(at)) => Ok(Progress::Until(at)),
+                Ok(Progress::Done(_)) => Ok(self.let_go(txn, world)),
+                Err(why) => Err(Error::Unavailable(format!("the detach was answered too late for its ttl: {why}"))),
+            };
+        }
         let (id, all_parts) = (txn.identity().txn, self.saved.len().div_ceil(CHUNK_BYTES));
         let handed_back =
             |verdict: &Verdict| matches!(verdict, Verdict::RolledBack { reason: AbortReason::Detached, .. });
@@ -103,7 +122,7 @@ impl Detaching {
                 return Ok(Progress::Until(Micros::MAX));
             }
             txn.resolve(world, verdict);
-            return Ok(self.let_go(txn, world));
+            return self.finish(txn, world);
         }
         if let Stage::Locking(acquire) = &mut self.stage {
             if let Progress::Until(at) = acquire.advance(txn, world)? {
@@ -122,9 +141,10 @@ impl Detaching {
             return Ok(progress);
         }
         let (part, seq) = match self.stage {
-            Stage::Saving(parts, _) if parts == all_parts => return Ok(self.let_go(txn, world)),
+            Stage::Saving(parts, _) if parts == all_parts => return self.finish(txn, world),
             Stage::Saving(parts, seq) => (parts, seq),
             Stage::Preparing if !self.must_prepare_again => (0, None),
+            Stage::Restarting(_) => unreachable!("it has advanced above"),
             Stage::Locking(_) | Stage::Locked | Stage::Preparing => {
                 self.saved = txn.save();
                 self.prepare(txn, world);
@@ -132,11 +152,11 @@ impl Detaching {
             }
         };
         let seq = seq.unwrap_or_else(|| txn.identity().next_seq());
-        self.stage = Stage::Saving(part, Some(seq));
+        (self.stage, self.reading) = (Stage::Saving(part, Some(seq)), world.router.reading(id.primary).clock);
         let detach = Detach {
             txn: id,
             seq,
-            reading: world.router.reading(id.primary).clock,
+            reading: self.reading,
             ttl_ms: self.ttl_ms,
             start_ts: txn.start_ts,
             part: part as u32,
@@ -166,14 +186,30 @@ impl Detaching {
         }
     }
 
-    fn let_go(&self, txn: &mut Transaction, world: &mut World) -> Progress<HoldHandle> {
+    fn handle(&self, txn: &mut Transaction, world: &World) -> HoldHandle {
         let Txn { id, primary, .. } = txn.identity().txn;
         let hold = txn.turn().map_or(id, |turn| turn.hold);
+        HoldHandle { cluster: world.router.map.cluster, txn: hold, primary, secret: self.secret }
+    }
+
+    /// Only the shard's clock is looked at, so a coordinator whose own is wrong gains no time.
+    fn finish(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<HoldHandle> {
+        let handle = self.handle(txn, world);
+        if world.router.reading(handle.primary).clock <= self.reading + MOST_LOST_MS || !world.router.map.has(8) {
+            return Ok(self.let_go(txn, world));
+        }
+        txn.close_calls(world);
+        self.stage = Stage::Restarting(Extending::restarting(world, handle, self.ttl_ms)?.into());
+        self.advance(txn, world)
+    }
+
+    fn let_go(&self, txn: &mut Transaction, world: &mut World) -> Progress<HoldHandle> {
+        let handle = self.handle(txn, world);
         txn.let_go(world);
         // A resumer's application has been told the handle beforehand.
         txn.unheard.detached = txn.identity.take().filter(|identity| identity.resumes.is_none()).map(Box::new);
         txn.phase = Phase::Detached;
-        Progress::Done(HoldHandle { cluster: world.router.map.cluster, txn: hold, primary, secret: self.secret })
+        Progress::Done(handle)
     }
 
     /// Once shards may have prepared it, the transaction cannot go on.
@@ -181,7 +217,11 @@ impl Detaching {
         match self.stage {
             Stage::Locking(acquire) => acquire.undo(txn, world),
             Stage::Locked => {}
-            Stage::Preparing | Stage::Saving(..) => txn.abort(world),
+            Stage::Restarting(_) if txn.turn().is_some() => {
+                txn.close_calls(world);
+                self.let_go(txn, world);
+            }
+            Stage::Preparing | Stage::Saving(..) | Stage::Restarting(_) => txn.abort(world),
         }
     }
 }

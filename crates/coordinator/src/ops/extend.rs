@@ -13,6 +13,8 @@ use leasehold_proto::*;
 pub(crate) struct Extending {
     handle: HoldHandle,
     ttl_ms: u32,
+    /// As in [`ExtendHold::restarts`].
+    restarts: bool,
     answer: Option<Response>,
     /// As of the last request.
     reading: Reading,
@@ -25,10 +27,15 @@ impl Extending {
         Ok(Extending {
             handle,
             ttl_ms: ttl_ms(ttl)?,
+            restarts: false,
             answer: None,
             reading: Reading::default(),
             give_up_at: world.give_up_at(),
         })
+    }
+
+    pub fn restarting(world: &World, handle: HoldHandle, ttl_ms: u32) -> Result<Extending, Error> {
+        Ok(Extending { restarts: true, ..Extending::new(world, handle, Micros::from(ttl_ms) * MS)? })
     }
 
     pub fn reply(&mut self, response: Response) {
@@ -51,9 +58,9 @@ impl Extending {
             // The shard counts from no later than the request's arrival, so this clock can only spare it an old reading.
             self.reading = world.router.reading(primary);
             let Reading { clock, heard_at, .. } = self.reading;
-            let reading = if clock == 0 { 0 } else { clock + (world.now() - heard_at) / MS };
+            let reading = if clock == 0 || self.restarts { clock } else { clock + (world.now() - heard_at) / MS };
             let prefixes = txn.options.permissions().prefixes().into();
-            let extend = ExtendHold { hold, secret, reading, ttl_ms: self.ttl_ms, prefixes };
+            let extend = ExtendHold { hold, secret, reading, ttl_ms: self.ttl_ms, prefixes, restarts: format::Since(self.restarts) };
             txn.call(world, Target::Leader(primary), Request::ExtendHold(Box::new(extend)));
         }
         Ok(progress)

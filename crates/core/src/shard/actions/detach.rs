@@ -116,7 +116,7 @@ fn by_handle<'s>(s: &Snapshot<'s>, hold: TxnId, secret: u128, prefixes: &[Key]) 
 
 /// Other shards need not hear of it. They ask again before the end that they were last told.
 pub fn extend(s: &Snapshot, extend: &ExtendHold, fx: &mut Effects) -> Act {
-    let &ExtendHold { hold, secret, reading, ttl_ms, ref prefixes } = extend;
+    let &ExtendHold { hold, secret, reading, ttl_ms, ref prefixes, restarts } = extend;
     let (holder, detached) = by_handle(s, hold, secret, prefixes)?;
     let (record, lease_ms) = (holder.record.as_ref().expect("it is open"), holder.txn.lease_ms);
     if is_stale(lease_ms, reading, s.cx.now) {
@@ -124,7 +124,9 @@ pub fn extend(s: &Snapshot, extend: &ExtendHold, fx: &mut Effects) -> Act {
     }
     let asked = record.lease(lease_ms, counts_from(lease_ms, reading, s.cx.now) + u64::from(ttl_ms)).deadline;
     let end = s.state.table.slot(hold).and_then(|slot| slot.lease).expect("it is open").deadline;
-    if asked > detached.extended_until {
+    if restarts.0 {
+        fx.change(hold, Change::Restart(format::New(asked.max(end))));
+    } else if asked > detached.extended_until {
         fx.change(hold, Change::Extend(asked));
     }
     Ok(Response::Extended { left_ms: asked.max(end).saturating_sub(s.cx.now) }.into())

@@ -114,7 +114,7 @@ impl Leader {
             Change::Demote => {
                 self.counters.demotions += u64::from(self.state.table.get(txn).is_some_and(|it| it.record.is_some()));
             }
-            Change::Detach { .. } | Change::Extend(_) => {
+            Change::Detach { .. } | Change::Extend(_) | Change::Restart(_) => {
                 // Renewals that came before the change must not follow it in the log.
                 self.leases.log_now(&mut self.out);
                 self.log(txn, change);

@@ -195,6 +195,8 @@ pub enum Change<'a> {
         #[serde(with = "serde_bytes")]
         rows: &'a [u8],
     },
+    /// The hold ends at this time, unless it is extended or detached again.
+    Restart(New<8, LeaseTime>),
 }
 
 /// What a shard keeps for a transaction that is being detached.

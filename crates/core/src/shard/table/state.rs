@@ -476,6 +476,7 @@ impl State {
                 let deadline = table.slot(id).and_then(|slot| slot.lease).map(|lease| lease.deadline.max(until));
                 self.edit_record(id, 0, deadline, |record| record.extend(until));
             }
+            Change::Restart(until) => self.edit_record(id, 0, Some(until.0), |_| {}),
             Change::Prepare(prepared) => table.edit(id, |edit| edit.txn.prepared = Some(prepared)),
             Change::Resumes { hold, turn, nonce } => self.holds.resume(hold, id, turn, nonce),
             Change::Attempt(nonce) => table.get_mut(id).into_iter().for_each(|holder| holder.attempt = Some(nonce)),
