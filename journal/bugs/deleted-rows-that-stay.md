@@ -1,6 +1,6 @@
 # Parts of a deleted row stay in the files
 
-A part of the last is open. They break [the promise on deleted rows](../../docs/promises.md#deleted-rows). No read sees what stays.
+They broke [the promise on deleted rows](../../docs/promises.md#deleted-rows). No read sees what stays.
 
 **Found by** an independent tester, which is a model. It searched the files of real nodes after `--purge-within` had passed.
 
@@ -47,11 +47,11 @@ It stayed in the primary's checkpoints until the hold ended. The row's value wen
 
 **Tests.** `a_hold_keeps_no_key_that_it_has_unlocked` and `nor_one_that_it_has_read`.
 
-### Open: the bounds of a hold's scans
+### The bounds of a hold's scans
 
-A scan that stops at its limit ends just after its last row, and the hold saves that bound. So it does the keys in the range that the reader had written.
-A hash will not do for a bound: whatever tells for any key whether it lies before the bound also gives the bound away. Rounding it would guard rows that nobody has read, and refuse a paid hold's writes of them.
+A scan that stops at its limit ends just after its last row, and the hold saved that bound. So it did the keys in the range that the reader had written, even once it had unlocked them.
+A resumer with no prefixes also saved its keys whole if the hold began under some, since a node had to judge them for the next resumer.
 
-A resumer with no prefixes also saves its keys whole if the hold began under some, since a node must judge them for the next resumer.
+**Fix.** The hold's reads are [encrypted under its handle's secret](../sealed-reads.md), of which nodes get only a hash. That is for holds that are first detached after `finalize`.
 
-**Test.** `a_hold_keeps_no_key_at_which_its_scan_has_stopped`, which is expected to fail.
+**Tests.** `a_hold_keeps_no_key_at_which_its_scan_has_stopped`, `nor_one_that_it_has_written_scanned_and_unlocked` and `a_node_can_tell_whether_sealed_reads_are_within_the_prefixes`.

@@ -192,11 +192,19 @@ fn nor_one_that_it_has_read() {
     erase_after(async |txn| txn.get("passport").await.map(drop));
 }
 
-/// An open bug: journal/bugs/deleted-rows-that-stay.md.
 #[test]
-#[should_panic(expected = "the deleted key stays")]
 fn a_hold_keeps_no_key_at_which_its_scan_has_stopped() {
     erase_after(async |txn| txn.scan("p".."q", 1).await.map(drop));
+}
+
+#[test]
+fn nor_one_that_it_has_written_scanned_and_unlocked() {
+    erase_after(async |txn| {
+        txn.lock(["passport"]).await?;
+        txn.put("passport", "2");
+        txn.scan("p".."q", 9).await?;
+        txn.unlock(["passport"]).await
+    });
 }
 
 fn erase_after(basket: impl AsyncFn(&mut leasehold::Transaction) -> Result<()>) {

@@ -173,7 +173,17 @@ fn keyless(txn: Txn) -> Vec<Request> {
             fates: vec![(txn.id, Fate::Decided(Verdict::Committed(Timestamp(1)), Vec::new()))],
         })),
         Request::Sealed(vec![0; 64].into()),
-        Request::ExtendHold(ExtendHold { hold: txn.id, secret: 0, reading: 0, ttl_ms: 1, prefixes: Vec::new(), restarts: Default::default() }.into()),
+        Request::ExtendHold(
+            ExtendHold {
+                hold: txn.id,
+                secret: 0,
+                reading: 0,
+                ttl_ms: 1,
+                prefixes: Vec::new(),
+                restarts: Default::default(),
+            }
+            .into(),
+        ),
         Request::EndHold(Turn { hold: txn.id, number: 1, floor: Timestamp::NONE }),
         Request::Heartbeat(Heartbeat { capped: vec![(1, vec![number])], ..heartbeat }),
     ]
@@ -413,7 +423,7 @@ async fn a_node_sends_a_limited_resumer_no_key_beyond_its_limits() {
 
     // The library's request, with a reading that no delay makes stale.
     let (hold, reading) = (handle.txn, LeaseTime::MAX);
-    let secret = u128::from_str_radix(handle.to_string().rsplit('-').next().unwrap(), 16).unwrap();
+    let secret = handle.proof();
     let txn = TxnId { number: hold.number + 1, ..hold };
     // It names prefixes that its certificate lacks.
     let prefixes = vec!["seat/".into(), "account/".into()];

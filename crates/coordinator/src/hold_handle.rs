@@ -1,9 +1,13 @@
 //! The name under which any coordinator can resume a detached transaction.
 
 use crate::Error;
+use crate::secret::Secret;
 use leasehold_proto::{ClusterMap, GroupId, TxnId};
 use std::fmt;
 use std::str::FromStr;
+
+/// Comes before a secret that seals.
+const SEALS: &str = "s";
 
 /// Prints as one word, and parses back. Whoever has it can commit the transaction, so keep it as a session cookie is kept.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -12,14 +16,20 @@ pub struct HoldHandle {
     pub cluster: u64,
     pub txn: TxnId,
     pub primary: GroupId,
-    pub(crate) secret: u128,
+    pub(crate) secret: Secret,
 }
 
 impl HoldHandle {
     /// The handle that the same hold has after a detach with this secret.
     #[doc(hidden)]
-    pub fn with_secret(self, secret: u128) -> HoldHandle {
-        HoldHandle { secret, ..self }
+    pub fn with_secret(self, bits: u128) -> HoldHandle {
+        HoldHandle { secret: Secret { bits, ..self.secret }, ..self }
+    }
+
+    /// What nodes have of its secret.
+    #[doc(hidden)]
+    pub fn proof(&self) -> u128 {
+        self.secret.proof()
     }
 
     /// This cluster may have been restored from the handle's, with or without the sale. Only the rows can tell.
@@ -36,7 +46,8 @@ impl HoldHandle {
 /// A checksum comes first. Most verdicts keep no secret, so a damaged handle would otherwise be told that its hold has committed.
 impl fmt::Display for HoldHandle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let text = format!("{:016x}-{}-{}-{:032x}", self.cluster, self.txn, self.primary, self.secret);
+        let seals = if self.secret.seals { SEALS } else { "" };
+        let text = format!("{:016x}-{}-{}{seals}-{:032x}", self.cluster, self.txn, self.primary, self.secret.bits);
         write!(f, "{}_{text}", checksum(&text))
     }
 }
@@ -66,22 +77,28 @@ fn parse(text: &str) -> Option<HoldHandle> {
     let text = text.split_once('_').map_or(Some(text), |(sum, text)| (sum == checksum(text)).then_some(text))?;
     let (cluster, rest) = text.split_once('-')?;
     let (rest, secret) = rest.rsplit_once('-').filter(|(_, secret)| secret.len() == 32)?;
+    let (rest, seals) = rest.strip_suffix(SEALS).map_or((rest, false), |rest| (rest, true));
     let (txn, primary) = rest.rsplit_once('-')?;
     Some(HoldHandle {
         cluster: u64::from_str_radix(cluster, 16).ok()?,
         txn: TxnId::parse(txn)?,
         primary: primary.parse().ok()?,
-        secret: u128::from_str_radix(secret, 16).ok()?,
+        secret: Secret { bits: u128::from_str_radix(secret, 16).ok()?, seals },
     })
 }
 
 #[test]
 fn a_handle_parses_back_and_a_cut_or_changed_one_does_not() {
-    let handle = HoldHandle { cluster: 9, txn: TxnId { coordinator: 0xab, number: 7 }, primary: 3, secret: 0xfeed };
-    let text = handle.to_string();
-    assert_eq!(format!("{text}\n").parse(), Ok(handle));
-    assert!((0..text.len()).all(|cut| text[..cut].parse::<HoldHandle>().is_err()));
-    assert!(text.replace("feed", "feef").parse::<HoldHandle>().is_err());
+    let (txn, secret) = (TxnId { coordinator: 0xab, number: 7 }, Secret { bits: 0xfeed, seals: false });
+    let handle = HoldHandle { cluster: 9, txn, primary: 3, secret };
+    for handle in [handle, HoldHandle { secret: Secret { seals: true, ..secret }, ..handle }] {
+        let text = handle.to_string();
+        assert_eq!(format!("{text}\n").parse(), Ok(handle));
+        assert!((0..text.len()).all(|cut| text[..cut].parse::<HoldHandle>().is_err()));
+        assert!(text.replace("feed", "feef").parse::<HoldHandle>().is_err());
+    }
     assert_eq!("0000000000000009-00000000000000ab-7-3-0000000000000000000000000000feed".parse(), Ok(handle));
+    let sealing = HoldHandle { secret: Secret { seals: true, ..secret }, ..handle }.to_string();
+    assert!(sealing.ends_with("_0000000000000009-00000000000000ab-7-3s-0000000000000000000000000000feed"), "{sealing}");
     assert!(!format!("{handle:?}").contains("feed"));
 }

@@ -21,6 +21,7 @@ mod permit;
 mod replan;
 mod retry;
 mod router;
+mod secret;
 mod subscription;
 mod token;
 mod txn;

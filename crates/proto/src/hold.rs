@@ -64,7 +64,7 @@ pub struct Detach {
     pub part: u32,
     /// The shard looks only for [its keys](crate::Permissions::covers_saved), and only for a limited resumer.
     pub saved: Bytes,
-    /// With the last part: what a resumer must know.
+    /// With the last part: what a resumer must show. From format 8 on it is a hash of its handle's secret.
     pub secret: Option<u128>,
 }
 

@@ -74,7 +74,10 @@ impl<'a, I: Iterator<Item = &'a [u8]>> Judge<'_, 'a, I> {
         if self.parts.current.is_empty() && self.parts.next_part().is_empty() {
             return Some(());
         }
-        format::within(format::known(self.take()?).ok()?, || self.footprint())
+        let format = format::known(self.take()?).ok()?;
+        self.footprint()?;
+        // The reads are sealed, and these are the prefixes that they are under.
+        if format >= 8 { self.each(Self::key) } else { Some(()) }
     }
 
     fn footprint(&mut self) -> Option<()> {

@@ -19,6 +19,7 @@ use super::resume_queue::{Next, Queued};
 use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
 use crate::heartbeats;
 use crate::router::{Owner, Reading, Target};
+use crate::secret::Secret;
 use crate::txn::{Phase, Transaction, hold_until};
 use crate::world::World;
 use crate::*;
@@ -45,7 +46,7 @@ enum Stage {
 
 pub(crate) struct Detaching {
     ttl_ms: u32,
-    secret: u128,
+    secret: Secret,
     stage: Stage,
     /// A shard has split before it had answered. What is saved then names another shard too.
     pub must_prepare_again: bool,
@@ -72,17 +73,28 @@ impl Detaching {
         } else if txn.phase != Phase::Established {
             return Err(Error::Invalid("only a transaction that has a lock or a token can be detached".into()));
         }
-        txn.save_reads_as_hashes();
+        // A resumer's next handle has been told beforehand, and is of the same kind as its last.
+        let seals = txn.identity().resumes.as_ref().map_or(world.router.map.has(8), |resumed| resumed.seals);
+        let secret = Secret { bits: secret, seals };
         let unlocked = txn.writes.keys().filter(|key| !txn.held.contains_key(*key));
         let is_taken = |key, delta: i64| delta < 0 && txn.reserved(key) == Some(delta.unsigned_abs());
         let unreserved = txn.deltas().filter(|&(key, delta)| !is_taken(key, delta)).map(|(key, _)| key);
         let keys: Vec<Key> = unlocked.chain(unreserved).cloned().collect();
-        let once_locked = txn.saved_bytes() + keys.iter().map(|key| key.len() + SAVED_LOCK_BYTES).sum::<usize>();
+        let once_locked = txn.saved_bytes(seals) + keys.iter().map(|key| key.len() + SAVED_LOCK_BYTES).sum::<usize>();
         within("a detached transaction", once_locked, MAX_DETACHED_BYTES)?;
         txn.release_prelocks(world, |txn, key| !txn.writes.contains_key(key));
         let stage = Stage::Locking(Acquire::for_commit(txn, world, keys, wait, txn.pinned).into());
         let (saved, must_prepare_again) = (Bytes::new(), false);
-        Ok(Detaching { ttl_ms, secret, stage, must_prepare_again, saved, reading: 0, failure: None, give_up_at: Micros::MAX })
+        Ok(Detaching {
+            ttl_ms,
+            secret,
+            stage,
+            must_prepare_again,
+            saved,
+            reading: 0,
+            failure: None,
+            give_up_at: Micros::MAX,
+        })
     }
 
     pub fn locking(&mut self) -> Option<&mut Acquire> {
@@ -146,7 +158,7 @@ impl Detaching {
             Stage::Preparing if !self.must_prepare_again => (0, None),
             Stage::Restarting(_) => unreachable!("it has advanced above"),
             Stage::Locking(_) | Stage::Locked | Stage::Preparing => {
-                self.saved = txn.save();
+                self.saved = txn.save(self.secret);
                 self.prepare(txn, world);
                 return Ok(progress);
             }
@@ -161,7 +173,7 @@ impl Detaching {
             start_ts: txn.start_ts,
             part: part as u32,
             saved: self.saved.slice(part * CHUNK_BYTES..self.saved.len().min((part + 1) * CHUNK_BYTES)),
-            secret: (part + 1 == all_parts).then_some(self.secret),
+            secret: (part + 1 == all_parts).then(|| self.secret.proof()),
         };
         txn.call(world, Target::Leader(id.primary), Request::Detach(detach));
         Ok(progress)
@@ -320,11 +332,11 @@ impl Resuming {
         }
         if self.is_whole {
             txn.share.iter_mut().for_each(|share| share.resize(self.saved.len()));
-            return txn.restore(world, &self.saved, self.start_ts).map(Progress::Done);
+            return txn.restore(world, &self.saved, self.handle.secret, self.start_ts).map(Progress::Done);
         }
         let progress = pending(world, self.give_up_at)?;
         if !txn.has_calls() {
-            let HoldHandle { txn: hold, primary, secret, .. } = self.handle;
+            let (HoldHandle { txn: hold, primary, .. }, secret) = (self.handle, self.handle.proof());
             let (reading, address) = (world.router.reading(primary), txn.options.address);
             self.sent = Some((world.now(), reading));
             let (id, nonce) = (self.id, txn.options.nonce);

@@ -54,13 +54,20 @@ impl Extending {
         }
         let progress = pending(world, self.give_up_at)?;
         if !txn.has_calls() {
-            let HoldHandle { txn: hold, primary, secret, .. } = self.handle;
+            let (HoldHandle { txn: hold, primary, .. }, secret) = (self.handle, self.handle.proof());
             // The shard counts from no later than the request's arrival, so this clock can only spare it an old reading.
             self.reading = world.router.reading(primary);
             let Reading { clock, heard_at, .. } = self.reading;
             let reading = if clock == 0 || self.restarts { clock } else { clock + (world.now() - heard_at) / MS };
             let prefixes = txn.options.permissions().prefixes().into();
-            let extend = ExtendHold { hold, secret, reading, ttl_ms: self.ttl_ms, prefixes, restarts: format::Since(self.restarts) };
+            let extend = ExtendHold {
+                hold,
+                secret,
+                reading,
+                ttl_ms: self.ttl_ms,
+                prefixes,
+                restarts: format::Since(self.restarts),
+            };
             txn.call(world, Target::Leader(primary), Request::ExtendHold(Box::new(extend)));
         }
         Ok(progress)

@@ -14,6 +14,9 @@
 //! Each owner has those limits to itself. If all owners' reads together exceed them at a detach, the oldest are forgotten.
 //!
 //! A hold may outlast the rows that it has read, whose keys must then leave the disks. So it saves their hashes.
+//! A scan's bounds cannot be hashed, so from format 8 on it also [seals](sealed) all of this.
+
+mod sealed;
 
 use super::Transaction;
 use super::read_set::ReadSet;
@@ -21,7 +24,7 @@ use crate::Error;
 use crate::world::World;
 use leasehold_proto::format::Since;
 use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
-use leasehold_proto::{Expect, Key, Ranges, Timestamp};
+use leasehold_proto::{Bytes, Expect, Key, Ranges, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -48,11 +51,15 @@ pub(crate) struct Footprint {
     ranges: Vec<Range>,
     /// When the reads began that did not fit.
     forgotten: Option<Timestamp>,
+    /// In a hold that seals: all that has been read is under these.
+    prefixes: Since<8, Vec<Key>>,
+    /// Only while it is saved: the footprint that this one stands for.
+    sealed: Since<8, Bytes>,
     /// More of `keys`, by their hashes. Each costs [`ITEM_BYTES`].
     hashed: Since<7, BTreeMap<u128, (Timestamp, bool)>>,
     /// The next [`Footprint::hand_on`] moves all keys there.
     #[serde(skip)]
-    hashes_keys: bool,
+    pub hashes_keys: bool,
     #[serde(skip)]
     pub bytes: usize,
     /// How much the earlier owners have left.
@@ -114,7 +121,7 @@ impl Footprint {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
-        self.keys.keys()
+        self.keys.keys().chain(&self.prefixes.0)
     }
 
     pub fn ranges(&self) -> impl Iterator<Item = (&Key, Option<&[u8]>)> {
@@ -259,14 +266,6 @@ impl Transaction {
                 self.footprint.is_full = true;
             }
         }
-    }
-
-    /// Before a detach. An owner who may read more than the hold's first leaves its keys whole, so that a node can keep them
-    /// from the next.
-    pub fn save_reads_as_hashes(&mut self) {
-        let permissions = self.options.permissions();
-        let is_as_limited = self.turn().is_none_or(|turn| permissions.number(turn.hold.number) == turn.hold.number);
-        self.footprint.hashes_keys = is_as_limited;
     }
 
     /// The keys and the ranges that its present owner has read without a lock.

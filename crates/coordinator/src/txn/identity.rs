@@ -53,6 +53,8 @@ pub(crate) struct Resumes {
     pub has_ended: bool,
     /// The hold may have keys that the resumer has forgotten.
     pub has_unlocked: bool,
+    /// As its handle's secret does.
+    pub seals: bool,
 }
 
 /// For a request that is sent at `now`. The shard's clock may run a little faster than this one.
@@ -244,7 +246,7 @@ impl Transaction {
         let identity = self.identity();
         (identity.opened, identity.since) = (true, since);
         identity.resumes =
-            Some(Resumes { turn, secondaries: Vec::new(), has_ended: false, has_unlocked: false }.into());
+            Some(Resumes { turn, secondaries: Vec::new(), has_ended: false, has_unlocked: false, seals: false }.into());
         self.options.lease_ms = txn.lease_ms;
         world.heartbeats.join(world.router.now, self.handle, txn, since, self.alive_at);
     }

@@ -10,6 +10,7 @@ use super::counters::Counter;
 use super::footprint::Footprint;
 use super::read_set::ReadSet;
 use super::{Phase, Transaction};
+use crate::secret::Secret;
 use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
@@ -41,18 +42,21 @@ pub(crate) fn beyond_prefixes() -> Error {
 
 impl Transaction {
     /// It must be established, with no call or release open.
-    pub fn save(&self) -> Bytes {
-        let (saved, rest) = self.saved();
+    pub fn save(&mut self, secret: Secret) -> Bytes {
+        let number = self.identity().next_seq();
+        let (saved, (footprint, ttls)) = self.saved(secret.seals);
+        let rest = (if secret.seals { footprint.seal(secret, number) } else { footprint }, ttls);
         let mut bytes = postcard::to_stdvec(&saved).expect("writing to memory cannot fail");
         bytes.extend(format::encode(&rest));
         bytes.into()
     }
 
-    pub fn saved_bytes(&self) -> usize {
-        format::size(&self.saved()) + size_of::<Format>()
+    /// At most.
+    pub fn saved_bytes(&self, seals: bool) -> usize {
+        format::size(&self.saved(seals)) + size_of::<Format>() + if seals { Footprint::SEAL_BYTES } else { 0 }
     }
 
-    fn saved(&self) -> (Saved<'_>, (Footprint, Vec<Option<Ttl>>)) {
+    fn saved(&self, seals: bool) -> (Saved<'_>, (Footprint, Vec<Option<Ttl>>)) {
         let &Transaction {
             start_ts,
             ref reads,
@@ -99,6 +103,13 @@ impl Transaction {
         if !self.needs_footprint() {
             footprint.add_all(reads);
         }
+        let permissions = self.options.permissions();
+        if seals {
+            footprint.claim_prefixes(permissions);
+        }
+        // Unsealed, an owner who may read more than the hold's first leaves its keys whole, for a node to judge.
+        footprint.hashes_keys =
+            seals || self.turn().is_none_or(|it| permissions.number(it.hold.number) == it.hold.number);
         footprint.hand_on(start_ts);
         let saved = Saved {
             start_ts,
@@ -117,7 +128,7 @@ impl Transaction {
     }
 
     /// For a transaction that has done nothing but take the identity over. `own_ts` is as in [`Resumed::start_ts`].
-    pub fn restore(&mut self, world: &mut World, saved: &[u8], own_ts: Timestamp) -> Result<(), Error> {
+    pub fn restore(&mut self, world: &mut World, saved: &[u8], secret: Secret, own_ts: Timestamp) -> Result<(), Error> {
         let unreadable = || Error::Invalid("the transaction was detached by a client of another version".into());
         let (saved, rest) = postcard::take_from_bytes(saved).map_err(|_| unreadable())?;
         let Saved {
@@ -133,11 +144,12 @@ impl Transaction {
             met_holder,
             secondaries,
         } = saved;
-        let (mut footprint, ttls) = match rest {
+        let (footprint, ttls) = match rest {
             [] if pinned => (Footprint::unkept(), Vec::new()),
             [] => Default::default(),
             rest => format::decode(rest).map_err(|_| unreadable())?,
         };
+        let mut footprint = footprint.open(secret).ok_or_else(unreadable)?;
         footprint.add_all(&reads);
         footprint.hand_on(start_ts);
         // Whoever detached it chose these bytes, and a gateway would act on them with its own certificate.
@@ -155,7 +167,8 @@ impl Transaction {
         self.restore_ttls(ttls);
         (self.write_bytes, self.unheld_writes, self.counters) = (write_bytes, unheld_writes, counters.into_owned());
         let secondaries = self.shards_of_hold(world, secondaries);
-        self.identity().resumes.as_mut().expect("it has resumed a hold").secondaries = secondaries;
+        let resumed = self.identity().resumes.as_mut().expect("it has resumed a hold");
+        (resumed.secondaries, resumed.seals) = (secondaries, secret.seals);
         self.set_locked_bytes(world, locked_bytes);
         self.edit_footprint(world, |own| *own = footprint);
         Ok(())
@@ -204,6 +217,33 @@ mod tests {
         let (whole, [as_in_0_3_0, _]) = (saved(7).concat(), saved(7));
         assert!((0..whole.len()).all(|end| seats.covers_saved([&whole[..end]]) == (end == as_in_0_3_0.len())));
     }
+
+    #[test]
+    fn a_node_can_tell_whether_sealed_reads_are_within_the_prefixes() {
+        let (seats, secret) = (Permissions::new(false, vec!["seat/".into()]), Secret { bits: 7, seals: true });
+        let [saved, _] = saved(7);
+        for (read, is_scan) in [("seat/1", false), ("seat/1", true), ("show/1", false), ("show/1", true)] {
+            let mut footprint = Footprint::default();
+            footprint.claim_prefixes(&seats);
+            // Two resumers with no prefixes follow, and the first reads.
+            for is_first in [true, false] {
+                footprint = footprint.seal(secret, 1).open(secret).unwrap();
+                match (is_first, is_scan) {
+                    (true, true) => {
+                        footprint.add_range((&read.into(), &prefix_end(read.as_bytes())), &[], [].into_iter())
+                    }
+                    (true, false) => footprint.add_key(&read.into(), true),
+                    (false, _) => {}
+                }
+                footprint.claim_prefixes(&Permissions::ALL);
+                footprint.hashes_keys = true;
+                footprint.hand_on(Timestamp(10));
+            }
+            let sealed = format::encode(&footprint.seal(secret, 1));
+            assert!(!sealed.windows(read.len()).any(|it| it == read.as_bytes()));
+            assert_eq!(seats.covers_saved([&saved[..], &sealed]), read == "seat/1", "{read}, {is_scan}");
+        }
+    }
 }
 
 #[test]
@@ -215,6 +255,7 @@ fn the_format_samples_hold() {
         samples.add_bytes("a scan's footprint", &format::tagged(&scanned))
     });
 
+    let plain = Secret { bits: 0xc7, seals: false };
     let (cluster, txn, at) = (0xc1, TxnId { coordinator: 0xc2, number: 30 }, Timestamp(40));
     let token = Token {
         cluster: Some(cluster),
@@ -229,7 +270,7 @@ fn the_format_samples_hold() {
         samples
             .add_word("a token", token)
             .add_word("a resumer's token", Token { opened: true, hold: Some(TxnId { number: 60, ..txn }), ..token })
-            .add_word("a handle", HoldHandle { cluster, txn, primary: 50, secret: 0xc7 })
+            .add_word("a handle", HoldHandle { cluster, txn, primary: 50, secret: plain })
             .add_word("a cursor", Cursor::after(cluster, at))
             .add_word("a cursor within a timestamp", Cursor { cluster, place: FeedPlace { at, txn: Some(txn) } })
     });

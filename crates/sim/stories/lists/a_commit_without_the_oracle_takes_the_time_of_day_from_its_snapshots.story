@@ -1,15 +1,13 @@
-# Ann commits 10 s after Bob's snapshot, and he sees it. Cat's is from before her shard was cut off, and Dee's from after.
+# Ann commits 10 s after Bob's snapshot, and he sees it. Cat's is from before the seats' shard last heard the oracle, and Dee's from after.
 cat: get order/1
 ann: lock seat/A1
 ann: put seat/A1 ann
-advance 3s
-cut seat from meta
-pause ann
 advance 1s
+cut seat from meta account order
+cut ann from meta account order
 bob: get order/1
-resume ann
-advance 10s
 kill meta
+advance 10s
 ann: commit
 advance 3s
 kill seat.leader
@@ -23,3 +21,13 @@ bob: date on seat
 bob: date on order
 dee: date on seat
 ---
+cat: reads order/1=free
+ann: holds seat/A1=free
+bob: reads order/1=free
+ann: committed
+bob: reads seat/A1=ann
+dee: reads order/1=free
+cat: has a time of day
+bob: has no time of day
+bob: has a time of day
+dee: has a time of day
