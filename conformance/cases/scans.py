@@ -1,5 +1,6 @@
 """Ranges, and scans that are read a page at a time: "Scans"."""
 
+from harness.remote import fails
 from harness.world import World, case
 
 
@@ -119,3 +120,60 @@ def a_reverse_paged_scan_shows_no_later_write(w: World, limit: int) -> None:
             txn.delete(rows[index][0])
             txn.put(rows[index][0] + "/note", "new")
         assert first + scan.read() == rows[:limit]
+
+
+@case()
+def an_open_scan_does_not_count_as_a_resumers_read_of_a_row_that_is_still_to_come(w: World) -> None:
+    with w.db.transaction() as basket:
+        basket.lock([w.key + "seat"])
+        basket.get(order := w.key + "order")
+        handle = basket.detach()
+    w.db.put(order, "cancelled")
+    with fails("conflict", "invalid"), w.db.resume(handle) as webhook:
+        webhook.scan_iter(prefix=w.key)
+        webhook.put(order, "paid")
+        webhook.get(w.key + "seat")
+    assert w.db.get(order) == "cancelled"
+
+
+@case()
+def a_commit_reads_nothing_for_a_scan_that_is_still_open(w: World) -> None:
+    with w.db.transaction() as txn:
+        txn.get(w.key + "other")
+        txn.scan_iter(prefix=w.key)
+        w.db.put(w.key, "5")
+        txn.add(w.key, 1)
+    assert w.db.get(w.key) == "6"
+
+
+@case()
+def a_scan_is_no_write(w: World) -> None:
+    w.db.put(w.key, "ann")
+    with w.db.transaction() as txn:
+        assert txn.scan_iter(prefix=w.key).read() == [(w.key, "ann")]
+        txn.scan_iter(prefix=w.key)
+        assert txn.commit() == 0
+
+
+@case(heavy=True)
+def paged_scans_of_a_snapshot_each_keep_their_place(w: World) -> None:
+    rows = [(f"{w.key}{index:04}", "old") for index in range(2100)]
+    w.db.run(lambda txn: txn.put_all(rows))
+    with w.db.snapshot() as now:
+        up, down = now.scan_iter(prefix=w.key), now.scan_iter(prefix=w.key, reverse=True)
+        first = up.read(1100), down.read(1100)
+        w.db.delete(rows[-1][0])
+        assert (first[0] + up.read(), first[1] + down.read()) == (rows, rows[::-1])
+
+
+@case(heavy=True)
+def a_scan_whose_earlier_rows_do_not_fit_in_the_gateway_fails_and_its_transaction_goes_on(w: World) -> None:
+    keys = [f"{w.key}{index:02}" for index in range(24)]
+    w.db.run(lambda txn: txn.put_all([(key, "x" * 2**20) for key in keys]))
+    with w.client(w.gateway("--memory-mib", "16")).transaction() as txn:
+        scan = txn.scan_iter(prefix=w.key)
+        txn.put_all([(key, "small") for key in keys])
+        with fails("overloaded"):
+            scan.read(1)
+        assert txn.scan_iter(prefix=w.key).read() == [(key, "small") for key in keys]
+    assert w.db.get(keys[-1]) == "small"

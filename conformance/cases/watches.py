@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+from harness.proxy import Proxy
 from harness.remote import fails, tries
 from harness.servers import eventually
 from harness.world import World, case, later
@@ -185,3 +186,57 @@ def an_answer_that_takes_a_gateway_longer_than_the_timeout_arrives(w: World, gat
         link.bytes_per_second["replies"] = 150_000
     watch = w.client(*(gateway for gateway, _ in started), timeout_ms=3000).watch(since=str(since))
     eventually(lambda: tries(lambda: watch.values(1), "unavailable") == [value], 150)
+
+
+@case(heavy=True)
+def watches_that_open_together_share_their_calls_and_cost_no_lease(w: World) -> None:
+    watches, shards, least_call_bytes = 200, 128, 20
+    w.use_own_cluster("--shards", str(shards))
+    gateway, [link] = w.gateway_with_links()
+    db = w.client(gateway, timeout_ms=60_000)
+    with db.transaction() as txn:
+        txn.lock(["order"])
+        txn.put("order", "paid")
+        before = link.bytes_read["requests"]
+        link.cut("replies")
+        opening = [later(db.watch, prefix=f"seat/{{{show}}}/") for show in range(watches)]
+        w.wait(0.5)
+        link.heal()
+        opened = [watch.result() for watch in opening]
+        assert link.bytes_read["requests"] - before < watches * shards * least_call_bytes
+    w.db.run(lambda txn: txn.put_all([(f"seat/{{{show}}}/1", str(show)) for show in range(watches)]))
+    assert [watch.values(1) for watch in opened] == [[str(show)] for show in range(watches)]
+
+
+@case(name=[None, "outbox"])
+def a_watch_behind_one_address_leaves_a_gateway_that_is_cut_off(w: World, name: str | None) -> None:
+    gateway, links = w.gateway_with_links()
+    balancer = Proxy(gateway.address)
+    watch = w.client(balancer, timeout_ms=2000).watch(prefix=w.key, **({"name": w.key + name} if name else {}))
+    balancer.targets = [w.cluster.gateway]
+    for link in links:
+        link.cut()
+    w.db.put(w.key, "sold")
+    eventually(lambda: tries(lambda: watch.values(1), "unavailable") == ["sold"])
+
+
+@case(manual_ack=[False, True])
+def a_busy_consumer_does_not_notice_that_a_proxy_has_ended_its_stream(w: World, manual_ack: bool) -> None:
+    with w.client(way := w.proxy()).watch(prefix=w.key, name=w.key, manual_ack=manual_ack) as watch:
+        put_each(w, "abcd")
+        for value in "abc":
+            commit = watch.next()
+            assert commit["writes"] == [(w.key, value)]
+            way.reset()
+            if manual_ack:
+                watch.call("acknowledge", cursor=commit["cursor"])
+        assert watch.values(1) == ["d"]
+    assert w.db.watch(prefix=w.key, name=w.key).values(1) == ["d"]
+
+
+@case()
+def a_name_acknowledges_while_the_application_is_busy(w: World) -> None:
+    watch = w.another_driver().connect([w.cluster.gateway]).watch(prefix=w.key, name=w.key)
+    put_each(w, "ab")
+    assert watch.values(2) == ["a", "b"]
+    eventually(lambda: w.db.watch(prefix=w.key, name=w.key, manual_ack=True).values(1) == ["b"])

@@ -215,3 +215,66 @@ async fn opening_many_watches_does_not_bury_the_runtimes_other_work() {
     }
     assert_eq!(opening.await.unwrap().len(), WATCHES);
 }
+
+#[tokio::test]
+async fn watches_that_open_together_share_their_rounds_and_each_begins_where_it_asked() {
+    const WATCHES: u64 = 64;
+    const WIDTH: u32 = 64;
+    let store = Store::start(|options| Options { nodes: 1, shards: WIDTH, ..options }).await;
+    let db = store.connect(leasehold::Client::builder().timeout(Duration::from_secs(60))).await;
+    let earlier = db.timestamp().await.unwrap();
+    store.put("row", "before").await;
+    let open = async |number: u64| {
+        let mut watch = db.watch(.., [Since::Now, earlier.into()][number as usize % 2]).await.unwrap();
+        if number % 2 == 1 {
+            assert_eq!(rows(&next(&mut watch).await), [("row", some("before"))]);
+        }
+        watch
+    };
+    let watches = futures_util::future::join_all((0..WATCHES).map(open)).await;
+    let calls = db.stats().messages;
+    assert!(calls < WATCHES * u64::from(WIDTH) / 2, "{calls} calls");
+    store.put("row", "after").await;
+    for mut watch in watches {
+        assert_eq!(rows(&next(&mut watch).await), [("row", some("after"))]);
+    }
+}
+
+#[tokio::test]
+async fn a_start_that_cannot_be_honoured_is_refused_beside_others_that_can() {
+    let store = Store::small().await;
+    let now = store.db.timestamp().await.unwrap();
+    let future = Timestamp::from_tick(now.tick() + 3_600_000_000);
+    let first_batch = async |since: Timestamp| store.db.watch(.., since).await?.next_batch().await;
+    let batches = futures_util::future::join_all([now, now, future, now].map(first_batch));
+    let batches = tokio::time::timeout(Duration::from_secs(60), batches).await.unwrap();
+    assert!(matches!(batches[..], [Ok(_), Ok(_), Err(Error::Invalid(_)), Ok(_)]), "{batches:?}");
+}
+
+#[tokio::test]
+async fn idle_watches_wait_together_for_slow_shards_and_each_tells_of_that() {
+    const WATCHES: u64 = 100;
+    let store = Store::small().await;
+    let (db, links) = store.connect_through_proxies(leasehold::Client::builder()).await;
+    let mut watches = Vec::new();
+    for _ in 0..WATCHES {
+        watches.push(db.watch(.., Since::Now).await.unwrap());
+    }
+    for _ in 0..3 {
+        futures_util::future::try_join_all(watches.iter_mut().map(Watch::next_batch)).await.unwrap();
+    }
+    let before = db.stats().messages;
+    links.to(0).set_inbound(leasehold_local::Flow::Hold);
+    while !watches.iter().all(|watch| watch.stall().is_some_and(|stall| stall.waited >= Duration::from_secs(2))) {
+        let waits = futures_util::future::join_all(watches.iter_mut().map(Watch::next));
+        assert!(tokio::time::timeout(Duration::from_millis(100), waits).await.is_err());
+    }
+    assert!(!watches[0].stall().unwrap().shards.is_empty());
+    links.heal();
+    store.put("row", "after").await;
+    for watch in &mut watches {
+        assert_eq!(rows(&next(watch).await), [("row", some("after"))]);
+    }
+    let calls = db.stats().messages - before;
+    assert!(calls < WATCHES * u64::from(SHARDS), "{calls} calls");
+}

@@ -18,6 +18,8 @@ use tokio::time::timeout;
 const AT_ONCE: usize = 256;
 /// Calls that take longer, as to a shard that is down, keep no others waiting.
 const TURN: Duration = Duration::from_millis(50);
+/// Unless that is most of a wide round. The nodes are then slow, and more rounds would only take their time from leases.
+const LONGEST_TURN: Duration = Duration::from_secs(2);
 
 pub(super) type Ended = Result<(FeedCall, Result<Reply>), JoinError>;
 
@@ -60,15 +62,19 @@ impl Calls {
         let (line, sender, application) = (line.clone(), self.sender.clone(), Handle::current());
         let start = async move {
             let (mut waiting, mut running) = (calls.into_iter(), JoinSet::new());
-            let places = line.acquire_many(waiting.len().min(AT_ONCE) as u32).await;
+            let all = waiting.len();
+            let places = line.acquire_many(all.min(AT_ONCE) as u32).await;
             while waiting.len() > 0 {
                 for call in waiting.by_ref().take(AT_ONCE) {
                     running.spawn_on(call, &application);
                 }
-                _ = timeout(TURN, pass_on(&mut running, &sender)).await;
+                _ = timeout(TURN, pass_on(&mut running, 0, &sender)).await;
+            }
+            if all >= AT_ONCE {
+                _ = timeout(LONGEST_TURN, pass_on(&mut running, all / 2, &sender)).await;
             }
             drop(places);
-            pass_on(&mut running, &sender).await;
+            pass_on(&mut running, 0, &sender).await;
         };
         self.starters.spawn_on(start, own);
     }
@@ -87,8 +93,11 @@ impl Calls {
     }
 }
 
-async fn pass_on(running: &mut JoinSet<(FeedCall, Result<Reply>)>, to: &mpsc::UnboundedSender<Ended>) {
-    while let Some(ended) = running.join_next().await {
+/// Until only so many are `left`.
+async fn pass_on(running: &mut JoinSet<(FeedCall, Result<Reply>)>, left: usize, to: &mpsc::UnboundedSender<Ended>) {
+    while running.len() > left
+        && let Some(ended) = running.join_next().await
+    {
         _ = to.send(ended);
     }
 }

@@ -3,38 +3,67 @@
 //! Invariant: a member's inbox has every commit of its range between the cursor that it joined with and the inbox's own.
 //!
 //! So the shards do the same work for one such watch as for hundreds. A member that does not empty its inbox is let go,
-//! and reads by itself until it has caught up. So are they all if the hub falls behind, or a busy range would hold up the
-//! quiet ones.
+//! and reads by itself until it has caught up. So are the busy ones if the hub falls behind, or they would hold up the quiet
+//! ones. Nobody is let go because the primaries are slow to list: each would then ask them all again.
+//!
+//! Watches that open together share a hub too. It is another, since their cursors may be old.
 
 use super::calls::Line;
 use super::memory::Share;
 use super::reader::Reader;
+use super::{Stall, WatchMemory};
 use crate::{Client, Committed, Cursor};
 use leasehold_proto::{MAX_RANGES, Ranges};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, timeout};
 
-/// A hub that has not reached the present for this long lets its members go. Each then tells of its own stall.
+/// How long a hub may be behind, or wait for values, before it lets members go.
 const PATIENCE: Duration = Duration::from_secs(1);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
 pub(crate) struct Hubs {
     doors: Mutex<Vec<Door>>,
     /// For the watches that read by themselves.
     pub(super) line: Line,
+    /// One new watch at a time begins by itself, which is the quickest way.
+    alone: Arc<Semaphore>,
+}
+
+impl Default for Hubs {
+    fn default() -> Hubs {
+        Hubs { doors: Mutex::default(), line: Line::default(), alone: Arc::new(Semaphore::new(1)) }
+    }
+}
+
+impl Hubs {
+    pub(super) fn begin_alone(&self) -> Option<OwnedSemaphorePermit> {
+        self.alone.clone().try_acquire_owned().ok()
+    }
+}
+
+/// Whom a hub reads for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    /// Watches that have just been current.
+    Current,
+    /// Watches that have yet to be.
+    New,
 }
 
 struct Door {
     part: (u32, u32),
+    kind: Kind,
     joining: mpsc::UnboundedSender<Weak<Member>>,
     /// Each member has a clone.
     count: Arc<()>,
 }
 
 pub(super) struct Member {
+    pub kind: Kind,
+    joined_at: Instant,
     ranges: Ranges,
     /// It is given more while its inbox has less than this.
     page: usize,
@@ -51,6 +80,10 @@ struct Inbox {
     /// Set while it has something unread: whether the hub was current then.
     is_new: Option<bool>,
     is_let_go: bool,
+    /// It has been given commits since the hub was last current.
+    is_busy: bool,
+    /// The hub's.
+    stall: Option<Stall>,
 }
 
 pub(super) struct Delivery {
@@ -61,21 +94,41 @@ pub(super) struct Delivery {
 }
 
 impl Member {
-    /// Goes on from where the reader is, which has just been current.
-    pub fn join(reader: &Reader) -> Arc<Member> {
+    /// Goes on from where the reader is, which must be allowed its range.
+    pub fn join(reader: &Reader, kind: Kind) -> Arc<Member> {
         let (share, cursor, part) = (reader.share.sibling(), reader.cursor(), reader.part);
-        let inbox = Mutex::new(Inbox { commits: Vec::new(), bytes: 0, share, cursor, is_new: None, is_let_go: false });
+        let inbox = Mutex::new(Inbox {
+            commits: Vec::new(),
+            bytes: 0,
+            share,
+            cursor,
+            is_new: None,
+            is_let_go: false,
+            is_busy: false,
+            stall: None,
+        });
         let mut doors = reader.client.hubs().doors.lock();
         doors.retain(|door| !door.joining.is_closed());
-        let open = doors.iter().position(|door| door.part == part && Arc::strong_count(&door.count) <= MAX_RANGES);
+        let open = doors
+            .iter()
+            .position(|door| (door.part, door.kind) == (part, kind) && Arc::strong_count(&door.count) <= MAX_RANGES);
         let new = open.is_none().then(|| {
             let (door, joining) = mpsc::unbounded_channel();
-            doors.push(Door { part, joining: door, count: Arc::new(()) });
-            // Each member's own calls have shown that it may read its range.
-            Hub { client: reader.client.unconfined(), part, joining, members: Vec::new() }
+            doors.push(Door { part, kind, joining: door, count: Arc::new(()) });
+            // What new watches have to read can be of any size.
+            let memory = reader.share.memory().filter(|_| kind == Kind::New);
+            Hub { client: reader.client.unconfined(), part, memory, joining, members: Vec::new(), waiting: Vec::new() }
         });
         let (door, ranges, page) = (&doors[open.unwrap_or(doors.len() - 1)], reader.ranges.clone(), reader.page);
-        let member = Arc::new(Member { ranges, page, inbox, has_news: Notify::new(), _counted: door.count.clone() });
+        let member = Arc::new(Member {
+            kind,
+            joined_at: Instant::now(),
+            ranges,
+            page,
+            inbox,
+            has_news: Notify::new(),
+            _counted: door.count.clone(),
+        });
         if door.joining.send(Arc::downgrade(&member)).is_err() {
             member.let_go();
         }
@@ -89,23 +142,36 @@ impl Member {
 
     /// `None` once it has been let go.
     pub async fn next(&self) -> Option<Delivery> {
+        self.wait().await;
+        self.inbox.lock().take()
+    }
+
+    /// Returns whether it has been given anything, and not only let go.
+    pub async fn wait(&self) -> bool {
         loop {
             {
-                let mut inbox = self.inbox.lock();
+                let inbox = self.inbox.lock();
                 if inbox.is_new.is_some() || inbox.is_let_go {
-                    return inbox.take();
+                    return inbox.is_new.is_some();
                 }
             }
             self.has_news.notified().await;
         }
     }
 
+    pub fn stall(&self) -> Option<Stall> {
+        let (stall, most) = (self.inbox.lock().stall.clone()?, self.joined_at.elapsed());
+        Some(Stall { waited: stall.waited.min(most), silent: stall.silent.min(most), ..stall })
+    }
+
     /// Returns whether it stays a member.
     fn deliver(&self, batch: &[Committed], cursor: Cursor, is_current: bool) -> bool {
         let mut guard = self.inbox.lock();
         let inbox = &mut *guard;
+        inbox.stall = None;
         if cursor.place() <= inbox.cursor.place() {
-            return true;
+            // The shards must judge a new cursor that is past the present.
+            return !(is_current && self.kind == Kind::New);
         }
         let own = |committed: &Committed| {
             let writes: Vec<_> =
@@ -117,10 +183,9 @@ impl Member {
         let commits: Vec<_> = unseen.iter().filter_map(own).collect();
         let bytes = inbox.bytes + commits.iter().map(Committed::bytes).sum::<usize>();
         if inbox.bytes >= self.page || !inbox.share.try_grow_to(bytes) {
-            drop(guard);
-            self.let_go();
             return false;
         }
+        inbox.is_busy = !is_current && (inbox.is_busy || !commits.is_empty());
         inbox.commits.extend(commits);
         (inbox.bytes, inbox.cursor, inbox.is_new) = (bytes, cursor, Some(is_current));
         self.has_news.notify_one();
@@ -145,33 +210,70 @@ impl Inbox {
 struct Hub {
     client: Client,
     part: (u32, u32),
+    memory: Option<WatchMemory>,
     joining: mpsc::UnboundedReceiver<Weak<Member>>,
     members: Vec<Weak<Member>>,
+    /// Those that have joined since its reader began.
+    waiting: Vec<Weak<Member>>,
 }
 
 impl Hub {
     async fn run(mut self) {
-        let (mut reader, mut listed, mut current_at) = (self.reader(), self.members.len(), Instant::now());
+        let (mut reader, mut listed, mut behind) = (self.reader(), self.members.len(), Duration::ZERO);
         while let Some(reading) = &mut reader {
-            // A member that meets the same error by itself reports it.
-            let Ok(Ok(batch)) = timeout_at(current_at + PATIENCE, reading.next_batch()).await else { break };
-            let (cursor, is_current) = (reading.cursor(), reading.is_current());
-            current_at = if is_current { Instant::now() } else { current_at };
-            self.members.retain(|member| member.upgrade().is_some_and(|it| it.deliver(&batch, cursor, is_current)));
-            if !self.joining.is_empty() || self.members.len() < listed {
+            let (began, was_behind) = (Instant::now(), reading.has_listed());
+            let batch = timeout(BETWEEN_LOOKS, reading.next_batch()).await;
+            behind += began.elapsed() * u32::from(was_behind || batch.is_ok());
+            self.waiting.extend(std::iter::from_fn(|| self.joining.try_recv().ok()));
+            self.waiting.retain(|member| member.strong_count() > 0);
+            match &batch {
+                // A member that meets the same error by itself reports it.
+                Ok(Err(_)) => break,
+                Ok(Ok(batch)) => {
+                    let (cursor, is_current) = (reading.cursor(), reading.is_current());
+                    behind *= u32::from(!is_current);
+                    self.retain(|member| member.deliver(batch, cursor, is_current));
+                }
+                Err(_) => {
+                    let stall = reading.stall();
+                    self.members.retain(|member| member.strong_count() > 0);
+                    self.members
+                        .iter()
+                        .chain(&self.waiting)
+                        .filter_map(Weak::upgrade)
+                        .for_each(|it| it.inbox.lock().stall.clone_from(&stall));
+                }
+            }
+            let has_fallen_behind = behind >= PATIENCE;
+            if has_fallen_behind {
+                let any_busy = self.members.iter().filter_map(Weak::upgrade).any(|it| it.inbox.lock().is_busy);
+                self.retain(|member| any_busy && !member.inbox.lock().is_busy);
+                behind = Duration::ZERO;
+            }
+            // A round that is under way is not begun again, or none might end while members come and go.
+            let may_change = batch.is_ok() || has_fallen_behind || self.members.is_empty();
+            if may_change && (!self.waiting.is_empty() || self.members.len() < listed) {
                 (reader, listed) = (self.reader(), self.members.len());
             }
         }
     }
 
+    /// Lets the others go.
+    fn retain(&mut self, stays: impl Fn(&Member) -> bool) {
+        let members = std::mem::take(&mut self.members).into_iter().filter_map(|member| member.upgrade());
+        for member in members {
+            if stays(&member) { self.members.push(Arc::downgrade(&member)) } else { member.let_go() }
+        }
+    }
+
     /// Takes in the newcomers, and reads from the earliest member's cursor.
     fn reader(&mut self) -> Option<Reader> {
-        self.members.extend(std::iter::from_fn(|| self.joining.try_recv().ok()));
+        self.members.extend(self.waiting.drain(..).chain(std::iter::from_fn(|| self.joining.try_recv().ok())));
         let members: Vec<_> = self.members.iter().filter_map(Weak::upgrade).collect();
         let cursor = members.iter().map(|member| member.inbox.lock().cursor).min_by_key(|cursor| cursor.place())?;
         let page = members.iter().map(|member| member.page).max()?;
         let ranges = Ranges::union(members.iter().flat_map(|member| member.ranges.0.clone()));
-        let mut reader = Reader::new(self.client.clone(), ranges, self.part, cursor, page, None).ok()?;
+        let mut reader = Reader::new(self.client.clone(), ranges, self.part, cursor, page, self.memory.clone()).ok()?;
         // Behind the others it would fall back, and add its members to them.
         reader.line = Line::default();
         Some(reader)
@@ -182,7 +284,7 @@ impl Drop for Hub {
     fn drop(&mut self) {
         // Whoever joins from now on starts another.
         self.joining.close();
-        let newcomers = std::iter::from_fn(|| self.joining.try_recv().ok());
+        let newcomers = self.waiting.drain(..).chain(std::iter::from_fn(|| self.joining.try_recv().ok()));
         self.members.drain(..).chain(newcomers).filter_map(|member| member.upgrade()).for_each(|it| it.let_go());
     }
 }

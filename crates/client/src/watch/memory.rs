@@ -35,9 +35,13 @@ impl Share {
         Share(memory.map(|memory| (memory.clone(), memory.free.try_acquire_many_owned(0).expect("it is never closed"))))
     }
 
+    pub fn memory(&self) -> Option<WatchMemory> {
+        self.0.as_ref().map(|(memory, _)| memory.clone())
+    }
+
     /// An empty one, of the same memory.
     pub fn sibling(&self) -> Share {
-        Share::new(self.0.as_ref().map(|(memory, _)| memory.clone()))
+        Share::new(self.memory())
     }
 
     pub fn try_grow_to(&mut self, bytes: usize) -> bool {

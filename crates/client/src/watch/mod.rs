@@ -14,13 +14,14 @@ pub use memory::WatchMemory;
 pub use open::{Since, WatchOptions};
 
 use crate::{Committed, Cursor, Result};
-use hub::{Delivery, Member};
+use hub::{Delivery, Kind, Member};
 use leasehold_proto::GroupId;
 use reader::Reader;
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 
 /// The committed transactions that wrote to a range, each whole, in the order of their timestamps.
@@ -31,6 +32,10 @@ pub struct Watch {
     reader: Reader,
     /// While it is current, a [hub] reads for it, and `reader` only follows.
     member: Option<Arc<Member>>,
+    /// It has yet to read, and may well have little to.
+    is_new: bool,
+    /// While it makes its first calls by itself.
+    alone: Option<OwnedSemaphorePermit>,
     consumer: Consumer,
     manual_ack: bool,
     /// What is left of the last batch, and the cursor before it.
@@ -76,6 +81,8 @@ impl Watch {
         Watch {
             reader,
             member: None,
+            is_new: true,
+            alone: None,
             consumer,
             manual_ack,
             unread: VecDeque::new(),
@@ -115,13 +122,14 @@ impl Watch {
 
     /// After a `next` call that was given up: what it was waiting for, if that has taken over a second.
     pub fn stall(&self) -> Option<Stall> {
-        self.reader.stall()
+        self.member.as_ref().map_or_else(|| self.reader.stall(), |member| member.stall())
     }
 
     /// Frees its memory, and goes back to a cursor that it has given since it was last asked for more.
     #[doc(hidden)]
     pub fn rewind(&mut self, cursor: Cursor) {
-        (self.member, self.unread) = Default::default();
+        self.is_new |= self.member.is_some();
+        (self.member, self.alone, self.unread) = Default::default();
         self.reader.seek(cursor);
     }
 
@@ -143,19 +151,43 @@ impl Watch {
         Ok(())
     }
 
+    /// A new watch reads by itself only if no other new one does. One that may not read its range is for the shards to refuse.
+    fn begin(&mut self) {
+        if std::mem::take(&mut self.is_new) && self.reader.is_allowed() {
+            self.alone = self.reader.client.hubs().begin_alone();
+            self.member = self.alone.is_none().then(|| Member::join(&self.reader, Kind::New));
+        }
+    }
+
+    /// Returns once every primary has been read at its cursor.
+    async fn call_shards(&mut self) -> Result<()> {
+        self.begin();
+        if let Some(member) = &self.member
+            && member.wait().await
+        {
+            return Ok(());
+        }
+        self.member = None;
+        self.reader.call_shards().await.inspect(|()| self.alone = None)
+    }
+
     /// With whether it reaches the present.
     async fn receive(&mut self) -> Result<(Vec<Committed>, bool)> {
+        self.begin();
         if let Some(member) = &self.member {
             self.reader.share.shrink_to(0);
             if let Some(Delivery { commits, share, cursor, is_current }) = member.next().await {
                 self.reader.seek(cursor);
                 self.reader.share = share;
+                if is_current && member.kind == Kind::New {
+                    self.member = Some(Member::join(&self.reader, Kind::Current));
+                }
                 return Ok((commits, is_current));
             }
             self.member = None;
         }
         let commits = self.reader.next_batch().await?;
-        self.member = self.reader.is_light().then(|| Member::join(&self.reader));
+        (self.member, self.alone) = (self.reader.is_light().then(|| Member::join(&self.reader, Kind::Current)), None);
         Ok((commits, self.reader.is_current()))
     }
 }

@@ -217,7 +217,13 @@ impl Client {
             // A primary that has not been read at the new timestamp could still commit below it.
             let limit = self.settings().timeout;
             let silent = |_| Error::Unavailable(format!("no answer within {} ms", limit.as_millis()));
-            timeout(limit, all_parts.as_mut().unwrap_or(&mut watch.reader).call_shards()).await.map_err(silent)??;
+            let called = async {
+                match &mut all_parts {
+                    Some(reader) => reader.call_shards().await,
+                    None => watch.call_shards().await,
+                }
+            };
+            timeout(limit, called).await.map_err(silent)??;
         }
         Ok(Ok(watch))
     }

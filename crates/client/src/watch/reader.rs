@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 const PAUSE: Duration = Duration::from_micros(FEED_PAUSE);
 const IDLE: Duration = Duration::from_micros(FEED_IDLE);
+const IDLE_FOR_EACH_SHARD: Duration = Duration::from_millis(2);
 
 /// Longer than an election takes.
 const STALL: Duration = Duration::from_secs(1);
@@ -41,6 +42,8 @@ pub(super) struct Reader {
     next_call_at: Instant,
     /// Until then only news ends the pause.
     idle_until: Instant,
+    /// When it last began to ask the primaries.
+    listed_at: Instant,
     /// When it first asked for what it still lacks, or last had a part of that. On a slow link a round takes long.
     asked_at: Option<Instant>,
 }
@@ -54,8 +57,9 @@ impl Reader {
         page: usize,
         memory: Option<WatchMemory>,
     ) -> Result<Reader> {
+        let feed = Feed::new(&client.map(), ranges.clone(), part, cursor)?.with_page(page);
         Ok(Reader {
-            feed: Feed::new(&client.map(), ranges.clone(), part, cursor)?.with_page(page),
+            feed: if client.permissions.is_none() { feed.unlimited() } else { feed },
             news: client.pool().feed_news.subscribe(),
             line: client.hubs().line.clone(),
             client,
@@ -70,6 +74,7 @@ impl Reader {
             wanted_share: JoinSet::new(),
             next_call_at: Instant::now(),
             idle_until: Instant::now(),
+            listed_at: Instant::now(),
             asked_at: None,
         })
     }
@@ -80,6 +85,16 @@ impl Reader {
 
     pub fn is_current(&self) -> bool {
         self.feed.is_current()
+    }
+
+    /// Whether every primary has answered, so that it waits only for values.
+    pub fn has_listed(&self) -> bool {
+        self.feed.has_listed()
+    }
+
+    pub fn is_allowed(&self) -> bool {
+        let Some(permissions) = &self.client.permissions else { return true };
+        self.ranges.0.iter().all(|(start, end)| permissions.read_range(start, end.as_deref()).is_ok())
     }
 
     /// Whether one batch has brought it to the present. A hub would let go of a member that gets several at a time.
@@ -112,7 +127,7 @@ impl Reader {
             if let Some(batch) = self.feed.take() {
                 let pause = |lasting, applies| Instant::now() + if applies { lasting } else { Duration::ZERO };
                 self.next_call_at = pause(Duration::from_micros(self.feed.pause()), self.feed.is_current());
-                (self.idle_until, self.asked_at) = (pause(IDLE, self.feed.is_idle()), None);
+                (self.idle_until, self.asked_at) = (pause(self.idle(), self.feed.is_idle()), None);
                 self.stretch = if was_current { 1 } else { self.stretch + 1 };
                 self.fetch_ahead(batch.iter().map(Committed::bytes).sum());
                 return Ok(batch);
@@ -120,6 +135,12 @@ impl Reader {
             self.pause().await;
             unless_transient(self.await_reply().await)?;
         }
+    }
+
+    /// Shards that are slow to say that nothing has committed are asked that less often, the more there are.
+    fn idle(&self) -> Duration {
+        let longest = IDLE_FOR_EACH_SHARD * self.feed.layout();
+        (4 * self.listed_at.elapsed()).min(longest).max(IDLE)
     }
 
     /// Has the shards work while the application handles a batch of this size, if there is memory for that.
@@ -165,6 +186,7 @@ impl Reader {
             let Some(request) = self.feed.request(call) else { continue };
             if let (Request::ListCommits(_), None) = (&request, repeated_after) {
                 self.news.mark_unchanged();
+                self.listed_at = Instant::now();
             }
             let (client, layout) = (self.client.clone(), self.feed.layout());
             calls.push(async move {

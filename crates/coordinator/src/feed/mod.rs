@@ -47,6 +47,9 @@ const PAGES_IN_ROUND: usize = 16;
 /// transactions, it is begun again with fewer.
 const PAGES_IN_BATCHES: usize = 64;
 
+/// With more ranges, it costs the primaries more to be sent them than to list all their commits.
+const MOST_LISTED_RANGES: usize = 16;
+
 /// The most batches that are fetched at once.
 const MOST_DEPTH: usize = 12;
 
@@ -96,6 +99,10 @@ pub struct FeedCall {
 
 pub struct Feed {
     ranges: Ranges,
+    /// The only shards that have keys of those, in order, if that is known.
+    owners: Option<Vec<GroupId>>,
+    /// What the primaries are asked about in their place.
+    all_keys: Option<Ranges>,
     part: (u32, u32),
     /// The one that it asks under, and the highest that a shard has named.
     layout: Layout,
@@ -123,6 +130,8 @@ impl Feed {
         Feed::check_part(map, part)?;
         let mut feed = Feed {
             ranges,
+            owners: None,
+            all_keys: None,
             part,
             layout: 0,
             heard_layout: 0,
@@ -164,7 +173,7 @@ impl Feed {
         if map.layout > self.layout {
             let shards = map.born().filter(|&shard| map.ancestor(shard, parts) % parts == index);
             self.listing.set_shards(shards, self.cursor);
-            self.layout = map.layout;
+            (self.layout, self.owners) = (map.layout, self.ranges.shards(map));
             // What has been listed names shards under the old layout.
             self.seek(self.cursor);
         }
@@ -193,6 +202,12 @@ impl Feed {
     pub fn with_page(mut self, bytes: usize) -> Feed {
         self.page = bytes.clamp(1, limits::CHUNK_BYTES);
         Feed { most_in_batch: self.most_listed(), ..self }
+    }
+
+    /// For a client that may read every key. If it has many ranges, it then sorts out the primaries' lists by itself.
+    pub fn unlimited(self) -> Feed {
+        let all_keys = (self.ranges.0.len() > MOST_LISTED_RANGES).then(|| Ranges(vec![(Key::new(), None)]));
+        Feed { all_keys, ..self }
     }
 
     fn most_listed(&self) -> usize {
@@ -253,7 +268,10 @@ impl Feed {
     pub fn request(&self, call: FeedCall) -> Option<Request> {
         match self.batches.iter().find(|batch| batch.round == call.round) {
             Some(batch) => batch.request(call.shard, &self.ranges).map(Request::ListWrites),
-            None => self.listing.request(call, &self.ranges, self.page).map(Request::ListCommits),
+            None => self
+                .listing
+                .request(call, self.all_keys.as_ref().unwrap_or(&self.ranges), self.page)
+                .map(Request::ListCommits),
         }
     }
 
@@ -265,7 +283,15 @@ impl Feed {
     /// Takes the reply to the call's last request.
     pub fn answer(&mut self, call: FeedCall, response: Response) -> Result<(), Error> {
         match (response, self.batches.iter_mut().find(|batch| batch.round == call.round)) {
-            (Response::Commits(commits), None) => self.is_all_batched &= !self.listing.add(call, commits, self.cursor),
+            (Response::Commits(mut listed), None) => {
+                if let (Some(_), Some(owners)) = (&self.all_keys, &self.owners) {
+                    listed.commits.retain_mut(|(.., shards)| {
+                        shards.retain(|shard| owners.binary_search(shard).is_ok());
+                        !shards.is_empty()
+                    });
+                }
+                self.is_all_batched &= !self.listing.add(call, listed, self.cursor);
+            }
             (Response::Writes(listed), Some(batch)) => batch.add(call.shard, listed),
             (Response::Writes(_), None) => {}
             (Response::Moved { layout }, _) => self.heard_layout = self.heard_layout.max(layout),

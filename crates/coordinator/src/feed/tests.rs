@@ -103,3 +103,20 @@ fn many_shards_are_asked_seldom_and_about_many_commits() {
     let Cost { calls, most_bytes, .. } = shards.consume(limits::CHUNK_BYTES, |_| false);
     assert!(calls < shards.commits / 6 && most_bytes < 100 << 20, "{calls} calls, {most_bytes} bytes");
 }
+
+#[test]
+fn a_feed_of_many_ranges_sends_the_primaries_one_and_asks_only_their_owners_for_values() {
+    let shards = Shards { count: 64, commits: 64, value: |_| b"sold" };
+    let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 64, 1, 60_000).unwrap();
+    let show = |show| (Key::from(format!("seat/{{{show}}}/")), Some(Key::from(format!("seat/{{{show}}}0"))));
+    let ranges = Ranges::union((0..20).map(show));
+    let mut feed = Feed::new(&map, ranges.clone(), (0, 1), Cursor::after(1, Timestamp(0))).unwrap().unlimited();
+    for call in Vec::from_iter(feed.calls(0)) {
+        let request = feed.request(call).unwrap();
+        assert!(matches!(&request, Request::ListCommits(list) if list.ranges.0.len() == 1));
+        feed.answer(call, shards.answer(call.shard.into(), request)).unwrap();
+    }
+    let asks_for_all = |call| matches!(feed.request(call), Some(Request::ListWrites(list)) if list.ranges == ranges);
+    assert!(feed.calls(0).all(asks_for_all));
+    assert_eq!(Some(Vec::from_iter(feed.calls(0).map(|call| call.shard))), ranges.shards(&map));
+}
