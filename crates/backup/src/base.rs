@@ -96,6 +96,8 @@ impl Begun {
 /// A whole base. No key is in two of its parts, and those of one source are in the order of their keys.
 #[derive(Clone, Debug)]
 pub struct Base {
+    /// The one that it came from.
+    pub cluster: u64,
     pub summary: Summary,
     pub skipped: Vec<Skipped>,
     pub parts: Vec<RowPart>,
@@ -108,8 +110,8 @@ impl Base {
         let begun = Begun::replay(read.into_iter().map(|(entry, _)| entry));
         match (begun.map(|begun| (begun.summary(), begun)), rest) {
             (_, Some(damage)) => Err(damage),
-            (Some((summary, Begun { skipped, parts, slots: Some(slots), .. })), None) => {
-                Ok(Base { summary, skipped, parts, slots })
+            (Some((summary, Begun { cluster, skipped, parts, slots: Some(slots), .. })), None) => {
+                Ok(Base { cluster, summary, skipped, parts, slots })
             }
             _ => Err(anyhow!("{name}: {ENDS_EARLY}")),
         }

@@ -36,6 +36,8 @@ pub struct Subscription {
     /// When the consumer will count as behind, unless it reaches the present again.
     behind_at: Micros,
     was_behind: bool,
+    /// The name is no longer its own, so it must not go on.
+    ended: Option<Error>,
 }
 
 /// Watches share connections and requests, so one that the nodes would refuse must not begin.
@@ -71,6 +73,7 @@ impl Subscription {
             has_failed: false,
             behind_at: now + HEAD_START,
             was_behind: false,
+            ended: None,
         })
     }
 
@@ -164,6 +167,7 @@ impl Subscription {
     }
 
     fn moved_to(&self, cursor: Cursor, last_commit: Option<Cursor>) -> Result<Bookmark, Error> {
+        self.ended.clone().map_or(Ok(()), Err)?;
         let place = cursor.place_in(self.cluster)?.max(self.bookmark.place);
         let last_commit = last_commit.map(|cursor| cursor.place_in(self.cluster)).transpose()?;
         let quiet_since =
@@ -213,7 +217,13 @@ impl Subscription {
     }
 
     pub fn answer(&mut self, response: Response) -> Result<(), Error> {
-        let Response::Bookmark(bookmark, confirmed_at, _) = response else { return Err(refusal(response)) };
+        let Response::Bookmark(bookmark, confirmed_at, _) = response else {
+            // After any other refusal, the shards say whether its history has gone.
+            return Err(match response {
+                Response::Replaced => self.ended.insert(Error::TooOld).clone(),
+                response => refusal(response),
+            });
+        };
         // Another run has stepped back. To repeat what this one has already reported would undo that.
         if bookmark.place < self.bookmark.place && self.confirmed.is_some_and(|it| it.place >= self.bookmark.place) {
             self.skipped_to = self.skipped_to.max(Some(self.bookmark.quiet_since));

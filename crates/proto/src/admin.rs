@@ -37,6 +37,8 @@ pub enum Command {
     Finalize(Format),
     /// `DropConsumer`, but refused if the name has been opened since this timestamp. So a late copy spares its next run.
     DropConsumerUnlessStale(crate::format::New<7, (String, crate::Timestamp)>),
+    /// To [`crate::META`], before a restore writes another cluster's rows: that cluster's consumers are lost.
+    Restored(crate::format::New<8>),
 }
 
 /// Bulk work for a node's background threads. It may hold credentials.

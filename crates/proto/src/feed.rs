@@ -242,6 +242,9 @@ pub enum Subscribe {
     /// [`Subscribe::Advance`] by one that began past commits which are not acknowledged. It adds the quiet stretch from where
     /// it began, which keeps that cursor good and acknowledges nothing.
     AdvanceAhead(crate::format::New<7, (Bookmark, Timestamp, Bookmark)>),
+    /// By one whose cursor is another cluster's. It changes nothing. The answer is `TooOld` if this cluster has been restored
+    /// from another, and otherwise `Done`.
+    FromElsewhere(crate::format::New<8>),
 }
 
 /// [`Subscribe::Open`] or [`Subscribe::Reopen`].
@@ -272,7 +275,7 @@ pub struct ConsumerInfo {
     pub silent_ms: u64,
     /// Its history has been given up.
     pub lost: bool,
-    /// It has been refused, since a repair may have lost its bookmark and it has not said where it begins.
+    /// It has been refused, since a repair or a restore may have lost its bookmark and it has not said where it begins.
     pub needs_place: bool,
 }
 

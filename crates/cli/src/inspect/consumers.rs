@@ -46,7 +46,7 @@ impl Consumer {
         let (name, lag, keep) = (&self.name, time(self.lag_ms), time(self.keep_ms));
         let (what, advice) = match self.lost {
             _ if self.needs_place => (
-                "has been refused, since a repair of the meta group may have lost its place".into(),
+                "has been refused, since a restore, or a repair of the meta group, may have lost its place".into(),
                 "Start it once from a cursor or a snapshot",
             ),
             true => (format!("is {lag} behind, and its history has been given up"), "Start it from a new snapshot"),

@@ -9,7 +9,8 @@ use super::{Consumer, Watch, WatchMemory};
 use crate::driver::micros;
 use crate::{Client, Cursor, Error, Range, Result, Timestamp};
 use leasehold_coordinator::Subscription;
-use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, META, Ranges, Response, Subscriber, limits};
+use leasehold_proto::format::New;
+use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, META, Ranges, Request, Response, Subscribe, Subscriber, limits};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -189,7 +190,7 @@ impl Client {
             Some(Since::After(at)) => Some(Cursor::after(map.cluster, at)),
             Some(Since::Cursor(cursor)) => Some(cursor),
         };
-        self.before_refusing(from.map(|cursor| cursor.cluster)).await?;
+        self.expect_not_restored_since(&who, from).await?;
         let subscription = match from.filter(|_| !who.named) {
             Some(cursor) => Subscription::new(&map, who, cursor, 0)?,
             None => {
@@ -228,6 +229,19 @@ impl Client {
         Ok(Ok(watch))
     }
 
+    /// In a cluster that has been restored from another, a foreign cursor is no mistake: its history has gone.
+    async fn expect_not_restored_since(&self, who: &Subscriber, cursor: Option<Cursor>) -> Result<()> {
+        self.before_refusing(cursor.map(|cursor| cursor.cluster)).await?;
+        if cursor.is_none_or(|cursor| cursor.cluster == self.map().cluster) || !self.map().has(8) {
+            return Ok(());
+        }
+        let request = Request::Subscribe(Box::new(who.clone()), Subscribe::FromElsewhere(New(())));
+        match self.call_leader(META, request).await?.response {
+            Response::Done => Ok(()),
+            refusal => Err(refusal.into()),
+        }
+    }
+
     /// There may be a part for each shard, also for those that this client has yet to hear of.
     async fn map_for(&self, who: &Subscriber) -> Result<Arc<ClusterMap>> {
         self.learn_of(who.part.1.saturating_sub(1)).await?;
@@ -246,9 +260,9 @@ impl Client {
         cursor: Cursor,
         heard: Option<Timestamp>,
     ) -> Result<Acknowledged> {
-        self.before_refusing(Some(cursor.cluster)).await?;
         let who = options.subscriber(self, range);
         let who = Subscriber { name: id.map_or(who.name, |id| format!("watch-{id:016x}")), ..who };
+        self.expect_not_restored_since(&who, Some(cursor)).await?;
         let mut subscription = Subscription::new(&*self.map_for(&who).await?, who, quiet_since, 0)?;
         subscription.handled(cursor, None)?;
         let period = subscription.period();

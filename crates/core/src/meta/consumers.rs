@@ -13,6 +13,9 @@
 //! Once a repair may have lost names, a new one cannot be told from one of those. Unless it says where it begins, it counts as lost.
 //! A name that survives may have come further than its bookmark says, so all history that is left is kept for it. It may also
 //! have stepped back, so it too must say where it is.
+//!
+//! A restore from another cluster has lost all that cluster's names in the same way. One of them may have come here before the
+//! restore did, and been taken for a new one. So a name that began at the present, and has had no commit, is lost too.
 
 use super::shares::full_pool;
 use super::timeline::Timeline;
@@ -50,6 +53,18 @@ pub struct Consumer {
     doubted_at: Timestamp,
     /// A quiet stretch past the bookmark.
     ahead: Since<7, Option<Box<Bookmark>>>,
+    origin: Since<8, Origin>,
+}
+
+/// How a name came by its first place.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Origin {
+    #[default]
+    Stated,
+    /// It gave none, and was taken for a new one.
+    Assumed,
+    /// A restore has since shown that it may be another cluster's. Even a run that is open must begin anew.
+    Disproved,
 }
 
 /// The replicated part.
@@ -60,6 +75,8 @@ pub struct Bookmarks {
     floor: Timestamp,
     /// After a repair that may have lost names: those that have been dropped since. Only they are known to be new.
     vacant: Option<BTreeSet<String>>,
+    /// When a restore from another cluster last began, or none. An earlier place may be in that cluster's feed.
+    restored_at: Since<8, Timestamp>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,6 +86,7 @@ pub enum Update {
     /// The end of a repair that may have lost names and bookmarks.
     Repaired(Timestamp),
     Dropped(String),
+    Restored(New<8, Timestamp>),
 }
 
 impl Bookmarks {
@@ -82,6 +100,14 @@ impl Bookmarks {
                 for consumer in self.consumers.values_mut().filter(|it| it.named && !it.forgotten) {
                     if consumer.bookmark.place.complete_through().max(consumer.doubted_at) >= self.floor {
                         consumer.doubted_at = at;
+                    }
+                }
+            }
+            Update::Restored(New(at)) => {
+                (self.vacant, self.restored_at) = (Some(BTreeSet::new()), Since(at));
+                for consumer in self.consumers.values_mut() {
+                    if consumer.origin.0 == Origin::Assumed && consumer.bookmark.quiet_since <= consumer.began {
+                        (consumer.origin, consumer.forgotten) = (Since(Origin::Disproved), true);
                     }
                 }
             }
@@ -102,6 +128,8 @@ pub struct Consumers {
     bookmarks: Bookmarks,
     updates: Vec<Update>,
     window_ms: u64,
+    /// Until then no origin is recorded.
+    pub has_format_8: bool,
     /// Nobody counts as silent from before this. It was last known to be listening at the second.
     listening: (u64, u64),
     heard_at: BTreeMap<Id, u64>,
@@ -113,7 +141,7 @@ impl Consumers {
     pub fn new(bookmarks: Bookmarks, window_ms: u64, now_ms: u64) -> Consumers {
         let (updates, heard_at, dropped_until, next_cut_at) = Default::default();
         let listening = (now_ms, now_ms);
-        Consumers { bookmarks, updates, window_ms, listening, heard_at, dropped_until, next_cut_at }
+        Consumers { bookmarks, updates, window_ms, has_format_8: true, listening, heard_at, dropped_until, next_cut_at }
     }
 
     /// To be logged before any answer leaves.
@@ -124,7 +152,10 @@ impl Consumers {
     /// The timeline's latest timestamp is a new one.
     pub fn subscribe(&mut self, who: Subscriber, step: Subscribe, time: &Timeline, now_ms: u64) -> Response {
         let latest = time.latest();
+        let restored_at = self.bookmarks.restored_at.0;
         let (step, stretch) = match step {
+            Subscribe::FromElsewhere(_) if restored_at == Timestamp::NONE => return Response::Done,
+            Subscribe::FromElsewhere(_) => return Response::TooOld,
             Subscribe::AdvanceAhead(New((done, heard, stretch))) => (Subscribe::Advance(done, heard), Some(stretch)),
             step => (step, None),
         };
@@ -159,7 +190,19 @@ impl Consumers {
                 return response;
             }
             Subscribe::Open(_) | Subscribe::Reopen(_) => latest,
-            Subscribe::Advance(..) | Subscribe::AdvanceAhead(_) => last_opened_at,
+            _ => last_opened_at,
+        };
+        let has_no_place = who.named && known.is_none_or(|known| known.forgotten);
+        let origin = match (step, known.map(|known| known.origin.0)) {
+            (Subscribe::Open(Some(from)) | Subscribe::Reopen(from), _) if has_no_place && from.at < restored_at => {
+                return Response::TooOld;
+            }
+            (Subscribe::Open(Some(_)), Some(Origin::Disproved)) => Origin::Stated,
+            (Subscribe::Advance(..), Some(Origin::Disproved)) => return Response::Replaced,
+            (_, Some(Origin::Disproved)) => return Response::TooOld,
+            (_, Some(origin)) if !has_no_place => origin,
+            (Subscribe::Open(None), _) if who.named && self.has_format_8 => Origin::Assumed,
+            _ => Origin::Stated,
         };
         let ahead = match (known.and_then(|known| known.ahead.0.as_deref().copied()), stretch, step) {
             (old, Some(new), Subscribe::Advance(_, heard)) if heard >= opened_at => {
@@ -210,7 +253,9 @@ impl Consumers {
                 Bookmark { quiet_since: new.quiet_since.min(known.quiet_since), ..new }
             }
             (Subscribe::Advance(new, _), _) => new,
-            (Subscribe::OpenUnlessStale(_) | Subscribe::AdvanceAhead(_), _) => unreachable!("it has been unwrapped"),
+            (Subscribe::OpenUnlessStale(_) | Subscribe::AdvanceAhead(_) | Subscribe::FromElsewhere(_), _) => {
+                unreachable!("it has been unwrapped or answered")
+            }
         };
         let bookmark = ahead.and_then(|ahead| bookmark.joined_to(ahead)).unwrap_or(bookmark);
         let ahead = ahead.filter(|ahead| ahead.place > bookmark.place);
@@ -218,7 +263,7 @@ impl Consumers {
         let (named, parts, owner, keep_ms) = (who.named, who.part.1, who.owner, who.keep_ms.max(self.window_ms));
         let (began, doubted_at) = (began.unwrap_or(bookmark.place), Timestamp::NONE);
         let consumer =
-            Consumer { named, parts, share, owner, keep_ms, bookmark, began, opened_at, forgotten, doubted_at, ahead };
+            Consumer { named, parts, share, owner, keep_ms, bookmark, began, opened_at, forgotten, doubted_at, ahead, origin: Since(origin) };
         if furthest.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
         } else if self.is_lost(&consumer, time) && !runs_ahead {
@@ -261,6 +306,11 @@ impl Consumers {
     /// A repair that may have given up entries has ended at this timestamp.
     pub fn repaired(&mut self, at: Timestamp) {
         self.log(Update::Repaired(at));
+    }
+
+    /// A restore is about to write another cluster's rows, all above this timestamp.
+    pub fn restored(&mut self, at: Timestamp) {
+        self.log(Update::Restored(New(at)));
     }
 
     /// History below this may have gone.
@@ -621,6 +671,45 @@ mod tests {
         consumers.drop_all_parts("dropped".into(), 3 * HOUR);
         consumers.repaired(at(3 * HOUR));
         assert_eq!(open(&mut consumers, "dropped", None, 4 * HOUR), None);
+    }
+
+    #[test]
+    fn after_a_restore_an_unknown_name_is_lost_until_it_gives_a_place_from_since_then() {
+        let (mut old, mut logged) = (with(&[]), Bookmarks::default());
+        let elsewhere = |it: &mut Consumers| it.subscribe(who("outbox"), Subscribe::FromElsewhere(New(())), &time(HOUR), HOUR);
+        assert_eq!(elsewhere(&mut old), Response::Done);
+        old.restored(at(2 * HOUR));
+        old.take_updates().into_iter().for_each(|update| logged.apply(update));
+        let mut consumers = Consumers::new(logged, 600_000, 0);
+        assert_eq!(elsewhere(&mut consumers), Response::TooOld);
+        for from in [Some(HOUR), None, Some(HOUR), None] {
+            assert_eq!(open(&mut consumers, "outbox", from, 3 * HOUR), None);
+        }
+        for from in [Some(2 * HOUR), None] {
+            assert_eq!(open(&mut consumers, "outbox", from, 3 * HOUR), Some(place(2 * HOUR)));
+        }
+        // As when an interrupted restore is repeated.
+        consumers.restored(at(3 * HOUR));
+        assert_eq!(open(&mut consumers, "outbox", None, 4 * HOUR), Some(place(2 * HOUR)));
+    }
+
+    #[test]
+    fn a_restore_ends_only_the_names_that_began_at_the_present_and_have_had_no_commit() {
+        let mut consumers = with(&[("early", HOUR), ("busy", HOUR)]);
+        assert_eq!(open(&mut consumers, "backup", Some(HOUR), HOUR), Some(place(HOUR)));
+        // Its stream has broken once.
+        assert_eq!(open(&mut consumers, "early", Some(HOUR), HOUR), Some(place(HOUR)));
+        advance(&mut consumers, "busy", 2 * HOUR, 2 * HOUR);
+        consumers.restored(at(3 * HOUR));
+        for (name, kept) in [("early", None), ("busy", Some(2 * HOUR)), ("backup", Some(HOUR))] {
+            assert_eq!(open(&mut consumers, name, None, 4 * HOUR), kept.map(place), "{name}");
+        }
+        let mut ask = |step| consumers.subscribe(who("early"), step, &time(4 * HOUR), 4 * HOUR);
+        assert_eq!(ask(Subscribe::Advance(Bookmark::at(place(4 * HOUR)), at(4 * HOUR))), Response::Replaced);
+        assert_eq!(ask(Subscribe::Reopen(place(4 * HOUR))), Response::TooOld);
+        for from in [Some(4 * HOUR), None] {
+            assert_eq!(open(&mut consumers, "early", from, 4 * HOUR), Some(place(4 * HOUR)));
+        }
     }
 
     #[test]

@@ -240,6 +240,10 @@ impl Args {
         ensure!(target.restore() == before.restore(), "another restore into this cluster has begun or ended meanwhile");
         let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to())).await;
         skip.context("cannot move the cluster's timestamps past the backup's")?;
+        let is_own = source.plan().is_some_and(|(_, plan)| plan.base.cluster == db.map().cluster);
+        if matches!(scope, Scope::Cluster) && !is_own {
+            Outage::Fail.repeat(|| lose_consumers(db)).await.context("cannot mark the backup's consumers as lost")?;
+        }
 
         let (source, is_empty) = (&*source, !matches!(target, Target::Serving));
         let rate = crate::bulk::rate(db, self.rate_mib, is_empty);
@@ -396,6 +400,15 @@ async fn skip_past(db: &Client, last: Timestamp) -> Result<()> {
         return Ok(());
     }
     match db.call_leader(META, Request::SkipPast(last)).await?.response {
+        Response::Done => Ok(()),
+        refusal => bail!(Error::from(refusal)),
+    }
+}
+
+/// A backup has no consumer's place, so none of its cluster's may pass for a new one here.
+async fn lose_consumers(db: &Client) -> Result<()> {
+    let command = leasehold_proto::Command::Restored(leasehold_proto::format::New(()));
+    match db.call_leader(META, Request::Command(command.into())).await?.response {
         Response::Done => Ok(()),
         refusal => bail!(Error::from(refusal)),
     }

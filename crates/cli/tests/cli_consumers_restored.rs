@@ -1,0 +1,91 @@
+//! What a named consumer of a lost cluster is told by the one that was restored from its backup.
+
+mod cli_support;
+
+use cli_support::Site;
+use leasehold::{Client, Error, Range, Watch, WatchOptions};
+use std::time::Duration;
+
+async fn connect(site: &Site) -> Client {
+    Client::connect(site.cluster.endpoints()).await.unwrap()
+}
+
+async fn open(db: &Client, options: WatchOptions) -> Result<Watch, Error> {
+    db.watch_with(Range::prefix("outbox/"), options).await
+}
+
+fn named(name: &str) -> WatchOptions {
+    WatchOptions::default().name(name)
+}
+
+/// The path of its backup, which has one order.
+fn back_up(site: &Site) -> String {
+    site.ok(&["put", "outbox/1", "refund"]);
+    site.ok(&["backup", "backup"]);
+    site.folder.path().join("backup").to_str().unwrap().into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_consumer_of_the_old_cluster_is_lost_until_it_starts_from_a_new_snapshot() {
+    let old = Site::start(1, 2);
+    let cursor = open(&connect(&old).await, named("outbox")).await.unwrap().cursor();
+    let backup = back_up(&old);
+    for has_rows in [false, true] {
+        let new = Site::start(1, 1);
+        let db = connect(&new).await;
+        // Until the restore it may have been given the wrong endpoints, and must not rebuild its copy from these rows.
+        assert!(matches!(open(&db, named("outbox").since(cursor)).await, Err(Error::Invalid(_))));
+        if has_rows {
+            new.ok(&["put", "early", "bird"]);
+        }
+        new.ok(&["restore", &backup, "--overwrite"][..2 + usize::from(has_rows)]);
+
+        let (outbox, at) = (named("outbox"), cursor.complete_through());
+        let unnamed = WatchOptions::default().since(cursor);
+        for options in [outbox.clone(), outbox.clone().since(cursor), outbox.clone().since(at), outbox.clone(), unnamed] {
+            assert_eq!(open(&db, options.clone()).await.err(), Some(Error::TooOld), "{options:?}");
+        }
+        assert!(new.ok(&["status"]).contains("\"outbox\" has been refused, since a restore"));
+
+        let snapshot = db.snapshot().await.unwrap();
+        drop(open(&db, outbox.clone().since(snapshot.timestamp())).await.unwrap());
+        new.ok(&["put", "outbox/2", "refund"]);
+        assert_eq!(open(&db, outbox).await.unwrap().next().await.unwrap().writes[0].0, "outbox/2");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_consumer_that_came_to_the_new_cluster_before_the_restore_is_told_too() {
+    let (old, new) = (Site::start(1, 1), Site::start(1, 1));
+    let (backup, db) = (back_up(&old), connect(&new).await);
+    drop(open(&db, named("stopped")).await.unwrap());
+    let mut running = open(&db, named("running")).await.unwrap();
+    let mut placed = open(&db, named("placed").since(db.timestamp().await.unwrap())).await.unwrap();
+    new.ok(&["restore", &backup]);
+
+    let end = async {
+        loop {
+            if let Err(error) = running.next().await {
+                break error;
+            }
+        }
+    };
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), end).await, Ok(Error::TooOld));
+    for name in ["stopped", "running"] {
+        assert_eq!(open(&db, named(name)).await.err(), Some(Error::TooOld), "{name}");
+    }
+    assert_eq!(placed.next().await.unwrap().writes[0].0, "outbox/1");
+    placed.consumer().acknowledge(placed.cursor()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_of_a_clusters_own_backup_or_of_one_range_loses_no_name() {
+    let (site, other) = (Site::start(1, 1), Site::start(1, 1));
+    let (own, foreign, db) = (back_up(&site), back_up(&other), connect(&site).await);
+    site.ok(&["delete", "outbox/1"]);
+    drop(open(&db, named("outbox")).await.unwrap());
+    site.ok(&["restore", &foreign, "--prefix", "outbox/"]);
+    site.ok(&["restore", &own, "--overwrite"]);
+    assert_eq!(open(&db, named("outbox")).await.unwrap().next().await.unwrap().writes[0].0, "outbox/1");
+    open(&db, named("new")).await.unwrap();
+}
