@@ -8,12 +8,30 @@
 
 **Not chosen.** A renewed certificate has another name, so that cannot be the owner. With separate names for each owner, a consumer whose limits change would begin at the present in silence.
 
-**Test.** `a_consumers_name_belongs_to_certificates_with_the_same_limits`.
+**Test.** `a_consumers_name_belongs_to_one_certificate_and_its_renewals_with_the_same_limits`.
 
-**Cost.** A consumer that moves to other limits takes a new name, and starts from its latest cursor. The manual first said to drop the name and use the last commit's cursor, which another check found too old on a quiet prefix. Certificates with the same limits can still move each other's consumers.
+**Cost.** A consumer that moves to other limits takes a new name, and starts from its latest cursor. The manual first said to drop the name and use the last commit's cursor, which another check found too old on a quiet prefix.
 
-## What is open
+## Certificates with the same limits
 
-A certificate has a name, a key, a role and limits. The manual renews one by issuing another with a new name and key, and promises that its consumers go on. So a renewal differs in nothing from a second program's certificate with
-the same limits, and no rule at the nodes can admit one and refuse the other. Telling them apart needs something new in the certificate, which the operator carries over at a renewal.
-An extra prefix that only one program has already does that. The test is `a_certificate_with_equal_limits_cannot_move_anothers_consumer`, which is expected to fail.
+**How it showed.** A second program with the same prefixes watched under the outbox's name, and the outbox skipped an order.
+
+**Cause.** A renewal had a new name and a new key, so it differed in nothing from a second program's certificate.
+
+**Fix.** A certificate has an owner: its `leasehold-owner:` URI, or else its name. `certs --renews` carries that over. The first caller with an owner claims a consumer's name, and the meta group refuses every other.
+A client says its own, a gateway says its application's, and a node replaces what a limited client says.
+
+| Choice | Why |
+|---|---|
+| The owner's name is stored, and not a hash | The refusal can then print the very command to run. It costs up to 255 bytes for each named consumer |
+| The URI has its own scheme | 0.4.1 refuses a certificate with an unknown `leasehold:` limit |
+| An operator's certificate is no exception | A mistaken name is likeliest at a shell |
+| A client leaves the owner out of each call until its map has format 8 | So a watch that runs through `finalize` claims its name with its next report. If its map is old and the name has been claimed, it repeats the call with its owner |
+| A running watch ends at this refusal | It ignored every refused report, and would have run on with no history kept for it |
+| A running process still takes a renewed certificate with another owner | Refusing it would stop nodes, and clients without consumers, when the old one expires |
+
+**Cost.** A renewal without `--renews` is refused, and so are two processes of one consumer with unrelated certificates.
+
+**What cannot be fixed.** Two programs with one certificate, or without TLS, look like one that has restarted.
+
+**Tests.** The one above, `a_certificate_with_equal_limits_cannot_move_anothers_consumer`, `an_open_watch_fails_once_its_dropped_name_belongs_to_another`, `a_renewal_has_the_first_owner_whatever_has_become_of_that_certificate` and `every_part_of_a_name_belongs_to_the_first_program_that_claims_one`.

@@ -449,9 +449,16 @@ async fn a_node_sends_a_limited_resumer_no_key_beyond_its_limits() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_consumers_name_belongs_to_certificates_with_the_same_limits() {
+async fn a_consumers_name_belongs_to_one_certificate_and_its_renewals_with_the_same_limits() {
     let shop = Shop::open();
-    issue(&shop.certs, &["--role", "client", "--name", "renewed", "--read-only"]);
+    for flags in [
+        &["alike", "--read-only"][..],
+        &["renewed", "--read-only", "--renews", "reader"],
+        &["widened", "--renews", "reader"],
+        &["successor", "--renews", "client"],
+    ] {
+        issue(&shop.certs, &[&["--role", "client", "--name"], flags].concat());
+    }
     let (start, end) = (Key::from("seat/"), prefix_end(b"seat/"));
     let watch = async |certificate, name| {
         let options = WatchOptions::default().name(name).manual_ack();
@@ -463,21 +470,27 @@ async fn a_consumers_name_belongs_to_certificates_with_the_same_limits() {
     checkout.put(SEAT, "ann");
     checkout.commit().await.unwrap();
 
-    for (certificate, name, is_owner) in [
-        ("reader", "outbox", false),
-        ("seats", "outbox", false),
-        ("map", "report", false),
-        ("client", "report", false),
-        ("operator", "outbox", true),
-        ("renewed", "report", true),
+    for (certificate, name, refusal) in [
+        ("reader", "outbox", Some("other limits")),
+        ("seats", "outbox", Some("other limits")),
+        ("map", "report", Some("other limits")),
+        ("client", "report", Some("other limits")),
+        ("widened", "report", Some("other limits")),
+        ("operator", "outbox", Some("certs --renews client")),
+        ("alike", "report", Some("certs --renews reader")),
+        ("successor", "outbox", None),
+        ("renewed", "report", None),
     ] {
+        let is_owner = refusal.is_none();
         match watch(certificate, name).await {
             Ok(mut watch) => assert!(is_owner && watch.next().await.unwrap().writes[0].0 == SEAT, "{certificate}"),
-            Err(error) => assert!(!is_owner && error.to_string().contains("other limits"), "{certificate}: {error}"),
+            Err(error) => assert!(refusal.is_some_and(|it| error.to_string().contains(it)), "{certificate}: {error}"),
         }
         let (start, end, from) =
             (start.clone(), end.clone(), Some(api::watch_request::From::Cursor(cursor.to_string())));
         let watch = Some(api::WatchRequest { start, end, from, name: name.into(), ..Default::default() });
+        let mut stream = shop.gateway(certificate).await.watch(watch.clone().unwrap()).await.unwrap().into_inner();
+        assert_eq!(stream.message().await.unwrap().unwrap().ended.is_none(), is_owner, "{certificate}");
         let request = api::AcknowledgeRequest { watch, ..Default::default() };
         let acknowledged = shop.gateway(certificate).await.acknowledge(request).await.unwrap().into_inner();
         assert_eq!(acknowledged.error.is_none(), is_owner, "{certificate}: {acknowledged:?}");
@@ -485,9 +498,56 @@ async fn a_consumers_name_belongs_to_certificates_with_the_same_limits() {
 
     // A node does not ask a limited client whose it is.
     let (name, keep_ms) = ("outbox".into(), DEFAULT_KEEP_MS);
-    let who = Subscriber { name, named: true, part: (0, 1), start, end, keep_ms, owner: 0 };
-    let open = Request::Subscribe(Box::new(who), Subscribe::Open(None));
-    assert!(matches!(shop.session("reader").call(META, open).unwrap(), Response::Invalid(_)));
+    let who = Subscriber { name, named: true, part: (0, 1), start, end, keep_ms, owner: 0, program: Default::default() };
+    let open = |who| Request::Subscribe(Box::new(who), Subscribe::Open(None));
+    assert!(matches!(shop.session("reader").call(META, open(who.clone())).unwrap(), Response::Invalid(_)));
+    for claimed in ["reader", ""] {
+        let who = Subscriber { name: "report".into(), program: format::Since(claimed.into()), ..who.clone() };
+        assert!(matches!(shop.session("alike").call(META, open(who)).unwrap(), Response::Forbidden(_)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_watch_fails_once_its_dropped_name_belongs_to_another() {
+    let shop = Shop::open();
+    let (first, second, options) =
+        (shop.client("client").await, shop.client("operator").await, WatchOptions::default().name("outbox"));
+    let mut watch = first.watch_with(.., options.clone()).await.unwrap();
+    let command = Request::Command(Command::DropConsumer { name: "outbox".into() }.into());
+    assert_eq!(shop.session("operator").call(META, command).unwrap(), Response::Done);
+    second.watch_with(.., options).await.unwrap();
+    let mut checkout = shop.checkout().await;
+    checkout.put(SEAT, "ann");
+    checkout.commit().await.unwrap();
+    let end = async {
+        loop {
+            if let Err(error) = watch.next().await {
+                break error;
+            }
+        }
+    };
+    assert!(matches!(tokio::time::timeout(PATIENCE, end).await, Ok(Error::Forbidden(_))));
+}
+
+#[test]
+fn a_renewal_has_the_first_owner_whatever_has_become_of_that_certificate() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
+    let renew = |certs: &std::path::Path, name, renewed: &str| {
+        issue(certs, &["--role", "client", "--name", name, "--renews", renewed]);
+        Tls::load(certs.join(name)).unwrap().own().access.owner.to_string()
+    };
+    issue(&old, &["--role", "client", "--name", "mailer"]);
+    issue(&old, &["--revoke", "mailer"]);
+    std::fs::remove_dir_all(old.join("mailer")).unwrap();
+    assert_eq!(renew(&old, "second", "mailer"), "mailer");
+    assert_eq!(renew(&old, "third", "second"), "mailer");
+    assert_eq!(renew(&new, "fourth", old.join("third").to_str().unwrap()), "mailer");
+
+    let mut mistyped = std::process::Command::new(env!("CARGO_BIN_EXE_leasehold"));
+    mistyped.args(["certs", "--role", "client", "--name", "fifth", "--renews", "miler", "--dir"]).arg(&old);
+    assert!(String::from_utf8(mistyped.output().unwrap().stderr).unwrap().contains("no certificate is known as"));
+    assert!(!old.join("fifth").exists());
 }
 
 #[tokio::test(flavor = "multi_thread")]

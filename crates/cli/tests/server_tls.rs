@@ -600,9 +600,7 @@ fn a_new_authority_revokes_although_the_old_one_never_has() {
     Tls::load(old.join("node")).unwrap();
 }
 
-/// An open bug: journal/bugs/consumer-owners.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the consumer has skipped a commit")]
 async fn a_certificate_with_equal_limits_cannot_move_anothers_consumer() {
     let dir = tempfile::tempdir().unwrap();
     let certs = issue(dir.path().join("certs"));

@@ -115,6 +115,11 @@ impl Dialer {
         self.trust.as_ref().map(|trust| trust.tls.own().access.role)
     }
 
+    /// That of its certificate.
+    pub fn owner(&self) -> Option<Arc<str>> {
+        self.trust.as_ref().map(|trust| trust.tls.own().access.owner.clone())
+    }
+
     /// Those of its certificate, if they are limited.
     pub fn permissions(&self) -> Option<Arc<Permissions>> {
         self.trust

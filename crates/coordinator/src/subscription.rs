@@ -221,6 +221,7 @@ impl Subscription {
             // After any other refusal, the shards say whether its history has gone.
             return Err(match response {
                 Response::Replaced => self.ended.insert(Error::TooOld).clone(),
+                Response::Forbidden(_) if self.who.named => self.ended.insert(refusal(response)).clone(),
                 response => refusal(response),
             });
         };
@@ -257,7 +258,7 @@ mod tests {
     fn opened(from: Option<u64>, answer: Response) -> Subscription {
         let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 60_000).unwrap();
         let (name, start) = ("outbox".into(), Key::new());
-        let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: 0, owner: 0 };
+        let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: 0, owner: 0, program: Default::default() };
         Subscription::opened(&map, who, from.map(cursor), answer, 0).unwrap()
     }
 

@@ -41,6 +41,8 @@ pub struct Service {
     pub last_commit: Arc<AtomicU64>,
     pub tracer: Option<Arc<SdkTracer>>,
     pub turns: Turns,
+    /// That of the application's certificate.
+    pub owner: Arc<str>,
     pub successors: Arc<Successors<Batches>>,
 }
 
@@ -95,7 +97,7 @@ impl Methods {
             return Err(Status::permission_denied("a monitor's certificate is only for metrics and health"));
         }
         let service = self.0.get().ok_or_else(|| Status::unavailable("the gateway has not reached the cluster yet"))?;
-        Ok(Service { db: service.db.limited_to(&access.permissions), ..service.clone() })
+        Ok(Service { db: service.db.limited_to(&access.permissions), owner: access.owner.clone(), ..service.clone() })
     }
 }
 
@@ -116,8 +118,8 @@ impl Gateway for Methods {
         &self,
         request: tonic::Request<api::AdvanceRequest>,
     ) -> Result<tonic::Response<api::Advanced>, Status> {
-        let db = self.on_behalf_of(&request)?.db;
-        match watch::advance(&db, request.into_inner()).await {
+        let service = self.on_behalf_of(&request)?;
+        match watch::advance(&service, request.into_inner()).await {
             Ok(answer) => Ok(tonic::Response::new(answer)),
             Err(error) if error.is_transient() => Err(unanswered(error)),
             Err(error @ (Error::Forbidden(_) | Error::Incompatible(_))) => Err(unanswered(error)),
@@ -134,9 +136,9 @@ impl Gateway for Methods {
         &self,
         request: tonic::Request<api::AcknowledgeRequest>,
     ) -> Result<tonic::Response<api::Acknowledged>, Status> {
-        let db = self.on_behalf_of(&request)?.db;
+        let service = self.on_behalf_of(&request)?;
         let refused = |error: Error| api::Acknowledged { error: Some(error.into()), ..Default::default() };
-        Ok(tonic::Response::new(legacy::acknowledge(&db, request.into_inner()).await.unwrap_or_else(refused)))
+        Ok(tonic::Response::new(legacy::acknowledge(&service, request.into_inner()).await.unwrap_or_else(refused)))
     }
 
     async fn transact(

@@ -5,12 +5,16 @@
 //! A role is a reserved DNS name in the certificate. Whoever dials a node demands the node's name, so a client's
 //! certificate cannot answer as one. Limits are URIs beside it: `leasehold:read-only` and `leasehold:prefix:seat/`.
 //! `leasehold:scope:7` replaces a [scope](Permissions) that other prefixes have already.
+//!
+//! A certificate's *owner* is the program that it stands for, through its renewals: its `leasehold-owner:` URI, or else its name.
+//! That URI has a scheme of its own, since builds that do not know it would refuse an unknown limit.
 
 use leasehold_proto::{Key, Permissions, Request, Response};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use std::sync::{Arc, LazyLock};
 
 const SCHEME: &str = "leasehold:";
+const OWNER: &str = "leasehold-owner:";
 const READ_ONLY: &str = "read-only";
 const PREFIX: &str = "prefix:";
 const SCOPE: &str = "scope:";
@@ -47,12 +51,14 @@ impl Role {
 pub struct Access {
     pub role: Role,
     pub permissions: Arc<Permissions>,
+    /// Named consumers belong to it. Empty without TLS.
+    pub owner: Arc<str>,
 }
 
 impl Access {
     /// Without TLS nobody can be told apart, so everybody has this.
     pub fn all() -> &'static Access {
-        static ALL: LazyLock<Access> = LazyLock::new(|| Access { role: Role::Node, permissions: Arc::default() });
+        static ALL: LazyLock<Access> = LazyLock::new(|| Access { role: Role::Node, permissions: Arc::default(), owner: Arc::default() });
         &ALL
     }
 
@@ -65,8 +71,13 @@ impl Access {
         names.chain((!is_usual).then(|| format!("{SCHEME}{SCOPE}{scope}"))).collect()
     }
 
+    /// The URI that gives a certificate this owner.
+    pub fn owner_name(owner: &str) -> String {
+        format!("{OWNER}{}", percent_encode(owner.as_bytes(), ESCAPED))
+    }
+
     /// A limit that this build cannot enforce makes the certificate useless, and not unlimited.
-    pub(crate) fn from_names(dns_names: &[&str], uris: &[&str]) -> Result<Access, String> {
+    pub(crate) fn from_names(name: &str, dns_names: &[&str], uris: &[&str]) -> Result<Access, String> {
         let named = |role: &Role| dns_names.iter().any(|name| name.eq_ignore_ascii_case(role.dns_name()));
         let role = [Role::Node, Role::Operator, Role::Client, Role::Monitor].into_iter().find(named);
         let role = role.ok_or("the certificate names no Leasehold role")?;
@@ -85,7 +96,9 @@ impl Access {
             let moved = scope.parse().ok().and_then(|scope| permissions.with_scope(scope));
             permissions = moved.ok_or_else(|| format!("the certificate cannot have the scope {scope:?}"))?;
         }
-        Ok(Access { role, permissions: Arc::new(permissions) })
+        let owner = uris.iter().find_map(|uri| uri.strip_prefix(OWNER));
+        let owner = owner.map_or(name.into(), |owner| percent_decode_str(owner).decode_utf8_lossy().into());
+        Ok(Access { role, permissions: Arc::new(permissions), owner })
     }
 
     /// Every call from a client passes here. Says why not, if it must not be made.
@@ -94,6 +107,13 @@ impl Access {
             return Err("this needs an operator's certificate".to_owned());
         }
         self.permissions.confine(request);
+        // A claim to no owner gains nothing, and the cluster may be unable to record one yet.
+        if let Request::Subscribe(who, _) = request
+            && self.permissions.is_limited()
+            && !who.program.0.is_empty()
+        {
+            who.program.0 = self.owner.to_string();
+        }
         self.permissions.check(request).map_err(|forbidden| forbidden.to_string())
     }
 
@@ -113,10 +133,17 @@ mod tests {
         let permissions = Permissions::new(true, prefixes).with_scope(7).unwrap();
         let names = Access::limit_names(&permissions);
         let uris: Vec<_> = names.iter().map(String::as_str).chain(["spiffe://shop/checkout"]).collect();
-        let access = Access::from_names(&[Role::Client.dns_name()], &uris).unwrap();
+        let access = Access::from_names("shop", &[Role::Client.dns_name()], &uris).unwrap();
         assert_eq!(*access.permissions, permissions);
-        assert!(Access::from_names(&[Role::Client.dns_name()], &[uris[0], "leasehold:scope:0"]).is_err());
-        assert!(Access::from_names(&[Role::Client.dns_name()], &["leasehold:weekdays"]).is_err());
-        assert!(Access::from_names(&[Role::Node.dns_name()], &uris).is_err());
+        assert!(Access::from_names("shop", &[Role::Client.dns_name()], &[uris[0], "leasehold:scope:0"]).is_err());
+        assert!(Access::from_names("shop", &[Role::Client.dns_name()], &["leasehold:weekdays"]).is_err());
+        assert!(Access::from_names("shop", &[Role::Node.dns_name()], &uris).is_err());
+    }
+
+    #[test]
+    fn the_owner_is_the_certificates_name_unless_it_has_another() {
+        let owner = |uris: &[&str]| Access::from_names("shop", &[Role::Operator.dns_name()], uris).unwrap().owner;
+        assert_eq!(&*owner(&["spiffe://shop/checkout"]), "shop");
+        assert_eq!(&*owner(&[&Access::owner_name("Büro 100%")]), "Büro 100%");
     }
 }

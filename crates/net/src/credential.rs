@@ -45,8 +45,8 @@ impl Credential {
             dns_names.iter().map(|name| name.to_ascii_lowercase()).filter(|name| !name.ends_with(Role::DOMAIN)),
         );
         Ok(Credential {
+            access: Access::from_names(&name, &dns_names, &uris)?,
             name,
-            access: Access::from_names(&dns_names, &uris)?,
             expires: certificate.validity().not_after.to_system_time(),
             authority_expires: None,
             hosts,
@@ -63,7 +63,7 @@ impl Credential {
 
     /// Whether a running process can go on under it, and still be reached.
     pub(crate) fn check_replaces(&self, old: &Credential) -> Result<(), String> {
-        if self.access != old.access {
+        if (self.access.role, &self.access.permissions) != (old.access.role, &old.access.permissions) {
             return Err("the new certificate has another role or other limits, which needs a restart".into());
         }
         // Nodes are dialled under their role's name, and loopback is only the default for a gateway's.

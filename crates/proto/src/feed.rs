@@ -215,6 +215,9 @@ pub struct Subscriber {
     pub keep_ms: u64,
     /// The [`crate::Permissions::owner`] of its certificate. A node takes only an unlimited caller's word, such as a gateway's.
     pub owner: u64,
+    /// The program that a name belongs to, as its certificate says. A node takes the word of the same callers. Empty if it
+    /// claims none: without TLS, without a name, or for a continuous backup, whose name nobody else can choose by mistake.
+    pub program: crate::format::Since<8, String>,
 }
 
 impl Subscriber {

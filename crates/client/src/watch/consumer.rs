@@ -4,7 +4,7 @@ use crate::driver::{LINGER, micros};
 use crate::{Client, Cursor, Error, Result, Timestamp};
 use leasehold_coordinator::{Micros, Subscription};
 use leasehold_net::BootInstant;
-use leasehold_proto::META;
+use leasehold_proto::{META, Request, Response};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -39,6 +39,23 @@ impl Consumers {
     }
 }
 
+impl Client {
+    /// Makes a consumer's call. Its owner is left out until the cluster can record one.
+    pub(super) async fn subscribe(&self, request: Request) -> Result<Response> {
+        if let Request::Subscribe(who, step) = &request
+            && !self.map().has(8)
+        {
+            let who = leasehold_proto::Subscriber { program: Default::default(), ..(**who).clone() };
+            match self.call_leader(META, Request::Subscribe(who.into(), *step)).await?.response {
+                // The name has an owner, so this client's map is old.
+                Response::Forbidden(_) => {}
+                response => return Ok(response),
+            }
+        }
+        Ok(self.call_leader(META, request).await?.response)
+    }
+}
+
 impl Consumer {
     pub(super) fn new(client: &Client, subscription: Subscription) -> Consumer {
         let (client, subscription) = (client.clone(), Mutex::new(subscription));
@@ -62,7 +79,7 @@ impl Consumer {
     pub(super) async fn flush(self) {
         let request = Some(self.0.subscription.lock()).filter(|it| it.has_news()).map(|it| it.advance());
         if let Some(request) = request {
-            _ = timeout(LINGER, self.0.client.call_leader(META, request)).await;
+            _ = timeout(LINGER, self.0.client.subscribe(request)).await;
         }
     }
 
@@ -112,9 +129,9 @@ impl Consumer {
             let wait = self.0.subscription.lock().next_call_at().saturating_sub(self.now());
             _ = timeout(Duration::from_micros(wait), self.0.has_news.notified()).await;
             let Some(request) = self.0.subscription.lock().call(self.now()) else { continue };
-            if let Ok(reply) = self.0.client.call_leader(META, request).await {
+            if let Ok(response) = self.0.client.subscribe(request).await {
                 // If the history has gone, the shards tell the watch so.
-                _ = self.0.subscription.lock().answer(reply.response);
+                _ = self.0.subscription.lock().answer(response);
             }
         }
     }
@@ -136,8 +153,8 @@ impl Consumer {
                 sleep(BETWEEN_REPORTS).await;
             }
             let request = self.0.subscription.lock().advance();
-            let reply = self.0.client.call_leader(META, request).await?;
-            self.0.subscription.lock().answer(reply.response)?;
+            let response = self.0.client.subscribe(request).await?;
+            self.0.subscription.lock().answer(response)?;
         }
         Ok(())
     }

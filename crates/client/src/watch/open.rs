@@ -9,8 +9,8 @@ use super::{Consumer, Watch, WatchMemory};
 use crate::driver::micros;
 use crate::{Client, Cursor, Error, Range, Result, Timestamp};
 use leasehold_coordinator::Subscription;
-use leasehold_proto::format::New;
-use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, META, Ranges, Request, Response, Subscribe, Subscriber, limits};
+use leasehold_proto::format::{self, New};
+use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, Ranges, Request, Response, Subscribe, Subscriber, limits};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -49,6 +49,7 @@ pub struct WatchOptions {
     quiet_since: Option<Cursor>,
     page: usize,
     memory: Option<WatchMemory>,
+    owner: Option<Arc<str>>,
 }
 
 impl Default for WatchOptions {
@@ -64,13 +65,14 @@ impl Default for WatchOptions {
             quiet_since: None,
             page: limits::CHUNK_BYTES,
             memory: None,
+            owner: None,
         }
     }
 }
 
 impl WatchOptions {
     /// The cluster remembers how far this consumer has come, and keeps its history while it is away. A name belongs to
-    /// one range, and to certificates with the same limits. All parts of a feed can share it.
+    /// one range, and to one certificate and its renewals. All parts of a feed can share it.
     pub fn name(self, name: impl Into<String>) -> Self {
         WatchOptions { name: Some(name.into()), ..self }
     }
@@ -119,6 +121,12 @@ impl WatchOptions {
         WatchOptions { memory: Some(memory), ..self }
     }
 
+    /// The name is this owner's, and not that of the client's certificate. With an empty one it stays open to all.
+    #[doc(hidden)]
+    pub fn owner(self, owner: impl Into<Arc<str>>) -> Self {
+        WatchOptions { owner: Some(owner.into()), ..self }
+    }
+
     fn subscriber(&self, client: &Client, Range { start, end }: Range) -> Subscriber {
         let unnamed = || {
             let client = &client.settings().name;
@@ -129,7 +137,9 @@ impl WatchOptions {
         let (name, named) = (self.name.clone().unwrap_or_else(unnamed), self.name.is_some());
         let (part, keep_ms) = ((narrow(self.part.0), narrow(self.part.1)), micros(self.keep) / 1000);
         let owner = client.permissions.as_ref().map_or(0, |permissions| permissions.owner());
-        Subscriber { name, named, part, start, end, keep_ms, owner }
+        let program = self.owner.clone().or_else(|| client.pool().drivers[0].dialer.owner()).filter(|_| named);
+        let program = format::Since(program.as_deref().unwrap_or_default().into());
+        Subscriber { name, named, part, start, end, keep_ms, owner, program }
     }
 }
 
@@ -198,7 +208,7 @@ impl Client {
                     Some(handled) => Subscription::reopen(&map, &who, handled, heard)?,
                     None => Subscription::open(&map, &who, from, heard)?,
                 };
-                match self.call_leader(META, request).await?.response {
+                match self.subscribe(request).await? {
                     Response::Timestamp(now) => return Ok(Err(now)),
                     response if options.acknowledged.or(options.quiet_since).is_some() => {
                         Subscription::opened(&map, who, from, response, 0)?.going_on(options.quiet_since)?
@@ -236,7 +246,7 @@ impl Client {
             return Ok(());
         }
         let request = Request::Subscribe(Box::new(who.clone()), Subscribe::FromElsewhere(New(())));
-        match self.call_leader(META, request).await?.response {
+        match self.subscribe(request).await? {
             Response::Done => Ok(()),
             refusal => Err(refusal.into()),
         }

@@ -3,6 +3,8 @@
 //! Invariant: once a bookmark has been accepted, the safe point passes it only if the consumer is further behind than
 //! it asked to be kept, an operator drops it, a disk is nearly full, or it has no name and has gone.
 //!
+//! A name belongs to the first program that claims it, until it is dropped. No other can move its bookmark.
+//!
 //! The history window is measured back from the oldest bookmark, not from now. That costs nothing while all consumers are
 //! current, and lets each go on from a cursor that it saved a little before its bookmark.
 //!
@@ -26,6 +28,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_NAMED: usize = 4_096;
 const MAX_UNNAMED: usize = 16_384;
+/// That of a folder's name, and so of one that `certs` gives.
+const MAX_PROGRAM_BYTES: usize = 255;
 
 /// A dropped consumer that still runs is not listened to for this long, by when the safe point has passed it.
 const DROPPED_MS: u64 = 30_000;
@@ -54,6 +58,8 @@ pub struct Consumer {
     /// A quiet stretch past the bookmark.
     ahead: Since<7, Option<Box<Bookmark>>>,
     origin: Since<8, Origin>,
+    /// Empty until one has claimed it.
+    program: Since<8, String>,
 }
 
 /// How a name came by its first place.
@@ -162,6 +168,8 @@ impl Consumers {
         let (id, share) = ((who.name.clone(), who.part.0), who.share());
         if who.name.is_empty() || who.name.len() > limits::MAX_NAME_BYTES {
             return Response::Invalid(format!("a consumer's name has 1 to {} bytes", limits::MAX_NAME_BYTES));
+        } else if who.program.0.len() > MAX_PROGRAM_BYTES {
+            return Response::Invalid(format!("a consumer's certificate has a name of over {MAX_PROGRAM_BYTES} bytes"));
         } else if who.part.0 >= who.part.1 {
             return Response::Invalid("there is no such part".into());
         } else if who.keep_ms > MAX_KEEP_MS {
@@ -175,6 +183,14 @@ impl Consumers {
                 "the consumer {name:?} has another range or number of parts, or a certificate with other limits: \
                  choose another name, or drop it"
             ));
+        }
+        let claimed = self.parts_of(&who.name).map(|(_, part)| &part.program.0).find(|program| !program.is_empty());
+        if let Some(program) = claimed.filter(|&program| *program != who.program.0) {
+            return Response::Forbidden(New(format!(
+                "the consumer {:?} belongs to the certificate {program:?}: choose another name. If this is the same \
+                 program, issue its certificate with `leasehold certs --renews {program}`",
+                who.name
+            )));
         }
         let (began, is_kept) = (any_part.map(|part| part.began), known.is_some_and(|known| !self.is_lost(known, time)));
         let last_opened_at = known.map_or(Timestamp::NONE, |known| known.opened_at);
@@ -261,16 +277,17 @@ impl Consumers {
         let ahead = ahead.filter(|ahead| ahead.place > bookmark.place);
         let (furthest, ahead) = (ahead.unwrap_or(bookmark).place, Since(ahead.map(Box::new)));
         let (named, parts, owner, keep_ms) = (who.named, who.part.1, who.owner, who.keep_ms.max(self.window_ms));
+        let (origin, program) = (Since(origin), who.program);
         let (began, doubted_at) = (began.unwrap_or(bookmark.place), Timestamp::NONE);
         let consumer =
-            Consumer { named, parts, share, owner, keep_ms, bookmark, began, opened_at, forgotten, doubted_at, ahead, origin: Since(origin) };
+            Consumer { named, parts, share, owner, keep_ms, bookmark, began, opened_at, forgotten, doubted_at, ahead, origin, program };
         if furthest.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
         } else if self.is_lost(&consumer, time) && !runs_ahead {
-            // So that operators see it, and can drop it.
+            // So that operators see it, and can drop it. A caller that is refused claims nothing.
             if forgotten && known.is_none() && self.make_room(&consumer, time) {
                 self.heard_at.insert(id.clone(), now_ms);
-                self.update(id, Some(consumer));
+                self.update(id, Some(Consumer { program: Since::default(), ..consumer }));
             } else if let (Subscribe::Open(None), Some(known)) = (step, self.bookmarks.consumers.get(&id)) {
                 self.update(id, Some(Consumer { ahead: Since(None), ..known.clone() }));
             }
@@ -349,7 +366,7 @@ impl Consumers {
     pub fn list(&self, time: &Timeline, now_ms: u64) -> Vec<ConsumerInfo> {
         let info = |(id @ (name, index), consumer): (&Id, &Consumer)| {
             // Commits that were never acknowledged are behind, or lost, however far it has run ahead.
-            let consumer = &Consumer { ahead: Since(None), ..*consumer };
+            let consumer = &Consumer { ahead: Since(None), ..consumer.clone() };
             let lag_ms = time.age_ms(consumer.bookmark.place.complete_through());
             let (lost, silent_ms, keep_ms) =
                 (self.kept_from(consumer, time).is_none(), self.silent_ms(id, now_ms), consumer.keep_ms);
@@ -440,7 +457,7 @@ mod tests {
 
     fn who(name: &str) -> Subscriber {
         let (start, keep_ms) = (Key::new(), DEFAULT_KEEP_MS);
-        Subscriber { name: name.into(), named: true, part: (0, 1), start, end: None, keep_ms, owner: 0 }
+        Subscriber { name: name.into(), named: true, part: (0, 1), start, end: None, keep_ms, owner: 0, program: Since::default() }
     }
 
     /// With a window of ten minutes, and these consumers at these times.
@@ -764,6 +781,27 @@ mod tests {
             assert!(matches!(open(other), Response::Invalid(_)));
         }
         assert!(matches!(open(part(1)), Response::Bookmark(..)));
+    }
+
+    #[test]
+    fn every_part_of_a_name_belongs_to_the_first_program_that_claims_one() {
+        let mut consumers = with(&[]);
+        let mut ask = |program: &str, index, step| {
+            let who = Subscriber { part: (index, 3), program: Since(program.into()), ..who("outbox") };
+            match consumers.subscribe(who, step, &time(2 * HOUR), 2 * HOUR) {
+                Response::Bookmark(bookmark, ..) => Some(bookmark.place),
+                Response::Forbidden(why) if why.0.contains("--renews mailer") => None,
+                other => panic!("{other:?}"),
+            }
+        };
+        // As before an upgrade.
+        assert_eq!(ask("", 0, Subscribe::Open(Some(place(HOUR)))), Some(place(HOUR)));
+        assert_eq!(ask("mailer", 1, Subscribe::Open(None)), Some(place(HOUR)));
+        let advance = Subscribe::Advance(Bookmark::at(place(2 * HOUR)), at(2 * HOUR));
+        for step in [Subscribe::Open(None), Subscribe::Reopen(place(HOUR)), advance] {
+            assert_eq!([0, 1, 2].map(|index| ["other", ""].map(|it| ask(it, index, step))), [[None; 2]; 3]);
+        }
+        assert_eq!([0, 1, 2].map(|index| ask("mailer", index, Subscribe::Open(None))), [Some(place(HOUR)); 3]);
     }
 
     #[test]

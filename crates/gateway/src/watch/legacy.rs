@@ -5,7 +5,7 @@ use super::{Outbox, cursor, stream, within};
 use crate::api::{self, AcknowledgeRequest, Acknowledged, Commits, Subscription, WatchRequest};
 use crate::api::{subscription::Since, watch_request::From};
 use crate::service::Service;
-use leasehold::{Client, Error, Range, Result, Timestamp, Watch, WatchOptions};
+use leasehold::{Error, Range, Result, Timestamp, Watch, WatchOptions};
 use std::sync::atomic::Ordering::Relaxed;
 
 pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
@@ -25,7 +25,7 @@ pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
         }
     };
     let work = async {
-        let (range, options) = settings(request)?;
+        let (range, options) = settings(service, request)?;
         let opened = match heard {
             Some(heard) => service.db.watch_unless_stale(range, within(service, options), Timestamp(heard)).await?,
             None => Ok(service.db.watch_with(range, within(service, options)).await?),
@@ -40,27 +40,27 @@ pub async fn watch(service: &Service, request: WatchRequest, outbox: Outbox) {
 }
 
 pub async fn acknowledge(
-    db: &Client,
+    service: &Service,
     AcknowledgeRequest { watch, last_commit, id }: AcknowledgeRequest,
 ) -> Result<Acknowledged> {
     let watch = watch.filter(|watch| watch.name.is_empty() == id.is_some());
     let Some(ref watch @ WatchRequest { from: Some(From::Cursor(ref handled)), .. }) = watch else {
         return Err(Error::Invalid("to acknowledge takes a cursor, and either a name or an id".into()));
     };
-    let (range, options) = settings(watch.clone())?;
+    let (range, options) = settings(service, watch.clone())?;
     let last_commit = cursor(if last_commit.is_empty() { handled } else { &last_commit })?;
-    let done = db.acknowledge(range, options, id, last_commit, cursor(handled)?, watch.heard.map(Timestamp)).await?;
+    let done = service.db.acknowledge(range, options, id, last_commit, cursor(handled)?, watch.heard.map(Timestamp)).await?;
     Ok(Acknowledged { error: None, again_ms: done.again.as_millis() as u32, heard: done.heard.0, stale: done.is_stale })
 }
 
-fn settings(request: WatchRequest) -> Result<(Range, WatchOptions)> {
+fn settings(service: &Service, request: WatchRequest) -> Result<(Range, WatchOptions)> {
     let WatchRequest { start, end, from, part, parts, name, keep_ms, acknowledged, quiet_since, .. } = request;
     let since = from.map(|from| match from {
         From::Cursor(text) => Since::Cursor(text),
         From::After(at) => Since::After(at),
     });
     let (range, options) =
-        super::settings(&Subscription { start, end, since, part, parts, name, keep_ms, ..Subscription::default() })?;
+        super::settings(service, &Subscription { start, end, since, part, parts, name, keep_ms, ..Subscription::default() })?;
     let options = if acknowledged.is_empty() { options } else { options.acknowledged(cursor(&acknowledged)?) };
     Ok((range, if quiet_since.is_empty() { options } else { options.quiet_since(cursor(&quiet_since)?) }))
 }

@@ -12,7 +12,7 @@ mod stream;
 
 use crate::api::{AdvanceRequest, Advanced, Commits, Subscription, subscription::Since};
 use crate::service::Service;
-use leasehold::{Client, Cursor, Error, Range, Result, Timestamp, Watch, WatchOptions};
+use leasehold::{Cursor, Error, Range, Result, Timestamp, Watch, WatchOptions};
 use resume::Resume;
 use stalls::Stalls;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,7 +27,7 @@ const BETWEEN_ADVANCES: Duration = Duration::from_secs(2);
 pub async fn subscribe(service: &Service, request: Subscription, outbox: Outbox) {
     let work = async {
         let mut resume = Resume::read(&request.resume)?;
-        let (range, mut options) = settings(&request)?;
+        let (range, mut options) = settings(service, &request)?;
         if resume.has_begun() {
             options = options.since(cursor(&resume.cursor)?);
             options = resume.quiet_since()?.into_iter().fold(options, WatchOptions::quiet_since);
@@ -65,7 +65,7 @@ pub async fn subscribe(service: &Service, request: Subscription, outbox: Outbox)
     stream::serve(&outbox, work).await
 }
 
-pub async fn advance(db: &Client, AdvanceRequest { subscription, cursor }: AdvanceRequest) -> Result<Advanced> {
+pub async fn advance(service: &Service, AdvanceRequest { subscription, cursor }: AdvanceRequest) -> Result<Advanced> {
     let request = subscription.unwrap_or_default();
     let (mut resume, is_named) = (Resume::read(&request.resume)?, !request.name.is_empty());
     if !resume.has_begun() {
@@ -78,9 +78,9 @@ pub async fn advance(db: &Client, AdvanceRequest { subscription, cursor }: Advan
     let Some(done) = done.filter(|done| !(done.owes && is_named && request.manual_ack && cursor.is_empty())) else {
         return Ok(Advanced { again_ms: BETWEEN_ADVANCES.as_millis() as u32, ..Advanced::default() });
     };
-    let ((range, options), id) = (settings(&request)?, (!is_named).then_some(resume.id));
+    let ((range, options), id) = (settings(service, &request)?, (!is_named).then_some(resume.id));
     let answer =
-        db.acknowledge(range, options, id, done.quiet_since, done.through, Some(Timestamp(resume.heard))).await?;
+        service.db.acknowledge(range, options, id, done.quiet_since, done.through, Some(Timestamp(resume.heard))).await?;
     let again = if is_named { answer.again.min(BETWEEN_ADVANCES) } else { answer.again };
     let resume = if answer.is_stale { resume.ask_again(answer.heard)? } else { Default::default() };
     Ok(Advanced { error: None, again_ms: again.as_millis() as u32, resume })
@@ -90,11 +90,11 @@ fn cursor(text: &str) -> Result<Cursor> {
     text.parse().map_err(|_| Error::Invalid("that is not a cursor".into()))
 }
 
-fn settings(request: &Subscription) -> Result<(Range, WatchOptions)> {
+fn settings(service: &Service, request: &Subscription) -> Result<(Range, WatchOptions)> {
     let Subscription { start, end, since, part, parts, name, keep_ms, .. } = request;
     // What has been sent may never be read, so only the application can acknowledge.
     let options = WatchOptions::default().part(*part as usize, *parts.max(&1) as usize).manual_ack();
-    let options = if name.is_empty() { options } else { options.name(name) };
+    let options = if name.is_empty() { options } else { options.name(name).owner(service.owner.clone()) };
     let options = if *keep_ms == 0 { options } else { options.keep(Duration::from_millis(*keep_ms)) };
     let options = match since {
         None => options,

@@ -86,6 +86,7 @@ impl World {
             end: range.1.clone(),
             keep_ms: DEFAULT_KEEP_MS,
             owner: 0,
+            program: Default::default(),
         };
         let record = self.history.feeds.len();
         self.history.feeds.push(FeedRecord { range, part, after, through: after, commits: Vec::new() });

@@ -112,7 +112,7 @@ async fn follow(
     stop: &tokio::sync::watch::Sender<()>,
 ) -> Result<()> {
     let name = Outage::Wait.repeat(|| place.consumer_name()).await?;
-    let (place, options) = (xxh3_64(name.as_bytes()), WatchOptions::default().name(name));
+    let (place, options) = (xxh3_64(name.as_bytes()), WatchOptions::default().name(name).owner(""));
     let options = settings.schedule.keep.into_iter().fold(options, WatchOptions::keep);
     let options = options.since(opened.followed.cursor).manual_ack();
     let watch = patiently(async || db.watch_with(.., options.clone()).await).await?;

@@ -67,8 +67,11 @@ pub struct Args {
     /// Let this client use only keys that start with this. Repeat it for more prefixes
     #[arg(long = "prefix", requires = "one", value_name = "PREFIX", value_parser = spelling::parse)]
     pub prefixes: Vec<Key>,
+    /// Take over the named consumers of the certificate with this name, or at this path, which goes on working too
+    #[arg(long, requires = "one", value_name = "NAME")]
+    pub renews: Option<String>,
     /// Issue nothing, and add the certificate with this name, or at this path, to revoked.pem
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["role", "hosts", "days"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["role", "hosts", "days", "renews"])]
     pub revoke: Option<String>,
 }
 
@@ -108,6 +111,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return register.revoke(which).map(|()| ExitCode::SUCCESS);
     }
 
+    let owner = args.renews.as_deref().map(|which| register.owner_of(which)).transpose()?;
     let revoked = register.lists_for_new_folder(&authorities)?;
     let permissions = scopes::assign(&args.dir, &home, Permissions::new(args.read_only, args.prefixes.clone()))?;
     let all = [Holder::Node, Holder::Operator, Holder::Client, Holder::Gateway, Holder::Monitor];
@@ -115,7 +119,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let role = format!("{holder:?}").to_lowercase();
         let name = args.name.as_ref().unwrap_or(&role);
         let key = new_key()?;
-        let certificate = leaf(holder, name, &permissions, &args)?.signed_by(&key, &issuer)?;
+        let certificate = leaf(holder, name, owner.as_deref(), &permissions, &args)?.signed_by(&key, &issuer)?;
         let (folder, pem, key) = (args.dir.join(name), certificate.pem(), key.serialize_pem());
         // A folder that is cut short lacks its key, and not its list.
         let mut files = Vec::from_iter(revoked.as_deref().map(|lists| (Tls::REVOKED_FILE, lists)));
@@ -149,7 +153,7 @@ fn authority(name: &str) -> CertificateParams {
     params
 }
 
-fn leaf(holder: Holder, name: &str, permissions: &Permissions, args: &Args) -> Result<CertificateParams> {
+fn leaf(holder: Holder, name: &str, owner: Option<&str>, permissions: &Permissions, args: &Args) -> Result<CertificateParams> {
     let (role, listens) = match holder {
         Holder::Node => (Role::Node, true),
         Holder::Operator => (Role::Operator, false),
@@ -160,8 +164,8 @@ fn leaf(holder: Holder, name: &str, permissions: &Permissions, args: &Args) -> R
     let mut names = vec![role.dns_name().to_owned()];
     names.extend(args.hosts.iter().flatten().filter(|_| listens).cloned());
     let mut params = named(CertificateParams::new(names)?, name, args.days);
-    for limit in Access::limit_names(permissions) {
-        params.subject_alt_names.push(SanType::URI(limit.try_into()?));
+    for uri in Access::limit_names(permissions).into_iter().chain(owner.map(Access::owner_name)) {
+        params.subject_alt_names.push(SanType::URI(uri.try_into()?));
     }
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = if listens { vec![ClientAuth, ServerAuth] } else { vec![ClientAuth] };

@@ -14,6 +14,7 @@ use rcgen::{CertificateRevocationListParams, Issuer, KeyIdMethod, KeyPair, Revok
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 /// In the authority's folder: a file for each certificate that it has issued.
@@ -45,6 +46,13 @@ impl Certificate {
     fn new(der: CertificateDer<'static>) -> Result<Certificate> {
         let serial = webpki::EndEntityCert::try_from(&der)?.serial().to_vec();
         Ok(Certificate { name: Credential::name_in(&der).map_err(plain)?, serial, der })
+    }
+
+    /// `None` if that is a name, and not the path of a certificate or of its folder.
+    fn at_path(which: &str) -> Result<Option<Certificate>> {
+        let path = Path::new(which);
+        let file = if path.is_dir() { path.join(Tls::CERTIFICATE_FILE) } else { path.into() };
+        which.contains(['/', '.']).then(|| Certificate::read(&file)).transpose()
     }
 
     fn read(path: &Path) -> Result<Certificate> {
@@ -123,10 +131,22 @@ impl<'a> Register<'a> {
         Ok(())
     }
 
+    /// `which` is as for [`Register::revoke`]. The certificate may be revoked, and at a path it may be another authority's.
+    pub fn owner_of(&self, which: &str) -> Result<Arc<str>> {
+        let owner = |it: &Certificate| anyhow::Ok(Credential::read(&it.der).map_err(plain)?.access.owner);
+        if let Some(found) = Certificate::at_path(which)? {
+            return owner(&found);
+        }
+        let named = self.issued.values().filter(|it| it.name == which);
+        let mut owners = named.map(owner).collect::<Result<BTreeSet<_>>>()?;
+        ensure!(owners.len() < 2, "several certificates are named {which:?}: give --renews the path of its cert.pem");
+        owners.pop_first().with_context(|| {
+            format!("no certificate is known as {which:?}: give --renews its --name, or the path of its cert.pem")
+        })
+    }
+
     fn find(&self, which: &str) -> Result<Certificate> {
-        if which.contains(['/', '.']) {
-            let path = Path::new(which);
-            let found = Certificate::read(&if path.is_dir() { path.join(Tls::CERTIFICATE_FILE) } else { path.into() })?;
+        if let Some(found) = Certificate::at_path(which)? {
             ensure!(self.is_own(&found), "{which} is not from the authority in {}", self.dir.display());
             return Ok(found);
         }
