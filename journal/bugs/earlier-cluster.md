@@ -7,7 +7,7 @@
 **Fix.** It joins a cluster at once if that has leaders, or has named it as a founder. It joins one without leaders only after a second, and only while no other cluster dials it.
 Refusing those altogether would break the repair from one good disk, which looks just the same. `status` now names the other cluster, and the cure.
 
-**Left.** If the earlier cluster still has leaders too, the first offer wins. Two clusters that serve and list one address look alike to an empty disk.
+**Left.** If the earlier cluster still has leaders too, the first offer wins. Two clusters that serve and list one address look alike to an empty disk. This fix has since [been replaced](../told-cluster.md).
 
 **Test.** `an_empty_node_rejoins_its_cluster_though_a_machine_of_an_earlier_one_dials_it`.
 

@@ -6,12 +6,9 @@
 
 **Cause.** A cluster with leaders got the node at once, before the other had greeted it.
 
-**Fix.** An empty node listens for a second, and joins none while two clusters that serve want it.
+**First fix.** An empty node listened for a second, and joined none while two clusters that served wanted it. With that wait for every node, a `drain-node` straight after `add-node` sent the replicas elsewhere, so a cluster's newest node did not wait.
+An earlier cluster still got a node that heard only it for that second, or whose address was that of its newest node. An empty disk cannot know of a cluster that it does not hear.
 
-**Failed attempt.** With that wait for every node, a `drain-node` straight after `add-node` sent the replicas to other nodes, which broke several stories. So a cluster's newest node does not wait, if it has no replica yet.
+**Fix.** An empty node [is told its cluster](../told-cluster.md), and the guessing has gone.
 
-**Cost.** A node on a new disk joins up to a second later.
-
-**What is left.** An earlier cluster still gets a node that hears only it for that second, or whose address is that of its newest node and has no replica. An empty disk cannot know of a cluster that it does not hear. Only a setting that names the cluster could tell it.
-
-**Tests.** The last two in `raft_nodes/look_alikes.rs`, of which the second is expected to fail. The earlier test's old cluster had no majority.
+**Tests.** `an_empty_node_joins_no_earlier_cluster_while_it_is_cut_off_from_its_own` and its neighbours in `raft_nodes/look_alikes.rs`, and `server_joining.rs`.

@@ -21,7 +21,7 @@ pub const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum Admin {
-    /// Add a running node, empty or removed earlier. The cluster moves a share of the replicas to it
+    /// Add a running node, empty or removed earlier, which gets a share of the replicas. At a lost node's address it replaces that
     AddNode(NodeArgs),
     /// Move all of a node's replicas to other nodes, and wait until they have gone
     DrainNode {
@@ -88,7 +88,8 @@ fn add(dialler: &Dialler, address: &str) -> Result<String> {
         status = ask(address);
     }
     let status = status.with_context(|| format!("{address} does not answer: start `leasehold node` there first"))?;
-    let map = Survey::take(dialler)?.map;
+    let survey = Survey::take(dialler)?;
+    let map = &survey.map;
     // The cluster knows a node by the address that it advertises.
     let listed = map.nodes.iter().find(|node| node.address == status.address);
     let is_listed_one = listed.is_none_or(|node| (map.cluster, node.id) == (status.cluster, status.node));
@@ -114,7 +115,18 @@ fn add(dialler: &Dialler, address: &str) -> Result<String> {
         status.format,
         map.format
     );
-    tell_meta(dialler, Command::AddNode { address: status.address.clone(), zone: status.zone.clone() })?;
+    let is_replacement = listed.is_some() && status.cluster == 0;
+    if status.cluster == 0 {
+        let admitted = dialler.open(address, PATIENCE).and_then(|mut session| session.admit(&status, map.name()));
+        admitted.with_context(|| format!("{address} was not added"))?;
+    }
+    // The meta group may need this very node for its recovery.
+    if !is_replacement || survey.leader(META).is_some() {
+        tell_meta(dialler, Command::AddNode { address: status.address.clone(), zone: status.zone.clone() })?;
+    }
+    if is_replacement {
+        return Ok(format!("{address} takes the place of the node that had its address: see `leasehold status`."));
+    }
     // Only now, since the map that was read may not show a drain yet.
     if is_member {
         return Ok(format!("{address} is in the cluster already."));

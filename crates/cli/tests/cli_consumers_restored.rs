@@ -42,7 +42,8 @@ async fn a_consumer_of_the_old_cluster_is_lost_until_it_starts_from_a_new_snapsh
 
         let (outbox, at) = (named("outbox"), cursor.complete_through());
         let unnamed = WatchOptions::default().since(cursor);
-        for options in [outbox.clone(), outbox.clone().since(cursor), outbox.clone().since(at), outbox.clone(), unnamed] {
+        for options in [outbox.clone(), outbox.clone().since(cursor), outbox.clone().since(at), outbox.clone(), unnamed]
+        {
             assert_eq!(open(&db, options.clone()).await.err(), Some(Error::TooOld), "{options:?}");
         }
         assert!(new.ok(&["status"]).contains("\"outbox\" has been refused, since a restore"));

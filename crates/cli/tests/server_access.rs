@@ -498,7 +498,8 @@ async fn a_consumers_name_belongs_to_one_certificate_and_its_renewals_with_the_s
 
     // A node does not ask a limited client whose it is.
     let (name, keep_ms) = ("outbox".into(), DEFAULT_KEEP_MS);
-    let who = Subscriber { name, named: true, part: (0, 1), start, end, keep_ms, owner: 0, program: Default::default() };
+    let who =
+        Subscriber { name, named: true, part: (0, 1), start, end, keep_ms, owner: 0, program: Default::default() };
     let open = |who| Request::Subscribe(Box::new(who), Subscribe::Open(None));
     assert!(matches!(shop.session("reader").call(META, open(who.clone())).unwrap(), Response::Invalid(_)));
     for claimed in ["reader", ""] {

@@ -258,7 +258,16 @@ mod tests {
     fn opened(from: Option<u64>, answer: Response) -> Subscription {
         let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 1, 1, 60_000).unwrap();
         let (name, start) = ("outbox".into(), Key::new());
-        let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: 0, owner: 0, program: Default::default() };
+        let who = Subscriber {
+            name,
+            named: true,
+            part: (0, 1),
+            start,
+            end: None,
+            keep_ms: 0,
+            owner: 0,
+            program: Default::default(),
+        };
         Subscription::opened(&map, who, from.map(cursor), answer, 0).unwrap()
     }
 

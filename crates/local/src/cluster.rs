@@ -98,6 +98,7 @@ impl Cluster {
             layout.created = true;
             layout.write(&cluster.dir)?;
         }
+        cluster.admit_empty_nodes()?;
         cluster.wait_until_serving(PATIENCE)?;
         if let Some(port) = options.gateway_port {
             cluster.start_gateway(port, options.certs.as_deref())?;
@@ -296,6 +297,18 @@ impl Cluster {
         let mut process = Process::spawn(command)?;
         let complaint = std::io::read_to_string(process.child.stderr.take().expect("it is piped"))?;
         ensure!(process.child.wait()?.success(), "cannot create the cluster: {}", complaint.trim());
+        Ok(())
+    }
+
+    /// Their files may have gone with their folders, or be from a release that kept none.
+    fn admit_empty_nodes(&self) -> Result<()> {
+        let open = |node: &Service| Session::open(&node.entry.address, self.tls.as_ref(), PATIENCE);
+        let statuses = self.nodes.iter().map(|node| open(node)?.status()).collect::<Result<Vec<_>, _>>()?;
+        let Some(member) = statuses.iter().position(|status| status.cluster != 0) else { return Ok(()) };
+        let name = open(&self.nodes[member])?.map()?.context("a node has left its cluster")?.name();
+        for (node, status) in self.nodes.iter().zip(&statuses).filter(|(_, status)| status.cluster == 0) {
+            open(node)?.admit(status, name)?;
+        }
         Ok(())
     }
 

@@ -58,7 +58,8 @@ pub struct Access {
 impl Access {
     /// Without TLS nobody can be told apart, so everybody has this.
     pub fn all() -> &'static Access {
-        static ALL: LazyLock<Access> = LazyLock::new(|| Access { role: Role::Node, permissions: Arc::default(), owner: Arc::default() });
+        static ALL: LazyLock<Access> =
+            LazyLock::new(|| Access { role: Role::Node, permissions: Arc::default(), owner: Arc::default() });
         &ALL
     }
 

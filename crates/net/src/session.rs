@@ -127,6 +127,21 @@ impl Session {
         }
     }
 
+    /// Lets an empty node join this cluster. One whose build has no such command joins any that dials it.
+    pub fn admit(&mut self, status: &NodeStatus, cluster: leasehold_proto::ClusterName) -> io::Result<()> {
+        if status.build.format < 8 {
+            return Ok(());
+        }
+        let command = leasehold_proto::Command::Admit(leasehold_proto::format::New(cluster));
+        match self.call(META, Request::Command(command.into()))? {
+            Response::Done => Ok(()),
+            Response::Invalid(why) | Response::Forbidden(leasehold_proto::format::New(why)) => {
+                Err(io::Error::other(why))
+            }
+            other => Err(io::Error::other(format!("the node answered {other:?}"))),
+        }
+    }
+
     /// Who leads `group`, as far as this node knows.
     pub fn leader(&mut self, group: GroupId) -> io::Result<Option<NodeId>> {
         match self.call(group, Request::Probe)? {

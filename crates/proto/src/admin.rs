@@ -39,6 +39,8 @@ pub enum Command {
     DropConsumerUnlessStale(crate::format::New<7, (String, crate::Timestamp)>),
     /// To [`crate::META`], before a restore writes another cluster's rows: that cluster's consumers are lost.
     Restored(crate::format::New<8>),
+    /// To an empty node, whatever the group and the format: it may join this cluster, once that dials it.
+    Admit(crate::format::New<8, crate::ClusterName>),
 }
 
 /// Bulk work for a node's background threads. It may hold credentials.

@@ -5,6 +5,7 @@
 mod buffer;
 mod callers;
 mod clock;
+mod cluster_file;
 pub mod command;
 mod cores;
 mod frames;

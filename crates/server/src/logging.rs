@@ -40,6 +40,7 @@ pub(crate) fn event(event: &Event) {
             _ => limited!(info, shard = group, %txn, ?name, lease_ms, "lease expired"),
         },
         Event::Damaged { .. } => tracing::error!("{event}"),
+        Event::Uninvited { .. } => tracing::warn!("{event}"),
         Event::Disk(room) if *room > leasehold_proto::Room::Ample => tracing::warn!("{event}"),
         _ => tracing::info!("{event}"),
     }

@@ -401,8 +401,14 @@ mod tests {
         let (dir, listener) = (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("localhost:0").unwrap());
         let options = Options { markers: dir.path().into(), ..Options::default() };
         let disk = DataFolder::open(&dir.path().join("data"), options, drop).unwrap();
-        let config =
-            Config { address: "own:1".into(), zone: String::new(), seed: 1, reactors: 1, tuning: Tuning::default() };
+        let config = Config {
+            address: "own:1".into(),
+            zone: String::new(),
+            cluster: Default::default(),
+            seed: 1,
+            reactors: 1,
+            tuning: Tuning::default(),
+        };
         let mut node = Node::start(config, Box::new(disk), 0).unwrap().remove(0);
         let listening = format!("localhost:{}", listener.local_addr().unwrap().port());
         let address = |id| if id == to { listening.clone() } else { format!("127.1.{}.{}:0", id / 256, id % 256) };
@@ -419,7 +425,15 @@ mod tests {
         let poll = mio::Poll::new().unwrap();
         let mut peers = Peers::new(Routes::default(), None, poll.registry().try_clone().unwrap());
         let (address, routes) = ("own:1".into(), Routes::default());
-        let settings = Settings { reactors: 1, address, tls: None, routes, connections: 16, buffer_bytes: 0 };
+        let settings = Settings {
+            reactors: 1,
+            address,
+            cluster_files: Default::default(),
+            tls: None,
+            routes,
+            connections: 16,
+            buffer_bytes: 0,
+        };
         let mut callers = Callers::new(0, Shared::new(settings).unwrap().0, poll.registry().try_clone().unwrap());
         peers.send(&node, &mut callers, 0, *lane, message);
         while !peers.dirty.is_empty() {

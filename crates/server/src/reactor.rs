@@ -14,7 +14,7 @@ use crate::peers::{self, Peers};
 use crate::polling::Polling;
 use crate::shared::{MAILBOX, Shared};
 use anyhow::Result;
-use leasehold_core::node::Outputs;
+use leasehold_core::node::{Event, Outputs};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use std::sync::Arc;
@@ -192,6 +192,14 @@ impl Reactor {
 
     fn send(&mut self) {
         let (now, outputs, reactors) = (self.shared.clock.now(), &mut self.outputs, self.letters.len() as u64);
+        for event in &outputs.events {
+            let files = &self.shared.settings.cluster_files;
+            match (event, self.intake.node.map()) {
+                (Event::Joined { .. } | Event::Map { .. }, Some(map)) => files.keep(map.name()),
+                (&Event::Admitted { cluster }, _) => files.keep(cluster),
+                _ => {}
+            }
+        }
         for (lane, message) in outputs.peers.drain(..) {
             self.peers.send(&self.intake.node, &mut self.callers, now, lane, &message);
         }

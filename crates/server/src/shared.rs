@@ -19,6 +19,7 @@ pub struct Settings {
     pub reactors: usize,
     /// What the node advertises.
     pub address: String,
+    pub cluster_files: crate::cluster_file::ClusterFiles,
     pub tls: Option<Tls>,
     pub routes: Routes,
     pub connections: usize,

@@ -250,7 +250,7 @@ impl Health {
         problems.extend(consumers.iter().filter_map(Consumer::problem).chain(restore));
 
         let serving = groups().all(Group::serves);
-        let cluster = format!("{:016x}", survey.map.cluster);
+        let cluster = survey.map.name().to_string();
         let oldest = survey.leader(META).and_then(|(_, status)| status.activity.oldest_snapshot.as_ref());
         let oldest_snapshot = oldest.map(|it| Snapshot {
             age_ms: it.age_ms,
@@ -512,6 +512,10 @@ fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {
             };
             (format!("is up, but cannot be asked: {refusal}."), advice.into())
         }
+        Err(Absence::Down(reason)) if reason == super::survey::EMPTY => (
+            format!("is down: {reason}."),
+            format!("If that lasts, it has not been told its cluster: run `leasehold add-node {address}`."),
+        ),
         Err(Absence::Down(reason)) => (
             format!("is down: {reason}."),
             format!(

@@ -50,7 +50,7 @@ fn seconds(ms: u64) -> String {
 
 fn print_format(health: &Health) -> Result<()> {
     let known = || health.nodes.iter().filter_map(|node| Some(node.build.as_ref()?.format));
-    output::line(format!("\nThe cluster has format {}.", health.format))?;
+    output::line(format!("\nThe cluster has format {}, and its name is {}.", health.format, health.cluster))?;
     if let Some(newest) = known().max().filter(|&newest| newest > health.format) {
         let (ready, nodes) = (known().filter(|&format| format == newest).count(), count(health.nodes.len(), "node"));
         output::line(format!(

@@ -27,6 +27,9 @@ pub struct Survey {
     sessions: BTreeMap<NodeId, Session>,
 }
 
+/// Why a node that runs can count as down.
+pub const EMPTY: &str = "it is empty and has not joined yet";
+
 /// Why a node's status is missing.
 pub enum Absence {
     Down(String),
@@ -73,9 +76,9 @@ impl Survey {
                 Some(Ok(contact)) if contact.status.cluster == 0 && contact.status.build.format < map.format => {
                     Err(Absence::Refused(Refusal::Format { needed: map.format, known: contact.status.build.format }))
                 }
-                Some(Ok(contact)) if contact.status.cluster == 0 => Err(down("it is empty and has not joined yet")),
+                Some(Ok(contact)) if contact.status.cluster == 0 => Err(down(EMPTY)),
                 Some(Ok(contact)) if contact.status.cluster != map.cluster => Err(down(&format!(
-                    "its folder is of another cluster, {:016x}. Stop that cluster's nodes, and empty the folder",
+                    "its folder is of another cluster, {:016x}. Stop that cluster's nodes, empty the folder, and `add-node` it",
                     contact.status.cluster
                 ))),
                 Some(Err(error)) => Err(match Refusal::of(&error) {

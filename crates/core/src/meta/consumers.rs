@@ -279,8 +279,21 @@ impl Consumers {
         let (named, parts, owner, keep_ms) = (who.named, who.part.1, who.owner, who.keep_ms.max(self.window_ms));
         let (origin, program) = (Since(origin), who.program);
         let (began, doubted_at) = (began.unwrap_or(bookmark.place), Timestamp::NONE);
-        let consumer =
-            Consumer { named, parts, share, owner, keep_ms, bookmark, began, opened_at, forgotten, doubted_at, ahead, origin, program };
+        let consumer = Consumer {
+            named,
+            parts,
+            share,
+            owner,
+            keep_ms,
+            bookmark,
+            began,
+            opened_at,
+            forgotten,
+            doubted_at,
+            ahead,
+            origin,
+            program,
+        };
         if furthest.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
         } else if self.is_lost(&consumer, time) && !runs_ahead {
@@ -457,7 +470,16 @@ mod tests {
 
     fn who(name: &str) -> Subscriber {
         let (start, keep_ms) = (Key::new(), DEFAULT_KEEP_MS);
-        Subscriber { name: name.into(), named: true, part: (0, 1), start, end: None, keep_ms, owner: 0, program: Since::default() }
+        Subscriber {
+            name: name.into(),
+            named: true,
+            part: (0, 1),
+            start,
+            end: None,
+            keep_ms,
+            owner: 0,
+            program: Since::default(),
+        }
     }
 
     /// With a window of ten minutes, and these consumers at these times.
@@ -693,7 +715,8 @@ mod tests {
     #[test]
     fn after_a_restore_an_unknown_name_is_lost_until_it_gives_a_place_from_since_then() {
         let (mut old, mut logged) = (with(&[]), Bookmarks::default());
-        let elsewhere = |it: &mut Consumers| it.subscribe(who("outbox"), Subscribe::FromElsewhere(New(())), &time(HOUR), HOUR);
+        let elsewhere =
+            |it: &mut Consumers| it.subscribe(who("outbox"), Subscribe::FromElsewhere(New(())), &time(HOUR), HOUR);
         assert_eq!(elsewhere(&mut old), Response::Done);
         old.restored(at(2 * HOUR));
         old.take_updates().into_iter().for_each(|update| logged.apply(update));

@@ -44,6 +44,10 @@ impl Node {
         self.io.issued.hear(self.io.map.cluster, issued);
         let from = ReplyTo { caller: self.io.caller(connection), id };
         let response = match request {
+            // An empty node has no cluster whose format it must keep to.
+            Request::Command(ref command) if let Command::Admit(format::New(cluster)) = **command => {
+                self.admit(cluster).map_or_else(Response::Invalid, |()| Response::Done)
+            }
             _ if let Err(why) = self.check_format(&request) => match self.leader_of(group) {
                 Some(_) => Response::Invalid(why),
                 // A node that has been away hears of the format no later than of a leader.

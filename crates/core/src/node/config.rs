@@ -7,6 +7,8 @@ pub struct Config {
     /// `host:port`, as others dial it. Only reported: the map decides where a node is dialled.
     pub address: String,
     pub zone: String,
+    /// The one that it may join if it is empty.
+    pub cluster: super::Expected,
     /// All the node's randomness. It must differ at every start.
     pub seed: u64,
     /// How many parts to divide its groups into, from 1 to [`leasehold_proto::wire::MAX_REACTORS`].

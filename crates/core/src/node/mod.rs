@@ -29,6 +29,7 @@ mod greetings;
 mod health;
 pub mod holes;
 mod identity;
+mod invitation;
 mod io;
 mod issued;
 mod map_history;
@@ -46,7 +47,6 @@ mod routing;
 mod shared_disk;
 mod snapshot;
 mod split;
-mod suitors;
 mod transport;
 mod upgrade;
 mod usage;
@@ -54,6 +54,7 @@ mod wal;
 
 pub use config::{Config, Tuning};
 pub use disk::Disk;
+pub use invitation::Expected;
 pub use output::{Event, Outputs};
 pub(crate) use raft::{BondId, Founders, Incarnation, Known};
 pub use reactors::Mail;
@@ -94,7 +95,7 @@ pub struct Node {
     leaders: Leaders,
     greetings: greetings::Greetings,
     /// While it is in no cluster.
-    suitors: suitors::Suitors,
+    invitation: invitation::Invitation,
     relay: relay::Relay,
     /// Commands that are done once a log write is.
     after_sync: VecDeque<(u64, ReplyTo)>,

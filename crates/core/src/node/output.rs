@@ -3,7 +3,7 @@
 use super::{Mail, PeerMessage};
 use crate::machine::Caller;
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{AbortReason, GroupId, META, NodeId, Notice, Room, TxnId};
+use leasehold_proto::{AbortReason, ClusterName, GroupId, META, NodeId, Notice, Room, TxnId};
 use std::fmt;
 
 /// [`super::Node::poll`] appends to these, and the driver drains them.
@@ -30,6 +30,14 @@ pub enum Event {
     Joined {
         cluster: u64,
         node: NodeId,
+    },
+    /// An operator has named this empty node's cluster. The driver records that before it sends any answer.
+    Admitted {
+        cluster: ClusterName,
+    },
+    /// A cluster that this empty node does not expect has dialled it.
+    Uninvited {
+        cluster: ClusterName,
     },
     /// The map no longer has this node.
     Removed,
@@ -92,6 +100,12 @@ impl fmt::Display for Event {
         let name = |group: &GroupId| if *group == META { "meta group".to_owned() } else { format!("shard {group}") };
         match self {
             Event::Joined { cluster, node } => write!(f, "this is node {node} of cluster {cluster:016x}"),
+            Event::Admitted { cluster } => write!(f, "this node has been admitted to cluster {cluster}"),
+            Event::Uninvited { cluster } => write!(
+                f,
+                "cluster {cluster} lists this address, but this empty node has not been told to join it. If that is \
+                 the right one, run `leasehold add-node` there, or start this node with --cluster {cluster}"
+            ),
             Event::Removed => write!(f, "this node has been removed from the cluster: stop it, and empty its folder"),
             Event::Map { epoch } => write!(f, "the cluster map is at epoch {epoch}"),
             Event::Leading { group, term } => write!(f, "{}: leading in term {term}", name(group)),

@@ -62,6 +62,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut map = map_of(nodes.iter().map(|(_, _, status)| (status.address.clone(), status.zone.clone())).collect())?;
     map.format = nodes.iter().map(|(_, _, status)| status.build.format).fold(map.format, Ord::min);
     let founding = Founding { starts: nodes.iter().map(|(_, _, status)| status.start).collect(), map };
+    // So that no cluster is made unless all are free to join it.
+    let admitted = in_parallel(&mut nodes, |(address, session, status)| {
+        let admitted = session.admit(status, founding.map.name());
+        admitted.with_context(|| format!("no cluster was created, since {address} refused to join"))
+    });
+    admitted.into_iter().collect::<Result<()>>()?;
     let joined = in_parallel(&mut nodes, |(address, session, _)| {
         let request = Request::Command(Box::new(Command::Init(founding.clone())));
         match session.call(META, request).with_context(|| format!("{address} did not join"))? {

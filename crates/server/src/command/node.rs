@@ -1,5 +1,6 @@
 //! `leasehold node`.
 
+use crate::cluster_file::ClusterFiles;
 use crate::intake::Intake;
 use crate::jobs::{Home, Jobs, Worker};
 use crate::metrics::Endpoints;
@@ -8,10 +9,11 @@ use crate::resources::Resources;
 use crate::shared::{Settings, Shared};
 use crate::{cores, http, logging, security, upgrade};
 use anyhow::{Context, Result, ensure};
-use leasehold_core::node::{Config, Node, Tuning};
+use leasehold_core::node::{Config, Expected, Node, Tuning};
 use leasehold_core::shard::{LockBudget, TableTuning};
 use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
+use leasehold_proto::ClusterName;
 use leasehold_store::DataFolder;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use socket2::{Domain, Socket, Type};
@@ -37,6 +39,12 @@ pub struct Args {
     /// Host and port under which clients and other nodes reach this one [default: as --listen]
     #[arg(long, value_name = "ADDRESS", value_parser = flags::address)]
     pub advertise: Option<String>,
+    /// The cluster that it joins if its folder is empty, as `leasehold status` shows it [default: the one in --cluster-file]
+    #[arg(long, value_name = "NAME")]
+    pub cluster: Option<ClusterName>,
+    /// A file outside --dir, in which it remembers its cluster [default: DIR.cluster]
+    #[arg(long, env = "LEASEHOLD_CLUSTER_FILE", value_name = "FILE")]
+    pub cluster_file: Option<PathBuf>,
     /// Its rack or availability zone. A shard's replicas are kept in different zones
     #[arg(long)]
     pub zone: Option<String>,
@@ -82,6 +90,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     ensure!(*args.dead_after >= Duration::from_secs(1), "--dead-after must be at least a second");
     ensure!(*args.purge_within >= Duration::from_secs(1), "--purge-within must be at least a second");
 
+    let cluster_files = ClusterFiles::new(&args.dir, args.cluster_file.as_deref())?;
     let knows_no_peer = upgrade::check_peers(&args.dir, tls.as_ref())?;
     let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     if knows_no_peer {
@@ -100,6 +109,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     let (shared, polls) = Shared::new(Settings {
         reactors,
         address: address.clone(),
+        cluster_files,
         tls: tls.clone(),
         routes,
         connections,
@@ -119,12 +129,23 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     };
     let mut read_aheads = vec![disk.read_ahead(waker(0))?];
     (1..reactors).for_each(|reactor| read_aheads.push(read_aheads[0].sibling(waker(reactor))));
-    let config = config(&args, &address, reactors);
+    let remembered = shared.settings.cluster_files.read().map_or(Expected::None, Expected::Remembered);
+    let expected = args.cluster.map_or(remembered, Expected::Required);
+    let config = config(&args, &address, expected, reactors);
     let resources = args.metrics.map(|_| Resources::new(&disk, config.tuning.lock_table.budget.clone()));
     let started = Node::start(config, Box::new(disk), shared.clock.now());
     shared.check()?;
     let nodes = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
-    check_address(&nodes[0], &address, &args)?;
+    check_identity(&nodes[0], &address, &args)?;
+    match (nodes[0].map(), expected) {
+        (Some(map), _) => shared.settings.cluster_files.keep(map.name()),
+        (None, Expected::None) => {
+            tracing::info!("this node is empty and has no --cluster, so it waits for `leasehold init` or `add-node`")
+        }
+        (None, Expected::Remembered(cluster) | Expected::Required(cluster)) => {
+            tracing::info!("this node is empty, and waits for cluster {cluster} to dial it")
+        }
+    }
     crate::steal::watch(shared.clone())?;
     if let Some((address, resources)) = args.metrics.zip(resources) {
         observe(shared.clone(), address, tls, args.dir.clone(), resources)?;
@@ -169,7 +190,7 @@ fn time_of_day(micros: u64) -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64).saturating_sub(ago)
 }
 
-fn config(args: &Args, address: &str, reactors: usize) -> Config {
+fn config(args: &Args, address: &str, cluster: Expected, reactors: usize) -> Config {
     let tuning = Tuning {
         dead_after_ms: args.dead_after.as_millis().min(u32::MAX.into()) as u64,
         snapshot_bytes_per_sec: args.copy_rate_mib << 20,
@@ -184,6 +205,7 @@ fn config(args: &Args, address: &str, reactors: usize) -> Config {
         reactors,
         address: address.to_owned(),
         zone: args.zone.clone().unwrap_or_default(),
+        cluster,
         seed: rand::random(),
         tuning,
     }
@@ -206,8 +228,13 @@ fn grow_descriptor_table(any: &TcpListener, descriptors: usize) {
 }
 
 /// A folder that another node wrote must not answer in this one's place.
-fn check_address(node: &Node, address: &str, args: &Args) -> Result<()> {
+fn check_identity(node: &Node, address: &str, args: &Args) -> Result<()> {
     let Some((cluster, id)) = node.identity() else { return Ok(()) };
+    ensure!(
+        args.cluster.is_none_or(|named| named.id == cluster),
+        "{} belongs to cluster {cluster:016x}, which is not the one that --cluster names: check both flags",
+        args.dir.display(),
+    );
     let Some(known) = node.map().and_then(|map| map.node(id)) else { return Ok(()) };
     ensure!(
         known.address == address,

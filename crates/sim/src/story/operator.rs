@@ -3,6 +3,8 @@
 //! | Command | Does |
 //! |---|---|
 //! | `add spare`, `drain NODE`, `accept risk at NODE [intact]` | The first spare is `spare1`, node 13 |
+//! | `new machine for NODE`, `admit NODE` | Once wiped, it knows of no cluster. The second is `add-node` at its address |
+//! | `acknowledge NAME as another` | Another program says that this consumer has handled all commits |
 //! | `abandon SHARD` | As `abandon-shard` does, once no replica waits for `accept risk` |
 //! | `abandon row KEY` | As `scrub` and then `abandon-range` do |
 //! | `reopen SHARD` | The rows that it has given up read as absent from now on |
@@ -31,9 +33,19 @@ impl Story {
     pub(super) fn operate(&mut self, words: &Words) {
         match words.plain[..] {
             ["add", "spare"] => {
-                let address = address(self.world.add_machine());
-                self.command(Command::AddNode { address, zone: String::new() });
+                let node = self.world.add_machine();
+                self.world.admit(node);
+                self.command(Command::AddNode { address: address(node), zone: String::new() });
             }
+            ["new", "machine", "for", who] => {
+                let node = self.node(who);
+                self.world.forget_cluster(node);
+            }
+            ["admit", who] => {
+                let node = self.node(who);
+                self.world.admit(node);
+            }
+            ["acknowledge", name, "as", "another"] => self.world.acknowledge_as_another(name),
             ["drain", who] => {
                 let node = self.node(who);
                 self.command(Command::Drain { node });

@@ -22,6 +22,7 @@ impl Run {
         let command = match self.world.rng.random_range(0..4) {
             // A node's number is its machine's, so no machine may be added under a second one.
             0 | 1 if self.world.nodes().contains(&spare) => {
+                self.world.admit(spare);
                 Command::AddNode { address: address(spare), zone: node.zone }
             }
             0 if node.id > 1 => Command::AddNode { address: node.address, zone: node.zone },

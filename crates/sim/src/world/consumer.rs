@@ -78,6 +78,7 @@ pub(super) struct Consumer {
 impl World {
     pub fn subscribe(&mut self, habits: Habits, after: Timestamp) {
         let (Habits { range, part, name, .. }, index) = (habits.clone(), self.consumers.len());
+        let program = format::Since(name.clone().filter(|_| self.map.has(8)).unwrap_or_default());
         let who = Subscriber {
             named: name.is_some(),
             name: name.unwrap_or(format!("watch-{index}")),
@@ -86,7 +87,7 @@ impl World {
             end: range.1.clone(),
             keep_ms: DEFAULT_KEEP_MS,
             owner: 0,
-            program: Default::default(),
+            program,
         };
         let record = self.history.feeds.len();
         self.history.feeds.push(FeedRecord { range, part, after, through: after, commits: Vec::new() });
@@ -105,6 +106,15 @@ impl World {
         });
         self.start_consumer(index, Some(saved));
         [Task::Read, Task::Keep].into_iter().for_each(|task| self.queue.push(self.now, Event::Consume(index, task)));
+    }
+
+    /// It uses the name with the same range and limits, and moves it past every commit.
+    pub fn acknowledge_as_another(&mut self, name: &str) {
+        let who = &self.consumers.iter().find(|it| it.who.name == name).expect("a consumer").who;
+        let who = Subscriber { program: format::Since("another".into()), ..who.clone() };
+        let last = self.history.txns.iter().filter_map(|txn| self.history.committed_at(txn)).max().expect("a commit");
+        let step = Subscribe::Advance(Bookmark::at(FeedPlace::after(last)), last);
+        self.ask(self.leader(META).expect("a meta leader"), 0, META, Request::Subscribe(who.into(), step));
     }
 
     /// Whether every consumer that has not fallen behind the history has been given all commits up to `at`.

@@ -26,6 +26,8 @@ pub(super) struct Server {
     pub node: Option<Reactors>,
     pub disk: MemoryDisk,
     pub copies: Copies,
+    /// What its machine remembers outside the folder.
+    cluster: node::Expected,
     /// Counts its crashes.
     pub life: u32,
     /// A machine without power refuses no connection: it says nothing.
@@ -86,6 +88,20 @@ impl World {
         }
     }
 
+    /// From its next start it remembers no cluster.
+    pub fn forget_cluster(&mut self, node: NodeId) {
+        self.server(node).cluster = node::Expected::None;
+    }
+
+    /// As `add-node` does. The machine also gets `--cluster`, in case it is down or crashes first.
+    pub fn admit(&mut self, node: NodeId) {
+        let cluster = self.map.name();
+        self.server(node).cluster = node::Expected::Required(cluster);
+        if self.server(node).node.is_some() {
+            self.ask(node, 0, META, Request::Command(Command::Admit(leasehold_proto::format::New(cluster)).into()));
+        }
+    }
+
     /// Starts an empty node that is in no cluster. Returns the number that it should get.
     pub fn add_machine(&mut self) -> NodeId {
         let server = Server {
@@ -93,6 +109,7 @@ impl World {
             node: None,
             disk: MemoryDisk::new(self.rng.random(), self.setup.store_lag),
             copies: Copies::default(),
+            cluster: node::Expected::None,
             life: 0,
             powered: true,
             clients: Vec::new(),
@@ -115,7 +132,8 @@ impl World {
         let (now, seed): (_, u64) = (self.now, self.rng.random());
         let tuning = Tuning { newest_format: self.draw_build(id), ..self.setup.tuning.clone() };
         let reactors = 1 + (seed % self.setup.reactors) as usize;
-        let config = Config { address: address(id), zone: String::new(), seed, reactors, tuning };
+        let cluster = self.server(id).cluster;
+        let config = Config { address: address(id), zone: String::new(), cluster, seed, reactors, tuning };
         let server = self.server(id);
         if server.process.suspensions > 0 {
             // Or the clock would run backwards when the suspension ends.
@@ -263,6 +281,7 @@ impl World {
         for event in outputs.events {
             self.note(format_args!("{host} # {event}"));
             match event {
+                node::Event::Joined { .. } => self.server(id).cluster = node::Expected::Remembered(self.map.name()),
                 node::Event::Leading { group, .. } => {
                     self.findings.tally.count("elections");
                     self.timeline.add(Trouble::Elected(group, id), Spell { from: self.now, until: self.now });

@@ -1,6 +1,6 @@
 //! Nodes in lockstep, a millisecond at a time, with a test's hands on every message between them.
 
-use leasehold_core::node::{Config, Event, Node, Outputs, PeerMessage, Tuning};
+use leasehold_core::node::{Config, Event, Expected, Node, Outputs, PeerMessage, Tuning};
 use leasehold_proto::*;
 use leasehold_sim::disk::MemoryDisk;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -22,6 +22,8 @@ pub struct Cluster {
     hosts: Vec<Host>,
     /// For the nodes that start from now on.
     pub tuning: Tuning,
+    /// For those too. Once it is founded, every machine remembers this cluster.
+    pub expected: Expected,
     /// To be delivered in the next step.
     pub in_flight: Vec<PeerMessage>,
     /// The links that lose everything, as sender and receiver.
@@ -69,6 +71,7 @@ impl Cluster {
         let starts = (1..=count).map(|id| cluster.node(id).status().start).collect();
         let mut map = ClusterMap::new(seed + 1, nodes, shards, 3, history_ms).unwrap();
         map.format = map.format.min(cluster.tuning.newest_format);
+        cluster.expected = Expected::Remembered(map.name());
         let founding = Founding { map, starts };
         for id in 1..=count {
             assert_eq!(cluster.command(id, Command::Init(founding.clone())), Some(Response::Done));
@@ -95,6 +98,7 @@ impl Cluster {
             now_ms: 0,
             hosts,
             tuning,
+            expected: Expected::None,
             in_flight,
             cuts,
             congested,
@@ -130,8 +134,14 @@ impl Cluster {
 
     pub fn start(&mut self, id: NodeId) {
         let tuning = self.tuning.clone();
-        let config =
-            Config { address: format!("n{id}:1"), zone: String::new(), seed: self.rng.random(), reactors: 1, tuning };
+        let config = Config {
+            address: format!("n{id}:1"),
+            zone: String::new(),
+            cluster: self.expected,
+            seed: self.rng.random(),
+            reactors: 1,
+            tuning,
+        };
         let (micros, host) = (self.now_ms * 1_000, self.host(id));
         host.node = Node::start(config, Box::new(host.disk.clone()), micros - host.booted_at).unwrap().pop();
     }

@@ -57,7 +57,16 @@ fn a_name_stays_as_the_last_keep_or_drop_has_left_it() {
 #[test]
 fn a_late_drop_spares_a_consumers_next_run() {
     let (cluster, name, start) = (&mut started(), "outbox".to_owned(), Key::new());
-    let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: DEFAULT_KEEP_MS, owner: 0, program: Default::default() };
+    let who = Subscriber {
+        name,
+        named: true,
+        part: (0, 1),
+        start,
+        end: None,
+        keep_ms: DEFAULT_KEEP_MS,
+        owner: 0,
+        program: Default::default(),
+    };
     let opening = Request::Subscribe(who.clone().into(), Subscribe::Open(None));
     let open = |cluster: &mut Cluster| match ask(cluster, META, opening.clone()) {
         Some(Response::Bookmark(bookmark, ..)) => bookmark.place,

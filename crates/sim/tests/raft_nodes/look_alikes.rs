@@ -2,6 +2,8 @@
 
 use crate::cluster::{Cluster, SHARD};
 use crate::repairs::{power_off, sell};
+use leasehold_core::node::{Event, Expected};
+use leasehold_proto::{ClusterName, Command, Founding, Response, format::New};
 
 /// Node 3 is down. Node 2 rejoins by its receipt, on a copy of its folder, and sells a seat with node 1. Then that one's disk
 /// goes back, and node 2 starts on its original folder, at first so many times alone.
@@ -116,7 +118,6 @@ fn an_empty_node_joins_no_earlier_cluster_that_still_serves() {
 }
 
 #[test]
-#[should_panic(expected = "it has joined the earlier cluster")]
 fn an_empty_node_joins_no_earlier_cluster_while_it_is_cut_off_from_its_own() {
     let (mut old, mut new) = (Cluster::new(41), Cluster::new(42));
     old.kill(1);
@@ -129,4 +130,43 @@ fn an_empty_node_joins_no_earlier_cluster_while_it_is_cut_off_from_its_own() {
         new.step();
     }
     assert_ne!(new.node(1).identity(), Some((42, 1)), "it has joined the earlier cluster");
+}
+
+fn name(id: u64) -> ClusterName {
+    ClusterName { id, recovery: 0 }
+}
+
+#[test]
+fn an_empty_node_that_is_told_nothing_waits_and_says_why_until_it_is_admitted() {
+    let mut cluster = Cluster::new(41);
+    sell(&mut cluster, "seat");
+    cluster.expected = Expected::None;
+    cluster.wipe(1);
+    cluster.pass(4_000);
+    assert_eq!(cluster.node(1).identity(), None);
+    assert_eq!(cluster.events.iter().filter(|it| **it == (1, Event::Uninvited { cluster: name(42) })).count(), 1);
+
+    // It needs no leader for that.
+    cluster.kill(2);
+    assert_eq!(cluster.command(1, Command::Admit(New(name(42)))), Some(Response::Done));
+    cluster.wait_for(2_000, |cluster| cluster.node(1).identity() == Some((42, 1)));
+    assert!(matches!(cluster.command(1, Command::Admit(New(name(43)))), Some(Response::Invalid(_))));
+}
+
+#[test]
+fn an_operators_command_overrides_what_a_machine_remembers_but_not_its_flag() {
+    let mut cluster = Cluster::new(41);
+    let map = cluster.node(1).map().unwrap().clone();
+    cluster.expected = Expected::Required(name(7));
+    cluster.wipe(1);
+    let founding = Founding { map, starts: vec![cluster.node(1).status().start, 0, 0] };
+    for command in [Command::Admit(New(name(42))), Command::Init(founding)] {
+        assert!(matches!(cluster.command(1, command), Some(Response::Invalid(why)) if why.contains("--cluster")));
+    }
+    cluster.expected = Expected::Remembered(name(7));
+    cluster.wipe(1);
+    cluster.pass(2_000);
+    assert_eq!(cluster.node(1).identity(), None);
+    assert_eq!(cluster.command(1, Command::Admit(New(name(42)))), Some(Response::Done));
+    cluster.wait_for(2_000, |cluster| cluster.node(1).identity() == Some((42, 1)));
 }

@@ -505,7 +505,16 @@ fn open(cluster: &mut Cluster, name: &str) -> Option<FeedPlace> {
 
 fn open_at(cluster: &mut Cluster, name: &str, from: Option<FeedPlace>) -> Option<FeedPlace> {
     let (name, start) = (name.into(), Key::new());
-    let who = Subscriber { name, named: true, part: (0, 1), start, end: None, keep_ms: DEFAULT_KEEP_MS, owner: 0, program: Default::default() };
+    let who = Subscriber {
+        name,
+        named: true,
+        part: (0, 1),
+        start,
+        end: None,
+        keep_ms: DEFAULT_KEEP_MS,
+        owner: 0,
+        program: Default::default(),
+    };
     let leader = cluster.leader(META).expect("a leader");
     match cluster.call(leader, META, Request::Subscribe(who.into(), Subscribe::Open(from))).expect("an answer") {
         Response::Bookmark(bookmark, ..) => Some(bookmark.place),

@@ -153,7 +153,13 @@ fn authority(name: &str) -> CertificateParams {
     params
 }
 
-fn leaf(holder: Holder, name: &str, owner: Option<&str>, permissions: &Permissions, args: &Args) -> Result<CertificateParams> {
+fn leaf(
+    holder: Holder,
+    name: &str,
+    owner: Option<&str>,
+    permissions: &Permissions,
+    args: &Args,
+) -> Result<CertificateParams> {
     let (role, listens) = match holder {
         Holder::Node => (Role::Node, true),
         Holder::Operator => (Role::Operator, false),
