@@ -11,7 +11,8 @@ use leasehold_coordinator::{
     Answer, Committed, Cursor, Error, FEED_IDLE, Feed, FeedCall, Handle, Op, Options, Subscription,
 };
 use leasehold_proto::{
-    ClusterMap, DEFAULT_KEEP_MS, Key, META, NodeId, PIN_MS, Ranges, Request, Response, Subscriber, Timestamp,
+    Bookmark, ClusterMap, DEFAULT_KEEP_MS, FeedPlace, Key, META, NodeId, PIN_MS, Ranges, Request, Response, Subscribe,
+    Subscriber, Timestamp, format,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
