@@ -27,6 +27,7 @@ A client says its own, a gateway says its application's, and a node replaces wha
 | The URI has its own scheme | 0.4.1 refuses a certificate with an unknown `leasehold:` limit |
 | An operator's certificate is no exception | A mistaken name is likeliest at a shell |
 | A client leaves the owner out of each call until its map has format 8 | So a watch that runs through `finalize` claims its name with its next report. If its map is old and the name has been claimed, it repeats the call with its owner |
+| The refusal is `invalid` | The first version said `forbidden`, which an application takes for a fault of its gateway, and tries another |
 | A running watch ends at this refusal | It ignored every refused report, and would have run on with no history kept for it |
 | A running process still takes a renewed certificate with another owner | Refusing it would stop nodes, and clients without consumers, when the old one expires |
 

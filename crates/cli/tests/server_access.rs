@@ -504,7 +504,7 @@ async fn a_consumers_name_belongs_to_one_certificate_and_its_renewals_with_the_s
     assert!(matches!(shop.session("reader").call(META, open(who.clone())).unwrap(), Response::Invalid(_)));
     for claimed in ["reader", ""] {
         let who = Subscriber { name: "report".into(), program: format::Since(claimed.into()), ..who.clone() };
-        assert!(matches!(shop.session("alike").call(META, open(who)).unwrap(), Response::Forbidden(_)));
+        assert!(matches!(shop.session("alike").call(META, open(who)).unwrap(), Response::OtherOwner(_)));
     }
 }
 
@@ -527,7 +527,7 @@ async fn an_open_watch_fails_once_its_dropped_name_belongs_to_another() {
             }
         }
     };
-    assert!(matches!(tokio::time::timeout(PATIENCE, end).await, Ok(Error::Forbidden(_))));
+    assert!(matches!(tokio::time::timeout(PATIENCE, end).await, Ok(Error::Invalid(why)) if why.contains("--renews")));
 }
 
 #[test]

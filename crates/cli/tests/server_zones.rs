@@ -31,5 +31,6 @@ fn a_cluster_is_not_healthy_until_its_replicas_have_spread_over_the_zones() {
     eventually("it is named", || says("Shards 0-1 and the meta group: too many replicas are in zone a") && counts(3));
 
     let _third_zone = start(3);
+    eventually("it is admitted", || run(&["add-node", &nodes[3], "--endpoints", &nodes[0]]).status.success());
     eventually("they have spread", || says("is healthy") && counts(0));
 }

@@ -221,7 +221,7 @@ impl Subscription {
             // After any other refusal, the shards say whether its history has gone.
             return Err(match response {
                 Response::Replaced => self.ended.insert(Error::TooOld).clone(),
-                Response::Forbidden(_) if self.who.named => self.ended.insert(refusal(response)).clone(),
+                Response::OtherOwner(_) => self.ended.insert(refusal(response)).clone(),
                 response => refusal(response),
             });
         };

@@ -117,6 +117,7 @@ impl Worker {
             last_commit: shared.last_commit.clone(),
             tracer: shared.tracer.clone(),
             turns: self.turns.clone(),
+            owner: Arc::default(),
             successors: shared.successors.clone(),
         });
         Ok(())

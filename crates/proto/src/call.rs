@@ -497,6 +497,8 @@ pub enum Response {
     /// The timestamp for a time of day, unless a shard has it in a stretch that is [`Request::Undated`].
     MayBeUndated(format::New<8, Timestamp>),
     Undated(format::New<8, Vec<Undated>>),
+    /// The consumer's name belongs to another program.
+    OtherOwner(format::New<8, String>),
 }
 
 impl Notice {

@@ -252,6 +252,7 @@ impl Permissions {
             | Response::Leader { .. }
             | Response::Invalid(_)
             | Response::Forbidden(_)
+            | Response::OtherOwner(_)
             | Response::Overloaded
             | Response::TooOld
             | Response::Damaged { .. }

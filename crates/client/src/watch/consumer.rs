@@ -48,7 +48,7 @@ impl Client {
             let who = leasehold_proto::Subscriber { program: Default::default(), ..(**who).clone() };
             match self.call_leader(META, Request::Subscribe(who.into(), *step)).await?.response {
                 // The name has an owner, so this client's map is old.
-                Response::Forbidden(_) => {}
+                Response::OtherOwner(_) => {}
                 response => return Ok(response),
             }
         }

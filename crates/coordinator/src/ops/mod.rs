@@ -70,6 +70,7 @@ pub(crate) fn refusal(response: Response) -> Error {
     match response {
         Response::Invalid(why) => Error::Invalid(why),
         Response::Forbidden(why) => Error::Forbidden(why.0),
+        Response::OtherOwner(why) => Error::Invalid(why.0),
         Response::Overloaded => Error::Overloaded,
         Response::LockMemoryFull => Error::Unavailable(
             "this client's transactions have their share of a node's memory for locks; end some of them".into(),

@@ -186,7 +186,7 @@ impl Consumers {
         }
         let claimed = self.parts_of(&who.name).map(|(_, part)| &part.program.0).find(|program| !program.is_empty());
         if let Some(program) = claimed.filter(|&program| *program != who.program.0) {
-            return Response::Forbidden(New(format!(
+            return Response::OtherOwner(New(format!(
                 "the consumer {:?} belongs to the certificate {program:?}: choose another name. If this is the same \
                  program, issue its certificate with `leasehold certs --renews {program}`",
                 who.name
@@ -813,7 +813,7 @@ mod tests {
             let who = Subscriber { part: (index, 3), program: Since(program.into()), ..who("outbox") };
             match consumers.subscribe(who, step, &time(2 * HOUR), 2 * HOUR) {
                 Response::Bookmark(bookmark, ..) => Some(bookmark.place),
-                Response::Forbidden(why) if why.0.contains("--renews mailer") => None,
+                Response::OtherOwner(why) if why.0.contains("--renews mailer") => None,
                 other => panic!("{other:?}"),
             }
         };

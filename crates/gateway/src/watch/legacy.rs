@@ -49,7 +49,8 @@ pub async fn acknowledge(
     };
     let (range, options) = settings(service, watch.clone())?;
     let last_commit = cursor(if last_commit.is_empty() { handled } else { &last_commit })?;
-    let done = service.db.acknowledge(range, options, id, last_commit, cursor(handled)?, watch.heard.map(Timestamp)).await?;
+    let done =
+        service.db.acknowledge(range, options, id, last_commit, cursor(handled)?, watch.heard.map(Timestamp)).await?;
     Ok(Acknowledged { error: None, again_ms: done.again.as_millis() as u32, heard: done.heard.0, stale: done.is_stale })
 }
 
@@ -59,8 +60,10 @@ fn settings(service: &Service, request: WatchRequest) -> Result<(Range, WatchOpt
         From::Cursor(text) => Since::Cursor(text),
         From::After(at) => Since::After(at),
     });
-    let (range, options) =
-        super::settings(service, &Subscription { start, end, since, part, parts, name, keep_ms, ..Subscription::default() })?;
+    let (range, options) = super::settings(
+        service,
+        &Subscription { start, end, since, part, parts, name, keep_ms, ..Subscription::default() },
+    )?;
     let options = if acknowledged.is_empty() { options } else { options.acknowledged(cursor(&acknowledged)?) };
     Ok((range, if quiet_since.is_empty() { options } else { options.quiet_since(cursor(&quiet_since)?) }))
 }

@@ -79,8 +79,10 @@ pub async fn advance(service: &Service, AdvanceRequest { subscription, cursor }:
         return Ok(Advanced { again_ms: BETWEEN_ADVANCES.as_millis() as u32, ..Advanced::default() });
     };
     let ((range, options), id) = (settings(service, &request)?, (!is_named).then_some(resume.id));
-    let answer =
-        service.db.acknowledge(range, options, id, done.quiet_since, done.through, Some(Timestamp(resume.heard))).await?;
+    let answer = service
+        .db
+        .acknowledge(range, options, id, done.quiet_since, done.through, Some(Timestamp(resume.heard)))
+        .await?;
     let again = if is_named { answer.again.min(BETWEEN_ADVANCES) } else { answer.again };
     let resume = if answer.is_stale { resume.ask_again(answer.heard)? } else { Default::default() };
     Ok(Advanced { error: None, again_ms: again.as_millis() as u32, resume })

@@ -13,3 +13,6 @@ admit seat3
 advance 3s
 status seat
 ---
+ann: committed
+seat1 is a member, seat2 is a member, seat3 is not yet a member
+seat1 is a member, seat2 is a member, seat3 is a member

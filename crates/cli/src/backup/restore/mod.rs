@@ -241,7 +241,9 @@ impl Args {
         let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to())).await;
         skip.context("cannot move the cluster's timestamps past the backup's")?;
         let is_own = source.plan().is_some_and(|(_, plan)| plan.base.cluster == db.map().cluster);
-        if matches!(scope, Scope::Cluster) && !is_own {
+        // One that the build before left unfinished must end before `finalize` can.
+        let is_of_old_build = matches!(target, Target::Unfinished(_)) && !db.map().has(8);
+        if matches!(scope, Scope::Cluster) && !is_own && !is_of_old_build {
             Outage::Fail.repeat(|| lose_consumers(db)).await.context("cannot mark the backup's consumers as lost")?;
         }
 
