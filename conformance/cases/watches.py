@@ -4,9 +4,10 @@ import os
 import signal
 import time
 
+from harness.balancers import start_balancer
 from harness.proxy import Proxy
-from harness.remote import fails, tries
-from harness.servers import eventually
+from harness.remote import Client, fails, tries
+from harness.servers import MeteredGateway, eventually
 from harness.world import World, case, later
 
 
@@ -169,10 +170,12 @@ def a_value_that_takes_longer_than_the_timeout_arrives(w: World) -> None:
     sizes = [0, 2**14, 9, 2**19, 2**14 + 1]
     rows = [(f"{w.key}{row}", os.urandom(size).hex()[:size]) for row, size in enumerate(sizes)]
     watch = w.client(way := w.proxy(), timeout_ms=4000).watch(prefix=w.key)
+    # One connection is the stream's, and one is for its acknowledgements.
+    eventually(lambda: way.accepted == 2)
     way.bytes_per_second["replies"] = 80_000
     with w.db.transaction() as txn:
         txn.put_all(rows)
-    assert (watch.next()["writes"], way.accepted) == (rows, 1)
+    assert (watch.next()["writes"], way.accepted) == (rows, 2)
 
 
 @case(slow=True, gateways=[1, 2])
@@ -193,16 +196,16 @@ def watches_that_open_together_share_their_calls_and_cost_no_lease(w: World) -> 
     watches, shards, least_call_bytes = 200, 128, 20
     w.use_own_cluster("--shards", str(shards))
     gateway, [link] = w.gateway_with_links()
-    db = w.client(gateway, timeout_ms=60_000)
-    with db.transaction() as txn:
+    seat_maps = w.client(way := Proxy(gateway.address), timeout_ms=60_000)
+    with w.client(gateway).transaction() as txn:
         txn.lock(["order"])
         txn.put("order", "paid")
         before = link.bytes_read["requests"]
-        link.cut("replies")
-        opening = [later(db.watch, prefix=f"seat/{{{show}}}/") for show in range(watches)]
+        way.cut("requests")
+        opening = [seat_maps.begin_watch(prefix=f"seat/{{{show}}}/") for show in range(watches)]
         w.wait(0.5)
-        link.heal()
-        opened = [watch.result() for watch in opening]
+        way.heal()
+        opened = [watch() for watch in opening]
         assert link.bytes_read["requests"] - before < watches * shards * least_call_bytes
     w.db.run(lambda txn: txn.put_all([(f"seat/{{{show}}}/1", str(show)) for show in range(watches)]))
     assert [watch.values(1) for watch in opened] == [[str(show)] for show in range(watches)]
@@ -240,3 +243,40 @@ def a_name_acknowledges_while_the_application_is_busy(w: World) -> None:
     put_each(w, "ab")
     assert watch.values(2) == ["a", "b"]
     eventually(lambda: w.db.watch(prefix=w.key, name=w.key, manual_ack=True).values(1) == ["b"])
+
+
+def behind(w: World, kind: str) -> Client:
+    gateways = [MeteredGateway(w.spawn, w.cluster.endpoints, "--threads", "2") for _ in range(2)]
+    return w.client(start_balancer(w, kind, gateways))
+
+
+@case(heavy=True, kind=["haproxy-http", "nginx-with-its-size-limit"])
+def watches_pass_a_proxys_limits_on_streams_and_sizes(w: World, kind: str) -> None:
+    app, rows = behind(w, kind), [(f"{w.key}{number}/", str(number)) for number in range(150)]
+    watches = [watch() for watch in [app.begin_watch(prefix=key, name=key) for key, _ in rows]]
+    app.run(lambda txn: txn.put_all(rows))
+    assert [watch.next()["writes"] for watch in watches] == [[row] for row in rows]
+    large = [(f"{w.key}0/{number}", str(number) * 700_000) for number in range(5)]
+    w.db.run(lambda txn: txn.put_all(large))
+    assert watches[0].next()["writes"] == large
+
+
+@case(heavy=True)
+def an_unread_watch_holds_up_no_transaction_or_acknowledgement_behind_a_proxy(w: World) -> None:
+    """HAProxy stops reading its connection to a gateway while it cannot pass one stream on."""
+    app = behind(w, "haproxy-http")
+    # Its streams take turns between the gateways.
+    watches = [app.watch(prefix=w.key, name=f"{w.key}{number}", manual_ack=True) for number in range(3)]
+    with app.transaction() as one, app.transaction() as other:
+        for txn, seat in (one, "1"), (other, "2"):
+            txn.lock([seat + w.key])
+            txn.put(seat + w.key, "ann")
+            w.wait(0.5)
+        w.db.put(w.key, "first")
+        first = watches[0].next()
+        for _ in range(24):
+            w.db.put(w.key, "x" * 500_000)
+        w.wait(6)
+        watches[0].call("acknowledge", cursor=first["cursor"])
+    assert [w.db.get(seat + w.key) for seat in "12"] == ["ann", "ann"]
+    assert watches[0].values(24) == ["x" * 500_000] * 24

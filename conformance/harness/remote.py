@@ -276,7 +276,12 @@ class Client(Rows):
         return self.call("settle", token=token)
 
     def watch(self, **options: object) -> Watch:
-        return Watch(self.driver, self.call("watch", **options))
+        return self.begin_watch(**options)()
+
+    def begin_watch(self, **options: object) -> Callable[[], Watch]:
+        """Gives a call that waits until it is open."""
+        answers = self.driver.send(self._name, "watch", **options)
+        return lambda: Watch(self.driver, _result(answers.get()))
 
     def close(self) -> None:
         self.call("close")

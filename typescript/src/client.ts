@@ -1,5 +1,5 @@
 import { LeaseholdError, TooOld } from "./errors.js";
-import { Gateways } from "./gateways.js";
+import { endpointsOf, Gateways } from "./gateways.js";
 import { advice, errorOf } from "./kinds.js";
 import { Link } from "./link.js";
 import { noteCommit } from "./order.js";
@@ -88,11 +88,11 @@ export class Client {
   constructor(gateways?: string | readonly string[], options: ClientOptions = {}) {
     checkOptions(options, [...SETTINGS, "timeoutMs", "tls"]);
     const { timeoutMs = 10_000, tls, ...settings } = options;
-    this.#gateways = new Gateways(
+    const endpoints = endpointsOf(
       gateways ?? (process.env.LEASEHOLD_GATEWAY || "127.0.0.1:7500"),
       text("tls", tls ?? "") || process.env.LEASEHOLD_TLS,
-      milliseconds("timeoutMs", timeoutMs, 1),
     );
+    this.#gateways = new Gateways(endpoints, milliseconds("timeoutMs", timeoutMs, 1));
     this.#settings = settings;
     this.#optionsOf({});
   }

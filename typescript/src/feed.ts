@@ -95,7 +95,7 @@ export class Feed {
     try {
       for (let failures = 0; ;) {
         this.closed.throwIfAborted();
-        const source = (this.#source ??= new Source(this.gateways.current(), { ...this.subscription }));
+        const source = (this.#source ??= new Source(this.gateways.feeds.current(), { ...this.subscription }));
         let message;
         try {
           message = await source.read(Math.max(timeoutMs, LEAST_PATIENCE_MS));
@@ -106,7 +106,7 @@ export class Feed {
           this.closed.throwIfAborted();
           this.drop();
           if (!mayBeTheGateways(error) && !(error instanceof LeaseholdError && error.transient)) throw error;
-          this.gateways.moveOn(source.connection, error);
+          this.gateways.moveFeedOn(source.connection, error);
           total ??= new Countdown(timeoutMs, () => undefined);
           this.#refusals = error.transient ? 0 : this.#refusals + 1;
           if (this.#refusals >= size || (++failures >= size && total.leftMs <= 0)) throw error;

@@ -22,34 +22,56 @@ export interface Question<Answer> {
   check?: (answer: Answer) => void;
 }
 
+/** In random order. */
+export function endpointsOf(addresses: unknown, folder: string | undefined): Endpoint[] {
+  const tls = folder ? readTlsFolder(folder) : undefined;
+  const listed = [addresses].flat().flatMap((one) => text("a gateway's address", one).match(/[^\s,]+/g) ?? []);
+  if (listed.length === 0) throw new Invalid("a gateway's address is missing");
+  const endpoints: Endpoint[] = [];
+  for (const address of listed) {
+    const [, ipv6, name, port] = /^(?:\[([^\]]+)\]|([^:/[\]]+)):(\d+)$/.exec(address) ?? [];
+    const host = ipv6 ?? name;
+    if (!host || !(Number(port) > 0 && Number(port) < 2 ** 16))
+      refuse("a gateway's address", "like host:7500 or [::1]:7500", address);
+    endpoints.splice(randomInt(endpoints.length + 1), 0, { address, host, port: Number(port), tls });
+  }
+  return endpoints;
+}
+
 export class Gateways {
   /** What must end before the client closes: its open transactions and watches. */
   readonly users = new Set<{ close(): Promise<void> | void }>();
   /** The one in use comes first. */
-  readonly #connections: Connection[] = [];
+  readonly #connections: Connection[];
   readonly #retired = new Set<Connection>();
   #successor: Connection | undefined;
   /** By their latest failures. */
   readonly #setUpWrongly = new Set<Endpoint>();
   readonly #questions = new Set<Promise<unknown>>();
+  #feeds: Gateways | undefined;
   #closing: Promise<void> | undefined;
   #closed = false;
 
   constructor(
-    addresses: unknown,
-    folder: string | undefined,
+    endpoints: Endpoint[],
     readonly timeoutMs: number,
   ) {
-    const tls = folder ? readTlsFolder(folder) : undefined;
-    const listed = [addresses].flat().flatMap((one) => text("a gateway's address", one).match(/[^\s,]+/g) ?? []);
-    if (listed.length === 0) throw new Invalid("a gateway's address is missing");
-    for (const address of listed) {
-      const [, ipv6, name, port] = /^(?:\[([^\]]+)\]|([^:/[\]]+)):(\d+)$/.exec(address) ?? [];
-      const host = ipv6 ?? name;
-      if (!host || !(Number(port) > 0 && Number(port) < 2 ** 16))
-        refuse("a gateway's address", "like host:7500 or [::1]:7500", address);
-      this.#connections.splice(randomInt(this.size + 1), 0, new Connection({ address, host, port: Number(port), tls }));
-    }
+    this.#connections = endpoints.map((endpoint) => new Connection(endpoint));
+  }
+
+  /** The same on other connections, for watches' streams. At a proxy, one that is unread can block its connection. */
+  get feeds(): Gateways {
+    return (this.#feeds ??= new Gateways(
+      this.#connections.map(({ endpoint }) => endpoint),
+      this.timeoutMs,
+    ));
+  }
+
+  /** Transactions leave that gateway too. */
+  moveFeedOn(connection: Connection, error: unknown): void {
+    const own = this.#connections[0];
+    if (connection === this.feeds.#connections[0] && connection.endpoint === own?.endpoint) this.moveOn(own);
+    this.feeds.moveOn(connection, error);
   }
 
   get size(): number {
@@ -132,6 +154,7 @@ export class Gateways {
     this.#closed = true;
     for (const connection of [...this.#connections, ...this.#retired]) connection.close();
     this.#successor?.close();
+    await this.#feeds?.close();
   }
 
   async #goRound<Request, Answer>(

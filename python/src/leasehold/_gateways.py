@@ -38,6 +38,17 @@ _LONGEST_TIMEOUT = 1e8
 """Three years. gRPC takes a deadline that it cannot represent for one that has passed."""
 
 
+def endpoints_of(addresses: str | Iterable[str] | None, tls: str | os.PathLike[str] | None) -> list[Endpoint]:
+    if addresses is None:
+        addresses = os.environ.get("LEASEHOLD_GATEWAY") or "127.0.0.1:7500"
+    listed = (addresses if isinstance(addresses, str) else ",".join(addresses)).replace(",", " ").split()
+    if not listed:
+        raise errors.Invalid("a gateway's address is missing")
+    folder = tls or os.environ.get("LEASEHOLD_TLS")
+    secure = Tls(folder) if folder else None
+    return [Endpoint(address, secure) for address in listed]
+
+
 class Gateways:
     """Uses one gateway, drawn at random, until it fails, and then the next.
 
@@ -45,19 +56,11 @@ class Gateways:
     the new one does, since its name may no longer resolve.
     """
 
-    def __init__(
-        self, addresses: str | Iterable[str] | None, tls: str | os.PathLike[str] | None, timeout: float
-    ) -> None:
-        if addresses is None:
-            addresses = os.environ.get("LEASEHOLD_GATEWAY") or "127.0.0.1:7500"
-        listed = (addresses if isinstance(addresses, str) else ",".join(addresses)).replace(",", " ").split()
-        if not listed:
-            raise errors.Invalid("a gateway's address is missing")
+    def __init__(self, endpoints: list[Endpoint], timeout: float, keeps_order: bool = False) -> None:
         if not timeout > 0:
             raise errors.Invalid("the timeout must be above zero")
-        folder = tls or os.environ.get("LEASEHOLD_TLS")
-        secure = Tls(folder) if folder else None
-        self._endpoints = [Endpoint(address, secure) for address in listed]
+        self._endpoints, self._keeps_order = endpoints, keeps_order
+        self._feeds: Gateways | None = None
         self._set_up_wrongly: set[Endpoint] = set()
         """By their latest failures."""
         self.timeout = min(timeout, _LONGEST_TIMEOUT)
@@ -96,7 +99,23 @@ class Gateways:
         for channel in left:
             self._settle(channel.close_after_its_loop())
         self._channels = [Channel(endpoint) for endpoint in self._endpoints]
-        _shuffle(self._channels)
+        if not self._keeps_order:
+            _shuffle(self._channels)
+
+    def feeds(self) -> "Gateways":
+        """The same on other connections, for watches. At a proxy, a stream that is unread can block its connection."""
+        self.enter()
+        self.check_open()
+        self._feeds = self._feeds or Gateways([one.endpoint for one in self._channels], self.timeout, keeps_order=True)
+        self._feeds.enter()
+        return self._feeds
+
+    def feed_failed(self, channel: Channel, error: errors.Error) -> None:
+        """Transactions leave that gateway too."""
+        feeds = self.feeds()
+        if channel is feeds._channels[0] and channel.endpoint is self._channels[0].endpoint:
+            self.failed(self._channels[0])
+        feeds.failed(channel, error)
 
     def check_open(self) -> None:
         if self._closed:
@@ -245,9 +264,15 @@ class Gateways:
         # One that the application keeps would keep gRPC alive, and so a forked child from working.
         for watch in self.watches:
             watch._stop()
+        await asyncio.gather(self._disconnect(), *([self._feeds._disconnect()] if self._feeds else []))
+        await _process.let_grpc_stop()
+
+    async def _disconnect(self) -> None:
+        self.enter()
+        self._closed = True
+        await asyncio.gather(*self._settling, return_exceptions=True)
         channels, tasks = self._all_channels(), [*self._replaced, *(dial for dial, _ in self._dials.values())]
         await asyncio.gather(*(channel.close() for channel in channels))
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        await _process.let_grpc_stop()

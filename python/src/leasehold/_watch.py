@@ -169,12 +169,13 @@ class Watch:
 
     async def _receive(self) -> None:
         """Tries each gateway in turn until the timeout."""
-        deadline, failures = math.inf, 0
+        self._check_open()
+        feeds, deadline, failures = self._gateways.feeds(), math.inf, 0
         while True:
             if not self._open:
-                await self._gateways.moved()
+                await feeds.moved()
             self._check_open()
-            channel, message = self._open[0] if self._open else self._gateways.current(), pb.Commits()
+            channel, message = self._open[0] if self._open else feeds.current(), pb.Commits()
             try:
                 message = await self._read(channel)
                 self._bookmark.resume = message.resume or self._bookmark.resume
@@ -188,10 +189,10 @@ class Watch:
                 self._drop()
                 if not error.transient and not isinstance(error, MAY_BE_THE_GATEWAYS):
                     raise
-                self._gateways.failed(channel, error)
-                deadline, failures = min(deadline, now() + self._gateways.timeout), failures + 1
+                self._gateways.feed_failed(channel, error)
+                deadline, failures = min(deadline, now() + feeds.timeout), failures + 1
                 self._refusals = 0 if error.transient else self._refusals + 1
-                if max(self._refusals, failures if now() >= deadline else 0) >= len(self._gateways):
+                if max(self._refusals, failures if now() >= deadline else 0) >= len(feeds):
                     raise
             if message.HasField("stalled"):
                 raise errors.Unavailable(f"gateway {channel.endpoint.address}: {message.stalled.message}")

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import Self, TypeVar
 
 from leasehold import errors
-from leasehold._gateways import Gateways
+from leasehold._gateways import Gateways, endpoints_of
 from leasehold._retry import Retries
 from leasehold._snapshot import At, NamedSnapshot, Snapshot, snapshot_of
 from leasehold._transaction import Transaction
@@ -35,7 +35,7 @@ class Client:
         timeout: float = 10.0,
         tls: str | os.PathLike[str] | None = None,
     ) -> None:
-        self._gateways = Gateways(gateways, tls, timeout)
+        self._gateways = Gateways(endpoints_of(gateways, tls), timeout)
         self._name, self._lease, self._lock_wait, self._max_hold = name, lease, lock_wait, max_hold
 
     async def __aenter__(self) -> Self:
