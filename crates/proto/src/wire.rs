@@ -260,8 +260,10 @@ mod tests {
 
     #[test]
     fn a_hello_may_gain_fields() {
-        let (later, mut frame) = (hello(OLDEST, NEWEST + 1), Vec::new());
-        encode(&(&later, "more"), &mut frame);
+        let later = hello(OLDEST, NEWEST + 1);
+        let mut frame = later.frame();
+        frame.extend(b"more");
+        frame[0] += 4;
         assert_eq!(Hello::decode(&frame), Ok(Some((later, frame.len()))));
     }
 

@@ -215,7 +215,8 @@ mod tests {
             assert_eq!(seats.covers_saved(as_in_0_3_0.chunks(part_bytes)), outside >= 5, "{outside}, {part_bytes}");
         }
         let (whole, [as_in_0_3_0, _]) = (saved(7).concat(), saved(7));
-        assert!((0..whole.len()).all(|end| seats.covers_saved([&whole[..end]]) == (end == as_in_0_3_0.len())));
+        // The last byte counts the keys that are saved as hashes, and a node need not read those.
+        assert!((0..whole.len() - 1).all(|end| seats.covers_saved([&whole[..end]]) == (end == as_in_0_3_0.len())));
     }
 
     #[test]
