@@ -70,6 +70,9 @@ pub enum Event {
         /// It is a snapshot at this timestamp of the past.
         #[serde(default, skip_serializing_if = "Option::is_none", with = "json::optional_timestamp")]
         as_of: Option<u64>,
+        /// Or at this time of day.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        as_of_time: Option<Micros>,
     },
     /// A client is about to resume the detached transaction `of`, which goes on under the new name if it succeeds.
     Resume {

@@ -207,6 +207,17 @@ fn a_snapshot_is_stale() {
 }
 
 #[test]
+fn a_time_of_day_shows_a_later_commit() {
+    let as_of = |ms: u64| {
+        let begin = json!({"type": "begin", "t": 2_000_000, "txn": "bob", "client": "bob", "as_of_time": ms * 1000});
+        Story { begun: vec!["bob".into()], ..sold().at(2_000).line(begin) }
+    };
+    as_of(500).get("bob", 9, "x", "").passes();
+    as_of(1_500).get("bob", 10, "x", "ann").passes();
+    as_of(500).get("bob", 10, "x", "ann").shows(&[Kind::WrongAnswer]);
+}
+
+#[test]
 fn clock_error_excuses_only_what_it_can_explain() {
     let skewed = || sold().line(json!({"type": "history", "version": 1, "clock_error_us": 50_000}));
     skewed().get("bob", 9, "x", "").passes();

@@ -17,7 +17,7 @@ use leasehold::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::history::{Event, Failure, Outcome, Recorder, now};
+use crate::history::{Event, Failure, Micros, Outcome, Recorder, now};
 
 /// How long to keep asking for the outcome of a commit.
 const SETTLE_PATIENCE: Duration = Duration::from_secs(30);
@@ -31,6 +31,8 @@ pub struct Session {
     name: String,
     recorder: Arc<Recorder>,
     count: AtomicU64,
+    /// Times of day are promised only once the cluster has format 8.
+    dated_from: Option<Micros>,
 }
 
 /// When a transaction takes its start timestamp, and whether that may move.
@@ -74,9 +76,16 @@ pub struct Recorded<'a> {
     pub loses_verdict: bool,
 }
 
+#[derive(Clone, Copy)]
+enum Past {
+    Timestamp(Timestamp),
+    Time(Micros),
+}
+
 impl Session {
     pub fn new(db: Client, name: &str, recorder: Arc<Recorder>) -> Self {
-        Self { db, name: name.to_owned(), recorder, count: AtomicU64::new(0) }
+        let dated_from = db.map().has(8).then(now);
+        Self { db, name: name.to_owned(), recorder, count: AtomicU64::new(0), dated_from }
     }
 
     pub fn db(&self) -> &Client {
@@ -87,7 +96,7 @@ impl Session {
         format!("{}:{}", self.name, self.count.fetch_add(1, Ordering::Relaxed))
     }
 
-    fn announce(&self, lease: Option<Duration>, start: Start, as_of: Option<Timestamp>) -> Result<String> {
+    fn announce(&self, lease: Option<Duration>, start: Start, past: Option<Past>) -> Result<String> {
         let txn = self.next_name();
         let lease_ms = lease.map(|lease| lease.as_millis() as u32);
         self.recorder.record(&Event::Begin {
@@ -99,7 +108,8 @@ impl Session {
             pinned: start == Start::Pinned,
             serializable: start == Start::Serializable,
             max_hold_ms: lease.filter(|_| start == Start::Limited).map(|lease| lease.as_millis() as u32),
-            as_of: as_of.map(|at| at.0),
+            as_of: if let Some(Past::Timestamp(at)) = past { Some(at.0) } else { None },
+            as_of_time: if let Some(Past::Time(time)) = past { Some(time) } else { None },
         })?;
         Ok(txn)
     }
@@ -191,7 +201,19 @@ impl Session {
 
     /// With `by_name` the cluster is asked for the snapshot that [`Session::keep`] has named.
     pub async fn snapshot_at(&self, at: Timestamp, by_name: bool) -> Result<Option<Recorded<'_>>> {
-        self.open(Some(at), self.db.snapshot_at(if by_name { At::Name(self.name_of(at)) } else { at.into() })).await
+        self.open(
+            Some(Past::Timestamp(at)),
+            self.db.snapshot_at(if by_name { At::Name(self.name_of(at)) } else { at.into() }),
+        )
+        .await
+    }
+
+    pub async fn snapshot_from(&self, ago: Duration) -> Result<Option<Recorded<'_>>> {
+        let Some(time) = self.dated_from.map(|from| from.max(now() - ago.as_micros() as Micros)) else {
+            return Ok(None);
+        };
+        self.open(Some(Past::Time(time)), self.db.snapshot_at(std::time::UNIX_EPOCH + Duration::from_micros(time)))
+            .await
     }
 
     /// Has the present kept for a while.
@@ -206,10 +228,10 @@ impl Session {
 
     async fn open(
         &self,
-        as_of: Option<Timestamp>,
+        past: Option<Past>,
         snapshot: impl Future<Output = Result<Snapshot, Error>>,
     ) -> Result<Option<Recorded<'_>>> {
-        let name = self.announce(None, Start::Now, as_of)?;
+        let name = self.announce(None, Start::Now, past)?;
         Ok(snapshot.await.ok().map(|view| Recorded {
             session: self,
             name,

@@ -325,6 +325,13 @@ impl<'a> Workload<'a> {
         if self.chance(0.3) {
             self.look_back(hold).await?;
         }
+        let ago = Duration::from_millis(self.rng.random_range(0..10_000));
+        if self.chance(0.1)
+            && let Some(mut earlier) = self.session.snapshot_from(ago).await?
+        {
+            self.read(&mut earlier).await?;
+            earlier.rollback(false).await?;
+        }
         let Some(mut snapshot) = self.session.snapshot().await? else { return Ok(()) };
         self.read(&mut snapshot).await?;
         self.pause(hold).await;

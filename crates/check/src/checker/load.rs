@@ -118,7 +118,18 @@ impl Loader {
                 self.history.faults.push((fault, line));
             }
             Event::Calm { t } => self.history.calm = self.history.calm.max(Some(at(t)?)),
-            Event::Begin { t, txn, client, lease_ms, start_now, pinned, serializable, max_hold_ms, as_of } => {
+            Event::Begin {
+                t,
+                txn,
+                client,
+                lease_ms,
+                start_now,
+                pinned,
+                serializable,
+                max_hold_ms,
+                as_of,
+                as_of_time,
+            } => {
                 self.begin(
                     txn,
                     client,
@@ -129,6 +140,7 @@ impl Loader {
                         began: at(t)?,
                         max_hold: max_hold_ms.map(micros),
                         as_of,
+                        as_of_time,
                         serializable,
                         ..Txn::default()
                     },

@@ -106,6 +106,7 @@ pub struct Txn {
     pub pinned: bool,
     pub serializable: bool,
     pub as_of: Option<Ts>,
+    pub as_of_time: Option<Micros>,
     pub began: Moment,
     pub calls: Vec<Call>,
     /// In the order made; a later write to a key replaces an earlier one.

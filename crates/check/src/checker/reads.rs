@@ -12,6 +12,9 @@ use super::report::{Findings, Kind};
 use super::versions::{Version, Versions};
 use crate::history::{Failure, Micros};
 
+/// Twice what the manual gives.
+const TIME_OF_DAY_ERROR: Micros = 200_000;
+
 pub fn check(history: &History, versions: &Versions, counters: &Counters, findings: &mut Findings) {
     let mut last_seen = FxHashMap::<(Key, Value), Micros>::default();
     for read in history.txns.iter().flat_map(Txn::reads) {
@@ -69,6 +72,15 @@ impl Judge<'_> {
             if let Some(read) = reads().find(|read| read.ts != as_of) {
                 let message = format!("{:?} asked for the snapshot at {as_of}, and read at {}", txn.name, read.ts);
                 self.findings.violation(Kind::WrongAnswer, message, [txn.began.line, read.answered.line]);
+            }
+        } else if let Some(time) = txn.as_of_time {
+            let writers = self.history.txns.iter().filter(|it| !it.writes.is_empty());
+            let commits = writers.filter_map(|it| Some((it.acknowledged()?.commit_ts?, it.commit?)));
+            let later = commits.filter(|(_, began)| self.history.before(time + TIME_OF_DAY_ERROR, began.t)).min();
+            if let Some(((commit_ts, began), read)) = later.zip(reads().next()).filter(|(it, read)| it.0 <= read.ts) {
+                let message =
+                    format!("{:?} asked for a time of day, and shows the later commit at {commit_ts}", txn.name);
+                self.findings.violation(Kind::WrongAnswer, message, [began.line, txn.began.line, read.answered.line]);
             }
         } else if let (Some((ack, commit_ts)), Some(first)) = (acknowledged[..earlier].last(), reads().next())
             && first.ts < *commit_ts
