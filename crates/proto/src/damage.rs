@@ -79,7 +79,8 @@ pub struct Reopen {
 /// The rows that say that a restore is unfinished begin with this.
 pub const RESTORE_MARKER: &[u8] = b"\x00leasehold/unfinished-restore";
 
-/// A restore fills the shard. Until it has ended, nobody else may lock its rows, or read any that may be missing or old.
+/// A restore fills the shard. Until it has ended, no application may lock or write its rows, or read any that may be missing
+/// or old.
 ///
 /// Of two the greater counts, so a late copy does nothing, and neither does a command that has been taken over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -404,6 +404,8 @@ impl Committing {
 
     fn start_packed(&mut self, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {
         let Some(shard) = txn.packed_shard(world).filter(|_| !txn.is_old(world, world.now())) else {
+            // A shard that is being restored takes ordinary writes only under the restore's locks.
+            self.locks_first = true;
             return txn.unpack();
         };
         txn.identify(world, shard);

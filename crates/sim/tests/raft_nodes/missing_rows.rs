@@ -200,6 +200,28 @@ fn a_replay_hides_every_row_until_its_last_owner_ends_it() {
 }
 
 #[test]
+fn a_buyer_who_found_a_seat_free_before_a_restore_cannot_write_it_during_that() {
+    let cluster = &mut selling(7, 1);
+    let (owner, start_ts) = (now(cluster), now(cluster));
+    assert!(matches!(get(cluster, start_ts, 5), Some(Response::Values { .. })));
+    let replay = Replay { owner, ended_at: None, writes_once: true };
+    assert_eq!(ask(cluster, SHARD, Request::Replay(New(replay))), Some(Response::Done));
+
+    let Request::Commit(commit) = cluster.writing(&key(5)) else { unreachable!() };
+    let Request::Lock(blind) = lock(cluster, &key(5), Expect::Any, Wait::No) else { unreachable!() };
+    let opening = Request::Lock(Lock { keys: Vec::new(), ..blind.clone() });
+    assert!(matches!(ask(cluster, SHARD, opening), Some(Response::Granted(_))));
+    for write in [
+        Request::Prewrite(Prewrite { txn: blind.txn, terms: blind.terms, start_ts, writes: commit.writes.clone() }),
+        Request::Lock(Lock { pinned: Pinned::ForCommit, seq: 2, ..blind }),
+        Request::Commit(Commit { start_ts, ..commit }),
+    ] {
+        let answer = ask(cluster, SHARD, write.clone());
+        assert!(matches!(answer, Some(Response::Damaged { .. })), "{write:?}: {answer:?}");
+    }
+}
+
+#[test]
 fn a_restore_that_writes_each_row_once_shows_only_those_that_are_there() {
     let cluster = &mut selling(6, 30);
     let mut replay = Replay { owner: now(cluster), ended_at: None, writes_once: true };

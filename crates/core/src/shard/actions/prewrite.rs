@@ -72,6 +72,7 @@ pub fn check_writes<'a>(
                 return Err(s.blocked(key, blocker).into());
             }
             None => {
+                super::replay::admit_keys(s, [key].into_iter(), crate::rows::NEWEST)?;
                 let version = s.rows.newest(key)?.map_or(Timestamp::NONE, |row| row.version);
                 (Target::Free(key, version), version)
             }

@@ -24,10 +24,9 @@ pub(super) fn admit(s: &Snapshot, call: &Call) -> Act<()> {
     refuse(s, key)
 }
 
-/// A commit's lock of a row that it replaces tells nothing.
+/// Also a commit's lock that tells nothing, since the restore would replace what that commit writes.
 pub(super) fn admit_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
-    let telling = lock.keys.iter().filter(|(_, it)| !lock.is_blind_to(it));
-    if restores { Ok(()) } else { admit_keys(s, telling.map(|(key, _)| key), NEWEST) }
+    if restores { Ok(()) } else { admit_keys(s, lock.keys.iter().map(|(key, _)| key), NEWEST) }
 }
 
 /// For keys that are absent, or whose rows are to be changed: the restore may write those again.
