@@ -14,7 +14,7 @@ use crate::target::{Dialler, Target};
 use anyhow::{Result, ensure};
 use leasehold_proto::format::NEWEST;
 use leasehold_proto::limits::MAX_LEASE_MS;
-use leasehold_proto::{Command, Format, OldClient, RESTORE_MARKER};
+use leasehold_proto::{Command, Format, OldClient};
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -55,13 +55,7 @@ fn finalize(args: &Args) -> Result<String> {
     if obstacles.is_empty() && !args.ignore_silent_clients {
         obstacles = unseen_holders(&dialler, &survey)?;
     }
-    // Its shards were never closed, so the rows that it lacks would go on reading as absent.
-    if restore::is_marked(&mut survey) {
-        obstacles.push(format!(
-            "A restore is unfinished. Run it again, or give it up with `leasehold delete --prefix '{}'`.",
-            spell(RESTORE_MARKER)
-        ));
-    }
+    obstacles.extend(restore::without_record(&mut survey));
     obstacles.iter().for_each(|obstacle| output::note(format_args!("{obstacle}")));
     ensure!(obstacles.is_empty(), "the cluster cannot move to format {format} yet");
     if args.dry_run {

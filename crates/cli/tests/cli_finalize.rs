@@ -6,7 +6,7 @@ mod cli_support;
 use backup_support::{MARKER, import, interrupt, local};
 use cli_support::{Site, eventually};
 use leasehold_proto::wire::{Hello, Lane};
-use leasehold_proto::{Build, ClusterMap, Command, Founding, META, Request, Response, format};
+use leasehold_proto::{Build, ClusterMap, Command, Founding, META, Replay, Request, Response, format};
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
@@ -51,24 +51,36 @@ fn a_restore_from_before_finalize_calls_no_row_absent() {
     assert_eq!(target.report(&["get", "gate"])["kind"], "damaged");
 }
 
-/// The marker is put there by hand, as a restore of 0.4.0 would leave it.
+/// Each sign of one is put there by hand. 0.4.0 left only the marker, and 0.4.1's `--shard` only a name.
 #[test]
-fn no_cluster_is_finalized_with_an_unfinished_restore_that_has_closed_no_shard() {
-    let (source, half) = (with_a_backup(), Site::start(1, 1));
-    let night = &local(&source, "night");
-    interrupt(&half, night, &[]);
-    let row = half.ok(&["get", MARKER, "--raw"]);
-    // The target's timestamps may be behind those of the cluster that it comes from.
-    let (head, _) = row.split_once(r#""owner""#).unwrap();
-    let row = format!(r#"{head}"owner":"1","deadline":"1","base_lanes":2,"stage":0,"done":[]}}"#);
-    let marker = serde_json::json!({ "key": MARKER, "value": row }).to_string();
-    for cure in [&["restore", night, "--overwrite"], &["delete", "--prefix", MARKER]] {
-        let (target, finalize) = (unfinalized(), &["finalize", "--ignore-silent-clients"]);
-        import(&target, &marker);
-        assert!(target.refused(finalize).contains("A restore is unfinished"));
-        target.ok(cure);
-        target.ok(finalize);
-    }
+fn no_cluster_is_finalized_with_a_restore_of_an_earlier_release_which_this_one_does_not_go_on_with() {
+    let (source, target) = (with_a_backup(), unfinalized());
+    let (night, finalize) = (&local(&source, "night"), &["finalize", "--ignore-silent-clients"]);
+    let row = r#"{"backup":7,"base":"1","until":"1","owner":"1","deadline":"1","base_lanes":2,"stage":0,"done":[]}"#;
+    import(&target, &serde_json::json!({ "key": MARKER, "value": row }).to_string());
+    assert!(target.refused(finalize).contains("Finish it with the `leasehold restore` of 0.4.1"));
+    assert!(target.refused(&["restore", night, "--overwrite"]).contains("`leasehold finalize`"));
+    assert!(target.run(&["status"]).out.contains("is unfinished"));
+    target.ok(&["delete", "--prefix", MARKER]);
+
+    let name = "leasehold-restore-shard-0-of-1-until-1";
+    target.ok(&["snapshot", name]);
+    assert!(target.refused(finalize).contains(&format!("drop-snapshot {name}")));
+    assert!(target.refused(&["restore", night, "--shard=0"]).contains("`leasehold finalize`"));
+    target.ok(&["drop-snapshot", name]);
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let db = leasehold::Client::connect(target.cluster.endpoints()).await.unwrap();
+        let close = Replay { owner: db.timestamp().await.unwrap(), ended_at: None, writes_once: true };
+        assert_eq!(
+            db.call_portions(db.portions(), Request::Replay(format::New(close))).await.unwrap(),
+            [Response::Done]
+        );
+    });
+    assert!(target.refused(finalize).contains("A restore is unfinished"));
+    assert_eq!(target.report(&["get", "gate"])["kind"], "damaged");
+    target.ok(&["reopen", "--shard=0", "--yes"]);
+    target.ok(finalize);
 }
 
 /// All that an idle Rust client of the release before does. Gives its connection, once `finalize` has named it.

@@ -76,7 +76,7 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     target.cluster.kill(leader);
     target.cluster.restart(leader).unwrap();
     in_base.commit();
-    eventually(|| target.run(&["get", r"\x00leasehold/unfinished-restore"]).out, |it| it.contains(r#""stage":1"#));
+    eventually(|| backup_support::progress(&target).1.stage, |&stage| stage == 1);
     restore.process.kill();
     in_commits.commit();
     eventually(|| target.run(&["status"]).out, |it| it.contains("is unfinished") && it.contains("needs attention"));

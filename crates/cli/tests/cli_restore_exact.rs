@@ -31,14 +31,17 @@ fn commits_of(site: &Site, command: &[&str]) -> String {
 fn every_combination_of_restores_flags_is_obeyed_or_refused() {
     let site = Site::start(1, 1);
     site.script("put a/gone old\nput a/sold old\nput b old\n");
-    site.ok(&["backup", "night"]);
+    // A second `--shard` of the same backup would be a repeat.
+    let nights = ["monday", "tuesday", "wednesday", "thursday"];
+    nights.iter().for_each(|night| _ = site.ok(&["backup", night]));
     let change = || assert_eq!(site.script("delete a/gone\nput a/new new\nput a/sold new\nput b new\n").code, 0);
     change();
     let untouched = &*site.ok(&["scan"]);
     let all = ["--check", "--dry-run", "--overwrite", "--shard=0", "--prefix=a/", "--incomplete", "--rate-mib=9"];
     for bits in 0..1 << all.len() {
         let flags = Vec::from_iter((0..all.len()).filter(|bit| bits >> bit & 1 == 1).map(|bit| all[bit]));
-        let (ran, has) = (site.run(&[&["restore", "night"], &flags[..]].concat()), |flag| flags.contains(&flag));
+        let (ran, has) =
+            (site.run(&[&["restore", nights[bits >> 5]], &flags[..]].concat()), |flag| flags.contains(&flag));
         let (is_valid, expected) = match Vec::from_iter(all[..5].iter().copied().filter(|it| has(it)))[..] {
             ["--check"] => (!has("--rate-mib=9"), untouched),
             ["--dry-run", "--prefix=a/"] => (!has("--incomplete"), untouched),
@@ -149,27 +152,13 @@ fn nor_does_its_repeat_bring_back_rows_that_were_deleted_long_before_it() {
     wait_out_the_history(&site);
     site.ok(&["restore", "night", "--shard=0"]);
     assert!(site.ok(&["scan"]) == expected, "the deletes are undone");
-    // That restore has ended, so this is a new one.
-    site.ok(&["restore", "night", "--shard=0"]);
-    assert_eq!(site.ok(&["scan"]).lines().count(), 710);
+    let repeat = site.run(&["restore", "night", "--shard=0"]);
+    assert!(repeat.code == 0 && repeat.err.contains("had ended already"), "{repeat:?}");
+    assert!(site.ok(&["scan"]) == expected, "the deletes are undone after its end");
 }
 
 #[test]
-fn a_cluster_that_gets_a_row_before_the_first_write_is_no_longer_empty() {
-    let site = Site::start(1, 1);
-    site.ok(&["put", "seat", "free"]);
-    site.ok(&["backup", "night"]);
-    site.ok(&["delete", "seat"]);
-    let mut gate = hold(&site, MARKER);
-    let restore = Talk::start(site.command(&["restore", "night"]));
-    wait_for_a_waiter(&site);
-    site.ok(&["put", "seat", "sold"]);
-    gate.ok(&["rollback"]);
-    assert_eq!((exit_code(restore), &*site.ok(&["scan"])), (1, "seat\tsold\n"));
-}
-
-#[test]
-fn nor_is_one_that_gets_a_row_while_import_waits_for_its_input() {
+fn a_cluster_that_gets_a_row_while_import_waits_for_its_input_is_no_longer_empty() {
     let site = Site::start(1, 1);
     let mut import = Talk::start(site.command(&["import"]));
     assert!(import.process.wait(Duration::from_secs(1)).is_none());
@@ -278,9 +267,8 @@ fn a_paced_restore_allows_for_what_small_rows_count_as() {
     source.ok(&["put", "gate", ""]);
     source.ok(&["backup", "night"]);
     interrupt(&target, &local(&source, "night"), &["--rate-mib=1"]);
-    let marker: serde_json::Value = serde_json::from_slice(&target.run(&["get", MARKER, "--raw"]).bytes).unwrap();
-    let [began, deadline] = ["owner", "deadline"].map(|field| leasehold::Timestamp(timestamp(&marker[field])).tick());
-    assert!(Duration::from_micros(deadline - began) > Duration::from_secs(5), "{marker}");
+    let (owner, progress) = backup_support::progress(&target);
+    assert!(Duration::from_micros(progress.deadline.tick() - owner.tick()) > Duration::from_secs(5), "{progress:?}");
 }
 
 #[test]

@@ -9,7 +9,6 @@ use backup_support::*;
 use cli_support::{Site, Talk, eventually};
 use leasehold::Client;
 use leasehold_local::Options;
-use leasehold_proto::RESTORE_MARKER;
 use std::fs;
 use std::time::Duration;
 use tokio::runtime::Runtime;
@@ -47,7 +46,7 @@ fn an_unfinished_restore_begins_again_whichever_shard_is_given_up() {
 }
 
 #[test]
-fn no_copy_of_a_lost_marker_outlives_the_restore() {
+fn a_restore_that_has_lost_its_marker_is_still_known_to_be_unfinished() {
     let source = Site::start(1, 1);
     source.script("put gate 1\nput seat ann\n");
     source.ok(&["backup", "night"]);
@@ -60,7 +59,6 @@ fn no_copy_of_a_lost_marker_outlives_the_restore() {
             target.ok(&["reopen", "--shard", shard, "--yes"]);
             target.ok(&["get", MARKER]);
         } else {
-            // Before `finalize`, no shard records its loss.
             target.ok(&["delete", MARKER]);
             assert!(target.run(&["status"]).out.contains("is unfinished"));
         }
@@ -112,22 +110,13 @@ fn a_restore_that_has_ended_does_not_begin_again_over_later_sales() {
     let marks = target.run(&["scan", "--prefix", MARKER, "--json"]).lines();
     target.ok(&["restore", night]);
     import(&target, &lines("seat/", 0..20, Some("sold")));
-    assert_eq!(marks.len(), 3);
-    for mark in &marks {
-        import(&target, &mark.to_string());
-        assert!(target.refused(&["restore", night]).contains("--overwrite"));
-        assert_eq!(target.report(&["delete", "--prefix", MARKER])["deleted"], 1);
-    }
+    assert_eq!(marks.len(), 1);
+    import(&target, &marks[0].to_string());
+    assert!(target.refused(&["restore", night]).contains("--overwrite"));
+    assert_eq!(target.report(&["delete", "--prefix", MARKER])["deleted"], 1);
+    let repeat = target.run(&["restore", night]);
+    assert!(repeat.code == 0 && repeat.err.contains("had ended already"), "{repeat:?}");
     assert_eq!(target.ok(&["scan"]).matches("sold").count(), 20);
-
-    let today = target.ok(&["scan"]);
-    target.ok(&["backup", "today"]);
-    for copy in &marks[1..] {
-        import(&target, &copy.to_string());
-        target.ok(&["restore", "today", "--overwrite", "--shard=0"]);
-        target.ok(&["restore", "today", "--overwrite"]);
-        assert_eq!(target.ok(&["scan"]), today);
-    }
 }
 
 #[test]
@@ -190,12 +179,13 @@ fn an_unfinished_restore_begins_again_after_a_range_is_given_up_and_reopened() {
     kept(&source, live, "gate");
     follower.process.kill();
     interrupt(&target, live, &[]);
-    target.flush();
+    target.flush_by(|key, value| import(&target, &serde_json::json!({ "key": key, "value": value }).to_string()));
     target.damage(&[(); 3].map(|()| vec![LARGE]));
     assert_eq!(target.report(&["scrub"])["ok"], false);
     target.ok(&["abandon-range", "--shard=0", "--yes"]);
     target.ok(&["reopen", "--shard=0", "--yes"]);
-    target.ok(&["restore", live]);
+    assert!(target.refused(&["restore", live]).contains("applications may have written"));
+    target.ok(&["restore", live, "--overwrite"]);
     assert!(target.ok(&["scan", "a", "z"]) == source.ok(&["scan"]), "the restore has succeeded without some rows");
 }
 
@@ -275,28 +265,6 @@ fn a_repeat_undoes_no_deletion_although_another_shard_was_given_up() {
     let list = site.ok(&["snapshots"]);
     site.ok(&["drop-snapshot", list.split_whitespace().find(|word| word.starts_with("leasehold-")).unwrap()]);
     site.ok(&["restore", "night", flag]);
-}
-
-/// The shards would ignore the end of its replay, and go on refusing applications.
-#[test]
-fn a_repeat_does_not_take_over_from_one_that_began_later() {
-    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
-    let night = &local(&source, "night");
-    interrupt(&target, night, &[]);
-    let (runtime, db) = connect(&target);
-    let mut later = runtime.block_on(async { db.begin().await }).unwrap();
-    let row = runtime.block_on(async { later.lock([RESTORE_MARKER]).wait(Duration::from_secs(60)).await });
-    let earlier = Talk::start(target.command(&["restore", night]));
-    wait_for_a_waiter(&target);
-    let (row, now) = (String::from_utf8(row.unwrap()[0].as_ref().unwrap().to_vec()), runtime.block_on(db.timestamp()));
-    let row = row.unwrap();
-    let owner = serde_json::from_str::<serde_json::Value>(&row).unwrap()["owner"].to_string();
-    later.put(RESTORE_MARKER, row.replace(&owner, &serde_json::to_string(&now.unwrap()).unwrap()));
-    runtime.block_on(async { later.commit().await }).unwrap();
-    assert_eq!(exit_code(earlier), 1);
-
-    target.ok(&["restore", night]);
-    assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
 }
 
 /// Shard 0 has been given up. Every ticket is deleted while its restore waits for the row `gate`, and then `meanwhile` runs.
@@ -437,51 +405,18 @@ fn nor_does_one_if_the_buyer_has_the_name_of_a_restore() {
     assert!(target.refused(&["restore", &local(&source, "night")]).contains("an application has locked \"seat\""));
 }
 
-/// The rival is one that began later, and was refused while this one was still checking its backup.
-#[test]
-fn no_restore_loads_rows_into_shards_that_a_later_rival_has_opened() {
-    use leasehold_proto::{Replay, Request, Response, format::New};
-    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
-    let (command, mut marker) = (&["restore", &local(&source, "night")], hold(&target, MARKER));
-    let restore = Talk::start(target.command(command));
-    wait_for_a_waiter(&target);
-    Runtime::new().unwrap().block_on(async {
-        let db = Client::builder().connect(target.cluster.endpoints()).await.unwrap();
-        let owner = db.timestamp().await.unwrap();
-        let end = Request::Replay(New(Replay { owner, ended_at: Some(owner), writes_once: true }));
-        assert_eq!(db.call_portions(db.portions(), end).await.unwrap(), [Response::Done]);
-    });
-    marker.ok(&["rollback"]);
-    assert!(exit_code(restore) != 0, "it has loaded them");
-    assert_eq!(target.ok(&["scan", "--prefix", "ticket/"]), "");
-    target.ok(command);
-}
-
-#[test]
-fn a_refused_restore_ends_no_snapshot() {
-    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
-    let (mut marker, mut bob) = (hold(&target, MARKER), target.shell(&["--lease", "5m"]));
-    bob.ok(&["begin", "lock seat"]);
-    let restore = Talk::start(target.command(&["restore", &local(&source, "night")]));
-    wait_for_a_waiter(&target);
-    target.ok(&["snapshot", "meanwhile"]);
-    marker.ok(&["rollback"]);
-    assert_eq!(exit_code(restore), 1);
-    assert!(target.run(&["scan", "--snapshot", "meanwhile"]).code == 0, "the snapshot has ended");
-}
-
-/// The restore's last transaction waits for a copy of the marker.
+/// The restore's last transaction waits for its marker.
 #[test]
 fn a_repeat_undoes_no_sale_from_after_the_shards_have_opened() {
     let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
     let command = &["restore", &local(&source, "night")];
     let (mut restore, [gate]) = start_held(&target, command, ["gate"]);
     wait_for_a_waiter(&target);
-    let mut copy = hold(&target, &format!("{MARKER}/0"));
+    let mut marker = hold(&target, MARKER);
     gate.commit();
     eventually(|| target.run(&["put", "ticket/7", "sold"]), |ran| ran.code == 0);
     restore.process.kill();
-    copy.ok(&["rollback"]);
+    marker.ok(&["rollback"]);
     target.ok(command);
     assert!(target.ok(&["get", "ticket/7"]) == "sold\n", "the sale is undone");
     assert_eq!(target.ok(&["scan", "--prefix", MARKER]), "");
@@ -525,7 +460,25 @@ fn a_repeat_undoes_no_deletion_unasked_although_its_shard_has_lost_rows_again() 
     accept_that_deleted_rows_return(&site, restore);
     assert_eq!(site.run(&["get", "ticket/7"]).code, 3);
     site.ok(restore);
-    assert_eq!(site.ok(&["get", "gate"]), "1\n");
+    assert_eq!(site.run(&["get", "ticket/7"]).code, 3, "it lies outside the lost range");
+    assert!(!site.ok(&["snapshots"]).contains("leasehold-restore"), "a name is left");
+}
+
+#[test]
+fn a_shards_restore_brings_back_no_row_outside_its_lost_range() {
+    use damage_support::{LARGE, ROWS, key, value};
+    let mut site = Site::without_orders();
+    site.write((0..ROWS).map(|row| (key(row), value(row))));
+    site = with_tickets(site, |site| _ = site.ok(&["delete", "ticket/7"]));
+    let expected = site.ok(&["scan", "a", "z"]);
+    site.flush();
+    site.damage(&[(); 3].map(|()| vec![LARGE]));
+    assert_eq!(site.report(&["scrub"])["ok"], false);
+    site.ok(&["abandon-range", "--shard=0", "--yes"]);
+    for _ in 0..2 {
+        site.ok(&["restore", "night", "--shard=0"]);
+        assert!(site.ok(&["scan", "a", "z"]) == expected, "a refunded ticket is back, or a lost row is not");
+    }
 }
 
 #[test]

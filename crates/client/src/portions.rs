@@ -3,15 +3,9 @@
 //! Invariant: the portions that a caller has left cover every key that its first ones did, each once.
 
 use crate::{Client, Error, Result};
-use leasehold_proto::{GroupId, Layout, META, NodeId, Request, Response};
+pub use leasehold_proto::Portion;
+use leasehold_proto::{GroupId, META, NodeId, Request, Response};
 use tokio::task::JoinSet;
-
-/// The keys that a shard has under one layout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Portion {
-    pub shard: GroupId,
-    pub layout: Layout,
-}
 
 pub enum Called {
     Answered(Box<Response>),
@@ -23,8 +17,7 @@ impl Client {
     /// All keys.
     #[doc(hidden)]
     pub fn portions(&self) -> Vec<Portion> {
-        let map = self.map();
-        map.born().map(|shard| Portion { shard, layout: map.layout }).collect()
+        self.map().portions()
     }
 
     #[doc(hidden)]

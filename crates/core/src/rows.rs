@@ -41,7 +41,7 @@ impl Part {
 
     pub fn of(space: Space, key: &[u8]) -> Part {
         match space {
-            Space::Rows if key.contains(&b'}') => Part::Tagged,
+            Space::Rows if leasehold_proto::restore::is_in_tagged_part(key) => Part::Tagged,
             Space::Rows => Part::Plain,
             Space::Verdicts => Part::Verdicts,
         }

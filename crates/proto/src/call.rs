@@ -155,6 +155,10 @@ pub enum Request {
     Replay(format::New<7, Replay>),
     /// To a shard: [`Response::Undated`], with all that begin by this timestamp. No later commit there lands at or below it.
     Undated(format::New<8, Timestamp>),
+    /// To [`META`]: [`Response::Restores`]. Or, given their next state with the present version, [`Response::Done`].
+    Restores(format::New<8, Option<Box<crate::restore::Restores>>>),
+    /// To a shard: [`Response::Lost`].
+    Lost(format::New<8>),
     /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
     #[cfg(feature = "next-format")]
     Mark(format::New<{ format::NEXT }, u64>),
@@ -170,6 +174,7 @@ impl Request {
         matches!(self, Request::Commit(Commit { packed: Some(_), .. }))
             || matches!(self, Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_))
             || matches!(self, Request::Restoring(_) | Request::Reopen(_) | Request::Replay(_))
+            || matches!(self, Request::Restores(format::New(Some(_))) | Request::Lost(_))
     }
 
     /// Whether it is about a shard's rows or its feed, so that a split changes what it means. Records never move.
@@ -177,7 +182,7 @@ impl Request {
         use Request::*;
         match self {
             Lock(lock) => !lock.keys.is_empty(),
-            Release(_) | Prewrite(_) | Commit(_) | Resolve { .. } | Prepare(_) | Replay(_) => true,
+            Release(_) | Prewrite(_) | Commit(_) | Resolve { .. } | Prepare(_) | Replay(_) | Lost(_) => true,
             Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Locks { .. } | Held { .. } => true,
             // Its answer must not be taken for a child's too.
             Undated(_) => true,
@@ -499,6 +504,8 @@ pub enum Response {
     Undated(format::New<8, Vec<Undated>>),
     /// The consumer's name belongs to another program.
     OtherOwner(format::New<8, String>),
+    Restores(format::New<8, Box<crate::restore::Restores>>),
+    Lost(format::New<8, crate::restore::Lost>),
 }
 
 impl Notice {

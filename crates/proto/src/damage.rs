@@ -67,6 +67,10 @@ pub struct Loss {
     pub ranges: u64,
 }
 
+impl Loss {
+    pub const NONE: Loss = Loss { repair: 0, ranges: 0 };
+}
+
 /// No more of a shard's missing rows will come back, so they are absent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reopen {
@@ -76,7 +80,7 @@ pub struct Reopen {
     pub at: Timestamp,
 }
 
-/// The rows that say that a restore is unfinished begin with this.
+/// The row that tells a backup that its cluster's restore was unfinished. 0.4.1 also kept copies, whose keys begin with this.
 pub const RESTORE_MARKER: &[u8] = b"\x00leasehold/unfinished-restore";
 
 /// A restore fills the shard. Until it has ended, no application may lock or write its rows, or read any that may be missing

@@ -18,6 +18,7 @@ mod order;
 mod packed;
 mod permissions;
 mod pins;
+pub mod restore;
 mod room;
 mod route;
 mod saved;

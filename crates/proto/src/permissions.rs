@@ -202,9 +202,11 @@ impl Permissions {
                 Err(Forbidden("may carry a shard's timestamp only in an envelope".to_owned()))
             }
             Request::Outcome { txn, unopened: _ } => self.observe(*txn),
-            Request::Restoring(_) | Request::Reopen(_) | Request::Replay(_) => {
-                Err(Forbidden("may not restore a shard".to_owned()))
-            }
+            Request::Restoring(_)
+            | Request::Reopen(_)
+            | Request::Replay(_)
+            | Request::Restores(_)
+            | Request::Lost(_) => Err(Forbidden("may not restore a shard".to_owned())),
             Request::Command(_) | Request::Abort { .. } | Request::SkipPast(_) => {
                 Err(Forbidden("may not change the whole cluster".to_owned()))
             }
@@ -299,6 +301,8 @@ impl Permissions {
             | Response::Bookmark(..)
             | Response::Readable(_)
             | Response::Snapshots(_)
+            | Response::Restores(_)
+            | Response::Lost(_)
             | Response::Locks(_) => {}
         }
     }

@@ -2,15 +2,14 @@
 
 use super::health::Problem;
 use super::survey::Survey;
-use crate::backup::restore::marker::{KEY, Marker, copies};
-use crate::backup::restore::start::NAME;
+use crate::backup::restore::marker;
 use crate::spelling::spell;
-use leasehold_proto::{Get, META, Request, Response, Timestamp, Value};
+use leasehold_proto::format::New;
+use leasehold_proto::{Get, GroupId, META, RESTORE_SNAPSHOT, Request, Response, Timestamp};
 
 pub fn problem(survey: &mut Survey) -> Option<Problem> {
-    of_marker(survey).or_else(|| {
-        let replays = |&shard: &_| survey.leader(shard).is_some_and(|(_, it)| it.activity.is_replaying.0);
-        let shard = survey.map.born().find(replays)?;
+    of_record(survey).or_else(|| of_marker(survey)).or_else(|| {
+        let shard = closed_shard(survey)?;
         Some(Problem {
             what: format!("A restore has not finished shard {shard}, which refuses reads and locks."),
             advice: format!("Run it again. If it cannot be finished, run `leasehold reopen --shard {shard}`."),
@@ -18,13 +17,35 @@ pub fn problem(survey: &mut Survey) -> Option<Problem> {
     })
 }
 
+fn unfinished(survey: &Survey, until: Timestamp) -> Problem {
+    let otherwise =
+        closed_shard(survey).map(|shard| format!(" If it cannot be finished, run `leasehold reopen --shard {shard}`."));
+    Problem {
+        what: format!("A restore up to timestamp {until} is unfinished, so rows may be missing or old."),
+        advice: format!(
+            "Keep applications away. Unless `leasehold restore` is still running, run it again.{}",
+            otherwise.unwrap_or_default()
+        ),
+    }
+}
+
+fn of_record(survey: &mut Survey) -> Option<Problem> {
+    if !(survey.map.has(8) && names(survey).any(|name| name == RESTORE_SNAPSHOT)) {
+        return None;
+    }
+    let Response::Restores(record) = survey.ask_leaders([(META, Request::Restores(New(None)))]).remove(&META)? else {
+        return None;
+    };
+    Some(unfinished(survey, record.0.unfinished()?.moment.until))
+}
+
 /// `None` also if a missing leader, which is a problem of its own, hides the marker, or this certificate may not read it.
 fn of_marker(survey: &mut Survey) -> Option<Problem> {
     // The read would wait for its timestamp.
-    let has_begun = survey.leader(META)?.1.activity.snapshots.iter().any(|kept| kept.name == NAME);
-    let (shard, get) = (survey.map.shard_of(KEY), Get { at: Timestamp::NONE, keys: vec![KEY.into()] });
+    survey.leader(META)?;
+    let shard = survey.map.shard_of(marker::KEY);
     let leader = survey.leader(shard)?.0;
-    let Some(answer) = survey.ask_leaders([(shard, Request::Get(get))]).remove(&shard) else {
+    let Some(answer) = read_marker(survey) else {
         return Some(Problem {
             what: format!("Shard {shard} did not answer a read, so it is not known whether a restore is unfinished."),
             advice: format!(
@@ -34,30 +55,41 @@ fn of_marker(survey: &mut Survey) -> Option<Problem> {
         });
     };
     let Response::Values { mut values, .. } = answer else { return None };
-    let Marker { until, .. } = Marker::parse(&values.pop()?.or_else(|| has_begun.then(|| any_copy(survey))?)?).ok()?;
-    Some(Problem {
-        what: format!("A restore up to timestamp {until} is unfinished, so rows are missing or old."),
-        advice: "Keep applications away. Unless `leasehold restore` is still running, run it again.".into(),
-    })
+    Some(unfinished(survey, marker::parse(&values.pop()??).ok()?.until))
 }
 
-/// Whether a shard that answers has the marker.
-pub fn is_marked(survey: &mut Survey) -> bool {
-    any_row(survey, vec![KEY.into()]).is_some()
+fn read_marker(survey: &mut Survey) -> Option<Response> {
+    let (shard, get) = (survey.map.shard_of(marker::KEY), Get { at: Timestamp::NONE, keys: vec![marker::KEY.into()] });
+    survey.ask_leaders([(shard, Request::Get(get))]).remove(&shard)
 }
 
-/// For a marker that its own shard has lost.
-fn any_copy(survey: &mut Survey) -> Option<Value> {
-    any_row(survey, copies(&survey.map))
+fn closed_shard(survey: &Survey) -> Option<GroupId> {
+    survey.map.born().find(|&shard| survey.leader(shard).is_some_and(|(_, it)| it.activity.is_replaying.0))
 }
 
-/// Of keys on different shards.
-fn any_row(survey: &mut Survey, keys: Vec<Vec<u8>>) -> Option<Value> {
-    let get =
-        |key: Vec<u8>| (survey.map.shard_of(&key), Request::Get(Get { at: Timestamp::NONE, keys: vec![key.into()] }));
-    let gets = Vec::from_iter(keys.into_iter().map(get));
-    survey.ask_leaders(gets).into_values().find_map(|answer| match answer {
-        Response::Values { mut values, .. } => values.pop()?,
-        _ => None,
-    })
+fn names(survey: &Survey) -> impl Iterator<Item = &str> {
+    survey.leader(META).into_iter().flat_map(|(_, it)| &it.activity.snapshots).map(|kept| &*kept.name)
+}
+
+/// For `finalize`. A restore of 0.4.1 or earlier has no record, so this release could not go on with it.
+pub fn without_record(survey: &mut Survey) -> Vec<String> {
+    if survey.map.has(8) {
+        return Vec::new();
+    }
+    let (mut steps, finish) = (Vec::new(), "Finish it with the `leasehold restore` of 0.4.1");
+    let is_marked = matches!(read_marker(survey), Some(Response::Values { values, .. }) if values[0].is_some());
+    if is_marked || closed_shard(survey).is_some() {
+        steps.push(format!(
+            "A restore is unfinished, so rows are missing or old. {finish}, or restore into a new cluster. To keep the rows as \
+             they are, run `leasehold reopen --shard N --yes` for each shard, and `leasehold delete --prefix '{}'`.",
+            spell(marker::KEY)
+        ));
+    }
+    steps.extend(names(survey).filter(|name| name.starts_with(RESTORE_SNAPSHOT)).map(|name| {
+        format!(
+            "A restore has kept a snapshot. {finish}, or give it up with `leasehold drop-snapshot {}`.",
+            spell(name)
+        )
+    }));
+    steps
 }

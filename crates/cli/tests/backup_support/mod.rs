@@ -83,7 +83,7 @@ impl Gate {
 }
 
 /// Starts a restore that must wait for each of the keys. One into an empty cluster is refused beside a lock, so it waits
-/// for a copy of its marker, with the shards closed, until they are taken.
+/// for its marker, with the shards closed, until they are taken.
 pub fn start_held<const N: usize>(site: &Site, restore: &[&str], keys: [&str; N]) -> (Talk, [Gate; N]) {
     let (start, gates) = (|| Talk::start(site.command(restore)), || keys.map(|key| Gate::at(site, &[key])));
     let is_partial = restore.iter().any(|flag| flag.starts_with("--shard") || flag.starts_with("--prefix"));
@@ -91,13 +91,27 @@ pub fn start_held<const N: usize>(site: &Site, restore: &[&str], keys: [&str; N]
         let gates = gates();
         return (start(), gates);
     }
-    let (copy, restore) = (Gate::at(site, &["\0leasehold/unfinished-restore/0"]), start());
+    let (marker, restore) = (Gate::at(site, &["\0leasehold/unfinished-restore"]), start());
     wait_for_a_waiter(site);
     let gates = gates();
-    copy.commit();
-    let has_copy = |lock: &serde_json::Value| lock["key"] == format!("{MARKER}/0");
-    eventually(|| site.report(&["locks"]), |it| !it["locks"].as_array().unwrap().iter().any(has_copy));
+    marker.commit();
+    let is_marker = |lock: &serde_json::Value| lock["key"] == MARKER;
+    eventually(|| site.report(&["locks"]), |it| !it["locks"].as_array().unwrap().iter().any(is_marker));
     (restore, gates)
+}
+
+/// When the run that has the cluster's restore took it, and how far that has come.
+pub fn progress(site: &Site) -> (leasehold::Timestamp, leasehold::proto::restore::Progress) {
+    use leasehold::proto::{META, Request, Response, format::New, restore};
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let db = runtime.block_on(leasehold::Client::connect(site.cluster.endpoints())).unwrap();
+    let reply = runtime.block_on(db.call_leader(META, Request::Restores(New(None)))).unwrap();
+    let Response::Restores(record) = reply.response else { panic!("{reply:?}") };
+    let restore::ClusterRestore { owner, phase: restore::Phase::Loading(progress), .. } = record.0.cluster.unwrap()
+    else {
+        panic!("it is not loading")
+    };
+    (owner, progress)
 }
 
 pub fn exit_code(mut command: Talk) -> i32 {

@@ -95,10 +95,14 @@ impl Site {
 
     /// The last mark is flushed only after a checkpoint that has the orders, so no replay writes those again.
     pub fn flush(&self) {
+        self.flush_by(|key, value| self.write([(key.into(), value)].into_iter()));
+    }
+
+    pub fn flush_by(&self, write: impl Fn(&str, String)) {
         for mark in ["<one>", "<two>", "<three>"] {
-            self.write([("z".into(), mark.repeat(1_000))].into_iter());
+            write("z", mark.repeat(1_000));
             let is_flushed = || {
-                self.write([("z-padding".into(), "-".repeat(30_000))].into_iter());
+                write("z-padding", "-".repeat(30_000));
                 (0..3).all(|node| !self.places(node, mark).is_empty())
             };
             eventually(is_flushed, |&all| all);

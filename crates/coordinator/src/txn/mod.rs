@@ -85,7 +85,7 @@ pub(crate) struct Transaction {
     pub counters: BTreeMap<Key, Counter>,
     pub unheard: Unheard,
     pub met_holder: bool,
-    /// In its commit's locks. It does so only once a shard has refused them, since others may not have heard of `finalize` yet.
+    /// In its commit's locks, so that a shard which lacks rows grants them.
     pub says_it_is_blind: bool,
     /// If it is run for somebody else: that one's last sign of life.
     alive_at: Option<Micros>,

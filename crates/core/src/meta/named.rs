@@ -162,6 +162,20 @@ impl Named {
         self.all.iter().filter(|(_, kept)| Permissions::may_see(owner, kept.owner)).map(info).collect()
     }
 
+    /// Whoever has kept it.
+    pub fn forget(&mut self, name: &str) {
+        if self.all.contains_key(name) {
+            self.log(Update(name.into(), None));
+        }
+    }
+
+    /// Its name stays, as that of one that is lost.
+    pub fn give_up_if_lapsed(&mut self, name: &str, now_ms: u64) {
+        if let Some(&kept) = self.all.get(name).filter(|kept| kept.until_ms < now_ms) {
+            self.log(Update(name.into(), Some(Kept { lost: true, until_ms: now_ms + MAX_KEEP_MS, ..kept })));
+        }
+    }
+
     pub fn forget_lapsed(&mut self, now_ms: u64) {
         let lapsed = self.all.extract_if(.., |_, kept| kept.until_ms < now_ms);
         self.updates.extend(lapsed.map(|(name, _)| Update(name, None)));
@@ -207,6 +221,19 @@ mod tests {
         assert_eq!(next.find("midnight"), Response::Readable(at(1)));
         next.forget_lapsed(2 * HOUR + 1);
         assert_eq!(next.timestamps().count(), 0);
+    }
+
+    #[test]
+    fn a_restores_name_outlasts_its_time_as_lost() {
+        let mut named = Named::default();
+        named.keep(0, "restore".into(), at(1), HOUR, 0, at(0)).unwrap();
+        for (now_ms, found) in
+            [(HOUR, Response::Readable(at(1))), (HOUR + 1, Response::TooOld), (9_999 * HOUR, Response::TooOld)]
+        {
+            named.give_up_if_lapsed("restore", now_ms);
+            named.forget_lapsed(now_ms);
+            assert_eq!(named.find("restore"), found);
+        }
     }
 
     #[test]

@@ -79,7 +79,7 @@ impl Leader {
         at >= self.consumers.floor() || self.safe_point.is_pinned(at)
     }
 
-    fn unless_unreadable(&self, at: Timestamp) -> Response {
+    pub(super) fn unless_unreadable(&self, at: Timestamp) -> Response {
         if at > self.timeline.latest().last_step() {
             Response::Invalid(format!("the timestamp {at} is in the future: this cluster has not issued it"))
         } else if at != Timestamp::NONE && self.has_history(at) {

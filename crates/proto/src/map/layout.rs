@@ -13,6 +13,13 @@ use std::ops::Range;
 /// How many shards have been born. Any number up to the founders', such as zero, means the layout before the first split.
 pub type Layout = u32;
 
+/// The keys that a shard has under one layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Portion {
+    pub shard: GroupId,
+    pub layout: Layout,
+}
+
 /// A set of slots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slots(Vec<u64>);
@@ -43,6 +50,11 @@ impl ClusterMap {
     /// How many shards the cluster was created with.
     pub fn founders(&self) -> Layout {
         self.shards.len().saturating_sub(self.parents.len()) as Layout
+    }
+
+    /// All keys.
+    pub fn portions(&self) -> Vec<Portion> {
+        self.born().map(|shard| Portion { shard, layout: self.layout }).collect()
     }
 
     /// The shards that are known to serve.

@@ -1,12 +1,11 @@
 //! `restore --shard` without `--overwrite`.
 //!
-//! Invariant: a row is written only under a lock that found it absent, and unchanged since the first run's [`Start`]. So it
+//! Invariant: a row is written only under a lock that found it absent, and unchanged since the first run began. So it
 //! undoes no write and no deletion, however late it lands.
 
-use super::marker::commit;
+use super::live::commit;
 use super::merge;
 use super::source::Source;
-use super::start::Start;
 use super::wanted::Wanted;
 use crate::backup::patience::{Outage, PATIENCE};
 use crate::output;
@@ -26,10 +25,10 @@ pub async fn restore(
     db: &Client,
     source: &Source,
     wanted: &Wanted,
-    start: &Start<'_>,
+    since: Timestamp,
     bytes_per_sec: Option<u64>,
 ) -> Result<()> {
-    let (since, (rows, count, writing, deleted)) = (start.at(), Default::default());
+    let (rows, count, writing, deleted) = Default::default();
     let mut batches = Batches { db, since, deleted, bytes_per_sec, due: Instant::now(), rows, count, writing };
     merge::each_row(source, wanted, async |row| batches.add(row).await).await?;
     batches.send(0).await?;

@@ -5,23 +5,22 @@
 //!
 //! | Into | How | When it is repeated |
 //! |---|---|---|
-//! | An empty cluster | [In parallel](parallel): the base, and then every commit | It goes on from its [marker] |
+//! | An empty cluster | [In parallel](parallel): the base, and then every commit | It goes on from the cluster's record |
 //! | A cluster with rows, or one shard | It [adds](merge) the moment's rows, and writes no other key | It writes them again, or for a shard those that are still [missing] |
 //! | A range | It writes [what differs](range) | It writes what still differs |
 //!
-//! The oracle first skips past the backup's timestamp, which applications may have kept.
+//! The steps around the rows are in [`leasehold_backup::restore`]. The oracle first skips past the backup's timestamp, which applications may have kept.
 
+pub mod live;
 pub mod marker;
 mod merge;
 mod missing;
 pub mod parallel;
 mod range;
 mod read_only;
-pub mod repeat;
-pub mod replay;
 mod source;
 mod stages;
-pub mod start;
+mod start;
 pub mod task;
 pub mod until;
 mod vet;
@@ -29,20 +28,21 @@ mod wanted;
 
 use super::patience::Outage;
 use super::report;
-use crate::damage::reopen::Losses;
 use crate::data::Common;
 use crate::output;
 use crate::spelling::{self, spell};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use leasehold::{Client, Error, Key, Portion};
+use leasehold_backup::restore::empty::{self, Fill, Target};
+use leasehold_backup::restore::shard::{self, Refill};
+use leasehold_backup::restore::{Losses, expect_finalized, reopen_all};
 use leasehold_backup::{Location, Secret};
 use leasehold_flags as flags;
 use leasehold_local::Interrupts;
 use leasehold_proto::{GroupId, META, Request, Response, Timestamp};
-use marker::{Copies, Marker};
+use live::Live;
 use read_only::ReadOnly;
-use repeat::ShardRestore;
 use serde_json::json;
 use source::Source;
 use start::Start;
@@ -54,9 +54,6 @@ use wanted::Wanted;
 
 const THREADS: usize = 8;
 const CLIENT: &str = "leasehold restore";
-const HAS_ROWS: &str = "the cluster has rows already: restore into a new one, or give --prefix or --overwrite";
-const NOT_FINALIZED: &str = "the cluster's upgrade is not finalized, so rows would read as absent until they are restored, \
-    and a sold seat would look free. Run `leasehold finalize` first, or restore into a new cluster of this release";
 
 /// Load a backup into an empty cluster of any shard count, or bring back one range of keys
 #[derive(clap::Args)]
@@ -117,19 +114,12 @@ enum Scope<'a> {
     Prefix(&'a Key),
 }
 
-/// The cluster, as a restore finds it.
-enum Target {
-    Empty,
-    Unfinished(Marker),
-    /// It may have rows, and applications.
-    Serving,
-}
-
-impl Target {
-    /// Which one is unfinished.
-    fn restore(&self) -> Option<(u128, Timestamp)> {
-        if let Target::Unfinished(marker) = self { Some((marker.backup, marker.until)) } else { None }
-    }
+/// What a restore that succeeds has done.
+enum Outcome {
+    Whole,
+    Range(range::Changed),
+    /// Nothing, since an earlier run had ended.
+    Repeat,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -138,17 +128,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let open = Source::open(&args.location, secret.as_ref(), args.until.or(args.before));
     let mut source = runtime.block_on(open).with_context(|| args.refused())?;
     let (target, builder) = (&args.common.target, Client::builder().name(CLIENT));
-    let changed = match mode {
-        Mode::Check => runtime.block_on(args.vet(&mut source, Needed::Everything)).map(|()| None),
+    let outcome = match mode {
+        Mode::Check => runtime.block_on(args.vet(&mut source, Needed::Everything)).map(|()| Outcome::Whole),
         Mode::DryRun(prefix) => target.with_threads(THREADS, builder, async |db| {
-            Losses::find(db, &Scope::Prefix(prefix).portions(db)).await?;
-            args.dry_run(ReadOnly::new(db), &mut source, prefix).await.map(Some)
+            Losses::find(&Live::new(db), &Scope::Prefix(prefix).portions(db)).await?;
+            args.dry_run(ReadOnly::new(db), &mut source, prefix).await.map(Outcome::Range)
         }),
         Mode::Write(scope) => {
             target.with_threads(THREADS, builder, async |db| args.restore(db, &mut source, scope).await)
         }
     };
-    args.tell(&source, changed?).map(|()| ExitCode::SUCCESS)
+    args.tell(&source, outcome?).map(|()| ExitCode::SUCCESS)
 }
 
 impl Scope<'_> {
@@ -190,98 +180,74 @@ impl Args {
         range::list(cluster, source, prefix, cluster.rate(self.rate_mib), self.common.json).await
     }
 
-    /// Fails unless the cluster can take this restore.
+    /// Fails if only the restore that is unfinished can be run.
     async fn find_target(&self, cluster: ReadOnly<'_>, scope: Scope<'_>) -> Result<Target> {
-        Ok(match (cluster.marker().await?, scope) {
-            (Some(marker), Scope::Cluster) => Target::Unfinished(marker),
-            (Some(marker), _) => bail!("{marker}. Finish that first"),
-            (None, Scope::Cluster) if cluster.is_empty().await? => Target::Empty,
-            (None, Scope::Cluster) if !self.overwrite => bail!(HAS_ROWS),
-            (None, _) => Target::Serving,
-        })
+        match (cluster.target(matches!(scope, Scope::Cluster)).await?, scope) {
+            (Target::Unfinished(moment), Scope::Shard(_) | Scope::Prefix(_)) => {
+                bail!("{}. Finish that first", empty::unfinished(moment))
+            }
+            (target, _) => Ok(target),
+        }
     }
 
-    async fn restore(&self, db: &Client, source: &mut Source, scope: Scope<'_>) -> Result<Option<range::Changed>> {
-        // The nodes would refuse too, but only once the marker has been written.
+    async fn restore(&self, db: &Client, source: &mut Source, scope: Scope<'_>) -> Result<Outcome> {
+        // The nodes would refuse too, but only once the backup has been checked.
         ensure!(db.is_operator(), leasehold::Error::Forbidden("a restore needs an operator's certificate".into()));
-        let (cluster, shards) = (ReadOnly::new(db), db.map().layout);
+        let (live, cluster, shards) = (&Live::new(db), ReadOnly::new(db), db.map().layout);
         if let Scope::Shard(shard) = scope {
             ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
         }
         let portions = scope.portions(db);
         let shard = self.shard.map(|_| portions[0]);
-        let of_missing_rows = shard.filter(|_| !self.overwrite).map(|portion| ShardRestore::new(portion, source.until));
         // It waits for the end of a recovery, which would count as a loss.
-        let losses = Losses::find(db, &portions).await?;
-        let start = &Start::now(db, portions.clone()).await?;
-        let repeats = |it: &Marker| self.overwrite && matches!(scope, Scope::Cluster) && source.is_that_of(it);
-        Marker::recover(db, start.of_this_run, repeats).await?;
+        let losses = Losses::find(live, &portions).await?;
+        let start = &Start::now(db, portions).await?;
         let before = self.find_target(cluster, scope).await?;
-        if let (Target::Serving, Some(Portion { shard, .. })) = (&before, losses.replaying.first()) {
-            bail!(
-                "shard {shard} has rows of a restore whose marker has gone. Restore into a new cluster, or first run \
-                 `leasehold reopen --shard {shard}`"
-            );
-        } else if let Target::Empty = before {
-            ensure!(db.map().format >= 7, Error::Invalid(NOT_FINALIZED.into()));
-        } else if let Target::Unfinished(marker) = &before {
-            self.go_on_with(db, source, marker, start).await?;
-        } else if let Some(restore) = of_missing_rows {
-            restore.go_on(db, start, !losses.is_empty()).await?;
+        let refill = |source: &Source| {
+            let (until, began, lacks_rows) = (source.until, start.at(), self.incomplete);
+            shard.filter(|_| !self.overwrite).map(|portion| Refill { portion, until, began, lacks_rows })
+        };
+        if self.has_ended(live, source, before, &losses, refill(source)).await? {
+            return Ok(Outcome::Repeat);
         }
-        let wanted = Wanted::find(db, shard, self.overwrite).await?;
         self.vet(source, Needed::Moment(cluster, self.prefix.as_ref())).await?;
-        if source.open_end().is_some() && self.overwrite && matches!(before, Target::Serving) {
-            source.with_oldest_base(async |source| merge::expect_no_leftovers(db, source, &wanted).await).await?;
+        let (all, is_empty) = (&Wanted::find(db, shard, None).await?, !matches!(before, Target::Serving(_)));
+        if source.open_end().is_some() && self.overwrite && !is_empty {
+            source.with_oldest_base(async |source| merge::expect_no_leftovers(db, source, all).await).await?;
         }
         // That may have taken hours.
-        start.expect_no_loss().await.context("nothing was written: run it again")?;
+        start.expect_no_loss(Outage::Fail).await.context("nothing was written: run it again")?;
         let target = self.find_target(cluster, scope).await?;
-        ensure!(target.restore() == before.restore(), "another restore into this cluster has begun or ended meanwhile");
+        match (before, target) {
+            (Target::Serving(_), Target::Empty | Target::Serving(_)) => {}
+            (Target::Empty, Target::Serving(_)) => bail!(empty::HAS_ROWS),
+            _ => ensure!(target == before, empty::HAS_CHANGED),
+        }
         let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to())).await;
         skip.context("cannot move the cluster's timestamps past the backup's")?;
         let is_own = source.plan().is_some_and(|(_, plan)| plan.base.cluster == db.map().cluster);
-        // One that the build before left unfinished must end before `finalize` can.
-        let is_of_old_build = matches!(target, Target::Unfinished(_)) && !db.map().has(8);
-        if matches!(scope, Scope::Cluster) && !is_own && !is_of_old_build {
+        if matches!(scope, Scope::Cluster) && !is_own {
             Outage::Fail.repeat(|| lose_consumers(db)).await.context("cannot mark the backup's consumers as lost")?;
         }
 
-        let (source, is_empty) = (&*source, !matches!(target, Target::Serving));
-        let rate = crate::bulk::rate(db, self.rate_mib, is_empty);
-        let (mut interrupts, again) = (Interrupts::catch()?, self.again(source.open_end()));
+        let (source, rate) = (&*source, crate::bulk::rate(db, self.rate_mib, is_empty));
+        let (mut interrupts, again) = (Interrupts::catch()?, self.again(source.open_end(), is_empty));
         if source.open_end().is_some() {
             output::note(format_args!("If this restore is interrupted, {again}"));
         }
         let load = async {
-            let (mut changed, mut claimed) = (None, None);
-            match (scope, target, source.plan()) {
-                (Scope::Prefix(prefix), ..) => {
-                    changed = Some(start.moving_during(range::restore(db, source, prefix, rate)).await?)
-                }
-                _ if let Some(restore) = of_missing_rows => {
-                    restore.begin(start).await?;
-                    missing::restore(db, source, &wanted, start, rate).await?
-                }
-                (_, Target::Unfinished(marker), _) => {
-                    claimed = Some(fill(db, source, marker, start, &wanted, rate).await?)
-                }
-                (_, Target::Empty, _) => {
-                    claimed = Some(fill(db, source, Marker::new(db, source), start, &wanted, rate).await?)
-                }
-                // With commits to replay, applications would see the versions that those replace.
-                (Scope::Cluster, _, Some((_, plan))) if plan.changes.is_empty() => {
-                    start.moving_during(parallel::restore(db, source, None, rate)).await?
-                }
-                _ => start.moving_during(merge::restore(db, source, &wanted, rate)).await?,
+            if let Some(refill) = refill(source) {
+                let load = async |missing: shard::Missing| {
+                    let since = missing.since;
+                    start.go_back_to(since).await?;
+                    missing::restore(db, source, &Wanted::find(db, shard, Some(missing)).await?, since, rate).await
+                };
+                refill.run(live, load).await.map(|()| Outcome::Whole)
+            } else if is_empty {
+                self.fill(live, source, start, all, rate).await.map(|()| Outcome::Whole)
+            } else {
+                self.write_over(live, source, scope, start, all, rate).await
             }
-            self.finish(db, scope, start, claimed).await?;
-            match of_missing_rows {
-                Some(restore) if self.incomplete && !losses.is_empty() => restore.end_incomplete(db, start).await?,
-                None if self.incomplete || matches!(scope, Scope::Prefix(_)) => {}
-                _ => ShardRestore::end_all(db, &portions).await?,
-            }
-            Ok(changed)
         };
         let loaded = tokio::select! {
             loaded = load => loaded,
@@ -290,66 +256,115 @@ impl Args {
         loaded.map_err(|error| crate::bulk::incomplete(error, "restore", &again))
     }
 
-    /// Fails unless this is the restore that is unfinished, and it can go on or safely begin again.
-    async fn go_on_with(&self, db: &Client, source: &mut Source, marker: &Marker, start: &Start<'_>) -> Result<()> {
-        source.go_on_with(marker).with_context(|| format!("{marker}. Finish that, or use a new cluster"))?;
-        start.go_back_to(start::NAME).await?;
-        if !marker.is_covered_by(start) {
-            // 0.4.0 named the backup in another way, and made no copies.
-            let has_copies = marker.backup == source.identity();
-            ensure!(
-                self.overwrite || !(marker.is_loaded() || has_copies && Copies::find(db).await?.may_have_ended),
-                "{marker}, but a shard may have gone back since, and the restore may have ended. If no application has written, \
-                 add --overwrite to begin again. If it had ended, run `leasehold delete --prefix '{}'`, `reopen` that \
-                 shard, and restore it with --shard and --overwrite",
-                spell(marker::KEY)
-            );
-            output::note("The restore begins again, since a shard may have lost rows.");
+    /// Whether this repeats a restore that has ended. Fails unless the cluster can take it.
+    async fn has_ended(
+        &self,
+        live: &Live<'_>,
+        source: &mut Source,
+        target: Target,
+        losses: &Losses,
+        refill: Option<Refill>,
+    ) -> Result<bool> {
+        match (target, losses.closed.first(), refill) {
+            (Target::Empty, ..) => expect_finalized(live)?,
+            (Target::Unfinished(moment), ..) => {
+                expect_finalized(live)?;
+                let advice = || format!("{}. Finish that, or use a new cluster", empty::unfinished(moment));
+                source.go_on_with(moment).with_context(advice)?;
+            }
+            (_, Some(Portion { shard, .. }), _) => bail!(
+                "shard {shard} has only some rows of a restore that cannot go on. Restore into a new cluster, or first run \
+                 `leasehold reopen --shard {shard}`"
+            ),
+            (.., Some(refill)) => {
+                expect_finalized(live)?;
+                return refill.has_ended(live).await;
+            }
+            _ if self.overwrite || self.prefix.is_some() => {}
+            (Target::Serving(ended), ..) => {
+                let is_repeat = losses.is_empty() && ended.is_some_and(|moment| source.go_on_with(moment).is_ok());
+                ensure!(is_repeat, empty::HAS_ROWS);
+                return Ok(true);
+            }
         }
-        Ok(())
+        Ok(false)
     }
 
-    /// After the last row.
-    async fn finish(&self, db: &Client, scope: Scope<'_>, start: &Start<'_>, claimed: Option<Marker>) -> Result<()> {
-        loop {
-            let portions = start.portions();
-            let losses = Losses::find(db, &portions).await?;
-            start.expect_no_loss().await?;
-            if self.incomplete || matches!(scope, Scope::Prefix(_)) {
-                break losses.remind();
-            }
-            losses.reopen(db).await?;
-            // This also hears of any shard that was split off before its parent reopened.
-            start.expect_no_loss().await?;
-            if start.portions() == portions {
-                break;
-            }
-        }
-        let Some(marker) = claimed else {
-            if let Scope::Cluster = scope {
-                Copies::remove_stale(db).await?;
-            }
-            return start.expect_no_loss().await;
+    /// Into a cluster that has no other rows.
+    async fn fill(
+        &self,
+        live: &Live<'_>,
+        source: &Source,
+        start: &Start<'_>,
+        all: &Wanted,
+        rate: Option<u64>,
+    ) -> Result<()> {
+        let fill = Fill {
+            moment: source.moment(),
+            began: start.at(),
+            overwrite: self.overwrite,
+            lacks_rows: self.incomplete,
+            // Without a plan, `merge` writes only last versions.
+            writes_once: source.plan().is_none_or(|(_, plan)| plan.changes.is_empty()),
         };
-        marker.save_as_loaded(db).await?;
-        replay::end(db, &Losses::find(db, &start.portions()).await?.replaying, marker.owner).await?;
-        marker.remove(db).await?;
-        // That may have waited for a shard's recovery.
-        if let Err(loss) = start.expect_no_loss().await {
-            Losses::find(db, &start.portions()).await?;
-            return marker.write_everywhere(db, true).await.and(Err(loss));
+        let load = async |claim: empty::Claim, progress| {
+            start.go_back_to(claim.began).await?;
+            match source.plan() {
+                Some(_) => parallel::restore(live.db, source, Some((claim, progress)), rate).await,
+                None => merge::restore(live.db, source, all, rate).await,
+            }
+        };
+        fill.run(live, load).await
+    }
+
+    /// These replace rows by the operator's word, so a repeat needs no record.
+    async fn write_over(
+        &self,
+        live: &Live<'_>,
+        source: &Source,
+        scope: Scope<'_>,
+        start: &Start<'_>,
+        all: &Wanted,
+        rate: Option<u64>,
+    ) -> Result<Outcome> {
+        let load = async {
+            match (scope, source.plan()) {
+                (Scope::Prefix(prefix), _) => {
+                    return range::restore(live.db, source, prefix, rate).await.map(Outcome::Range);
+                }
+                // With commits to replay, applications would see the versions that those replace.
+                (Scope::Cluster, Some((_, plan))) if plan.changes.is_empty() => {
+                    parallel::restore(live.db, source, None, rate).await?
+                }
+                _ => merge::restore(live.db, source, all, rate).await?,
+            }
+            Ok(Outcome::Whole)
+        };
+        let outcome = start.moving_during(load).await?;
+        let lacks_rows = self.incomplete || self.prefix.is_some();
+        reopen_all(live, &start.portions, start.at(), lacks_rows).await?;
+        if !lacks_rows {
+            shard::forget_unfinished(live, &start.portions).await?;
         }
-        Outage::Fail.repeat(|| async { Ok(db.drop_snapshot(start::NAME).await.map(drop)?) }).await
+        Ok(outcome)
     }
 
-    /// How to finish a restore that has stopped. With `--shard`, `--overwrite` would replace rows that are newer than the backup.
-    fn again(&self, end: Option<Timestamp>) -> String {
-        let flags = [self.overwrite.then(|| "--overwrite".into()), end.map(|end| format!("--until {end}"))];
+    /// How to finish a restore that has stopped. If one into an empty cluster has ended, `--overwrite` would undo later writes.
+    fn again(&self, end: Option<Timestamp>, is_empty: bool) -> String {
+        let flags =
+            [(self.overwrite && !is_empty).then(|| "--overwrite".into()), end.map(|end| format!("--until {end}"))];
         let flags = Vec::from_iter(flags.into_iter().flatten()).join(" ");
-        if flags.is_empty() { "run it again".into() } else { format!("run it again with {flags}") }
+        let again = if flags.is_empty() { "run it again".into() } else { format!("run it again with {flags}") };
+        if self.overwrite && is_empty { format!("{again}, without --overwrite") } else { again }
     }
 
-    fn tell(&self, source: &Source, changed: Option<range::Changed>) -> Result<()> {
+    fn tell(&self, source: &Source, outcome: Outcome) -> Result<()> {
+        if let Outcome::Repeat = outcome {
+            output::note(
+                "This restore had ended already, so nothing was written. What applications have changed since stays.",
+            );
+        }
+        let changed = if let Outcome::Range(changed) = outcome { Some(changed) } else { None };
         let (until, time, json) = (source.until, source.time(), self.common.json);
         let about = time.as_ref().map(|time| format!(", about {time}")).unwrap_or_default();
         let restored = self.shard.map_or("Restored".into(), |it| format!("Restored shard {it}, from a backup of"));
@@ -374,27 +389,6 @@ impl Args {
         source.damage().into_iter().for_each(output::note);
         Ok(())
     }
-}
-
-/// Into a cluster that has no other rows. Gives the marker that it has claimed, which is still there.
-async fn fill(
-    db: &Client,
-    source: &Source,
-    marker: Marker,
-    start: &Start<'_>,
-    wanted: &Wanted,
-    rate: Option<u64>,
-) -> Result<Marker> {
-    // Without a plan, `merge` writes only last versions.
-    let marker = marker.claim(db, start, source.plan().is_none_or(|(_, plan)| plan.changes.is_empty())).await?;
-    if marker.is_loaded() {
-        return Ok(marker);
-    } else if source.plan().is_some() {
-        parallel::restore(db, source, Some(marker.clone()), rate).await?;
-    } else {
-        merge::restore(db, source, wanted, rate).await?;
-    }
-    Ok(marker)
 }
 
 async fn skip_past(db: &Client, last: Timestamp) -> Result<()> {

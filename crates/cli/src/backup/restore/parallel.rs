@@ -2,7 +2,7 @@
 //!
 //! Invariant: a lane's next task begins only when its last has finished, or the oracle has passed that one's deadline.
 
-use super::marker::Marker;
+use super::live::Live;
 use super::source::Source;
 use super::stages::{self, Lane, Step};
 use super::task::{self, Form, Task};
@@ -14,8 +14,9 @@ use crate::output;
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use leasehold::{Client, Error, Timestamp};
+use leasehold_backup::restore::empty::Claim;
 use leasehold_backup::{Archive, Part};
-use leasehold_proto::{NodeId, Reply, Request, Response};
+use leasehold_proto::{NodeId, Reply, Request, Response, restore};
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -28,8 +29,8 @@ const OWN_TASK_BYTES: u64 = 12 << 20;
 const TASK_PARTS: usize = 128;
 /// What a task is given beyond twice the time that its rate takes. It doubles whenever that was too little.
 const TASK_TIME: Duration = Duration::from_secs(3);
-/// How much further the marker's deadline is set, and so about how often the marker is written.
-const BETWEEN_MARKERS: Duration = Duration::from_millis(500);
+/// How much further the record's deadline is set, and so about how often the record is written.
+const BETWEEN_SAVES: Duration = Duration::from_millis(500);
 const CHECKS_IN_THE_COMMAND: usize = 4;
 /// After a node has failed a check.
 const AVOIDED_FOR: Duration = Duration::from_secs(60);
@@ -39,23 +40,33 @@ struct Restore<'a> {
     archive: &'a Archive,
     rate: Option<u64>,
     pace: Pace,
-    marker: RefCell<Marker>,
-    /// The deadline that the cluster's marker has. `None` if there is no marker.
-    saved: Mutex<Option<Timestamp>>,
+    claim: Option<Claim>,
+    reached: RefCell<restore::Progress>,
+    /// The deadline that the record has.
+    saved: Mutex<Timestamp>,
     /// Bytes.
     done: Cell<u64>,
     total: u64,
     progress: RefCell<Progress>,
 }
 
-/// Its progress is kept in the `claimed` marker, if there is one.
-pub async fn restore(db: &Client, source: &Source, claimed: Option<Marker>, rate: Option<u64>) -> Result<()> {
+/// With a claim it goes on from the progress in the cluster's record, and keeps its own there.
+pub async fn restore(
+    db: &Client,
+    source: &Source,
+    claimed: Option<(Claim, restore::Progress)>,
+    rate: Option<u64>,
+) -> Result<()> {
     let (archive, plan) = &source.plan().expect("it has parts");
-    let (is_marked, marker) = (claimed.is_some(), claimed.unwrap_or_else(|| Marker::new(db, source)));
-    let (stages, first, deadline) = (stages::of(plan, marker.base_lanes), marker.stage, marker.deadline);
+    let (claim, reached) = claimed.unzip();
+    let mut reached: restore::Progress = reached.unwrap_or_default();
+    if reached.base_lanes == 0 {
+        reached.base_lanes = db.map().shards.len().max(2 * db.map().nodes.len());
+    }
+    let (stages, first, deadline) = (stages::of(plan, reached.base_lanes), reached.stage, reached.deadline);
     let bytes = |steps: &[Step]| steps.iter().map(|step| step.share).sum::<u64>();
     let total = |count| stages.iter().take(count).flat_map(|it| &it.lanes).map(|it| bytes(&it.steps)).sum::<u64>();
-    let begun = stages.get(first).into_iter().flat_map(|it| it.lanes.iter().zip(&marker.done));
+    let begun = stages.get(first).into_iter().flat_map(|it| it.lanes.iter().zip(&reached.done));
     let done = total(first) + begun.map(|(lane, &done)| bytes(lane.steps.get(..done).unwrap_or_default())).sum::<u64>();
     if deadline != Timestamp::NONE {
         output::note(format_args!("Going on with the unfinished restore, after {} MB.", done / 1_000_000));
@@ -66,20 +77,21 @@ pub async fn restore(db: &Client, source: &Source, claimed: Option<Marker>, rate
         archive,
         rate,
         pace: Pace::new(rate, archive.store.is_shared()),
-        saved: Mutex::new(is_marked.then_some(deadline)),
-        marker: marker.into(),
+        claim,
+        reached: reached.into(),
+        saved: Mutex::new(deadline),
         done: done.into(),
         total: total(stages.len()),
         progress: Progress::start().into(),
     };
     for (number, stage) in stages.iter().enumerate().skip(first) {
         {
-            let marker = &mut *restore.marker.borrow_mut();
-            marker.done.truncate(if std::mem::replace(&mut marker.stage, number) == number { usize::MAX } else { 0 });
-            marker.done.resize(stage.lanes.len(), 0);
+            let reached = &mut *restore.reached.borrow_mut();
+            reached.done.truncate(if std::mem::replace(&mut reached.stage, number) == number { usize::MAX } else { 0 });
+            reached.done.resize(stage.lanes.len(), 0);
         }
-        // No task is running, so the next deadline may be lower. It brings the new stage to the marker.
-        restore.saved.lock().await.iter_mut().for_each(|saved| *saved = Timestamp::NONE);
+        // No task is running, so the next deadline may be lower. It brings the new stage to the record.
+        *restore.saved.lock().await = Timestamp::NONE;
         try_join_all(stage.lanes.iter().enumerate().map(|(index, lane)| restore.lane(stage.form, index, lane))).await?;
     }
     Ok(())
@@ -89,7 +101,7 @@ impl Restore<'_> {
     async fn lane(&self, form: Form, index: usize, lane: &Lane<'_>) -> Result<()> {
         let time = Cell::new(TASK_TIME);
         loop {
-            let done = self.marker.borrow().done[index];
+            let done = self.reached.borrow().done[index];
             let Some(steps @ [_, ..]) = lane.steps.get(done..) else { return Ok(()) };
             let mut attempts = 0;
             let attempt = || {
@@ -98,7 +110,7 @@ impl Restore<'_> {
             };
             let count = Outage::Fail.repeat(attempt).await?;
             time.set(TASK_TIME.max(time.get() * 7 / 8));
-            self.marker.borrow_mut().done[index] += count;
+            self.reached.borrow_mut().done[index] += count;
             self.done.update(|done| done + steps[..count].iter().map(|step| step.share).sum::<u64>());
             let [done, total] = [self.done.get(), self.total].map(|bytes| bytes / 1_000_000);
             self.progress.borrow_mut().note(|| format!("{done} of {total} MB restored"));
@@ -155,10 +167,12 @@ impl Restore<'_> {
     async fn deadline_in(&self, time: Duration) -> Result<Timestamp> {
         let after = |at: Timestamp, time: Duration| Timestamp::from_tick(at.tick() + time.as_micros() as u64);
         let deadline = after(now(self.db).await?, time);
-        if let Some(saved) = self.saved.lock().await.as_mut().filter(|saved| **saved < deadline) {
-            let marker = Marker { deadline: after(deadline, BETWEEN_MARKERS), ..self.marker.borrow().clone() };
-            marker.save(self.db, false).await?;
-            *saved = marker.deadline;
+        let mut saved = self.saved.lock().await;
+        if let Some(claim) = self.claim.filter(|_| *saved < deadline) {
+            let reached =
+                restore::Progress { deadline: after(deadline, BETWEEN_SAVES), ..self.reached.borrow().clone() };
+            claim.save(&Live::new(self.db), &reached).await?;
+            *saved = reached.deadline;
         }
         Ok(deadline)
     }

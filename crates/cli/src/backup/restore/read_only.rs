@@ -2,11 +2,12 @@
 //!
 //! Invariant: nothing here changes the cluster, or hands out the client.
 
-use super::marker::Marker;
+use super::live::Live;
 use super::parallel;
 use crate::bulk::{self, Scanner};
 use anyhow::Result;
 use leasehold::{Client, Range};
+use leasehold_backup::restore::empty::Target;
 use leasehold_backup::{Archive, Part};
 
 #[derive(Clone, Copy)]
@@ -17,12 +18,9 @@ impl<'a> ReadOnly<'a> {
         ReadOnly(db)
     }
 
-    pub async fn marker(self) -> Result<Option<Marker>> {
-        Marker::read(self.0).await
-    }
-
-    pub async fn is_empty(self) -> Result<bool> {
-        bulk::is_empty(self.0).await
+    pub async fn target(self, may_be_empty: bool) -> Result<Target> {
+        let cluster = &Live::new(self.0);
+        if may_be_empty { Target::find(cluster).await } else { Target::find_among_rows(cluster).await }
     }
 
     /// For scans beside applications.

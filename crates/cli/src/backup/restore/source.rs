@@ -1,6 +1,5 @@
 //! A backup of any release, and the moment of it that is to be restored.
 
-use super::marker::Marker;
 use super::read_only::ReadOnly;
 use super::task::{Chunk, Form};
 use super::until::Until;
@@ -15,6 +14,7 @@ use futures_util::stream::{self, LocalBoxStream};
 use leasehold::Key;
 use leasehold_backup::clock::Readings;
 use leasehold_backup::{Archive, Contents, Location, Part, Plan, Secret, Store, Summary};
+use leasehold_proto::restore::Moment;
 use leasehold_proto::{PackedRow, Timestamp, has_tag, prefix_end, slot};
 use std::fs::File;
 use std::io::{BufReader, Seek};
@@ -86,30 +86,29 @@ impl Source {
         Ok(())
     }
 
-    pub fn is_that_of(&self, marker: &Marker) -> bool {
-        match &self.kept {
-            Kept::Parts(contents @ Contents { archive, .. }) => contents.plans(marker.until).any(|plan| {
-                // 0.4.0 noted only the id.
-                plan.base.summary.timestamp == marker.base
-                    && [identity(archive, &plan), archive.id()].contains(&marker.backup)
+    /// Takes the moment and the base of an earlier run, unless that was of something else.
+    pub fn go_on_with(&mut self, moment: Moment) -> Result<()> {
+        let has_it = match &self.kept {
+            Kept::Parts(contents) => contents.plans(moment.until).any(|plan| {
+                plan.base.summary.timestamp == moment.base && identity(&contents.archive, &plan) == moment.backup
             }),
-            _ => self.identity() == marker.backup && marker.until <= self.until,
-        }
-    }
-
-    /// Takes the moment and the base of a restore that was interrupted, unless that was of something else.
-    pub fn go_on_with(&mut self, marker: &Marker) -> Result<()> {
-        ensure!(self.is_that_of(marker), "this is another backup, or no longer has the parts that it began with");
-        ensure!(self.asked.is_none() || self.until == marker.until, "this one is up to timestamp {}", self.until);
-        (self.asked, self.until, self.base) = (Some(Until::Timestamp(marker.until)), marker.until, Some(marker.base));
+            _ => self.moment().backup == moment.backup && moment.until <= self.until,
+        };
+        ensure!(has_it, "this is another backup, or no longer has the parts that it began with");
+        ensure!(self.asked.is_none() || self.until == moment.until, "this one is up to timestamp {}", self.until);
+        (self.asked, self.until, self.base) = (Some(Until::Timestamp(moment.until)), moment.until, Some(moment.base));
         Ok(())
     }
 
     /// Tells it from any other that a restore might be repeated with.
-    pub fn identity(&self) -> u128 {
-        let Summary { timestamp, bytes, .. } = self.summary();
-        self.plan()
-            .map_or(u128::from(timestamp.0) << 64 | u128::from(bytes), |(archive, plan)| identity(archive, &plan))
+    pub fn moment(&self) -> Moment {
+        let Summary { timestamp: base, bytes, .. } = self.summary();
+        let released = u128::from(base.0) << 64 | u128::from(bytes);
+        Moment {
+            backup: self.plan().map_or(released, |(archive, plan)| identity(archive, &plan)),
+            base,
+            until: self.until,
+        }
     }
 
     /// Lets `work` see every version that the backup has, up to the moment.
@@ -293,7 +292,7 @@ impl Source {
     }
 }
 
-/// A marker counts parts, and a copy of a backup that was followed by itself has the same id with other parts.
+/// A restore's record counts parts, and a copy of a backup that was followed by itself has the same id with other parts.
 fn identity(archive: &Archive, Plan { base, changes, .. }: &Plan) -> u128 {
     let parts = base.parts.iter().map(|it| &it.part).chain(changes.iter().map(|it| &it.part));
     parts.fold(archive.id(), |identity, part| identity ^ part.id)

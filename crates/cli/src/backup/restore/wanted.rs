@@ -3,6 +3,7 @@
 use crate::backup::patience::Outage;
 use anyhow::Result;
 use leasehold::{Called, Client, Error, Key, Portion};
+use leasehold_backup::restore::shard::Missing;
 use leasehold_proto::{ClusterMap, Order, Request, Response, Scan};
 use std::collections::HashSet;
 use xxhash_rust::xxh3::xxh3_128;
@@ -10,15 +11,16 @@ use xxhash_rust::xxh3::xxh3_128;
 pub struct Wanted {
     map: ClusterMap,
     portion: Option<Portion>,
+    missing: Option<Missing>,
     /// The hashes of the keys that it had at the start. None is written, even if an application deletes it meanwhile.
     kept: HashSet<u128>,
 }
 
 impl Wanted {
-    /// Every row, without a `portion`.
-    pub async fn find(db: &Client, portion: Option<Portion>, overwrite: bool) -> Result<Wanted> {
+    /// Every row, without a `portion`. All of its rows, without `missing`.
+    pub async fn find(db: &Client, portion: Option<Portion>, missing: Option<Missing>) -> Result<Wanted> {
         let (map, mut kept) = (ClusterMap::clone(&db.map()), HashSet::new());
-        if let Some(portion) = portion.filter(|_| !overwrite) {
+        if let Some((portion, missing)) = portion.zip(missing.as_ref()) {
             let (snapshot, mut unread) = (db.snapshot().await?, vec![(portion, Key::new())]);
             while let Some((portion, start)) = unread.pop() {
                 let scan = Scan { at: snapshot.timestamp(), start, end: None, limit: 2_000, order: Order::Ascending };
@@ -36,14 +38,15 @@ impl Wanted {
                     }
                 };
                 let (rows, rest) = Outage::Fail.repeat(read).await?;
-                kept.extend(rows.iter().map(|(key, _)| xxh3_128(key)));
+                kept.extend(rows.iter().filter(|(key, _)| missing.may_have(key)).map(|(key, _)| xxh3_128(key)));
                 unread.extend(rest);
             }
         }
-        Ok(Wanted { map, portion, kept })
+        Ok(Wanted { map, portion, missing, kept })
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
-        self.portion.is_none_or(|it| self.map.owner(key, it.layout) == it.shard && !self.kept.contains(&xxh3_128(key)))
+        self.portion.is_none_or(|it| self.map.owner(key, it.layout) == it.shard)
+            && self.missing.as_ref().is_none_or(|it| it.may_have(key) && !self.kept.contains(&xxh3_128(key)))
     }
 }

@@ -1,6 +1,6 @@
 //! Refuses to say that a row is absent where it may only be [missing](crate::shard::table::missing).
 
-use super::{Act, Snapshot};
+use super::{Act, Snapshot, invalid};
 use crate::range_set::RangeSet;
 use crate::rows::{NEWEST, Part, Space};
 use leasehold_proto::*;
@@ -31,6 +31,15 @@ pub(super) fn of_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
         }
     }
     Ok(())
+}
+
+/// Tells a restore where rows may be missing.
+pub(super) fn lost(s: &Snapshot) -> Act {
+    let lost = s.state.missing.lost(s.state.repairs.ended);
+    if format::size(&lost) > restore::MAX_RECORD_BYTES {
+        return Err(invalid("the shard has lost too many ranges to list: restore it with --prefix or --overwrite"));
+    }
+    Ok(Response::Lost(format::New(lost)).into())
 }
 
 fn has(ranges: &RangeSet, key: &[u8]) -> bool {

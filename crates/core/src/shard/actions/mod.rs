@@ -198,6 +198,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
             fx.replay = Some(replay.0);
             Ok(Response::Done.into())
         }
+        Request::Lost(_) => absence::lost(s),
         &Request::Stamped(ticket, at) => {
             fx.stamped = s.oracle.awaits(ticket).then_some((ticket.number, at));
             Ok(Outcome::Advice(Response::Done))

@@ -191,6 +191,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::Replay(replay) => replay.0.owner.max(replay.0.ended_at.unwrap_or_default()),
         // The leader has unwrapped it.
         Request::Restoring(_) => Timestamp::NONE,
+        Request::Restores(_) | Request::Lost(_) => Timestamp::NONE,
         Request::Verify(verify) => verify.start_ts.max(verify.at),
         Request::Commit(commit) => commit.start_ts.max(commit.min_commit),
         Request::Resolve { verdict, .. } => verdict.timestamp(),

@@ -10,6 +10,7 @@ use super::superseded::Superseded;
 use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part};
 use leasehold_proto::limits::MAX_BOUND_BYTES;
+use leasehold_proto::restore::{Lost, LostRange};
 use leasehold_proto::{Key, Loss, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,12 @@ impl Missing {
     /// `None` if no row is missing. `repair` is the shard's last.
     pub fn loss(&self, repair: u64) -> Option<Loss> {
         (!self.ranges.is_empty()).then_some(Loss { repair, ranges: self.added })
+    }
+
+    /// The same, for a restore.
+    pub fn lost(&self, repair: u64) -> Lost {
+        let range = |Hole { part, start, end }| LostRange { is_tagged: part == Part::Tagged, start, end };
+        Lost { loss: Loss { repair, ranges: self.added }, ranges: self.ranges.iter().cloned().map(range).collect() }
     }
 
     pub fn ranges(&self) -> &RangeSet {
