@@ -501,9 +501,8 @@ fn a_snapshot_that_is_named_during_a_replay_is_not_listed_as_kept() {
     assert!(is_readable || !is_kept, "an unreadable snapshot is listed as kept");
 }
 
-/// An open bug. A gateway asks for every transaction's token.
+/// A gateway asks for every transaction's token.
 #[tokio::test]
-#[should_panic(expected = "the blind write is refused: Damaged")]
 async fn a_transaction_that_has_a_token_and_has_read_nothing_writes_a_given_up_row() {
     let site = with_tickets(Site::start(1, 1), |site| give_up(site, "0"));
     let db = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap();

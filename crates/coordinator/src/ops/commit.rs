@@ -57,8 +57,6 @@ pub(crate) struct Committing {
     one_shot: bool,
     /// It may go on under a new identity, once.
     may_restart: bool,
-    /// It has done so, and may once more if it is blind and a shard that lacks rows refuses its locks.
-    may_say_it_is_blind: bool,
     /// It has read nothing, so any start timestamp will do.
     blind: bool,
     /// It locks what it writes beforehand. So does one that is blind, if a conflict would end an identity that its token names.
@@ -88,7 +86,6 @@ impl Committing {
             wait_until: (wait > 0).then(|| world.now().saturating_add(wait)),
             one_shot: false,
             may_restart: txn.phase == Phase::Fresh,
-            may_say_it_is_blind: false,
             blind: (txn.start_ts == Timestamp::NONE || txn.is_snapshot_unused) && !txn.pinned,
             locks_first: txn.is_snapshot_unused && !txn.pinned && txn.identity.is_some() && !txn.writes.is_empty(),
             has_locked: false,
@@ -99,6 +96,7 @@ impl Committing {
             checked_until: 0,
             is_too_old: false,
         };
+        txn.says_it_is_blind = commit.blind;
         if !txn.start_ending() && txn.phase != Phase::CommittedEmpty {
             commit.reading.failure = Some(Error::RolledBack(AbortReason::Requested));
         } else {
@@ -242,12 +240,7 @@ impl Committing {
             Error::Conflict { .. } => self.blind,
             _ => false,
         };
-        let is_refused = matches!((&cause, &self.stage), (Error::Damaged { .. }, Stage::Locking(_)));
-        if helps && std::mem::take(&mut self.may_restart) {
-            self.may_say_it_is_blind = self.blind;
-        } else if is_refused && std::mem::take(&mut self.may_say_it_is_blind) {
-            txn.says_it_is_blind = true;
-        } else {
+        if !(helps && std::mem::take(&mut self.may_restart)) {
             return Err(cause);
         }
         txn.met_holder |= cause == Error::RolledBack(AbortReason::Blocked);
