@@ -1,16 +1,17 @@
 //! The commands that change a cluster's nodes and consumers. Each is harmless when repeated.
 
+mod accept_risk;
 mod copies;
 
 use crate::inspect::formats::describe;
-use crate::inspect::health::{names, needs_consent};
+use crate::inspect::health::names;
 use crate::inspect::survey::{Survey, node_status};
 use crate::output::{self, count};
 use crate::spelling::spell;
 use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags as flags;
-use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response, Risk, Role};
+use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -72,7 +73,7 @@ pub fn run(command: Admin) -> Result<ExitCode> {
         Admin::RemoveNode(args) => remove(&args.target.dialler()?, &args.node),
         Admin::DropConsumer { name, target } => drop_consumer(&target.dialler()?, name),
         Admin::AcceptRisk { args, shard, intact, yes } => {
-            accept_risk(&args.target.dialler()?, &args.node, shard, intact, yes)
+            accept_risk::run(&args.target.dialler()?, &args.node, shard, intact, yes)
         }
     };
     output::line(done?)?;
@@ -187,64 +188,6 @@ fn drop_consumer(dialler: &Dialler, name: String) -> Result<String> {
         "Dropped {}. If it still runs and is behind the history window, it fails as too old.",
         spell(&known.name)
     ))
-}
-
-fn accept_risk(dialler: &Dialler, address: &str, group: Option<GroupId>, intact: bool, yes: bool) -> Result<String> {
-    let mut session = dialler.open(address, PATIENCE).with_context(|| format!("{address} does not answer"))?;
-    let replicas = node_status(&mut session)?.replicas.into_iter();
-    let waiting = replicas.filter(|one| one.role == Role::Recovering && group.is_none_or(|group| group == one.group));
-    let groups = Vec::from_iter(waiting.map(|replica| replica.group));
-    ensure!(!groups.is_empty(), "no such replica on {address} waits for proof, so there is no risk to accept");
-    let waiting = count(groups.len(), "replica");
-    ensure!(
-        yes,
-        "{waiting} on {address} would stop waiting for the missing nodes, and commits that only those hold would be \
-         lost for good. Unless --intact applies, every open transaction and hold would be rolled back, and consumers and \
-         backups that follow would have to start afresh. If the nodes cannot be started again, repeat this with --yes"
-    );
-    let unix_micros = jiff::Timestamp::now().as_microsecond().max(0) as u64;
-    let command = Command::AcceptRisk(Risk { group, intact, unix_micros });
-    match session.call(group.unwrap_or(META), Request::Command(Box::new(command)))? {
-        Response::Done if await_repair(dialler, address, group, &groups)? => {
-            Ok(format!("{waiting} on {address} stopped waiting, and the repair has ended."))
-        }
-        Response::Done => {
-            Ok(format!("{waiting} on {address} stopped waiting. The repair has not ended yet: see `leasehold status`."))
-        }
-        Response::Invalid(reason) => bail!(reason),
-        Response::Forbidden(why) => bail!(leasehold::Error::Forbidden(why.0)),
-        other => bail!("{address} answered {other:?}"),
-    }
-}
-
-/// A transaction that begins before a repair has ended fails, so whatever follows the command should not. Returns whether
-/// the groups serve. They may still need the command on another node.
-///
-/// Fails if a replica that was `asked` for waits all the same. A restart ends the operator's consent, and so does news
-/// that its disk is old, or that the intact ones are too few.
-fn await_repair(dialler: &Dialler, address: &str, asked: Option<GroupId>, groups: &[GroupId]) -> Result<bool> {
-    let mut dialler = dialler.clone();
-    dialler.endpoints = vec![address.into()];
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let survey = Survey::take(&dialler).ok();
-        let serves = |group| survey.as_ref().is_some_and(|survey| survey.leader(group).is_some());
-        let status = dialler.open(address, PATIENCE).and_then(|mut session| node_status(&mut session));
-        let unserved = status.iter().flat_map(|status| &status.replicas).filter(|replica| !serves(replica.group));
-        let of_asked = unserved.filter(|replica| asked.is_none_or(|group| group == replica.group));
-        if let Some(why) = of_asked.filter_map(|replica| replica.waiting.as_deref()).find(|why| needs_consent(why)) {
-            bail!(
-                "a replica on {address} still waits ({}). It has begun to since, or the intact disks that answer are \
-                 no majority: see `leasehold status`",
-                spell(why)
-            );
-        }
-        let ended = groups.iter().all(|&group| serves(group));
-        if ended || Instant::now() >= deadline {
-            return Ok(ended);
-        }
-        std::thread::sleep(POLL);
-    }
 }
 
 fn find(dialler: &Dialler, address: &str) -> Result<NodeId> {

@@ -5,6 +5,7 @@ use anyhow::{Context, Result};
 use leasehold::{Client, ClientBuilder, Error};
 use leasehold_flags::{self as flags, List};
 use leasehold_net::{Routes, Session, TLS_VARIABLE, Tls};
+use leasehold_proto::{CLUSTER_VARIABLE, ClusterName};
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -16,6 +17,9 @@ pub struct Target {
     #[arg(long, env = "LEASEHOLD_ENDPOINTS", default_value = "127.0.0.1:7400")]
     #[arg(value_name = "HOST:PORT", value_parser = flags::list(flags::address))]
     endpoints: Vec<List<String>>,
+    /// The cluster's name, as `leasehold status` shows it. It is needed once an unsafe recovery has renamed the cluster
+    #[arg(long, env = CLUSTER_VARIABLE, value_name = "NAME")]
+    cluster: Option<String>,
     /// Folder with a certificate from `leasehold certs`, or '' for a cluster without TLS
     #[arg(long, env = TLS_VARIABLE, value_name = "DIR", value_parser = flags::optional_path())]
     tls: Option<PathBuf>,
@@ -52,12 +56,15 @@ impl Target {
     }
 
     async fn connect(&self, builder: ClientBuilder) -> leasehold::Result<Client> {
+        let builder = self.cluster.iter().fold(builder, ClientBuilder::cluster);
         self.tls.iter().fold(builder, ClientBuilder::tls).connect(self.endpoints.concat()).await
     }
 
     pub fn dialler(&self) -> Result<Dialler> {
         let tls = self.tls.as_ref().filter(|dir| !dir.as_os_str().is_empty()).map(Tls::load).transpose()?;
-        Ok(Dialler { endpoints: self.endpoints.concat(), tls, routes: Routes::from_env()? })
+        let cluster =
+            self.cluster.as_deref().filter(|name| !name.is_empty()).map(str::parse).transpose().context("--cluster")?;
+        Ok(Dialler { endpoints: self.endpoints.concat(), cluster, tls, routes: Routes::from_env()? })
     }
 }
 
@@ -85,13 +92,14 @@ pub async fn patiently<T>(mut call: impl AsyncFnMut() -> leasehold::Result<T>) -
 #[derive(Clone)]
 pub struct Dialler {
     pub endpoints: Vec<String>,
+    pub cluster: Option<ClusterName>,
     pub tls: Option<Tls>,
     routes: Routes,
 }
 
 impl Dialler {
     pub fn plain(endpoints: Vec<String>) -> Dialler {
-        Dialler { endpoints, tls: None, routes: Routes::default() }
+        Dialler { endpoints, cluster: None, tls: None, routes: Routes::default() }
     }
 
     pub fn open(&self, address: &str, timeout: Duration) -> io::Result<Session> {

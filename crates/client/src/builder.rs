@@ -8,7 +8,7 @@ use crate::{Client, Error, Result, TxnOptions};
 use leasehold_coordinator::{Config, Memory, ResumeMemory};
 use leasehold_net::parse_address;
 use leasehold_proto::wire::{Purpose, STALL};
-use leasehold_proto::{ClusterMap, META, Request, Response, limits};
+use leasehold_proto::{CLUSTER_VARIABLE, ClusterMap, ClusterName, META, Request, Response, WrongName, limits};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +30,7 @@ pub struct ClientBuilder {
     pub(crate) hang_timeout: Option<Duration>,
     pub(crate) log_slow: Option<Duration>,
     pub(crate) check_lease: bool,
+    pub(crate) cluster: Option<String>,
     pub(crate) routes: Vec<(String, String)>,
     pub(crate) tls: Option<PathBuf>,
     pub(crate) loaded_tls: Option<leasehold_net::Tls>,
@@ -48,6 +49,7 @@ impl Default for ClientBuilder {
             hang_timeout: None,
             log_slow: None,
             check_lease: true,
+            cluster: None,
             routes: Vec::new(),
             tls: None,
             loaded_tls: None,
@@ -94,6 +96,12 @@ impl ClientBuilder {
         ClientBuilder { log_slow: Some(limit), ..self }
     }
 
+    /// Uses only the cluster of this name, as `leasehold status` shows it. It is needed once an unsafe recovery has renamed
+    /// the cluster. This wins over `LEASEHOLD_CLUSTER`, and an empty name means none.
+    pub fn cluster(self, name: impl Into<String>) -> Self {
+        ClientBuilder { cluster: Some(name.into()), ..self }
+    }
+
     /// Dials `actual` in place of `advertised`. This wins over `LEASEHOLD_ROUTES`.
     pub fn route(mut self, advertised: impl Into<String>, actual: impl Into<String>) -> Self {
         self.routes.push((advertised.into(), actual.into()));
@@ -130,13 +138,17 @@ impl ClientBuilder {
         if hang_timeout < MIN_HANG_TIMEOUT {
             return Err(Error::Invalid(format!("hang_timeout must be at least {MIN_HANG_TIMEOUT:?}")));
         }
+        let name = self.cluster.clone().or(std::env::var_os(CLUSTER_VARIABLE).map(|it| it.to_string_lossy().into()));
+        let parse =
+            |text: String| text.parse().map_err(|error| Error::Invalid(format!("the cluster {text:?}: {error}")));
+        let name = name.filter(|text| !text.is_empty()).map(parse).transpose()?;
         let dialer = Arc::new(Dialer::new(&self)?);
         let address = |text: &str| parse_address(text).map_err(|error| Error::Invalid(format!("{text:?}: {error}")));
         let endpoints: Vec<_> =
             endpoints.into_iter().map(|endpoint| address(endpoint.as_ref())).collect::<Result<_>>()?;
         let cannot_start = |error| Error::Unavailable(format!("the client cannot start: {error}"));
         let threads = Threads::start().await.map_err(cannot_start)?;
-        let search = threads.work.spawn(first_map(dialer.clone(), endpoints.clone(), self.timeout));
+        let search = threads.work.spawn(first_map(dialer.clone(), endpoints.clone(), name, self.timeout));
         let map = AbortOnDropHandle::new(search).await.map_err(|error| cannot_start(error.into()))??;
         let memory = Memory::new(self.resume_memory.clone()).into();
         let config = Config { timeout: micros(self.timeout), check_lease: self.check_lease, memory, ..Config::new(0) };
@@ -145,7 +157,12 @@ impl ClientBuilder {
     }
 }
 
-async fn first_map(dialer: Arc<Dialer>, endpoints: Vec<String>, limit: Duration) -> Result<ClusterMap> {
+async fn first_map(
+    dialer: Arc<Dialer>,
+    endpoints: Vec<String>,
+    name: Option<ClusterName>,
+    limit: Duration,
+) -> Result<ClusterMap> {
     if endpoints.is_empty() {
         return Err(Error::Invalid("no endpoint was given".into()));
     }
@@ -163,7 +180,19 @@ async fn first_map(dialer: Arc<Dialer>, endpoints: Vec<String>, limit: Duration)
     let search = async {
         while let Some(Ok((index, answer, took))) = asking.join_next().await {
             match answer {
-                Ok(Response::Map(Some(map))) => return Some(map),
+                Ok(Response::Map(Some(map))) => match map.check_name(name) {
+                    Ok(()) => return Some(map),
+                    // It may be about to hear of the recovery.
+                    Err(missed @ WrongName::Missed(_)) => {
+                        failures[index] = format!("{}: {missed}", endpoints[index]);
+                        ask(&mut asking, index, ASK_AGAIN);
+                    }
+                    Err(renamed @ WrongName::Renamed(_)) => {
+                        lasting = Some(Error::Incompatible(renamed.to_string()));
+                        return None;
+                    }
+                    Err(other) => lasting = Some(Error::Incompatible(format!("{}: {other}", endpoints[index]))),
+                },
                 Ok(_) => {
                     failures[index] = format!("{}: the node is in no cluster yet", endpoints[index]);
                     ask(&mut asking, index, ASK_AGAIN);
@@ -198,7 +227,16 @@ mod tests {
         let address = listener.local_addr().unwrap().to_string();
         let map = ClusterMap::new(1, vec![(address.clone(), String::new())], 1, 1, 600_000).unwrap();
         let (response, mut answer) = (Response::Map(Some(map)), Vec::new());
-        let reply = Reply { id: 1, group: META, term: 1, clock: 1, issued: Issued::default(), ways: None, response };
+        let reply = Reply {
+            id: 1,
+            group: META,
+            term: 1,
+            clock: 1,
+            issued: Issued::default(),
+            recoveries: Default::default(),
+            ways: None,
+            response,
+        };
         answer.extend(Hello::new(1, Some(1), Lane::Work).frame());
         wire::encode(&Notice::Reply(reply), &mut answer);
         tokio::spawn(async move {
@@ -211,6 +249,6 @@ mod tests {
             }
         });
         let dialer = Arc::new(Dialer::new(&Client::builder()).unwrap());
-        first_map(dialer, vec![address], Duration::from_secs(600)).await.unwrap();
+        first_map(dialer, vec![address], None, Duration::from_secs(600)).await.unwrap();
     }
 }

@@ -501,7 +501,16 @@ mod tests {
                     }
                     _ => continue,
                 };
-                let reply = Reply { id, group, term: 1, clock, issued: Issued::default(), ways, response };
+                let reply = Reply {
+                    id,
+                    group,
+                    term: 1,
+                    clock,
+                    issued: Issued::default(),
+                    recoveries: Default::default(),
+                    ways,
+                    response,
+                };
                 wire::encode(&Notice::Reply(reply), &mut output);
             }
             socket.write_all(&std::mem::take(&mut output)).await?;

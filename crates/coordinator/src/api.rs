@@ -204,6 +204,7 @@ pub enum Outcome {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "nearly every output is a call, which a box would allocate for")]
 pub enum Output {
     /// May be lost. If there is no connection, make one or report [`crate::Coordinator::disconnected`].
     Send { node: NodeId, lane: Lane, call: Call },

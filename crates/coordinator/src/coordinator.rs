@@ -92,9 +92,16 @@ impl Coordinator {
     /// Takes a map that was learnt elsewhere, if it is newer.
     pub fn offer_map(&mut self, now: Micros, map: &ClusterMap) {
         self.set_time(now);
+        self.check_name(now, map);
         self.forget_lost_splits(now, map);
         self.world.router.adopt_map(map);
         self.replan();
+    }
+
+    fn check_name(&mut self, now: Micros, map: &ClusterMap) {
+        if self.world.router.learns_new_name(map) {
+            self.set_shut_out(now, None);
+        }
     }
 
     /// Before it takes `map`. If a child that was born is lost, its parent has been recovered too, which has ended every
@@ -377,10 +384,14 @@ impl Coordinator {
         })
     }
 
-    pub fn receive(&mut self, now: Micros, from: NodeId, notice: Notice) {
+    pub fn receive(&mut self, now: Micros, from: NodeId, mut notice: Notice) {
         self.set_time(now);
         self.world.router.heard(from);
+        if let Notice::Reply(reply) = &mut notice {
+            self.world.router.screen(from, reply);
+        }
         if let Notice::Reply(Reply { response: Response::Map(Some(map)), .. }) = &notice {
+            self.check_name(now, map);
             self.forget_lost_splits(now, map);
         }
         self.world.router.hear_of_splits(from, &notice);
@@ -499,6 +510,8 @@ impl Coordinator {
     /// when it has gone.
     pub fn set_shut_out(&mut self, now: Micros, cause: Option<Error>) {
         self.set_time(now);
+        let renamed = self.world.router.new_name.map(|name| Error::Incompatible(WrongName::Renamed(name).to_string()));
+        let cause = renamed.or(cause);
         let news = cause.is_some() && self.shut_out.is_none();
         self.shut_out = cause;
         if news {

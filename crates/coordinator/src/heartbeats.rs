@@ -669,7 +669,16 @@ mod tests {
                 }
                 for (&id, _) in sent.iter().filter(|(_, (at, to))| at + after_ms == ms && to.contains(&answering)) {
                     let (issued, response) = (Issued::default(), Response::Renewed { ended: Vec::new() });
-                    let reply = Reply { id, group: 0, term: 1, clock: 0, issued, ways: None, response };
+                    let reply = Reply {
+                        id,
+                        group: 0,
+                        term: 1,
+                        clock: 0,
+                        issued,
+                        recoveries: Default::default(),
+                        ways: None,
+                        response,
+                    };
                     heartbeats.reply(&mut router, answering, &reply);
                 }
             }

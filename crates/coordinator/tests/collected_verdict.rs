@@ -50,8 +50,16 @@ fn commit(sleep: Micros, late: impl Fn(&Request) -> Option<Response>) -> Result<
             if let Some(response) = response {
                 let is_local = matches!(response, Response::Leader { .. } | Response::Noted);
                 let ways = (!is_local).then(|| Ways::straight_to(node));
-                let reply =
-                    Reply { id, group, term: 1, clock: 1 + now / 1000, issued: Issued::default(), ways, response };
+                let reply = Reply {
+                    id,
+                    group,
+                    term: 1,
+                    clock: 1 + now / 1000,
+                    issued: Issued::default(),
+                    recoveries: Default::default(),
+                    ways,
+                    response,
+                };
                 coordinator.receive(now, node, Notice::Reply(reply));
             }
         }

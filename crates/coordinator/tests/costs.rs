@@ -88,8 +88,16 @@ impl Rig {
             };
             let is_local = matches!(response, Response::Leader { .. } | Response::Noted);
             let ways = (!is_local).then(|| Ways::straight_to(leader));
-            let reply =
-                Reply { id, group, term: 1, clock: 1 + self.now / 1_000, issued: Issued::default(), ways, response };
+            let reply = Reply {
+                id,
+                group,
+                term: 1,
+                clock: 1 + self.now / 1_000,
+                issued: Issued::default(),
+                recoveries: Default::default(),
+                ways,
+                response,
+            };
             self.coordinator.receive(self.now, node, Notice::Reply(reply));
         }
         self.collect();
@@ -188,7 +196,16 @@ fn a_transaction_takes_no_room_once_it_has_heard_that_another_has_rolled_it_back
     rig.collect();
     let (node, Call { id, group, .. }) = rig.unread.pop().unwrap();
     let response = Response::Decided(Verdict::RolledBack { reason: AbortReason::Aborted, floor: Timestamp(1) });
-    let reply = Reply { id, group, term: 1, clock: 1, issued: Issued::default(), ways: None, response };
+    let reply = Reply {
+        id,
+        group,
+        term: 1,
+        clock: 1,
+        issued: Issued::default(),
+        recoveries: Default::default(),
+        ways: None,
+        response,
+    };
     rig.coordinator.receive(rig.now, node, Notice::Reply(reply));
     rig.collect();
     assert_eq!(rig.done.take().unwrap().unwrap_err(), Error::RolledBack(AbortReason::Aborted));

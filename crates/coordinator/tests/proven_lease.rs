@@ -60,7 +60,16 @@ impl Rig {
 
     fn answer(&mut self, node: NodeId, &Call { id, group, .. }: &Call, response: Response) {
         let ways = (!matches!(response, Response::Leader { .. })).then(|| Ways::straight_to(node));
-        let reply = Reply { id, group, term: 1, clock: 1 + self.now / 1000, issued: Issued::default(), ways, response };
+        let reply = Reply {
+            id,
+            group,
+            term: 1,
+            clock: 1 + self.now / 1000,
+            issued: Issued::default(),
+            recoveries: Default::default(),
+            ways,
+            response,
+        };
         self.coordinator.receive(self.now, node, Notice::Reply(reply));
     }
 

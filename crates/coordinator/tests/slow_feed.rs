@@ -21,7 +21,16 @@ fn a_slow_answer_is_waited_for() {
     }
     let [(node, id)] = sent[..] else { panic!("it has asked {} times", sent.len()) };
     let (ways, response) = (Some(Ways::straight_to(node)), Response::Writes(Writes::default()));
-    let reply = Reply { id, group: 0, term: 1, clock: 1, issued: Issued::default(), ways, response };
+    let reply = Reply {
+        id,
+        group: 0,
+        term: 1,
+        clock: 1,
+        issued: Issued::default(),
+        recoveries: Default::default(),
+        ways,
+        response,
+    };
     coordinator.receive(minute, node, Notice::Reply(reply));
     assert!(std::iter::from_fn(|| coordinator.poll()).any(|it| matches!(it, Output::Done { result: Ok(_), .. })));
 }

@@ -27,7 +27,16 @@ fn only_call(coordinator: &mut Coordinator) -> Call {
 }
 
 fn answer(coordinator: &mut Coordinator, call: &Call, response: Response) {
-    let reply = Reply { id: call.id, group: call.group, term: 1, clock: 1, issued: call.issued, ways: None, response };
+    let reply = Reply {
+        id: call.id,
+        group: call.group,
+        term: 1,
+        clock: 1,
+        issued: call.issued,
+        recoveries: Default::default(),
+        ways: None,
+        response,
+    };
     coordinator.receive(0, 1, Notice::Reply(reply));
 }
 

@@ -112,8 +112,16 @@ impl Rig {
             tally.refused_by_shard += u32::from(response == Response::Overloaded);
             let is_local = matches!(response, Response::Leader { .. } | Response::Noted);
             let ways = (!is_local).then(|| Ways { shed: self.shed, window: self.window, ..Ways::straight_to(leader) });
-            let reply =
-                Reply { id, group, term: 1, clock: 1 + self.now / MS, issued: Issued::default(), ways, response };
+            let reply = Reply {
+                id,
+                group,
+                term: 1,
+                clock: 1 + self.now / MS,
+                issued: Issued::default(),
+                recoveries: Default::default(),
+                ways,
+                response,
+            };
             self.coordinator.receive(self.now, node, Notice::Reply(reply));
         }
     }

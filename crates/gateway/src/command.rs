@@ -34,6 +34,9 @@ pub struct Args {
     /// Addresses of any of the cluster's nodes, separated by commas
     #[arg(long, env = "LEASEHOLD_ENDPOINTS", default_value = "127.0.0.1:7400", value_parser = flags::list(flags::address))]
     pub endpoints: Vec<List<String>>,
+    /// The cluster's name, as `leasehold status` shows it. It is needed once an unsafe recovery has renamed the cluster
+    #[arg(long, env = "LEASEHOLD_CLUSTER", value_name = "NAME")]
+    pub cluster: Option<String>,
     /// Threads, each with its share of the connections [default: the cores, up to 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
@@ -80,6 +83,7 @@ async fn serve(args: Args, exporter: Option<&Exporter>) -> Result<()> {
     let (metrics, (health, health_service)) = (Arc::new(Metrics::new(tls.as_ref())?), health_reporter());
     let (stop, stopping) = tokio::sync::watch::channel(());
     let client = Client::builder().purpose(Purpose::Gateway).resume_memory((args.memory_mib as usize) << 20);
+    let client = args.cluster.into_iter().fold(client, ClientBuilder::cluster);
     let client = args.security.tls.into_iter().fold(client, ClientBuilder::tls);
     let shared = Shared {
         client: args.log_slow.into_iter().fold(client, |client, time| client.log_slow(*time)),

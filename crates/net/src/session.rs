@@ -4,7 +4,7 @@ use crate::timed_socket::TimedSocket;
 use crate::{Credential, Tls, explain, withdrawn};
 use leasehold_proto::wire::{self, Hello, Lane, Purpose};
 use leasehold_proto::{
-    Call, ClusterMap, Format, GroupId, META, NodeId, NodeStatus, Notice, ReplicaStatus, Request, Response, Role,
+    Call, ClusterMap, Digest, Format, GroupId, META, NodeId, NodeStatus, Notice, ReplicaStatus, Request, Response, Role,
 };
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
@@ -37,6 +37,8 @@ pub struct Session {
     pub credential: Option<Arc<Credential>>,
     /// The cluster's, as the node had it when it answered.
     pub format: Format,
+    /// Of the node's map, as of its last reply. An operator's tool works with any node, so it repeats that in its calls.
+    pub recoveries: Digest,
     received: Vec<u8>,
     last_id: u64,
 }
@@ -83,7 +85,8 @@ impl Session {
     }
 
     fn greet(stream: Box<dyn Stream>, credential: Option<Arc<Credential>>) -> io::Result<Session> {
-        let mut session = Session { stream, credential, format: 0, received: Vec::new(), last_id: 0 };
+        let mut session =
+            Session { stream, credential, format: 0, recoveries: Digest::default(), received: Vec::new(), last_id: 0 };
         let hello = Hello { purpose: Purpose::Operator, ..Hello::new(0, None, Lane::Work) };
         session.send(&hello.frame())?;
         let theirs = session.receive(|bytes| Ok(Hello::decode(bytes)?))?;
@@ -98,15 +101,25 @@ impl Session {
     }
 
     /// Gives the call its number.
-    pub fn exchange(&mut self, call: Call) -> io::Result<Response> {
+    pub fn exchange(&mut self, mut call: Call) -> io::Result<Response> {
+        let response = self.attempt(&mut call)?;
+        let is_refused = call.recoveries != self.recoveries && matches!(response, Response::NotLeader { .. });
+        if is_refused { self.attempt(&mut call) } else { Ok(response) }
+    }
+
+    fn attempt(&mut self, call: &mut Call) -> io::Result<Response> {
         self.stream.socket().restart();
         self.last_id += 1;
+        (call.id, call.recoveries) = (self.last_id, self.recoveries);
         let mut frame = Vec::new();
-        wire::encode(&Call { id: self.last_id, ..call }, &mut frame);
+        wire::encode(call, &mut frame);
         self.send(&frame)?;
         loop {
             match self.receive(|bytes| wire::decode(bytes).map_err(io::Error::other))? {
-                Notice::Reply(reply) if reply.id == self.last_id => return Ok(reply.response),
+                Notice::Reply(reply) if reply.id == self.last_id => {
+                    self.recoveries = reply.recoveries;
+                    return Ok(reply.response);
+                }
                 _ => {}
             }
         }

@@ -16,13 +16,15 @@ pub struct Call {
     pub issued: Issued,
     /// Under which its keys were sorted by shard. A repeat names the same.
     pub layout: Layout,
+    /// Of the client's map. A node whose own differs refuses the call.
+    pub recoveries: Digest,
     pub request: Request,
 }
 
 impl Call {
     /// Not to be relayed, and planned before any split. A timestamp in it that is new to the shard is checked with the oracle.
     pub fn new(id: u64, group: GroupId, request: Request) -> Call {
-        Call { id, group, relay: false, issued: Issued::default(), layout: 0, request }
+        Call { id, group, relay: false, issued: Issued::default(), layout: 0, recoveries: Digest::default(), request }
     }
 }
 
@@ -332,6 +334,8 @@ pub struct Reply {
     pub clock: LeaseTime,
     /// Covers every timestamp in the response.
     pub issued: Issued,
+    /// Of the answering node's map. A client whose own differs takes the reply for a refusal.
+    pub recoveries: Digest,
     /// Present if the group's leader gave the answer.
     pub ways: Option<Ways>,
     pub response: Response,

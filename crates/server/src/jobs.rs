@@ -35,6 +35,14 @@ pub struct Home {
 }
 
 impl Home {
+    /// `None` while the node is in no cluster.
+    pub async fn cluster(&self) -> Option<leasehold_proto::ClusterName> {
+        let (answer, answered) = oneshot::channel();
+        let visit = Letter::Visit(Box::new(move |node| _ = answer.send(node.map().map(|map| map.name()))));
+        self.shared.mailboxes[0].post(&mut vec![visit]);
+        answered.await.ok()?
+    }
+
     /// Not the node's own, since a client that is refused takes up files that a node would not.
     pub fn tls(&self) -> Option<Tls> {
         self.shared.settings.tls.as_ref().map(Tls::independent)
@@ -77,7 +85,16 @@ impl Jobs {
         self.cancel(connection);
         let (shared, work) = (self.home.shared.clone(), (self.worker)(self.home.clone(), job));
         let answer = move |response| {
-            let reply = Reply { id, group: META, term: 0, clock: 0, issued: Default::default(), ways: None, response };
+            let reply = Reply {
+                id,
+                group: META,
+                term: 0,
+                clock: 0,
+                issued: Default::default(),
+                recoveries: Default::default(),
+                ways: None,
+                response,
+            };
             let mailbox = &shared.mailboxes[connection as usize % shared.mailboxes.len()];
             mailbox.post(&mut vec![Letter::Notice(connection, Notice::Reply(reply))]);
         };

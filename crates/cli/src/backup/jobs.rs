@@ -109,10 +109,11 @@ pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, By
 async fn client(home: &Home, restores: bool) -> Result<Arc<Client>> {
     static SHARED: [Mutex<Weak<Client>>; 2] = [const { Mutex::const_new(Weak::new()) }; 2];
     let mut shared = SHARED[usize::from(restores)].lock().await;
-    let db = match shared.upgrade() {
+    let name = home.cluster().await.ok_or_else(|| Error::Unavailable("the node is in no cluster".into()))?;
+    let db = match shared.upgrade().filter(|db| db.map().name() == name) {
         Some(db) => db,
         None => {
-            let builder = Client::builder().name("a node's job").purpose(Purpose::Operator);
+            let builder = Client::builder().name("a node's job").cluster(name.to_string()).purpose(Purpose::Operator);
             // Linux takes the unspecified address for the machine's own.
             let builder = builder.route(&home.advertised, home.bound.to_string());
             Arc::new(builder.loaded_tls(home.tls()).connect([&home.advertised]).await?)

@@ -420,6 +420,10 @@ fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) ->
                  replica then has a store, {last_resort}."
             ),
         ),
+        (Some(_), _) if let Some(replica) = saying("a recovery that never ended") => (
+            format!("has a leader, but {}.", why(replica)),
+            format!("Stop {}, empty its folder, and start it again.", replica.address),
+        ),
         (_, Some(replica)) if replica.has_older_copy => return None,
         (Some(_), Some(replica)) if !group.serves() => (
             format!("not serving, because {}.", why(replica)),

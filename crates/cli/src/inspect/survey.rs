@@ -4,7 +4,9 @@ use crate::target::Dialler;
 use anyhow::{Result, bail, ensure};
 use leasehold_net::{Credential, Session, Tls, in_parallel};
 use leasehold_proto::wire::Refusal;
-use leasehold_proto::{Call, ClusterMap, GroupId, META, NodeId, NodeStatus, ReplicaStatus, Request, Response, Role};
+use leasehold_proto::{
+    Call, ClusterMap, ClusterName, GroupId, META, NodeId, NodeStatus, ReplicaStatus, Request, Response, Role, WrongName,
+};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -48,7 +50,7 @@ impl Survey {
         // A command may wait for hours, and a node be revoked meanwhile.
         dialler.tls.iter().for_each(|tls| _ = tls.reload());
         let mut contacts = contact_all(dialler, dialler.endpoints.clone(), None);
-        let mut map = newest_map(&contacts)?;
+        let mut map = newest_map(&contacts, dialler.cluster)?;
         let cluster = map.cluster;
         let is = |contact: &io::Result<Contact>, id| {
             contact.as_ref().is_ok_and(|contact| (contact.status.cluster, contact.status.node) == (cluster, id))
@@ -56,12 +58,19 @@ impl Survey {
         loop {
             let unasked = (map.nodes.iter())
                 .filter(|node| !contacts.contains_key(&node.address) && !contacts.values().any(|one| is(one, node.id)));
-            contacts.extend(contact_all(dialler, unasked.map(|node| node.address.clone()).collect(), Some(map.epoch)));
+            contacts.extend(contact_all(dialler, unasked.map(|node| node.address.clone()).collect(), Some(&map)));
             // The map of a node that has been removed stands still.
-            match maps(&contacts).filter(|it| it.cluster == cluster).max_by_key(|it| it.epoch) {
-                Some(newer) if newer.epoch > map.epoch => map = newer.clone(),
+            match best_map(&contacts, cluster, dialler.cluster) {
+                Some(better) if (better.epoch, better.digest()) != (map.epoch, map.digest()) => map = better.clone(),
                 _ => break,
             }
+        }
+        if let Some(Err(wrong @ (WrongName::OtherCluster { .. } | WrongName::Missed(_)))) =
+            dialler.cluster.map(|name| map.check_name(Some(name)))
+        {
+            bail!(
+                "the best node that answers will not do: {wrong}. To see these nodes all the same, pass --cluster ''"
+            );
         }
 
         let down = |why: &str| Absence::Down(why.to_owned());
@@ -69,6 +78,12 @@ impl Survey {
         for node in &map.nodes {
             let address = contacts.iter().find(|(_, one)| is(one, node.id)).map_or(&node.address, |(key, _)| key);
             let status = match contacts.remove(&address.clone()) {
+                Some(Ok(Contact { map: Some(own), .. })) if own.cluster == cluster && !map.descends_from(&own) => {
+                    Err(down(
+                        "its folder is from another recovery of the meta group, and the two have never met. Empty it. Or, to \
+                     keep that one's commits instead, empty the other nodes' folders",
+                    ))
+                }
                 Some(Ok(contact)) if (contact.status.cluster, contact.status.node) == (map.cluster, node.id) => {
                     sessions.insert(node.id, contact.session);
                     Ok(contact.status)
@@ -157,13 +172,18 @@ impl Survey {
     }
 }
 
-/// Fetches no map of an epoch that is `known`.
-fn contact_all(dialler: &Dialler, addresses: Vec<String>, known: Option<u64>) -> BTreeMap<String, io::Result<Contact>> {
+/// Fetches a map only if it may be newer than the `known` one, or of another history.
+fn contact_all(
+    dialler: &Dialler,
+    addresses: Vec<String>,
+    known: Option<&ClusterMap>,
+) -> BTreeMap<String, io::Result<Contact>> {
     let timeout = TIMEOUT.max(TIMEOUT_PER_NODE * addresses.len() as u32);
     let contact = |address: &str| {
         let mut session = dialler.open(address, timeout)?;
         let status = node_status(&mut session)?;
-        let map = if Some(status.epoch) > known { session.map()? } else { None };
+        let is_news = known.is_none_or(|known| status.epoch > known.epoch || session.recoveries != known.digest());
+        let map = if is_news { session.map()? } else { None };
         Ok(Contact { session, status, map })
     };
     in_parallel(addresses, |address| (address.clone(), contact(&address))).into_iter().collect()
@@ -180,8 +200,26 @@ fn maps(contacts: &BTreeMap<String, io::Result<Contact>>) -> impl Iterator<Item 
     contacts.values().flatten().filter_map(|contact| contact.map.as_ref())
 }
 
-fn newest_map(contacts: &BTreeMap<String, io::Result<Contact>>) -> Result<ClusterMap> {
-    if let Some(newest) = maps(contacts).max_by_key(|map| map.epoch) {
+/// The newest. Two recoveries of the meta group that never met have one each: then it is the `named` one, or that of more nodes.
+fn best_map(
+    contacts: &BTreeMap<String, io::Result<Contact>>,
+    cluster: u64,
+    named: Option<ClusterName>,
+) -> Option<&ClusterMap> {
+    let mut newest: Vec<&ClusterMap> = Vec::new();
+    for map in maps(contacts).filter(|map| map.cluster == cluster) {
+        newest.retain(|other| !map.succeeds(other));
+        if !newest.iter().any(|other| other.descends_from(map)) {
+            newest.push(map);
+        }
+    }
+    let nodes =
+        |map: &ClusterMap| contacts.values().flatten().filter(|it| it.session.recoveries == map.digest()).count();
+    newest.into_iter().max_by_key(|map| (named.is_some_and(|name| map.has_had_name(name)), nodes(map), map.epoch))
+}
+
+fn newest_map(contacts: &BTreeMap<String, io::Result<Contact>>, named: Option<ClusterName>) -> Result<ClusterMap> {
+    if let Some(newest) = maps(contacts).next().and_then(|any| best_map(contacts, any.cluster, named)) {
         ensure!(maps(contacts).all(|map| map.cluster == newest.cluster), "the endpoints belong to different clusters");
         return Ok(newest.clone());
     }

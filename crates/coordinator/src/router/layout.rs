@@ -76,7 +76,7 @@ impl Router {
 
     /// What is left of its splits, if `map` is newer and lacks some. Only a recovery of the meta group makes such a map.
     pub fn surviving_layout(&self, map: &ClusterMap) -> Option<Layout> {
-        let is_ours = map.cluster == self.map.cluster && map.founders() == self.map.founders();
+        let is_ours = self.recognises(map) && map.founders() == self.map.founders();
         let layout = (is_ours && map.epoch > self.map.epoch && map.is_valid()).then(|| self.map.common_layout(map))?;
         ((layout as usize) < self.map.shards.len()).then_some(layout)
     }

@@ -77,11 +77,13 @@ impl Router {
     pub fn adopt_map(&mut self, map: &ClusterMap) {
         let has_our_shards = map.founders() == self.map.founders() && map.parents.starts_with(&self.map.parents);
         let is_news = map.epoch > self.map.epoch || map.layout > self.map.layout;
-        if !is_news || map.cluster != self.map.cluster || !has_our_shards || !map.is_valid() {
+        if !is_news || !self.recognises(map) || !has_our_shards || !map.is_valid() {
             return;
         } else if map.epoch <= self.map.epoch {
             return self.raise_layout(map.layout);
         }
+        let was_refused = map.digest() != self.map.digest();
+        self.forget_unlisted_leaders(map);
         self.map = Arc::new(ClusterMap { layout: self.map.layout, ..map.clone() });
         self.add_routes();
         // For the heartbeats, which follow it at a tick.
@@ -92,6 +94,7 @@ impl Router {
             match target {
                 Target::Leader(group) if !map.replicas(group).contains(&via) => self.lose(target),
                 Target::AnyNode if map.node(via).is_none() => self.lose(target),
+                _ if was_refused => self.search_again(target),
                 _ => {}
             }
         }

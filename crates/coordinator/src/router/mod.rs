@@ -13,6 +13,7 @@ mod gate;
 mod layout;
 mod map;
 mod piggyback;
+mod recoveries;
 mod replies;
 mod route;
 mod steer;
@@ -89,6 +90,8 @@ struct OpenCall {
 
 pub(crate) struct Router {
     pub map: Arc<ClusterMap>,
+    /// The cluster has taken this name since, so no node serves this coordinator any more.
+    pub new_name: Option<ClusterName>,
     pub now: Micros,
     pub outputs: VecDeque<Output>,
     pub stats: Stats,
@@ -136,6 +139,7 @@ impl Router {
             turn: (seed % map.nodes.len() as u64) as usize,
             heard_layout: map.layout,
             map,
+            new_name: None,
             now,
             outputs: VecDeque::new(),
             stats: Stats::default(),
@@ -281,7 +285,7 @@ impl Router {
         self.stats.probes += u64::from(is_probe);
         // A node whose map lacks the shard then knows that the fault is its own.
         let least = if call.request.depends_on_layout() { 0 } else { layout::layout_with(call.group) };
-        let call = Call { issued: self.issued, layout: call.layout.max(least), ..call };
+        let call = Call { issued: self.issued, layout: call.layout.max(least), recoveries: self.digest(), ..call };
         self.outputs.push_back(Output::Send { node, lane, call });
     }
 

@@ -121,7 +121,16 @@ impl Rig {
         };
         let Some(response) = response.filter(|_| id != 0) else { return };
         self.router.heard(node);
-        let reply = Reply { id, group, term: self.term, clock: 1, issued: Issued::default(), ways, response };
+        let reply = Reply {
+            id,
+            group,
+            term: self.term,
+            clock: 1,
+            issued: Issued::default(),
+            recoveries: Default::default(),
+            ways,
+            response,
+        };
         if self.router.reply(node, &reply).is_some() {
             self.answered_by = node;
         }
@@ -392,8 +401,19 @@ fn told_after_prewrites(pace: Micros, took: Micros) -> Router {
         let id = router.open(Owner::Txn(Handle(1)), Target::Leader(SHARD), Request::Probe);
         router.now += took;
         let response = Response::Prewritten { min_commit: Timestamp::NONE };
-        router
-            .reply(1, &Reply { id, group: SHARD, term: 0, clock: 0, issued: Issued::default(), ways: None, response });
+        router.reply(
+            1,
+            &Reply {
+                id,
+                group: SHARD,
+                term: 0,
+                clock: 0,
+                issued: Issued::default(),
+                recoveries: Default::default(),
+                ways: None,
+                response,
+            },
+        );
         router.now += pace - took;
         router.tick();
     }
@@ -447,7 +467,19 @@ fn a_reading_goes_back_only_for_a_call_that_was_made_after_it() {
     let hear = |router: &mut Router, id, clock| {
         router.now += 1_000 * MS;
         let response = Response::Done;
-        router.reply(1, &Reply { id, group: SHARD, term: 1, clock, issued: Issued::default(), ways: None, response });
+        router.reply(
+            1,
+            &Reply {
+                id,
+                group: SHARD,
+                term: 1,
+                clock,
+                issued: Issued::default(),
+                recoveries: Default::default(),
+                ways: None,
+                response,
+            },
+        );
         router.reading(SHARD).clock
     };
     let (early, heartbeat) = (router.next_id(), router.next_id());
@@ -510,7 +542,19 @@ fn ticks_pass_over_waiters_who_are_still_checked_and_repeated() {
     for &id in &waiters {
         let response = Response::Queued { start_ts: Timestamp::NONE, behind: 0, place: Place::default(), holder: None };
         let (ways, issued) = (Some(Ways { leader: 1, ..Ways::default() }), Issued::default());
-        rig.router.reply(1, &Reply { id, group: SHARD, term: rig.term, clock: 1, issued, ways, response });
+        rig.router.reply(
+            1,
+            &Reply {
+                id,
+                group: SHARD,
+                term: rig.term,
+                clock: 1,
+                issued,
+                recoveries: Default::default(),
+                ways,
+                response,
+            },
+        );
     }
     let mut repeats_after = |trouble: fn(&mut Rig)| {
         rig.sent.clear();

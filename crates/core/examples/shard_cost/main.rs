@@ -94,6 +94,7 @@ fn context<'a>(now: LeaseTime, rows: &'a Accounts, map: &'a ClusterMap) -> Conte
         issued: timestamp(now),
         term: 1,
         risked: 0,
+        may_have_rivals: false,
     }
 }
 

@@ -6,9 +6,9 @@
 //! highest timestamp and the newest map that survive. Those may be as old as its own disk, so it leaps far past them.
 //! The repair's term grows with the microseconds of the calendar, and so makes up for a disk of any age.
 
-use crate::machine::{GroupMessage, Output};
+use crate::machine::{Context, GroupMessage, Output};
 use crate::roll_call::RollCall;
-use leasehold_proto::{ClusterMap, GroupId, Layout, Timestamp};
+use leasehold_proto::{ClusterMap, GroupId, Layout, META, Recovered, RecoveryKind, Timestamp};
 
 /// More than the lost entries can have used, even if the operator's clock is wrong.
 const LEAP_MICROS: u64 = 7 * 86_400_000_000;
@@ -53,8 +53,28 @@ pub fn has_leapt(own: Timestamp, issued: Timestamp) -> bool {
     issued.tick().saturating_sub(own.tick()) >= LEAP_MICROS / 2
 }
 
+/// Of the recovery under way. `repaired` is the term of the last that has ended.
+pub fn kind(cx: &Context, repaired: u64) -> RecoveryKind {
+    match cx.risked > repaired {
+        true if cx.may_have_rivals => RecoveryKind::Renaming,
+        true => RecoveryKind::Unsafe,
+        false => RecoveryKind::Intact,
+    }
+}
+
+/// Lists a shard's recovery, unless its leader has missed the one before. `last` is the term that it has for that.
+pub fn list(map: &mut ClusterMap, recovered: Recovered, last: u64) {
+    let exists = (recovered.group as usize) < map.shards.len();
+    if exists && map.recoveries.0.last_term(recovered.group) == last && (last + 1..1 << 62).contains(&recovered.term) {
+        map.recoveries.0.push(recovered);
+    }
+}
+
 /// Once the repair of this term has ended. Any sooner, an old map would beat the survivors' newer one.
-pub fn leap(map: &mut ClusterMap, term: u64) {
+pub fn leap(map: &mut ClusterMap, term: u64, kind: RecoveryKind) {
+    if map.has(8) {
+        map.recoveries.0.push(Recovered { group: META, term, kind });
+    }
     map.epoch = (map.epoch + LEAP_EPOCHS).max(term / 1_000);
     map.last_node = (map.last_node + LEAP_NODES).max(term / 1_000_000);
 }

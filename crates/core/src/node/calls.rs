@@ -39,10 +39,14 @@ impl Node {
         if let Some(owner) = self.other_reactor_for(&call) {
             return self.io.outputs.mail.push((owner, Mail::Call(connection, call)));
         }
-        let Call { id, group, relay, issued, layout, request } = call;
+        let Call { id, group, relay, issued, layout, recoveries, request } = call;
         self.io.traffic.calls += 1;
-        self.io.issued.hear(self.io.map.cluster, issued);
         let from = ReplyTo { caller: self.io.caller(connection), id };
+        if recoveries == self.io.map.digest() {
+            self.io.issued.hear(self.io.map.cluster, issued);
+        } else if !request.is_for_strangers() {
+            return self.io.reply(from, group, (0, 0), Response::NotLeader { leader: None, epoch: self.io.map.epoch });
+        }
         let response = match request {
             // An empty node has no cluster whose format it must keep to.
             Request::Command(ref command) if let Command::Admit(format::New(cluster)) = **command => {
@@ -102,7 +106,7 @@ impl Node {
         self.reply(from, group, response);
     }
 
-    /// The time of day orders two repairs from different disks, so it takes two clocks that agree. The node's is the one used.
+    /// The time of day orders two recoveries from different disks that the map does not list, so it takes two clocks that agree. The node's is the one used.
     fn date_repair(&self, operators_micros: u64) -> Result<u64, String> {
         let own = self.io.tuning.wall_clock.map_or(operators_micros, |clock| clock(self.io.now));
         match own.abs_diff(operators_micros) / 1_000_000 {

@@ -144,6 +144,12 @@ pub trait Disk: Send {
     /// Keeps `setting` beside the marker.
     fn set_lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId, setting: ClockSetting);
 
+    /// What [`Disk::set_meta_note`] was last given for this node, unless the machine has booted since.
+    fn meta_note(&mut self, cluster: u64, node: NodeId) -> Option<u64>;
+
+    /// Keeps `note` beside the marker.
+    fn set_meta_note(&mut self, cluster: u64, node: NodeId, note: Option<u64>);
+
     /// Opens the store, or creates an empty one. Its rows hold every write made before its checkpoint,
     /// and any of the later ones.
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError>;

@@ -26,6 +26,8 @@ pub(in crate::node) struct MapDelta {
     format: Format,
     /// The parent and the slots of each new shard.
     splits: Vec<(GroupId, Slots)>,
+    /// If they have changed.
+    recoveries: format::Since<8, Option<Recoveries>>,
 }
 
 fn checksum(map: &ClusterMap) -> u64 {
@@ -48,6 +50,7 @@ impl MapDelta {
             layout: new.layout,
             format: new.format,
             splits: children.filter_map(|child| Some((new.parent(child)?, new.slots_of(child, child + 1)))).collect(),
+            recoveries: format::Since((new.recoveries != old.recoveries).then(|| new.recoveries.0.clone())),
         }
     }
 
@@ -62,6 +65,7 @@ impl MapDelta {
             format,
             ..map.clone()
         })?;
+        map.recoveries.0 = self.recoveries.0.unwrap_or(map.recoveries.0);
         for (parent, slots) in self.splits {
             map.shards.get(parent as usize).filter(|_| map.shards.len() < MAX_SHARDS as usize)?;
             map.plan_split(parent, slots.iter());
@@ -136,6 +140,7 @@ mod tests {
             command(&mut new, change).unwrap();
         }
         new.meta.push(8);
+        new.recoveries.0.push(Recovered { group: 0, term: LEAP, kind: RecoveryKind::Unsafe });
         new.plan_split(0, 0..100);
         new.plan_split(1, 50..60);
         (new.layout, new.format) = (2, old.format + 1);

@@ -105,6 +105,8 @@ pub struct Node {
     early: split::Early,
     /// The layout of the last map that it has made its replicas follow.
     followed: Option<Layout>,
+    /// The recoveries of that map.
+    recoveries: Recoveries,
     next_tick: u64,
     next_heartbeat: u64,
     next_greeting: u64,
@@ -324,7 +326,7 @@ impl Node {
         for group in self.woken.drain(..) {
             let Some(replica) = self.replicas.get_mut(&group) else { continue };
             replica.settle(&mut self.io);
-            if let Some(map) = replica.exec.applied_map().filter(|map| map.epoch > self.io.map.epoch) {
+            if let Some(map) = replica.exec.applied_map().filter(|map| map.succeeds(&self.io.map)) {
                 newer_map = Some(map.clone());
             }
         }

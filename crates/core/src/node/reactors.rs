@@ -198,8 +198,10 @@ impl Node {
     }
 
     pub(super) fn accept_risk(&mut self, from: ReplyTo, risk: Risk, mut found: bool) {
-        for (_, replica) in self.replicas.iter_mut().filter(|(own, _)| risk.group.is_none_or(|group| group == **own)) {
-            found |= replica.raft.accept_risk(&mut self.io, risk);
+        for (&own, replica) in self.replicas.iter_mut().filter(|(own, _)| risk.group.is_none_or(|group| group == **own))
+        {
+            let is_led = self.leaders.of(self.io.now, &self.io.map, own).is_some_and(|leader| leader != self.io.id);
+            found |= !(is_led && replica.raft.is_foreign()) && replica.raft.accept_risk(&mut self.io, risk);
         }
         match self.io.place.next() {
             Some(next) => self.io.order(next, Order::AcceptRisk { from, risk, found }),

@@ -93,6 +93,15 @@ pub(super) enum RecoveryState {
     Bad,
 }
 
+/// The last recovery of its group that a replica has found in the map.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Checked {
+    /// Zero if there is none.
+    pub term: u64,
+    /// The replica was already past that term then, by another recovery.
+    pub is_foreign: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct ReplicaRecord {
     pub term: u64,
@@ -109,6 +118,7 @@ pub(super) struct ReplicaRecord {
     /// Later ones in the log.
     pub proposed: Vec<Members>,
     pub logged_boot: Since<7, Option<LoggedBoot>>,
+    pub checked: Since<8, Checked>,
     /// It follows the fields above, since version 3.
     #[serde(skip)]
     pub bond: Option<Bond>,
@@ -159,6 +169,7 @@ impl ReplicaRecord {
             members: Members::default(),
             proposed: Vec::new(),
             logged_boot: Since(None),
+            checked: Since::default(),
             bond: None,
             incarnations: Vec::new(),
             was_rejoining: false,

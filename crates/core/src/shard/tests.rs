@@ -156,6 +156,7 @@ impl Rig {
             issued: self.timestamp(),
             term: 1,
             risked: 0,
+            may_have_rivals: false,
         };
         step(&mut self.shard, &cx)
     }

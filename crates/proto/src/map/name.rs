@@ -1,8 +1,12 @@
 //! What operators call a cluster.
 //!
-//! Invariant: a name is written in one way, and that text parses back to it.
+//! Invariant: a client works only under the cluster's latest name.
+//!
+//! Two disks of the meta group that an unsafe recovery gave up can serve as the whole cluster did, to a client that hears nobody
+//! else. Only its settings can tell it of the recovery. So that gives the cluster a new name, which no client may do without.
 
-use super::ClusterMap;
+use super::{ClusterMap, RecoveryKind};
+use crate::META;
 use std::fmt;
 use std::str::FromStr;
 
@@ -20,6 +24,20 @@ pub struct ClusterName {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("expected a cluster's name as `leasehold status` prints it, such as 5f0c2a9be41d7733")]
 pub struct NotAName;
+
+/// Why a client must not use a node. "It" is that node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WrongName {
+    #[error("it belongs to cluster {found}, and not to {wanted}: check --cluster or {CLUSTER_VARIABLE}")]
+    OtherCluster { found: ClusterName, wanted: ClusterName },
+    #[error("it has missed the recovery that named the cluster {0}, so its data may be old")]
+    Missed(ClusterName),
+    #[error(
+        "an unsafe recovery has given the cluster a new name. Restart this client or gateway with {CLUSTER_VARIABLE}={0} or \
+         --cluster {0}, and keep that in its settings"
+    )]
+    Renamed(ClusterName),
+}
 
 impl fmt::Display for ClusterName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -44,18 +62,50 @@ impl FromStr for ClusterName {
 
 impl ClusterMap {
     pub fn name(&self) -> ClusterName {
-        ClusterName { id: self.cluster, recovery: 0 }
+        self.names().next_back().expect("it has its first")
+    }
+
+    fn names(&self) -> impl DoubleEndedIterator<Item = ClusterName> {
+        let renaming = self.recoveries.0.of(META).filter(|it| it.kind == RecoveryKind::Renaming);
+        [0].into_iter().chain(renaming.map(|it| it.term)).map(|recovery| ClusterName { id: self.cluster, recovery })
     }
 
     /// Whether the cluster is called so, or once was.
     pub fn has_had_name(&self, name: ClusterName) -> bool {
-        name == self.name()
+        self.names().any(|own| own == name)
+    }
+
+    /// Whether a client may use this map. One that was given no name suits any cluster that has its first.
+    pub fn check_name(&self, given: Option<ClusterName>) -> Result<(), WrongName> {
+        let (found, wanted) = (self.name(), given.unwrap_or(ClusterName { id: self.cluster, recovery: 0 }));
+        match wanted {
+            _ if found == wanted => Ok(()),
+            _ if found.id != wanted.id => Err(WrongName::OtherCluster { found, wanted }),
+            _ if self.has_had_name(wanted) => Err(WrongName::Renamed(found)),
+            _ => Err(WrongName::Missed(wanted)),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Recovered;
+
+    #[test]
+    fn a_client_needs_the_latest_name() {
+        let mut map = ClusterMap::new(7, vec![("a:1".into(), String::new())], 1, 1, 0).unwrap();
+        let [first, second] = [0, 30].map(|recovery| ClusterName { id: 7, recovery });
+        for (term, kind) in [(10, RecoveryKind::Intact), (20, RecoveryKind::Unsafe)] {
+            map.recoveries.0.push(Recovered { group: META, term, kind });
+        }
+        let verdicts = |map: &ClusterMap| [None, Some(first), Some(second)].map(|name| map.check_name(name));
+        assert_eq!(verdicts(&map), [Ok(()), Ok(()), Err(WrongName::Missed(second))]);
+        map.recoveries.0.push(Recovered { group: META, term: 30, kind: RecoveryKind::Renaming });
+        assert_eq!(verdicts(&map), [Err(WrongName::Renamed(second)), Err(WrongName::Renamed(second)), Ok(())]);
+        let wanted = ClusterName { id: 8, ..second };
+        assert_eq!(map.check_name(Some(wanted)), Err(WrongName::OtherCluster { found: second, wanted }));
+    }
 
     #[test]
     fn a_name_parses_only_as_it_is_printed() {

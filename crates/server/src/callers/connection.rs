@@ -156,6 +156,7 @@ impl Connection {
             term: 0,
             clock: 0,
             issued: Default::default(),
+            recoveries: call.recoveries,
             ways: None,
             response,
         }));

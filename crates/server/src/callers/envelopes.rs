@@ -198,8 +198,16 @@ mod tests {
 
         fn seal_between(&mut self, from: GroupId, to: GroupId) -> Envelope {
             let response = Response::Errand(Errand::new(from, to, Request::Answer(answer())));
-            let mut notice =
-                Notice::Reply(Reply { id: 1, group: from, term: 1, clock: 1, issued: ISSUED, ways: None, response });
+            let mut notice = Notice::Reply(Reply {
+                id: 1,
+                group: from,
+                term: 1,
+                clock: 1,
+                issued: ISSUED,
+                recoveries: Default::default(),
+                ways: None,
+                response,
+            });
             seal(&self.tls, &mut self.pairs, self.caller, self.cluster, ISSUED, &mut notice);
             let Some((to, Request::Sealed(bytes))) = notice.errand() else { panic!("{notice:?}") };
             Envelope { to, bytes: bytes.into() }

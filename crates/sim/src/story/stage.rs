@@ -16,6 +16,7 @@
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
 //! | `move WHO`, `move back WHO` | Each kills it. It restarts on a copy on a new machine, or on what it left on the last |
+//! | `replace WHO` | Kills it. It restarts empty on a new machine, and can `move back` |
 //! | `reimage WHO` | Like `restore`, and its machine boots |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
 //! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, `leaders` for the processor while it leads, `cores` if its own load does that, or `host` for a noisy one |
@@ -148,6 +149,7 @@ impl Story {
             ["restore", who] => self.crash(who, false, Some(Damage::Old)),
             ["reimage", who] => self.crash(who, true, Some(Damage::Old)),
             ["move", who] => self.crash(who, false, Some(Damage::Moved)),
+            ["replace", who] => self.crash(who, false, Some(Damage::Replaced)),
             ["move", "back", who] => self.crash(who, false, Some(Damage::MovedBack)),
             ["damage", key, "on", who] => {
                 let key = words::key(key);

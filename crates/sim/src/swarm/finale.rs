@@ -11,7 +11,7 @@ use leasehold_coordinator::{Answer, Op, Options};
 use leasehold_proto::{Command, Expect, GroupId, Key, LockInfo, NodeId, ReplicaStatus, Request, Room, Value};
 use std::collections::BTreeMap;
 
-type Step<T = ()> = Result<T, String>;
+pub(super) type Step<T = ()> = Result<T, String>;
 
 struct Audit {
     /// As its scans have found them.
@@ -178,7 +178,7 @@ impl Run {
     }
 
     /// A group that asks without cause gets no help, so the run fails unless it goes on by itself.
-    fn waiting_for_operator(&self) -> Option<(NodeId, Vec<GroupId>)> {
+    pub(super) fn waiting_for_operator(&self) -> Option<(NodeId, Vec<GroupId>)> {
         let asks = |it: &ReplicaStatus| {
             it.waiting.as_ref().is_some_and(|why| why.contains("operator")) && self.world.may_need_operator(it.group)
         };
@@ -209,7 +209,7 @@ impl Run {
         })
     }
 
-    fn await_that(&mut self, what: &str, limit: Micros, holds: impl Fn(&mut Run) -> bool) -> Step {
+    pub(super) fn await_that(&mut self, what: &str, limit: Micros, holds: impl Fn(&mut Run) -> bool) -> Step {
         let deadline = self.world.now + limit;
         while !holds(self) {
             if self.world.now >= deadline {

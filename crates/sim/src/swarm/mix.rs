@@ -35,6 +35,8 @@ pub enum Shape {
     Stealing,
     /// Machines lose power while a peer is away. In half of the runs, no other fault strikes the nodes.
     Rebooting,
+    /// Two disks are given up by an unsafe recovery, and come back together. No other fault strikes the nodes.
+    Returning,
     /// A small, stormy, echoing, counting or splitting run that also has reverse scans, named snapshots,
     /// rows with a ttl, packed rows and serializable transactions.
     Listing,
@@ -162,6 +164,14 @@ impl Mix {
                 let base = pick(rng, &[Shape::Small, Shape::Small, Shape::Stormy, Shape::Splitting]);
                 let base = Mix { overlapping: true, ..Mix::draw(rng, base) };
                 if rng.random() { base } else { Mix { node_faults: Vec::new(), noisy: false, ..base } }
+            }
+            Shape::Returning => {
+                let base = pick(rng, &[Shape::Small, Shape::Small, Shape::Counting]);
+                let mut base = Mix::draw(rng, base);
+                base.setup.tuning.dead_after_ms = 300_000;
+                // A coordinator that sleeps through a recovery cannot know of it.
+                let app_faults = vec![AppFault::Kill, AppFault::Reset];
+                Mix { node_faults: Vec::new(), app_faults, noisy: false, operated: false, spares: 0, ..base }
             }
             Shape::Upgrading => {
                 let base = pick(rng, &[Shape::Small, Shape::Stormy, Shape::Echoing, Shape::Splitting]);

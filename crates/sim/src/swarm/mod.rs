@@ -13,6 +13,7 @@ mod operator;
 mod plan;
 mod relapse;
 mod retries;
+mod returns;
 mod rot;
 mod shows;
 mod splits;
@@ -100,7 +101,9 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut mix = Mix::draw(&mut rng, shape);
     let world = World::new(rng.random(), mix.setup.clone(), mix.setup.map(), trace);
-    mix.add_splits(&mut rng);
+    if shape != Shape::Returning {
+        mix.add_splits(&mut rng);
+    }
     let mut run = Run {
         world,
         mix,
@@ -158,6 +161,11 @@ impl Run {
         }
         if shape == Shape::Selling {
             self.lose_verdicts();
+        }
+        if shape == Shape::Returning
+            && let Err(evidence) = self.give_up_two_disks_and_bring_them_back()
+        {
+            return self.world.findings.broken(Promise::Recovery, evidence);
         }
         self.run_until(self.world.now + self.mix.length);
         self.world.stop_catching();
@@ -221,6 +229,7 @@ impl Run {
                 Some(Happening::Done(txn, result)) => self.answered(txn, result),
                 Some(Happening::Stopped(txn)) => self.stopped(txn),
                 Some(Happening::Logged(_, Event::Born { group })) => self.born(group),
+                Some(Happening::Logged(_, Event::Map { .. })) => self.pass_on_new_name(),
                 Some(Happening::Decided(..) | Happening::Logged(..) | Happening::Fed(..)) => {}
                 None => match self.cues.pop(limit) {
                     Some((_, cue)) => self.follow(cue),

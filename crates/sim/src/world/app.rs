@@ -58,6 +58,11 @@ impl World {
         self.apps.iter().filter_map(|app| Some(app.coordinator.as_ref()?.stats())).sum()
     }
 
+    /// The name under which a living coordinator knows the cluster.
+    pub fn cluster_name_at(&self, app: usize) -> Option<leasehold_proto::ClusterName> {
+        Some(self.apps[app].coordinator.as_ref()?.map().name())
+    }
+
     pub fn is_alive(&self, app: usize) -> bool {
         self.apps[app].coordinator.is_some()
     }

@@ -23,6 +23,8 @@ pub enum Damage {
     BadStore,
     /// The folder is copied to a new machine, and the node starts there. That loses nothing.
     Moved,
+    /// It starts empty on a new machine. The old one is left as it is.
+    Replaced,
     /// It starts on the machine that it last left, which has not booted, with the folder that it left there.
     MovedBack,
     /// An operator finds the folder that the last damage replaced.
@@ -60,7 +62,7 @@ impl World {
     /// The node's process has gone.
     pub(super) fn stop_machine(&mut self, node: NodeId, power: bool, damage: Option<Damage>) {
         let (moved, booted) = (damage == Some(Damage::Moved), self.boot_clock());
-        if power || moved || damage == Some(Damage::MovedBack) {
+        if power || matches!(damage, Some(Damage::Moved | Damage::Replaced | Damage::MovedBack)) {
             self.timeline.begin(Trouble::Boot(node), self.now);
         }
         let server = self.server(node);
@@ -83,6 +85,9 @@ impl World {
             Damage::BadStore => medium.damage_a_store(),
             Damage::Moved => {
                 copies.left = Some((medium.folder.clone(), take(&mut medium.tmpfs), replace(clock, booted)))
+            }
+            Damage::Replaced => {
+                copies.left = Some((take(&mut medium.folder), take(&mut medium.tmpfs), replace(clock, booted)))
             }
             Damage::MovedBack => {
                 copies.superseded_in = Some(BTreeSet::new());

@@ -149,7 +149,10 @@ impl World {
 
     /// Makes a call of the simulator's own.
     pub fn ask(&mut self, node: NodeId, id: u64, group: GroupId, request: Request) {
-        let (host, call) = (Host::Node(node), Call { layout: self.layout, ..Call::new(id, group, request) });
+        let recoveries =
+            self.servers[node as usize - 1].node.as_ref().and_then(|it| Some(it.map()?.digest())).unwrap_or_default();
+        let (host, call) =
+            (Host::Node(node), Call { layout: self.layout, recoveries, ..Call::new(id, group, request) });
         self.deliver(Packet { from: host, to: host, lane: Lane::Work, message: Message::Call(OWN, call) });
     }
 

@@ -13,8 +13,8 @@ bob: lock order.7
 deliver
 advance 1s
 ---
-verdict: ann rolled back (it had no record)
 bob: holds order.7=free
+verdict: ann rolled back (it had no record)
 
 bob: rollback
 ---

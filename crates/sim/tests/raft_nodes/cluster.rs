@@ -37,6 +37,8 @@ pub struct Cluster {
     pub reading: LeaseTime,
     /// From the last reply too. Calls carry it.
     pub issued: Issued,
+    /// What calls say of recoveries. Without it they agree with whichever node they go to.
+    pub recoveries: Option<Digest>,
     /// Calls are planned under it.
     pub layout: Layout,
     calls: u64,
@@ -107,6 +109,7 @@ impl Cluster {
             replies,
             reading: 0,
             issued: Issued::default(),
+            recoveries: None,
             layout: 0,
             calls: 0,
         };
@@ -238,9 +241,16 @@ impl Cluster {
     /// A node that does not lead relays it.
     pub fn send(&mut self, id: NodeId, group: GroupId, request: Request) -> u64 {
         self.calls += 1;
+        let recoveries = self.recoveries.or(self.node(id).map().map(ClusterMap::digest)).unwrap_or_default();
         let (micros, call) = (
             self.now_ms * 1_000 - self.host(id).booted_at,
-            Call { relay: true, issued: self.issued, layout: self.layout, ..Call::new(self.calls, group, request) },
+            Call {
+                relay: true,
+                issued: self.issued,
+                layout: self.layout,
+                recoveries,
+                ..Call::new(self.calls, group, request)
+            },
         );
         self.node(id).call(micros, 1, call);
         self.calls

@@ -1,11 +1,19 @@
 //! Those who have seen a repair stop the disks that it gave up, even where these are a majority.
 
 use crate::cluster::{Cluster, SHARD};
-use crate::repairs::{RIGHT, accept_risk, await_agreement, count, repaired, sell};
+use crate::repairs::{RIGHT, accept_risk, await_agreement, count, repaired, return_as_a_stranger, sell};
 use leasehold_proto::*;
 
+/// Before `finalize`, and after it.
+const FORMATS: [Format; 2] = [7, 8];
+
+/// In format 7 the map lists no recovery.
+pub fn in_format(format: Format, seed: u64, nodes: NodeId, shards: u32) -> Cluster {
+    Cluster::unborn(seed, nodes, |tuning| tuning.newest_format = format).founded(seed, shards, 600_000)
+}
+
 /// The group goes on from its first replica's disk, and sells a seat. That node then stops, and the two lost disks come back.
-fn bring_back_two_disks(cluster: &mut Cluster, group: GroupId, restarted: &[NodeId]) -> [NodeId; 3] {
+pub fn bring_back_two_disks(cluster: &mut Cluster, group: GroupId, restarted: &[NodeId]) -> [NodeId; 3] {
     cluster.pass(1_000);
     let replicas @ [_, lost @ ..]: [NodeId; 3] = cluster.node(1).map().unwrap().replicas(group).try_into().unwrap();
     let machines = lost.map(|id| {
@@ -33,7 +41,7 @@ fn bring_back_two_disks(cluster: &mut Cluster, group: GroupId, restarted: &[Node
 
 /// A buyer tries through these nodes for three seconds, from the first moment.
 #[track_caller]
-fn assert_sells_nothing(cluster: &mut Cluster, via: &[NodeId]) {
+pub fn assert_sells_nothing(cluster: &mut Cluster, via: &[NodeId]) {
     cluster.replies.clear();
     for &id in via.iter().cycle().take(3_000) {
         let commit = cluster.writing("sold 0");
@@ -47,7 +55,7 @@ fn assert_sells_nothing(cluster: &mut Cluster, via: &[NodeId]) {
 
 /// The good node shows the other two that their disks are old, which takes an operator again.
 #[track_caller]
-fn assert_goes_on_from(cluster: &mut Cluster, good: NodeId, old: NodeId) {
+pub fn assert_goes_on_from(cluster: &mut Cluster, good: NodeId, old: NodeId) {
     cluster.start(good);
     cluster.pass(2_000);
     accept_risk(cluster, old, RIGHT);
@@ -56,9 +64,10 @@ fn assert_goes_on_from(cluster: &mut Cluster, good: NodeId, old: NodeId) {
 
 #[test]
 fn other_nodes_stop_two_disks_that_were_given_up_even_after_their_own_restart() {
-    for restarted in [&[][..], &[4, 5, 6, 7, 8, 9]] {
+    for (format, restarted) in FORMATS.into_iter().flat_map(|format| [(format, &[][..]), (format, &[4, 5, 6, 7, 8, 9])])
+    {
         // Shard 0 is on nodes 1 to 3, and the meta group shares its nodes with another shard.
-        let mut cluster = Cluster::with_nodes(1, 9, 3);
+        let mut cluster = in_format(format, 1, 9, 3);
         let [good, lost @ ..] = bring_back_two_disks(&mut cluster, SHARD, restarted);
         assert_sells_nothing(&mut cluster, &lost);
         let why = lost.into_iter().find_map(|id| cluster.replica(id, SHARD)?.waiting).unwrap();
@@ -78,19 +87,20 @@ fn start_the_others_late(cluster: &mut Cluster) -> [NodeId; 3] {
 
 #[test]
 fn nodes_that_start_after_two_given_up_disks_have_elected_a_leader_stop_it() {
-    let mut cluster = Cluster::with_nodes(1, 9, 3);
-    let [good, lost @ ..] = start_the_others_late(&mut cluster);
-    // They hear that leader before each other, and so before they have applied their logs.
-    cluster.cuts = (4..=9).flat_map(|from| (4..=9).map(move |to| (from, to))).collect();
-    cluster.pass(1_500);
-    cluster.cuts.clear();
-    cluster.pass(2_000);
-    assert_sells_nothing(&mut cluster, &lost);
-    assert_goes_on_from(&mut cluster, good, lost[0]);
+    for format in FORMATS {
+        let mut cluster = in_format(format, 1, 9, 3);
+        let [good, lost @ ..] = start_the_others_late(&mut cluster);
+        // They hear that leader before each other, and so before they have applied their logs.
+        cluster.cuts = (4..=9).flat_map(|from| (4..=9).map(move |to| (from, to))).collect();
+        cluster.pass(1_500);
+        cluster.cuts.clear();
+        cluster.pass(2_000);
+        assert_sells_nothing(&mut cluster, &lost);
+        assert_goes_on_from(&mut cluster, good, lost[0]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the old disks serve")]
 fn nodes_that_start_after_two_given_up_disks_stop_them_at_once() {
     let mut cluster = Cluster::with_nodes(1, 9, 3);
     let [_, lost @ ..] = start_the_others_late(&mut cluster);
@@ -99,8 +109,8 @@ fn nodes_that_start_after_two_given_up_disks_stop_them_at_once() {
 }
 
 /// Only the shard's log, on nodes 1 to 3, still shows that the meta group was repaired.
-fn bring_back_two_meta_disks() -> (Cluster, [NodeId; 3]) {
-    let mut cluster = Cluster::with_nodes(6, 6, 1);
+fn bring_back_two_meta_disks(format: Format) -> (Cluster, [NodeId; 3]) {
+    let mut cluster = in_format(format, 6, 6, 1);
     cluster.tuning.dead_after_ms = 300_000;
     let replicas = bring_back_two_disks(&mut cluster, META, &[1, 2, 3]);
     assert!(replicas.iter().all(|&id| id > 3));
@@ -120,12 +130,12 @@ fn assert_issues_nothing(cluster: &mut Cluster, via: &[NodeId]) {
 
 #[test]
 fn a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_repair() {
-    for has_good_disk in [true, false] {
-        let (mut cluster, [good, lost @ ..]) = bring_back_two_meta_disks();
+    for (format, has_good_disk) in FORMATS.into_iter().flat_map(|format| [(format, true), (format, false)]) {
+        let (mut cluster, [good, lost @ ..]) = bring_back_two_meta_disks(format);
         cluster.pass(3_000);
         assert_issues_nothing(&mut cluster, &lost);
         let why = lost.into_iter().find_map(|id| cluster.replica(id, META)?.waiting).unwrap();
-        assert!(why.contains("far later timestamps"), "{why}");
+        assert!(why.contains(if format == 7 { "far later timestamps" } else { "gone on from another disk" }), "{why}");
         if !has_good_disk {
             cluster.host(good).disk.medium().folder = Default::default();
             cluster.wipe(lost[0]);
@@ -136,18 +146,19 @@ fn a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_repair(
 }
 
 #[test]
-#[should_panic(expected = "the old disks serve")]
 fn two_given_up_disks_of_the_meta_group_issue_nothing_before_a_shard_has_told_them() {
-    let (mut cluster, [_, lost @ ..]) = bring_back_two_meta_disks();
+    let (mut cluster, [_, lost @ ..]) = bring_back_two_meta_disks(8);
     assert_issues_nothing(&mut cluster, &lost);
 }
 
 #[test]
 fn a_client_that_has_seen_the_repair_stops_two_disks_that_no_other_node_can() {
-    let mut cluster = Cluster::new(2);
-    let [good, lost @ ..] = bring_back_two_disks(&mut cluster, META, &[]);
-    assert_sells_nothing(&mut cluster, &lost);
-    assert_goes_on_from(&mut cluster, good, lost[0]);
+    for format in FORMATS {
+        let mut cluster = in_format(format, 2, 3, 1);
+        let [good, lost @ ..] = bring_back_two_disks(&mut cluster, META, &[]);
+        assert_sells_nothing(&mut cluster, &lost);
+        assert_goes_on_from(&mut cluster, good, lost[0]);
+    }
 }
 
 #[test]
@@ -172,39 +183,42 @@ fn no_repair_begins_by_a_clock_that_the_nodes_own_contradicts() {
     // This one is 9 s slow, and so before the first repair.
     accept_risk(&mut cluster, 2, RIGHT.map(|right| right - 9_000_000));
     sell(&mut cluster, "sold 0");
-    cluster.start(1);
-    await_agreement(&mut cluster, &[1, 2, 3]);
+    return_as_a_stranger(&mut cluster, 1);
     assert_eq!(["between", "sold"].map(|it| count(&mut cluster, it)), [0, 1]);
 }
 
 #[test]
 fn a_later_repair_that_wrong_clocks_put_first_serves_nothing_until_it_has_passed_the_other() {
-    let mut cluster = Cluster::with_nodes(4, 6, 1);
-    cluster.tuning.dead_after_ms = 300_000;
-    (4..=6).for_each(|id| cluster.kill(id));
-    (4..=6).for_each(|id| cluster.start(id));
-    cluster.pass(1_000);
-    cluster.kill(3);
-    cluster.wipe(2);
-    cluster.pass(2_000);
-    accept_risk(&mut cluster, 2, RIGHT);
-    sell(&mut cluster, "between 0");
-    cluster.kill(1);
-    cluster.wipe(2);
-    cluster.pass(10);
-    cluster.start(3);
-    cluster.pass(2_000);
-    accept_risk(&mut cluster, 2, None);
-    assert_sells_nothing(&mut cluster, &[2, 3]);
-    accept_risk(&mut cluster, 3, None);
-    sell(&mut cluster, "sold 0");
-    cluster.start(1);
-    await_agreement(&mut cluster, &[1, 2, 3]);
-    assert_eq!(["between", "sold"].map(|it| count(&mut cluster, it)), [0, 1]);
+    for format in FORMATS {
+        let mut cluster = in_format(format, 4, 6, 1);
+        cluster.tuning.dead_after_ms = 300_000;
+        (4..=6).for_each(|id| cluster.kill(id));
+        (4..=6).for_each(|id| cluster.start(id));
+        cluster.pass(1_000);
+        cluster.kill(3);
+        cluster.wipe(2);
+        cluster.pass(2_000);
+        accept_risk(&mut cluster, 2, RIGHT);
+        sell(&mut cluster, "between 0");
+        cluster.kill(1);
+        cluster.wipe(2);
+        cluster.pass(10);
+        cluster.start(3);
+        cluster.pass(2_000);
+        accept_risk(&mut cluster, 2, None);
+        // A leap passes a recovery that the map lists by itself.
+        if format == 7 {
+            assert_sells_nothing(&mut cluster, &[2, 3]);
+            accept_risk(&mut cluster, 3, None);
+        }
+        sell(&mut cluster, "sold 0");
+        cluster.start(1);
+        await_agreement(&mut cluster, &[1, 2, 3]);
+        assert_eq!(["between", "sold"].map(|it| count(&mut cluster, it)), [0, 1]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the earlier repair has won")]
 fn the_later_repair_stands_although_both_clocks_are_wrong_and_nobody_saw_the_first() {
     let mut cluster = repaired(5, 0, 1, RIGHT);
     sell(&mut cluster, "between 0");

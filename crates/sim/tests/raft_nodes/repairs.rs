@@ -68,6 +68,20 @@ pub fn await_agreement(cluster: &mut Cluster, nodes: &[NodeId]) {
     assert!(rows.iter().all(|it| *it == rows[0]), "the replicas' rows differ");
 }
 
+/// The node has a recovery of the meta group that the other two never saw. It neither joins nor disturbs them until it is emptied.
+#[track_caller]
+pub fn return_as_a_stranger(cluster: &mut Cluster, id: NodeId) {
+    let terms =
+        |cluster: &Cluster| [SHARD, META].map(|group| cluster.replica(cluster.leader(group)?, group).map(|it| it.term));
+    let before = terms(cluster);
+    cluster.start(id);
+    cluster.pass(3_000);
+    assert_eq!(terms(cluster), before, "the stranger has deposed a leader");
+    assert_eq!([SHARD, META].map(|group| cluster.replica(id, group).unwrap().leader), [None, None]);
+    cluster.wipe(id);
+    await_agreement(cluster, &[1, 2, 3]);
+}
+
 pub fn power_off(cluster: &mut Cluster, id: NodeId) {
     cluster.kill(id);
     cluster.host(id).disk.medium().tmpfs = Default::default();
@@ -132,8 +146,7 @@ fn the_later_of_two_repairs_from_different_disks_stands() {
         cluster.pass(2_000);
         accept_risk(&mut cluster, 2, RIGHT);
         sell(&mut cluster, "sold 0");
-        cluster.start(1);
-        await_agreement(&mut cluster, &[1, 2, 3]);
+        return_as_a_stranger(&mut cluster, 1);
         assert_eq!(["given up", "between", "sold"].map(|it| count(&mut cluster, it)), [1, 0, 1], "seed {seed}");
     }
 }
@@ -473,7 +486,6 @@ fn a_good_disk_that_was_waiting_for_a_snapshot_leads() {
 }
 
 #[test]
-#[should_panic(expected = "the old history has taken a commit")]
 fn two_disks_that_were_given_up_are_no_majority_together() {
     let mut cluster = Cluster::new(14);
     let machines = [2, 3].map(|id| {
@@ -485,6 +497,7 @@ fn two_disks_that_were_given_up_are_no_majority_together() {
     cluster.pass(2_000);
     accept_risk(&mut cluster, 2, None);
     sell(&mut cluster, "sold 0");
+    let told = cluster.node(1).map().unwrap().clone();
     (1..=3).for_each(|id| cluster.kill(id));
     cluster.pass(10);
     for (id, folder, tmpfs) in machines {
@@ -495,7 +508,13 @@ fn two_disks_that_were_given_up_are_no_majority_together() {
     cluster.pass(3_000);
     // Nobody who has seen the repair is there to tell of it.
     cluster.issued = Issued::default();
+    // But every client has been given the new name, so it takes no map of theirs, and they take no call under its own.
+    assert_eq!(told.check_name(None), Err(WrongName::Renamed(told.name())));
+    assert_eq!(cluster.node(2).map().unwrap().check_name(Some(told.name())), Err(WrongName::Missed(told.name())));
+    cluster.recoveries = Some(told.digest());
     assert!(!cluster.put(2, "sold 1"), "the old history has taken a commit");
+    cluster.recoveries = None;
+    assert!(cluster.put(2, "sold 1"), "they look as if the good node had only died, and must then serve");
 }
 
 /// Where the consumer goes on without a cursor, unless it is told that its history has gone.

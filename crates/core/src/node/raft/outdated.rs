@@ -2,8 +2,8 @@
 //!
 //! Invariant: a replica that knows of a later repair does not lead until its own term has leapt too.
 //!
-//! Two disks that were given up are a majority, and cannot tell the repair from a cut. But other nodes remember the repair's term,
-//! and clients its timestamps. Each of the two hears that as soon as it leads, and then waits for the replica that has the repair.
+//! Two disks that were given up are a majority, and cannot tell the repair from a cut. The map [tells them](super::listed), unless the
+//! repair was made before format 8. Then other nodes remember its term, and clients its timestamps. Each of the two hears that as soon as it leads, and then waits for the replica that has the repair.
 //!
 //! A later repair looks the same if a wrong clock has given it the lower term. So an operator can end the wait, with a repair
 //! that leaps past the other. It must not leap by itself: it may be the earlier one, and would then undo the later.
@@ -23,13 +23,16 @@ impl Consensus {
 
     /// A replica without proof waits for its peers anyway.
     pub(super) fn is_outdated(&self) -> bool {
-        self.recovery.is_proven() && is_leap(self.term(), self.later_term)
+        let lacks_one =
+            is_leap(self.term(), self.later_term) || self.lacks_listed_recovery() && self.leader().is_none();
+        self.recovery.is_proven() && lacks_one
     }
 
     /// An operator has chosen this history after all.
     pub(super) fn overrule_later_repair(&mut self, io: &mut Io, unix_micros: u64) {
         io.tell(self.group, "an operator has given up the recovery that went on from another disk");
-        let term = recovery::leap(self.later_term, unix_micros, &mut io.rng);
+        let term = recovery::leap(self.term().max(self.last_recovery()), unix_micros, &mut io.rng);
+        self.listed.checked.is_foreign = false;
         self.begin_anew(io, term);
         self.stable.changed = true;
     }

@@ -8,7 +8,7 @@ use super::{Action, Consensus, log, members};
 use crate::node::disk::Entry;
 use crate::node::io::Io;
 use crate::node::record::LogEnd;
-use crate::node::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
+use crate::node::transport::message::{Body, HeartbeatAck, MAX_NUMBER, RaftHeartbeat};
 use leasehold_proto::NodeId;
 use raft::eraftpb::{Message, MessageType};
 
@@ -72,7 +72,8 @@ impl Consensus {
             // It goes by them at once: this may be a pre-vote for a replica that has been removed.
             self.persist(io);
         }
-        self.stable.changed |= self.recovery.raise_risked(risked);
+        self.stable.changed |= risked < MAX_NUMBER && self.recovery.raise_risked(risked);
+        self.enter_risked_term(io);
     }
 
     fn hear_leader(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {

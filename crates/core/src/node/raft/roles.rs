@@ -254,7 +254,7 @@ impl Consensus {
     }
 
     pub(super) fn may_lead(&self, io: &Io) -> bool {
-        if self.is_outdated() {
+        if self.is_outdated() || self.lacks_listed_recovery() || self.is_foreign() {
             return false;
         }
         let is_able = self.execution.applied.is_some() && !self.complaints.has_just_yielded(io.now);

@@ -34,6 +34,12 @@ impl Leaders {
         *self.highest_terms.entry(group).and_modify(|highest| *highest = term.max(*highest)).or_insert(term)
     }
 
+    /// The map has listed a recovery of the group. Any higher term that was heard is of one that it has not.
+    pub fn forget(&mut self, group: GroupId) {
+        self.highest_terms.remove(&group);
+        self.hints.remove(&group);
+    }
+
     /// Returns whether that is news.
     pub fn hear(&mut self, now: u64, new: Leadership) -> bool {
         if self.hints.get(&new.group).is_some_and(|(old, at)| new.term < old.term && now < at + HINT_LIFE) {

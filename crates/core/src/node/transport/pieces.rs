@@ -150,6 +150,7 @@ mod tests {
             free_mib: 0,
             wants_log: false,
             risked: 0,
+            is_accounted_for: Default::default(),
             members,
             incarnations,
         };
