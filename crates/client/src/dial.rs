@@ -3,7 +3,8 @@
 //! Invariant: a connection is handed out only once the node that was meant has accepted it.
 //!
 //! The address at which a name last answered is tried first, so a slow resolver delays no reconnection. If that fails or
-//! is slow the name is looked up, and its addresses are raced, each with a head start on the next.
+//! is slow the name is looked up, and its addresses are raced, each with a head start on the next. Each node's name is
+//! [learnt](Dialer::learn) ahead of need, so that a failover does not depend on the resolver either.
 //!
 //! A dial fails after [`STALL`], so that its caller turns elsewhere. The link may only be slow, so the attempt runs on, and
 //! the next dial races it too.
@@ -14,12 +15,11 @@ use crate::causes::dial_error;
 use crate::socket::{Backoff, Handover, Socket};
 use crate::trust::Trust;
 use crate::{ClientBuilder, Error, Result};
-use leasehold_net::{Credential, Routes, TLS_VARIABLE, Tls, explain, most_telling, withdrawn};
+use leasehold_net::{Credential, Names, Routes, TLS_VARIABLE, Tls, explain, most_telling, withdrawn};
 use leasehold_proto::limits::MAX_NAME_BYTES;
 use leasehold_proto::wire::{self, Hello, Lane, Purpose, Refusal, STALL};
-use leasehold_proto::{Call, GroupId, Notice, Permissions, Request, Response};
+use leasehold_proto::{Call, ClusterMap, GroupId, Notice, Permissions, Request, Response};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use socket2::TcpKeepalive;
 use std::io;
 use std::net::SocketAddr;
@@ -54,7 +54,7 @@ pub(crate) struct Dialer {
     trust: Option<Arc<Trust>>,
     purpose: Purpose,
     name: String,
-    last_answered: Mutex<FxHashMap<String, SocketAddr>>,
+    names: Names,
     slow: Arc<Mutex<Vec<Attempt>>>,
     /// When any connection last brought data, if only a part of a frame.
     pub data_at: Mutex<Instant>,
@@ -97,14 +97,14 @@ impl Dialer {
             .map(Tls::load)
             .transpose()
             .map_err(|error| Error::Invalid(error.to_string()))?;
-        let (last_answered, slow, pressure) = Default::default();
+        let (names, slow, pressure) = Default::default();
         let data_at = Mutex::new(Instant::now());
         Ok(Dialer {
             routes,
             trust: tls.or(settings.loaded_tls.clone()).map(Trust::new),
             purpose: settings.purpose,
             name: settings.name[..settings.name.floor_char_boundary(MAX_NAME_BYTES)].into(),
-            last_answered,
+            names,
             slow,
             data_at,
             pressure,
@@ -126,6 +126,10 @@ impl Dialer {
             .as_ref()
             .map(|trust| trust.tls.own().access.permissions.clone())
             .filter(|permissions| permissions.is_limited())
+    }
+
+    pub fn learn(&self, map: &ClusterMap) {
+        self.names.learn(map.nodes.iter().map(|node| self.routes.resolve(&node.address)));
     }
 
     pub async fn dial(&self, address: &str, hello: Hello) -> io::Result<Connection> {
@@ -163,8 +167,8 @@ impl Dialer {
         lookup: impl Future<Output = io::Result<impl Iterator<Item = SocketAddr>>>,
         hello: Hello,
     ) -> io::Result<Connection> {
-        let known = self.last_answered.lock().get(name).copied();
-        let (mut untried, mut looked_up) = (Vec::from_iter(known), false);
+        let known = self.names.known(name);
+        let (mut untried, mut looked_up) = (Vec::from_iter(known.iter().rev().copied()), false);
         let (mut attempts, mut failure) = (JoinSet::new(), io::Error::from(io::ErrorKind::AddrNotAvailable));
         let (mut lookup, mut due) = (std::pin::pin!(lookup), true);
         loop {
@@ -180,7 +184,7 @@ impl Dialer {
             tokio::select! {
                 Some(attempt) = attempts.join_next() => match attempt? {
                     Ok((target, connection)) => {
-                        self.last_answered.lock().insert(name.to_owned(), target);
+                        self.names.confirm(name, target);
                         return Ok(connection);
                     }
                     Err(error) => (failure, due) = (most_telling(failure, explain(error)), true),
@@ -188,7 +192,7 @@ impl Dialer {
                 found = &mut lookup, if due && !looked_up => {
                     looked_up = true;
                     match found {
-                        Ok(found) => untried.extend(found.filter(|&target| Some(target) != known)),
+                        Ok(found) => untried.extend(found.filter(|target| !known.contains(target))),
                         Err(error) => failure = most_telling(failure, error),
                     }
                     untried.reverse();
@@ -385,7 +389,7 @@ mod tests {
             Ok(found.into_iter())
         };
         dialer.race("store:1", lookup, Hello::new(0, None, Lane::Work)).await?;
-        Ok(dialer.last_answered.lock()["store:1"])
+        Ok(dialer.names.known("store:1")[0])
     }
 
     /// Linux lists each socket's peer, its state (1 is established) and its timer (2 is the keep-alive).

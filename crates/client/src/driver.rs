@@ -104,6 +104,8 @@ pub(crate) struct State {
     closed: bool,
     is_seeking_map: bool,
     is_coming_back: bool,
+    /// Of the last map whose names the dialer has learnt.
+    epoch: Option<u64>,
     /// When the timer will next fire.
     armed: Option<Micros>,
 }
@@ -167,6 +169,7 @@ impl Driver {
             closed: false,
             is_seeking_map: false,
             is_coming_back: false,
+            epoch: None,
             armed: None,
         };
         Ok(Arc::new(Driver {
@@ -313,6 +316,10 @@ impl Driver {
         let now = state.clock.now();
         state.coordinator.renew(now);
         self.carry_out(state, &mut wakeups);
+        let map = state.coordinator.map();
+        if state.epoch.replace(map.epoch) != Some(map.epoch) {
+            self.dialer.learn(map);
+        }
         self.engine.set_batching(state.coordinator.batches_answers());
         let due = state.coordinator.next_tick();
         let sooner = due.is_some_and(|due| state.armed.is_none_or(|armed| due < armed));

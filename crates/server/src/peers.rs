@@ -14,13 +14,13 @@
 //! so a stray copy of the peer is sent nothing.
 //!
 //! The hello names the node that is meant, and any other refuses it. The address that last worked is tried first, then
-//! each that the name stands for, and then the name is looked up again.
+//! each that the name stands for, and then the name is looked up again. While lookups fail, [`Names`] keeps its addresses.
 
 use crate::callers::Callers;
 use crate::link::{Link, hello};
 use crate::liveness::Liveness;
 use leasehold_core::node::{Node, PeerMessage};
-use leasehold_net::{Role, Routes, Tls, rustls};
+use leasehold_net::{Names, Role, Routes, Tls, rustls};
 use leasehold_proto::NodeId;
 use leasehold_proto::wire::{Hello, Lane, Refusal};
 use mio::event::Event;
@@ -30,9 +30,9 @@ use rustc_hash::FxHashMap;
 use socket2::SockRef;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 /// Tokens from this one up are those of dialled connections.
@@ -52,12 +52,15 @@ const MAX_UNSENT_BYTES: usize = 32 << 20;
 /// The messages that may wait for a name to be looked up.
 const MAX_WAITING: usize = 16;
 
+/// One for all reactors and lanes, since any of them may need a peer for the first time while lookups fail.
+static NAMES: LazyLock<Names> = LazyLock::new(Names::default);
+
 enum State {
     Down {
         until: u64,
     },
     Resolving {
-        answer: Receiver<io::Result<Vec<SocketAddr>>>,
+        name: String,
         hello: Hello,
         waiting: Vec<PeerMessage>,
     },
@@ -95,13 +98,17 @@ pub struct Peers {
     index: FxHashMap<(NodeId, Lane), usize>,
     dirty: Vec<usize>,
     routes: Routes,
+    names: Names,
+    /// Of the last map whose names it has learnt.
+    epoch: Option<u64>,
     tls: Option<Tls>,
     registry: Registry,
 }
 
 impl Peers {
     pub fn new(routes: Routes, tls: Option<Tls>, registry: Registry) -> Peers {
-        Peers { own: None, peers: Vec::new(), index: FxHashMap::default(), dirty: Vec::new(), routes, tls, registry }
+        let (own, peers, index, dirty, epoch) = Default::default();
+        Peers { own, peers, index, dirty, routes, names: NAMES.clone(), epoch, tls, registry }
     }
 
     pub fn send(&mut self, node: &Node, callers: &mut Callers, now: u64, lane: Lane, message: &PeerMessage) {
@@ -203,6 +210,11 @@ impl Peers {
             self.peers.iter_mut().for_each(|peer| peer.close(callers));
         }
         self.own = node.identity();
+        if let Some((map, (_, own))) = node.map().zip(self.own)
+            && self.epoch.replace(map.epoch) != Some(map.epoch)
+        {
+            self.names.learn(map.nodes.iter().filter(|it| it.id != own).map(|it| self.routes.resolve(&it.address)));
+        }
         let (fellows, offers) = (fellows(node), callers.offers());
         let lanes = [Lane::Work].into_iter().chain((node.reactor() == 0).then_some(Lane::Liveness));
         for (id, lane) in lanes.flat_map(|lane| fellows.iter().map(move |&id| (id, lane))) {
@@ -287,14 +299,15 @@ impl Peers {
         if let Some(target) = peer.candidates.pop().or_else(|| address.parse().ok()) {
             return self.open(at, target, hello, &[], now);
         }
-        peer.state = State::Resolving { answer: resolve(address.to_owned())?, hello, waiting: Vec::new() };
+        self.names.look_up(address)?;
+        peer.state = State::Resolving { name: address.to_owned(), hello, waiting: Vec::new() };
         Ok(())
     }
 
     fn open_if_resolved(&mut self, at: usize, now: u64) -> io::Result<()> {
         let peer = &mut self.peers[at];
-        let State::Resolving { answer, hello, waiting } = &mut peer.state else { return Ok(()) };
-        let Ok(found) = answer.try_recv() else { return Ok(()) };
+        let State::Resolving { name, hello, waiting } = &mut peer.state else { return Ok(()) };
+        let Some(found) = self.names.answer(name) else { return Ok(()) };
         peer.candidates = found?.into_iter().rev().collect();
         let target = peer.candidates.pop().ok_or(ErrorKind::AddrNotAvailable)?;
         let (hello, waiting) = (hello.clone(), std::mem::take(waiting));
@@ -366,15 +379,6 @@ fn fellows(node: &Node) -> BTreeSet<NodeId> {
     let Some((map, (_, own))) = node.map().zip(node.identity()) else { return BTreeSet::new() };
     let shared = map.groups().map(|group| map.replicas(group)).filter(|replicas| replicas.contains(&own));
     shared.flatten().copied().filter(|&id| id != own).collect()
-}
-
-/// Looking a name up blocks, so another thread does it.
-fn resolve(address: String) -> io::Result<Receiver<io::Result<Vec<SocketAddr>>>> {
-    let (answer, receiver) = channel();
-    std::thread::Builder::new().name("resolver".to_owned()).spawn(move || {
-        let _ = answer.send(address.to_socket_addrs().map(Vec::from_iter));
-    })?;
-    Ok(receiver)
 }
 
 #[cfg(test)]
@@ -450,6 +454,27 @@ mod tests {
         let mut received = Vec::new();
         it.listener.accept().unwrap().0.read_to_end(&mut received).unwrap();
         assert_eq!(received, it.sent);
+    }
+
+    #[test]
+    fn a_peer_is_dialled_again_and_again_while_its_name_cannot_be_looked_up() {
+        let mut it = dialling(3, 2);
+        let (address, is_first) = (it.listener.local_addr().unwrap(), std::sync::atomic::AtomicBool::new(true));
+        it.peers.names =
+            Names::with_resolver(move |_| match is_first.swap(false, std::sync::atomic::Ordering::Relaxed) {
+                true => Ok(vec![address]),
+                false => Err(io::Error::other("no answer")),
+            });
+        for now in (1..=5).map(|second| second * 1_000_000) {
+            it.peers.peers[0].fail(now, &ErrorKind::TimedOut.into());
+            it.peers.peers[0].candidates.clear();
+            let at = it.peers.reach(&it.node, &mut it.callers, now + SLOW_REDIAL_MICROS, 2, it.peers.peers[0].lane);
+            it.peers.mark_dirty(at.unwrap());
+            while !it.peers.dirty.is_empty() {
+                it.peers.flush(&mut it.callers, now);
+            }
+            assert!(matches!(it.peers.peers[0].state, State::Greeting { target, .. } if target == address));
+        }
     }
 
     #[test]
