@@ -17,6 +17,7 @@ use leasehold_proto::Timestamp;
 use std::ops::RangeInclusive;
 
 /// 0.4.0 did not store where a generation's commits begin, but ended their first entry within a second of its base's timestamp.
+/// Only the first generation gets this allowance, since a later one may have adopted the base of another run.
 const FIRST_ENTRY_MICROS: u64 = 2_000_000;
 
 /// The journals of a backup. Its parts are not read until [`Contents::check`].
@@ -37,6 +38,8 @@ struct Listed {
     base: Option<Base>,
     changes: Vec<ChangePart>,
     start: Option<Start>,
+    /// Its own entries leave open whether they begin by its base's timestamp.
+    hides_start: bool,
     through: Timestamp,
     /// The next generation's commits follow without a gap.
     goes_on: bool,
@@ -51,6 +54,15 @@ enum Start {
 }
 
 impl Listed {
+    /// Nothing shows that it has the commits from its base up to this timestamp.
+    fn in_doubt_until(&self) -> Option<Timestamp> {
+        let (Start::NoLaterThan(latest), base) = (self.start?, self.base.as_ref()?.summary.timestamp) else {
+            return None;
+        };
+        let is_allowed = self.generation == Generation::FIRST && latest.tick() <= base.tick() + FIRST_ENTRY_MICROS;
+        (latest > base && !is_allowed).then_some(latest)
+    }
+
     fn row_parts(&self) -> impl Iterator<Item = &Part> {
         self.base.iter().flat_map(|base| &base.parts).map(|it| &it.part)
     }
@@ -66,7 +78,7 @@ pub struct Plan<'a> {
     /// In order. Only their writes above the base's timestamp, and up to `until`, count.
     pub changes: Vec<&'a ChangePart>,
     pub until: Timestamp,
-    /// Nothing shows that it has the commits from the base up to this timestamp, and it is unlikely to.
+    /// Nothing shows that it has the commits from the base up to this timestamp.
     pub in_doubt_until: Option<Timestamp>,
 }
 
@@ -99,10 +111,18 @@ impl Contents {
         };
         loop {
             let base = contents.read_base(generation, manifest.as_ref()).await?;
-            let mut listed =
-                Listed { generation, base, changes: Vec::new(), start: None, through: Timestamp::NONE, goes_on: false };
+            let mut listed = Listed {
+                generation,
+                base,
+                changes: Vec::new(),
+                start: None,
+                hides_start: false,
+                through: Timestamp::NONE,
+                goes_on: false,
+            };
             if contents.is_continuous {
                 contents.read_changes(&mut listed, followed, &mut times).await?;
+                listed.hides_start = listed.in_doubt_until().is_some();
                 contents.join(&mut listed).await?;
             }
             let has_next = listed.goes_on || last.is_some_and(|last| generation < last);
@@ -273,18 +293,19 @@ impl Contents {
     pub fn plans(&self, until: Timestamp) -> impl Iterator<Item = Plan<'_>> {
         self.spans().filter(move |(.., span)| span.contains(&until)).map(move |(index, base, span)| {
             let is_needed = |it: &&ChangePart| it.last > *span.start() && it.after.max(*span.start()) < until;
-            let is_late = |at: Timestamp| at.tick() > span.start().tick() + FIRST_ENTRY_MICROS;
-            let in_doubt_until = match self.generations[index].start {
-                Some(Start::NoLaterThan(latest)) if is_late(latest) && until > *span.start() => Some(latest.min(until)),
-                _ => None,
-            };
+            let doubt = self.generations[index].in_doubt_until().filter(|_| until > *span.start());
             Plan {
                 base,
-                in_doubt_until,
+                in_doubt_until: doubt.map(|latest| latest.min(until)),
                 changes: self.chain(index).iter().flat_map(|it| &it.changes).filter(is_needed).collect(),
                 until,
             }
         })
+    }
+
+    /// The newest generation with a base, if that is in doubt, or will be once the one before has been deleted.
+    pub fn doubted(&self) -> Option<Generation> {
+        self.generations.iter().rfind(|it| it.base.is_some()).filter(|it| it.hides_start).map(|it| it.generation)
     }
 
     /// `None` if it is not whole.

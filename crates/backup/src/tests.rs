@@ -198,19 +198,20 @@ async fn doubts_after_retain(begins: u64, first_entry: u64) -> [Option<u64>; 2] 
         store.remove(name).await.unwrap();
     }
     let contents = checked(&store, None).await.unwrap();
+    assert_eq!(contents.doubted(), (first > base).then_some(generation));
     [base, contents.through()].map(|until| Some(contents.plan(until).unwrap().in_doubt_until?.tick() / 1_000))
 }
 
 #[tokio::test]
-async fn commits_whose_start_is_not_stored_are_in_doubt_if_their_first_entry_is_long_after_the_base() {
+async fn commits_whose_start_is_not_stored_are_in_doubt_if_their_first_entry_ends_after_the_base() {
     assert_eq!(doubts_after_retain(800, 900).await, [None, None]);
-    assert_eq!(doubts_after_retain(990, 1_400).await, [None, None]);
+    assert_eq!(doubts_after_retain(990, 1_000).await, [None, None]);
+    assert_eq!(doubts_after_retain(990, 1_400).await, [None, Some(1_400)]);
     assert_eq!(doubts_after_retain(4_800, 5_000).await, [None, Some(5_000)]);
 }
 
-/// An open bug: journal/bugs/followed-copy-skips-commits.md. What is left is just what the sound backup above leaves.
+/// What is left is just what a sound backup above leaves.
 #[tokio::test]
-#[should_panic(expected = "the gap has escaped")]
 async fn a_gap_of_under_two_seconds_is_in_doubt_too() {
     assert_eq!(doubts_after_retain(1_200, 1_400).await, [None, Some(1_400)], "the gap has escaped");
 }

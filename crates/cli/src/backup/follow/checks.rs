@@ -15,20 +15,23 @@ const BETWEEN_CHECKS: Duration = Duration::from_secs(2);
 const REST_PER_CHECK: u32 = 50;
 const REST_PER_BUCKET_CHECK: u32 = 500;
 
+/// A generation that a new base must [replace](Contents::doubted), if there is one.
+pub type Doubted = Option<Generation>;
+
 /// A folder may be a copy that nobody has synced.
-pub async fn adopt(archive: Archive) -> Result<()> {
-    check(&archive).await?;
-    let Store::Folder(folder) = &archive.store else { return Ok(()) };
+pub async fn adopt(archive: Archive) -> Result<Doubted> {
+    let doubted = check(&archive).await?;
+    let Store::Folder(folder) = &archive.store else { return Ok(doubted) };
     for name in archive.store.names().await?.into_iter().filter(|name| leasehold_backup::Generation::of(name).is_some())
     {
         let file = File::open(folder.join(&name))?;
         tokio::task::spawn_blocking(move || file.sync_all()).await?.context(name)?;
     }
-    Ok(())
+    Ok(doubted)
 }
 
 /// Ends only with an error.
-pub async fn repeat(archive: Archive) -> Result<()> {
+pub async fn repeat(archive: Archive) -> Result<Doubted> {
     let (mut took, rest) =
         (Duration::ZERO, if archive.store.is_shared() { REST_PER_BUCKET_CHECK } else { REST_PER_CHECK });
     loop {
@@ -40,11 +43,11 @@ pub async fn repeat(archive: Archive) -> Result<()> {
 }
 
 /// Of a bucket's parts it checks only that they are there, since no one process should carry all their bytes.
-async fn check(archive: &Archive) -> Result<()> {
+async fn check(archive: &Archive) -> Result<Doubted> {
     let check = || async {
         let mut contents = Contents::of(archive.clone()).await?;
         if archive.store.is_shared() { contents.take_stock().await } else { contents.check(1, drop).await }?;
-        contents.expect_whole()
+        contents.expect_whole().map(|()| contents.doubted())
     };
     Outage::Wait.repeat(check).await.map_err(explain)
 }

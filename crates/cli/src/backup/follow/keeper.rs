@@ -49,7 +49,7 @@ pub struct Keeper {
     newest: Generation,
     base: JoinSet<Result<Kept>>,
     /// Ends well only once: when a backup that was found has first been checked.
-    check: JoinSet<Result<()>>,
+    check: JoinSet<Result<checks::Doubted>>,
     deleting: JoinSet<()>,
 }
 
@@ -94,7 +94,7 @@ impl Keeper {
             self.begin_base();
         }
         let (mut batch, mut is_whole, mut has_said, mut has_dropped) = (Vec::new(), false, false, false);
-        let (mut finished, mut has_rival) = (None::<Kept>, false);
+        let (mut finished, mut has_rival, mut doubted) = (None::<Kept>, false, None);
         let (mut proof, mut proven) = (pin!(Fuse::terminated()), None);
         loop {
             tokio::select! {
@@ -105,7 +105,7 @@ impl Keeper {
                     Err(error) if error.is::<Rival>() => has_rival = true,
                     base => finished = Some(base?),
                 },
-                Some(checked) = self.check.join_next() => is_whole = checked?.map(|()| true)?,
+                Some(checked) = self.check.join_next() => (doubted, is_whole) = (checked??, true),
                 generation = &mut proof => proven = Some(generation?),
             }
             if batch.is_empty() {
@@ -148,7 +148,8 @@ impl Keeper {
             if !std::mem::replace(&mut has_said, true) {
                 output::line(report("Following the commits after a copy of", last.summary, json))?;
             }
-            if last.generation == self.newest && self.schedule.is_base_due(&last, now) {
+            let is_due = self.schedule.is_base_due(&last, now) || doubted == Some(last.generation);
+            if last.generation == self.newest && is_due {
                 self.newest = self.newest.next();
                 _ = self.rolls.send(Journal::open(&self.writer.archive, &self.newest.changes(), Position::default())?);
             }

@@ -33,7 +33,7 @@ pub struct Opened {
     pub bases: Vec<Kept>,
     pub followed: Followed,
     /// Of what was found, if that has a base.
-    pub check: JoinSet<Result<()>>,
+    pub check: JoinSet<Result<checks::Doubted>>,
 }
 
 impl Place {
@@ -79,8 +79,7 @@ impl Place {
 
         let mut check = JoinSet::from_iter((!bases.is_empty()).then(|| checks::adopt(archive.clone())));
         if let Ok(Some(checked)) = tokio::time::timeout(FIRST_CHECK, check.join_next()).await {
-            checked??;
-            check.spawn(async { Ok(()) });
+            check.spawn(std::future::ready(Ok(checked??)));
         }
         // Listed first, since a writer that still runs begins a generation only after it has ended the one before.
         let begun = archive.generations_after(followed.generation).await?;

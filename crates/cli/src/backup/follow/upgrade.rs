@@ -81,6 +81,8 @@ async fn rewrite_changes(old: &contents::Contents, promised: Cursor, archive: &A
     };
     let (mut at, mut progress) = (old.summary.timestamp, Progress::start());
     let (mut segment, mut readings) = (Segment::after(at), Vec::new());
+    // An empty entry shows where the commits begin.
+    sync(&mut segment, &mut readings, at).await?;
     for records in old.changes(old.through)? {
         for record in records? {
             match record {
