@@ -6,14 +6,15 @@
 
 use crate::blocking;
 use crate::draft::Draft;
-use crate::failure::{Refused, Unreachable, lacks_permission};
+use crate::failure::{Refused, Unreachable, has_http_error, is_outage, lacks_permission};
 use crate::link::Link;
 use crate::mount::Mount;
+use crate::probe::is_probe;
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
-use object_store::client::{HttpError, HttpErrorKind};
+use object_store::client::HttpErrorKind;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -43,8 +44,9 @@ pub struct Bucket {
     objects: Arc<dyn ObjectStore>,
     access: Access,
     credentials: Option<AwsCredentialProvider>,
-    /// Until then a refusal is a mistake in the settings, and is not worth repeating.
+    /// Until then a refusal of the command is a mistake in the settings, and is not worth repeating.
     has_served: AtomicBool,
+    is_in_node: bool,
     link: Link,
     /// Of a folder, in a node.
     mount: Option<Arc<Mount>>,
@@ -64,8 +66,7 @@ impl Bucket {
     /// The last one in S3 is kept, and with it its connections. A folder's path may lead elsewhere each time.
     pub async fn granted(access: Access) -> Result<Arc<Bucket>> {
         static LAST: Mutex<Option<Arc<Bucket>>> = Mutex::new(None);
-        // It has served the caller.
-        let open = |access, mount| Ok(Arc::new(Bucket { has_served: true.into(), mount, ..Bucket::open(access)? }));
+        let open = |access, mount| Ok(Arc::new(Bucket { is_in_node: true, mount, ..Bucket::open(access)? }));
         if let Some(mount) = access.url.strip_prefix("file://").map(Mount::at) {
             return mount.clone().ask(blocking(move || open(access, Some(mount)))).await?;
         }
@@ -78,7 +79,7 @@ impl Bucket {
     }
 
     fn open(access: Access) -> Result<Bucket> {
-        let (has_served, link, mount) = Default::default();
+        let (has_served, is_in_node, link, mount) = Default::default();
         if let Some(folder) = access.url.strip_prefix("file://") {
             match std::fs::metadata(folder) {
                 Err(error) if may_pass(&error) => bail!(Unreachable(format!("{folder}: {error}"))),
@@ -86,7 +87,15 @@ impl Bucket {
             }
             let objects = LocalFileSystem::new_with_prefix(folder).map_err(|error| Unreachable(error.to_string()))?;
             let objects = objects.with_fsync(true).with_automatic_cleanup(true);
-            return Ok(Bucket { objects: Arc::new(objects), access, credentials: None, has_served, link, mount });
+            return Ok(Bucket {
+                objects: Arc::new(objects),
+                access,
+                credentials: None,
+                has_served,
+                is_in_node,
+                link,
+                mount,
+            });
         }
         let place = access.url.strip_prefix("s3://").context("it is no s3:// address")?;
         let (name, prefix) = place.split_once('/').unwrap_or((place, ""));
@@ -111,17 +120,26 @@ impl Bucket {
             access,
             credentials,
             has_served,
+            is_in_node,
             link,
             mount,
         })
+    }
+
+    pub fn is_s3(&self) -> bool {
+        self.credentials.is_some()
     }
 
     /// With the credentials of the moment, since a role's expire.
     pub async fn access(&self) -> Result<Access> {
         let Some(credentials) = &self.credentials else { return Ok(self.access.clone()) };
         let none = "found no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or run it under a role";
-        let now =
-            credentials.get_credential().await.map_err(|_| self.unless_mistaken(Unreachable(none.into()).into()))?;
+        let now = credentials.get_credential().await.map_err(|error| {
+            self.unless_mistaken(match is_outage(&error.into()) {
+                true => Unreachable(none.into()).into(),
+                false => Refused(none.into()).into(),
+            })
+        })?;
         let credential = Some((now.key_id.clone(), now.secret_key.clone(), now.token.clone()));
         Ok(Access { credential, ..self.access.clone() })
     }
@@ -136,7 +154,7 @@ impl Bucket {
         };
         let read = get(GetOptions::new().with_range(range)).and_then(|found| found.bytes());
         let error = match self.link.carry(length, self.watched(read)).await {
-            Ok(bytes) => return Ok(Some(bytes)),
+            Ok(bytes) => return self.explained(Ok(Some(bytes))).await,
             Err(error @ object_store::Error::NotFound { .. }) if !error.to_string().contains("NoSuchBucket") => {
                 return Ok(None);
             }
@@ -173,35 +191,55 @@ impl Bucket {
         }
     }
 
-    /// Replaces an object that `check` accepts, if it has not changed since. `object_store` cannot do that in a folder.
-    pub async fn swap(&self, name: &'static str, check: impl FnOnce(&[u8]) -> Result<()>, bytes: Bytes) -> Result<()> {
-        let (folder, contents) = (self.access.url.strip_prefix("file://").map(PathBuf::from), bytes.clone());
-        let draft = blocking(move || Ok(folder.map(|it| Draft::begin(&it, name, &contents)).transpose()?)).await?;
+    /// Replaces an object if `is_due` says so of it, and it has not changed since. `object_store` cannot do that in a folder.
+    pub async fn swap(&self, name: &str, is_due: impl FnOnce(&[u8]) -> Result<bool>, bytes: Bytes) -> Result<()> {
+        let folder = self.access.url.strip_prefix("file://").map(PathBuf::from);
+        let (file, contents) = (name.to_owned(), bytes.clone());
+        let draft = blocking(move || Ok(folder.map(|it| Draft::begin(&it, &file, &contents)).transpose()?)).await?;
         let found = self.explained(self.objects.get_opts(&name.into(), GetOptions::new()).await).await?;
-        let version = object_store::UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None };
-        check(&self.explained(found.bytes().await).await?)?;
+        let e_tag = found.meta.e_tag.clone();
+        if !is_due(&self.explained(found.bytes().await).await?)? {
+            return Ok(());
+        }
         let is_swapped = match draft {
             Some(draft) => blocking(move || Ok(draft.commit()?)).await?,
-            None => match self.objects.put_opts(&name.into(), bytes.into(), PutMode::Update(version).into()).await {
-                Err(object_store::Error::Precondition { .. } | object_store::Error::AlreadyExists { .. }) => false,
-                put => self.explained(put).await.map(|_| true)?,
-            },
+            None => self.put_if_match(name, e_tag, bytes).await?,
         };
-        ensure!(is_swapped, Unreachable(format!("{name} has just changed")));
+        ensure!(is_swapped, Refused(format!("{name} has just changed, or the service gets If-Match wrong")));
         Ok(())
     }
 
-    /// The names and sizes under `folder` that come after `after`.
-    pub async fn list(&self, folder: &str, after: &str) -> Result<BTreeMap<String, u64>> {
-        let found = || self.objects.list_with_offset(Some(&folder.into()), &after.into());
+    /// Says whether the object had that tag.
+    pub(crate) async fn put_if_match(&self, name: &str, e_tag: Option<String>, bytes: Bytes) -> Result<bool> {
+        let mode = PutMode::Update(object_store::UpdateVersion { e_tag, version: None });
+        match self.objects.put_opts(&name.into(), bytes.into(), mode.into()).await {
+            Err(object_store::Error::Precondition { .. } | object_store::Error::AlreadyExists { .. }) => Ok(false),
+            put => self.explained(put).await.map(|_| true),
+        }
+    }
+
+    /// The names and sizes under `folder`, or only those `after` a name in it.
+    pub async fn list(&self, folder: &str, after: Option<&str>) -> Result<BTreeMap<String, u64>> {
+        let found = || match after {
+            Some(after) => self.objects.list_with_offset(Some(&folder.into()), &after.into()),
+            None => self.objects.list(Some(&folder.into())),
+        };
         self.listing(|| found().map_ok(|it| (it.location.into(), it.size)).try_collect()).await
     }
 
-    /// The names at its top, and whether each is a folder.
+    /// The names at its top, and whether each is a folder. Such a folder may be [empty](Bucket::has_data_in).
     pub async fn top(&self) -> Result<Vec<(String, bool)>> {
         let top = self.listing(|| self.objects.list_with_delimiter(None)).await?;
         let folders = top.common_prefixes.into_iter().map(|it| (it.into(), true));
-        Ok(top.objects.into_iter().map(|it| (it.location.into(), false)).chain(folders).collect())
+        // The one with no name stands for the path's own folder, as a console makes it.
+        let files = top.objects.into_iter().map(|it| String::from(it.location));
+        let files = files.filter(|name| !name.is_empty() && !is_probe(name));
+        Ok(files.map(|name| (name, false)).chain(folders).collect())
+    }
+
+    /// Some services go on listing a folder whose objects are deleted, and others keep an empty object for it.
+    pub async fn has_data_in(&self, folder: &str) -> Result<bool> {
+        self.listing(|| self.objects.list(Some(&folder.into())).try_any(|it| std::future::ready(it.size > 0))).await
     }
 
     pub async fn delete(&self, names: Vec<String>) -> Result<()> {
@@ -236,7 +274,7 @@ impl Bucket {
 
     async fn written<T>(&self, outcome: object_store::Result<T>) -> Result<()> {
         match outcome {
-            Err(error) if self.credentials.is_none() && is_failure_of_a_folder(&error) => {
+            Err(error) if !self.is_s3() && is_failure_of_a_folder(&error) => {
                 Err(self.unless_mistaken(Unreachable(error.to_string()).into()))
             }
             outcome => self.explained(outcome).await.map(drop),
@@ -254,26 +292,25 @@ impl Bucket {
     }
 
     async fn explain(&self, error: object_store::Error) -> Error {
-        let is_generic = matches!(error, object_store::Error::Generic { .. });
         let error = Error::from(error);
-        if error.chain().filter_map(|it| it.downcast_ref::<HttpError>()).any(|it| it.kind() == HttpErrorKind::Timeout) {
+        if has_http_error(&error, HttpErrorKind::Timeout) {
             self.link.note_timeout();
         }
         let (text, cause) = (error.to_string(), error.root_cause().to_string());
         let text = if text.contains(&cause) { text } else { format!("{text}: {cause}") };
-        // For a listing, `object_store` gives the status only as text.
-        let has_status = |status| text.contains(&format!("status code: {status}"));
-        let is_refused = [401, 403, 404].into_iter().any(has_status) || lacks_permission(&error);
+        // The endpoint has served the command, so it may be one that only the command's machine can reach.
+        let is_shut_out =
+            self.is_in_node && !self.has_served.load(Relaxed) && has_http_error(&error, HttpErrorKind::Connect);
         match self.access().await.map(|access| access.redact(&text)) {
-            Ok(text) if is_refused => self.unless_mistaken(Refused(text).into()),
-            Ok(text) if is_generic && self.credentials.is_some() => Unreachable(text).into(),
+            Ok(text) if self.is_s3() && is_outage(&error) && !is_shut_out => Unreachable(text).into(),
+            Ok(text) if self.is_s3() || lacks_permission(&error) => self.unless_mistaken(Refused(text).into()),
             Ok(text) => anyhow!(text),
             Err(error) => error,
         }
     }
 
     fn unless_mistaken(&self, passing: Error) -> Error {
-        if self.has_served.load(Relaxed) { passing } else { anyhow!("{passing}") }
+        if self.is_in_node || self.has_served.load(Relaxed) { passing } else { anyhow!("{passing}") }
     }
 }
 

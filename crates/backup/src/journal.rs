@@ -110,7 +110,7 @@ impl<T: DeserializeOwned + Send + 'static> Entries<T> {
     }
 
     async fn read_objects(&mut self, bucket: &Bucket, seal: &Seal, journal: &str) -> Result<()> {
-        let listed = bucket.list(&format!("{journal}/journal"), &entry_name(journal, self.end.offset)).await?;
+        let listed = bucket.list(&format!("{journal}/journal"), Some(&entry_name(journal, self.end.offset))).await?;
         let last = listed.keys().filter_map(|name| name.rsplit('/').next()?.parse().ok()).max().unwrap_or(0);
         let get = |number| async move { (number, bucket.get(&entry_name(journal, number), None).await) };
         let mut frames = stream::iter(self.end.offset + 1..=last).map(get).buffered(READS_AT_ONCE);
@@ -298,8 +298,7 @@ impl Archive {
     /// Fails unless a bucket lists all these parts of a journal. Returns the objects that hold none of them.
     pub async fn take_stock(&self, journal: &str, parts: Vec<&Part>) -> Result<Vec<String>> {
         let Store::Bucket(bucket) = &self.store else { return Ok(Vec::new()) };
-        let folder = format!("{journal}/parts");
-        let mut listed = bucket.list(&folder, &folder).await?;
+        let mut listed = bucket.list(&format!("{journal}/parts"), None).await?;
         for part in &parts {
             let size = listed.get(&part.name).with_context(|| format!("{}: {MISSING}", part.name))?;
             ensure!(part.end() <= *size, "{}: {ENDS_EARLY}", part.name);

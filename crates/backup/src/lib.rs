@@ -24,6 +24,7 @@ mod journal;
 mod link;
 mod manifest;
 mod mount;
+mod probe;
 pub mod restore;
 mod store;
 #[cfg(test)]

@@ -107,7 +107,7 @@ impl Manifest {
         let is_older = |frame: &[u8]| {
             let found = format::take_tagged(&mut &archive.seal.open(Kind::Manifest, frame)?.1[..])?;
             anyhow::ensure!(reach(&found) <= reach(self), "another backup is writing to it");
-            Ok(())
+            Ok(true)
         };
         bucket.swap(MANIFEST, is_older, self.frame(archive)?).await.context(MANIFEST)
     }

@@ -144,6 +144,18 @@ impl Store {
         Ok(self.top().await?.into_iter().map(|(name, _)| name).collect())
     }
 
+    /// A name at its top that `is_expected` does not know, other than an empty folder of a bucket.
+    pub async fn stray(&self, is_expected: impl Fn(&str) -> bool) -> Result<Option<String>> {
+        for (name, is_folder) in self.top().await? {
+            match self {
+                _ if is_expected(&name) || name == "lost+found" => {}
+                Store::Bucket(bucket) if is_folder && !bucket.has_data_in(&name).await? => {}
+                _ => return Ok(Some(name)),
+            }
+        }
+        Ok(None)
+    }
+
     /// With whether each is a folder.
     async fn top(&self) -> Result<Vec<(String, bool)>> {
         let describe = |entry: fs::DirEntry| (entry.file_name().to_string_lossy().into_owned(), entry.path().is_dir());
@@ -178,7 +190,7 @@ impl Store {
                 let path = folder.join(name);
                 blocking(move || Ok(unless_missing(fs::remove_file(path)).map(drop)?)).await
             }
-            Store::Bucket(bucket) => bucket.delete(bucket.list(name, name).await?.into_keys().collect()).await,
+            Store::Bucket(bucket) => bucket.delete(bucket.list(name, None).await?.into_keys().collect()).await,
         }
     }
 }

@@ -308,9 +308,10 @@ async fn a_replaced_writer_cannot_put_its_manifest_back() {
 async fn nor_can_one_that_is_paused_between_its_check_and_its_write() {
     let [_, (folder, Store::Bucket(bucket))] = stores() else { unreachable!() };
     bucket.put(MANIFEST, vec!["first".into()]).await.unwrap();
-    let successor = bucket.swap(MANIFEST, |_| Ok(()), "successor's".into());
-    let pause = |_: &[u8]| tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(successor));
-    assert!(bucket.swap(MANIFEST, pause, "late".into()).await.unwrap_err().is::<Unreachable>());
+    let successor = bucket.swap(MANIFEST, |_| Ok(true), "successor's".into());
+    let overtake = || tokio::runtime::Handle::current().block_on(successor);
+    let pause = |_: &[u8]| tokio::task::block_in_place(overtake).map(|()| true);
+    assert!(bucket.swap(MANIFEST, pause, "late".into()).await.unwrap_err().is::<Refused>());
     assert_eq!(bucket.get(MANIFEST, None).await.unwrap().unwrap(), "successor's");
     assert_eq!(files(folder.path()).len(), 1);
 }

@@ -234,7 +234,12 @@ impl Writer {
             let task = Task { at, unread: unread.clone(), end: end.clone(), bytes_per_sec, seal };
             let mut done: Done = if self.archive.store.is_shared() {
                 let to = Some((self.archive.grant().await?, journal.name.clone()));
-                jobs::run_on(&self.db, node, &Job::Save { to, task }).await?
+                let done = jobs::run_on(&self.db, node, &Job::Save { to, task }).await;
+                // A node that has never reached the storage cannot tell whether it is down for everyone.
+                if done.as_ref().is_err_and(|error| error.is::<Refused>()) {
+                    self.archive.store.get(MANIFEST, None).await?;
+                }
+                done?
             } else if is_for_leader && self.db.is_operator() {
                 jobs::run_on(&self.db, node, &Job::Save { to: None, task }).await?
             } else {

@@ -12,7 +12,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use leasehold::{Bytes, Client, Error};
-use leasehold_backup::{Grant, Journal, Part, Position, Unreachable};
+use leasehold_backup::{Grant, Journal, Part, Position, Refused, Unreachable};
+use leasehold_proto::format::New;
 use leasehold_proto::wire::Purpose;
 use leasehold_proto::{Command, NodeId, Request, Response, format};
 use leasehold_server::jobs::Home;
@@ -58,6 +59,7 @@ enum Outcome {
     Done(Bytes),
     TooOld,
     Failed { why: String, may_pass: bool },
+    Refused(New<8, String>),
 }
 
 /// An error [may pass](may_pass) if the job's own does, or if the node is down or hangs.
@@ -74,6 +76,7 @@ pub async fn run_on<T: DeserializeOwned>(db: &Client, node: NodeId, job: &Job) -
             Outcome::TooOld => bail!(Error::TooOld),
             Outcome::Failed { why, may_pass: true } => bail!(Unreachable(why)),
             Outcome::Failed { why, .. } => Err(anyhow!(why)),
+            Outcome::Refused(New(why)) => bail!(Refused(why)),
         }
     };
     ask.await.with_context(|| format!("node {node}"))
@@ -95,10 +98,15 @@ pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, By
         let (cluster, job) = format::decode::<(u64, Job)>(&job.0)?;
         let db = client(&home, matches!(job, Job::Load { .. })).await?;
         ensure!(cluster == db.map().cluster, Error::Unavailable("its address leads to another cluster".into()));
-        job.run(&db, &home).await
+        match job.run(&db, &home).await {
+            Err(error) if error.is::<Refused>() && db.map().has(8) => {
+                Ok(Outcome::Refused(New(output::message(&error))))
+            }
+            answer => Ok(Outcome::Done(answer?.into())),
+        }
     };
     let outcome = run.map(|outcome| match outcome {
-        Ok(answer) => Outcome::Done(answer.into()),
+        Ok(outcome) => outcome,
         Err(error) if error.downcast_ref() == Some(&Error::TooOld) => Outcome::TooOld,
         Err(error) => Outcome::Failed { why: output::message(&error), may_pass: may_pass(&error) },
     });

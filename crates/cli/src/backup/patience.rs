@@ -9,6 +9,8 @@ use tokio::time::{Instant, sleep};
 
 /// How long a step may fail before a backup gives up, or a continuous one says that it waits.
 pub const PATIENCE: Duration = Duration::from_secs(60);
+/// An attempt that took longer to be refused has mostly waited for something else.
+const LONGEST_REFUSAL: Duration = Duration::from_secs(15);
 
 /// What to do about an outage that lasts.
 #[derive(Clone, Copy, PartialEq)]
@@ -23,16 +25,19 @@ pub fn may_pass(error: &anyhow::Error) -> bool {
 
 impl Outage {
     pub async fn repeat<T, F: Future<Output = Result<T>>>(self, mut step: impl FnMut() -> F) -> Result<T> {
-        let (mut first_failure, mut refused_since, mut has_said) = (None, None, false);
+        let (mut first_failure, mut refused_for, mut has_said) = (None, Duration::ZERO, false);
+        let mut last_failure = Instant::now();
         loop {
             let error = match step().await {
                 Err(error) if may_pass(&error) => error,
                 outcome => return outcome,
             };
-            refused_since = error.is::<Refused>().then(|| refused_since.unwrap_or_else(Instant::now));
+            let took = std::mem::replace(&mut last_failure, Instant::now()).elapsed();
+            // Refusals add up, since attempts may take turns between a node that is refused and one that is down.
+            refused_for += if error.is::<Refused>() { took.min(LONGEST_REFUSAL) } else { Duration::ZERO };
             if first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
                 // A service that ends may get new credentials when it is restarted.
-                ensure!(self == Outage::Wait && refused_since.is_none_or(|it| it.elapsed() < PATIENCE), error);
+                ensure!(self == Outage::Wait && refused_for < PATIENCE, error);
                 if !std::mem::replace(&mut has_said, true) {
                     output::note(format_args!("Still trying: {}", output::message(&error)));
                 }
@@ -60,9 +65,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_minute_of_refusals_in_a_row_ends_a_follower() {
+    async fn only_a_minute_of_refusals_ends_a_follower() {
         // Each letter lasts for a third of the patience: the storage is down, or it refuses.
-        for (phases, outlasts) in [("ddddr", true), ("rddddr", true), ("rrrr", false), ("ddddrrrr", false)] {
+        let cases = [("ddddr", true), ("rddddr", true), ("rrrr", false), ("ddddrrrr", false), ("rdrdrdr", false)];
+        for (phases, outlasts) in cases {
             let start = Instant::now();
             let write = || async {
                 match phases.chars().nth(start.elapsed().div_duration_f64(PATIENCE / 3) as usize) {

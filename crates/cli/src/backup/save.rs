@@ -10,7 +10,7 @@ use super::{follow, report};
 use crate::data::Common;
 use crate::output;
 use crate::spelling::{self, spell};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use leasehold::{Client, Key, Timestamp};
 use leasehold_backup::*;
@@ -22,6 +22,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Once;
 use tempfile::TempPath;
 
 /// Write one consistent snapshot of a serving cluster to a file or to S3, or keep a backup current
@@ -151,16 +152,32 @@ fn locked(file: File, path: &Path) -> Result<File> {
     Ok(file)
 }
 
+/// A wrong endpoint looks like an outage. So one that has never answered is named at once, and is not waited for without end.
+pub async fn open_bucket(url: &str) -> Result<Store> {
+    let (store, first_failure) = (Store::bucket_to_write(url)?, Once::new());
+    let say = |error: &anyhow::Error| {
+        if may_pass(error) {
+            first_failure.call_once(|| output::note(format_args!("Waiting for {url}: {}", output::message(error))));
+        }
+    };
+    Outage::Fail.repeat(|| async { store.probe().await.inspect_err(say) }).await?;
+    Ok(store)
+}
+
 async fn to_bucket(url: &str, secret: Option<&Secret>, writer: impl FnOnce(Archive) -> Writer) -> Result<Kept> {
-    let store = Store::bucket_to_write(url)?;
+    let store = open_bucket(url).await?;
     let names = Outage::Fail.repeat(|| store.names()).await?;
     ensure!(!names.iter().any(|name| name == MANIFEST), "a backup {EXISTS}");
-    if let Some(name) = names.iter().find(|&name| *name != Generation::FIRST.base()) {
-        anyhow::bail!("it holds {name:?}, but no backup: give a path of its own");
-    }
+    let expect_only = async |own: Option<String>| {
+        let stray = Outage::Fail.repeat(|| store.stray(|name| own.as_deref() == Some(name))).await?;
+        stray.map_or(Ok(()), |name| Err(anyhow!("it holds {name:?}, but no backup: give a path of its own")))
+    };
+    expect_only(Some(Generation::FIRST.base())).await?;
     let begun =
         Outage::Fail.repeat(|| Archive::find(store.clone(), secret)).await.context("it has an unfinished backup")?;
-    ensure!(begun.is_some() || names.is_empty(), "it holds \"base\", but no backup: give a path of its own");
+    if begun.is_none() && !names.is_empty() {
+        expect_only(None).await?;
+    }
     let archive = begun.unwrap_or_else(|| Archive::new(store, secret));
     let written = writer(archive.clone()).write().await?;
     let manifest = Manifest { bases: vec![written.kept], followed: None };

@@ -67,9 +67,10 @@ pub struct Settings {
 pub fn run(Common { target, json }: Common, settings: Settings) -> Result<()> {
     let threads = runtime(4)?;
     let outcome = threads.block_on(async {
-        let (mut interrupts, place) = (Interrupts::for_service()?, Place::take(&settings)?);
+        let mut interrupts = Interrupts::for_service()?;
         let (stop, stopped) = tokio::sync::watch::channel(());
         let mut following = pin!(async {
+            let place = Place::take(&settings).await?;
             let db = target.connect_when_up(Client::builder().name("leasehold backup")).await?;
             super::save::expect_role(&db, &settings.location)?;
             let opened = Outage::Wait.repeat(|| place.open(&db)).await?;

@@ -5,6 +5,7 @@
 use super::checks::{self, BROKEN};
 use super::{Settings, upgrade};
 use crate::backup::patience::Outage;
+use crate::backup::save::open_bucket;
 use crate::target::patiently;
 use anyhow::{Context, Result, bail, ensure};
 use leasehold::{Client, Cursor};
@@ -37,10 +38,10 @@ pub struct Opened {
 }
 
 impl Place {
-    pub fn take(Settings { location, secret, .. }: &Settings) -> Result<Place> {
+    pub async fn take(Settings { location, secret, .. }: &Settings) -> Result<Place> {
         let (store, location, folder) = match location {
             Location::Standard => bail!("--follow needs a folder or a URL"),
-            Location::Url(url) => (Store::bucket_to_write(url)?, url.clone(), None),
+            Location::Url(url) => (open_bucket(url).await?, url.clone(), None),
             Location::Path(path) => {
                 ensure!(!path.is_file(), "it is a file, and --follow needs a folder");
                 fs::create_dir_all(path)?;
@@ -59,9 +60,10 @@ impl Place {
         {
             return self.begin(db).await;
         }
-        let names = self.store.names().await?;
-        if !names.iter().any(|name| name == MANIFEST) {
-            if let Some(name) = names.iter().find(|&name| name != "manifest.next" && name != "lost+found") {
+        // Looked for first, since a run that begins meanwhile writes its manifest before anything else.
+        let stray = self.store.stray(|name| name == "manifest.next").await?;
+        if !self.store.names().await?.iter().any(|name| name == MANIFEST) {
+            if let Some(name) = stray {
                 bail!("it holds {name:?}, but no manifest: give an empty folder");
             }
             return self
