@@ -10,6 +10,7 @@
 use crate::archive::MISSING;
 use crate::clock::{Reading, Readings};
 use crate::frame::ENDS_EARLY;
+use crate::marks::Mark;
 use crate::*;
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
@@ -134,8 +135,8 @@ impl Contents {
         }
         contents.expect_a_base()?;
         contents.readings = Readings::new(times.0).except(times.1);
-        contents.followed_to =
-            contents.through().max(followed.map_or(Timestamp::NONE, |it| it.cursor.complete_through()));
+        let promised = followed.map_or(Timestamp::NONE, |it| it.cursor.complete_through());
+        contents.followed_to = contents.followed_to.max(contents.through()).max(promised);
         Ok(contents)
     }
 
@@ -187,7 +188,12 @@ impl Contents {
         (readings, undated): &mut (Vec<Reading>, Vec<leasehold_proto::Undated>),
     ) -> Result<()> {
         let name = listed.generation.changes();
-        let Entries::<Synced> { read, rest, .. } = Entries::after(&self.archive, &name, Position::default()).await?;
+        let mark = match followed.filter(|it| it.generation >= listed.generation) {
+            Some(it) if it.generation > listed.generation => Mark::default(),
+            promised => self.archive.last_mark(&name, promised.map(|it| it.end).unwrap_or_default()).await?,
+        };
+        self.followed_to = self.followed_to.max(mark.through);
+        let Entries::<Synced> { read, rest, end } = Entries::after(&self.archive, &name, Position::default()).await?;
         let is_promised = |end| followed.is_some_and(|it| (it.generation, it.end) == (listed.generation, end));
         let mut is_whole =
             followed.is_none_or(|it| it.generation < listed.generation) || is_promised(Position::default());
@@ -201,7 +207,7 @@ impl Contents {
             readings.extend(synced.readings);
             undated.extend(synced.undated.0);
         }
-        if !is_whole {
+        if !is_whole || end.offset < mark.entries {
             listed.goes_on = false;
             self.note(listed.generation, rest.unwrap_or_else(|| anyhow!("{name}: {ENDS_EARLY}"))).await?;
         }

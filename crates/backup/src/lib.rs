@@ -8,7 +8,7 @@
 //! a file or pipe    a folder                 a bucket
 //! (one base)        manifest                 manifest
 //!                   base,    base.2, ...     base/journal/*,    base/parts/*,    base.2/...
-//!                   changes, changes.2, ...  changes/journal/*, changes/parts/*, changes.2/...
+//!                   changes, changes.2, ...  changes/journal/*, changes/parts/*, changes/ends/*, changes.2/...
 //! ```
 
 mod archive;
@@ -23,6 +23,7 @@ mod frame;
 mod journal;
 mod link;
 mod manifest;
+mod marks;
 mod mount;
 mod probe;
 pub mod restore;

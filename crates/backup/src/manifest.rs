@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 pub const MANIFEST: &str = "manifest";
+/// In S3 it may be this many entries behind, which a writer that starts must read first. That is about 14 hours.
+const MOST_ENTRIES_BEHIND: u64 = 50_000;
 
 /// A base, and the commits from just before it until just before the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,14 +104,31 @@ impl Manifest {
 
     /// A later one. It fails if a successor has gone further, who may have deleted the journal that would have stopped this writer.
     pub async fn advance(&self, archive: &Archive) -> Result<()> {
+        self.advance_if(archive, |_| true).await
+    }
+
+    /// The same, for a writer that has advanced it once. S3 gets it only if it has news that no [mark](Archive::mark) gives.
+    pub async fn refresh(&self, archive: &Archive) -> Result<()> {
+        let is_marked = matches!(&archive.store, Store::Bucket(bucket) if bucket.is_s3());
+        self.advance_if(archive, |stored| !is_marked || self.has_news_for(stored)).await
+    }
+
+    async fn advance_if(&self, archive: &Archive, is_due: impl FnOnce(&Manifest) -> bool) -> Result<()> {
         let Store::Bucket(bucket) = &archive.store else { return self.publish(archive).await };
         let reach = |manifest: &Manifest| manifest.followed.map(|it| (it.generation, it.end.offset));
         let is_older = |frame: &[u8]| {
             let found = format::take_tagged(&mut &archive.seal.open(Kind::Manifest, frame)?.1[..])?;
             anyhow::ensure!(reach(&found) <= reach(self), "another backup is writing to it");
-            Ok(true)
+            Ok(is_due(&found))
         };
         bucket.swap(MANIFEST, is_older, self.frame(archive)?).await.context(MANIFEST)
+    }
+
+    fn has_news_for(&self, stored: &Manifest) -> bool {
+        let is_near = |(now, then): (Followed, Followed)| {
+            now.generation == then.generation && now.end.offset < then.end.offset + MOST_ENTRIES_BEHIND
+        };
+        self.bases != stored.bases || !self.followed.zip(stored.followed).is_some_and(is_near)
     }
 
     fn frame(&self, archive: &Archive) -> Result<bytes::Bytes> {

@@ -95,7 +95,7 @@ impl Keeper {
         }
         let (mut batch, mut is_whole, mut has_said, mut has_dropped) = (Vec::new(), false, false, false);
         let (mut finished, mut has_rival, mut doubted) = (None::<Kept>, false, None);
-        let (mut proof, mut proven) = (pin!(Fuse::terminated()), None);
+        let (mut proof, mut proven, mut has_advanced) = (pin!(Fuse::terminated()), None, false);
         loop {
             tokio::select! {
                 count = cuts.recv_many(&mut batch, super::SEGMENTS_AT_ONCE / 2) => if count == 0 {
@@ -135,7 +135,11 @@ impl Keeper {
             }
             let dropped = self.bases.drain(..sound.unwrap_or(0)).count();
             let manifest = Manifest { bases: self.bases.clone(), followed: Some(self.followed) };
-            Outage::Wait.repeat(|| manifest.advance(&self.writer.archive)).await?;
+            // The first shuts out that of an earlier writer, which may still be on its way.
+            match std::mem::replace(&mut has_advanced, true) {
+                false => Outage::Wait.repeat(|| manifest.advance(&self.writer.archive)).await?,
+                true => Outage::Wait.repeat(|| manifest.refresh(&self.writer.archive)).await?,
+            }
             self.consumer.acknowledge_later(self.followed.cursor)?;
 
             let Some(&last) = self.bases.last().filter(|_| is_whole) else { continue };
@@ -191,6 +195,9 @@ impl Keeper {
         let (end, entry) = (self.followed.end, self.journal.entry(self.followed.end, &synced)?);
         self.followed.end = Outage::Wait.repeat(|| self.journal.append(end, entry.clone())).await?;
         self.followed.cursor = synced.cursor;
+        if !synced.parts.is_empty() {
+            Outage::Wait.repeat(|| self.journal.archive.mark(self.followed)).await?;
+        }
         Ok(())
     }
 }
