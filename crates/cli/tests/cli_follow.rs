@@ -20,7 +20,7 @@ async fn hide_start(folder: &str) -> anyhow::Result<()> {
     }
     let cursor = Cursor::after(followed.unwrap().cursor.cluster, Timestamp(base.summary.timestamp.0 + 1));
     let journal = Journal::open(&archive, &base.generation.changes(), start)?;
-    let first = Synced { parts: Vec::new(), readings: Vec::new(), cursor, is_last: false };
+    let first = Synced { parts: Vec::new(), readings: Vec::new(), cursor, is_last: false, undated: Default::default() };
     let end = journal.append(start, journal.entry(start, &first)?).await?;
     let followed = Some(Followed { generation: base.generation, end, cursor });
     Manifest { bases: vec![base], followed }.publish(&archive).await
