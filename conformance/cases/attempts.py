@@ -11,7 +11,11 @@ from harness.world import LONG_MS, World, case, later
 
 def begin_again(w: World, key: str, work: Callable[[Transaction], object]) -> None:
     """The first call of `work` gets `key`, but its answer is stuck for good."""
-    app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=90_000)
+    if "keep_alive" in w.driver.features:
+        app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=90_000)
+    else:
+        # Only its timeout makes such a client begin again.
+        app = w.client(way := w.proxy(), w.proxy(), lease_ms=LONG_MS, timeout_ms=12_000)
     app.get(key)
     way.cut("replies")
     working = later(work, app.transaction())

@@ -78,6 +78,7 @@ def a_call_waits_for_tcp_to_resend_it_while_the_gateways_pings_arrive(w: World) 
 
 @case(others_get_pings=[False, True])
 def a_first_call_that_is_stuck_begins_again_once_a_new_connection_works(w: World, others_get_pings: bool) -> None:
+    w.needs("keep_alive")
     app = w.client(way := w.proxy(), lease_ms=60_000, timeout_ms=90_000)
     app.put(w.key, "ann")
     if others_get_pings:

@@ -3,6 +3,7 @@
 import signal
 import time
 
+from harness.balancers import start_balancer
 from harness.remote import Transaction, fails
 from harness.servers import eventually
 from harness.world import LONG_MS, World, case, later
@@ -131,10 +132,11 @@ def an_event_loop_that_is_blocked_for_longer_than_the_timeout_does_not_blame_the
     assert w.db.get(w.key) == "ann"
 
 
-@case(slow=True)
-def an_event_loop_that_is_only_busy_keeps_its_locks(w: World) -> None:
+@case(slow=True, behind_nginx=[False, True])
+def an_event_loop_that_is_only_busy_keeps_its_locks(w: World, behind_nginx: bool) -> None:
+    """Behind nginx each stream has a connection of its own, so only a transaction's own pings renew it."""
     w.needs("event_loop")
-    app = w.client(lease_ms=10_000)
+    app = w.client(start_balancer(w, "nginx") if behind_nginx else w.cluster.gateway, lease_ms=10_000)
     with app.transaction() as early:
         early.lock([w.key])
         late = app.transaction()
@@ -216,6 +218,7 @@ def the_lease_is_lost_before_max_hold_frees_the_seat(w: World, resumed: bool) ->
 
 @case(slow=True)
 def one_echo_keeps_many_holds(w: World) -> None:
+    w.needs("keep_alive")
     app = w.client(way := w.proxy())
     holds = [app.transaction() for _ in range(50)]
     for number, txn in enumerate(holds):
@@ -230,6 +233,7 @@ def one_echo_keeps_many_holds(w: World) -> None:
 
 @case(slow=True, stuck=["requests", "requests+replies"])
 def a_lease_outlasts_a_stuck_connection_unless_its_transaction_was_given_up(w: World, stuck: str) -> None:
+    w.needs("keep_alive")
     app = w.client(way := w.proxy(), lease_ms=8000)
     kept, dropped = app.transaction(), app.transaction()
     kept.lock([w.key])
@@ -264,6 +268,8 @@ def a_connection_that_stays_stuck_loses_its_locks(w: World) -> None:
 
 @case(slow=True, heavy=True, direction=["requests", "replies"])
 def a_message_may_take_longer_than_the_timeout_on_a_slow_link(w: World, direction: str) -> None:
+    if direction == "replies":
+        w.needs("keep_alive")
     app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=5000)
     way.bytes_per_second[direction] = 130_000
     with app.transaction() as txn:

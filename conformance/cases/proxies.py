@@ -5,13 +5,11 @@ import time
 from harness.balancers import KINDS, start_balancer
 from harness.proxy import Proxy
 from harness.remote import Client, Transaction
-from harness.servers import MeteredGateway
 from harness.world import LONG_MS, World, case, later
 
 
 def behind(w: World, kind: str) -> Client:
-    gateways = [MeteredGateway(w.spawn, w.cluster.endpoints, "--threads", "2") for _ in range(2)]
-    return w.client(start_balancer(w, kind, gateways), lease_ms=LONG_MS)
+    return w.client(start_balancer(w, kind), lease_ms=LONG_MS)
 
 
 def hold(app: Client, key: str) -> Transaction:

@@ -1,6 +1,7 @@
-"""Usage: driver.py threads|asyncio. Lets the conformance suite use this package, as conformance/README.md describes.
+"""Usage: driver.py threads|asyncio|small. Lets the conformance suite use this package (conformance/README.md).
 
-Each request has a thread. With asyncio, that hands the call to the event loop.
+Each request has a thread. With asyncio, that hands the call to the event loop. `small` is asyncio with nothing
+but the small profile.
 """
 
 import asyncio
@@ -19,9 +20,11 @@ import traceback
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
+import small_profile
+
 import leasehold
 
-IS_ASYNC = sys.argv[1] == "asyncio"
+IS_ASYNC, IS_SMALL = sys.argv[1] != "threads", sys.argv[1] == "small"
 KINDS: dict[type, str] = {error: kind for kind, error in leasehold.errors._KINDS.items()}
 KINDS |= {leasehold.CommitUnknown: "unknown", TimeoutError: "cancelled", ZeroDivisionError: "application"}
 POSITIONAL = ["gateways", "key", "keys", "expected", "groups", "value", "amount", "handle", "token"]
@@ -170,6 +173,9 @@ def answer(request: dict[str, Any]) -> None:
 
 
 threading.Thread(target=loop.run_forever, daemon=True).start()
-say(features=["stall", "reuse", "multiplex", "keep_alive", *["cancel", "event_loop"] * IS_ASYNC])
+if IS_SMALL:
+    small_profile.reduce()
+optional = [] if IS_SMALL else ["multiplex", "keep_alive", *["event_loop"] * IS_ASYNC]
+say(features=["stall", "reuse", *["cancel"] * IS_ASYNC, *optional])
 for line in sys.stdin:
     threading.Thread(target=answer, args=[json.loads(line)], daemon=True).start()

@@ -459,3 +459,67 @@ def test_a_late_drop_leaves_a_name_that_was_given_to_the_same_snapshot_again(
         now.keep(key, 60)
     leasehold._blocking._finish(ask(*calls["DropSnapshot"]))
     assert db.drop_snapshot(key)
+
+
+@pytest.mark.parametrize("serializable", [False, True])
+@pytest.mark.parametrize("first", ["nothing", "get", "failed_lock", "start_ts"])
+def test_any_transaction_may_send_commit(
+    cluster: Cluster, db: leasehold.Client, key: str, first: str, serializable: bool
+) -> None:
+    pb, row = gateway_pb2, key.encode()
+    calls = {
+        "nothing": pb.Request(),
+        "get": pb.Request(get=pb.Get(keys=[row])),
+        "failed_lock": pb.Request(lock=pb.Lock(keys=[pb.LockKey(key=row, equals=b"there")])),
+        "start_ts": pb.Request(start_ts=pb.Empty()),
+    }
+    calls[first].options.CopyFrom(pb.Options(lease_ms=600_000, serializable=serializable, commit_despite_errors=True))
+    with grpc.insecure_channel(cluster.gateway) as channel:
+        method = "/leasehold.v1.Gateway/Transact"
+        transact: Any = channel.stream_stream(method, pb.Request.SerializeToString, pb.Response.FromString)
+        assert list(transact(iter([calls[first], pb.Request(commit=pb.Empty())])))[-1].HasField("committed")
+
+
+def test_only_the_stream_that_a_multiplex_names_goes_on_with_it(
+    cluster: Cluster, db: leasehold.Client, key: str
+) -> None:
+    def open_stream(*after: str) -> tuple[Any, queue.SimpleQueue[gateway_pb2.Fragments | None], str]:
+        outbox = queue.SimpleQueue[gateway_pb2.Fragments | None]()
+        call = multiplex(iter(outbox.get, None), metadata=[("leasehold-multiplex", one) for one in after], timeout=120)
+        return call, outbox, dict(call.initial_metadata()).get("leasehold-multiplex", "")
+
+    def message(request: gateway_pb2.Request) -> gateway_pb2.Fragments:
+        return gateway_pb2.Fragments(fragments=[gateway_pb2.Fragment(stream=1, data=request.SerializeToString())])
+
+    def hold() -> tuple[Any, queue.SimpleQueue[gateway_pb2.Fragments | None], str]:
+        call, outbox, name = open_stream()
+        lock = gateway_pb2.Lock(keys=[gateway_pb2.LockKey(key=key.encode())])
+        outbox.put(message(gateway_pb2.Request(options=gateway_pb2.Options(lease_ms=600_000), lock=lock)))
+        assert next(one for batch in call for one in batch.responses if one.HasField("rows"))
+        return call, outbox, name
+
+    sale = gateway_pb2.Request(writes=[gateway_pb2.Write(key=key.encode(), value=b"ann")], commit=gateway_pb2.Empty())
+    with grpc.insecure_channel(cluster.gateway) as channel:
+        kinds = gateway_pb2.Fragments.SerializeToString, gateway_pb2.Responses.FromString
+        multiplex: Any = channel.stream_stream("/leasehold.v1.Gateway/Multiplex", *kinds)
+        assert open_stream("unknown")[0].code() is grpc.StatusCode.NOT_FOUND
+
+        # What a cancelled stream had still to send is missing.
+        first, _, name = hold()
+        second, outbox, _ = open_stream(name)
+        outbox.put(message(sale))
+        first.cancel()
+        assert not list(second)
+        assert db.get(key) is None
+
+        first, outbox, name = hold()
+        (second, to_second, chosen), (third, to_third, _) = open_stream(name), open_stream(name)
+        to_third.put(message(gateway_pb2.Request(rollback=gateway_pb2.Empty())))
+        outbox.put(gateway_pb2.Fragments(next=chosen))
+        outbox.put(None)
+        assert all(one.HasField("ping") for batch in first for one in batch.responses)
+        to_second.put(message(sale))
+        assert next(one for batch in second for one in batch.responses if not one.HasField("ping")).committed.timestamp
+        to_second.put(None)
+        assert not list(third)
+    assert db.get(key) == b"ann"

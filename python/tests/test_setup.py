@@ -9,6 +9,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -349,3 +350,25 @@ def test_a_first_list_loads_no_library_on_the_loop_that_keeps_leases(theft: Thef
     subprocess.run(
         [sys.executable, "-c", script, theft.folder(has_list=False), theft.client / "revoked.pem"], check=True
     )
+
+
+def test_a_connection_that_fails_as_its_handshake_ends_is_unavailable(theft: Theft) -> None:
+    def serve() -> None:
+        """A record that cannot be read follows its half of the handshake."""
+        with contextlib.suppress(OSError):
+            while True:
+                with listener.accept()[0] as peer:
+                    tls = context.wrap_bio(incoming := ssl.MemoryBIO(), outgoing := ssl.MemoryBIO(), server_side=True)
+                    while not outgoing.pending and incoming.write(peer.recv(65536)):
+                        with contextlib.suppress(ssl.SSLWantReadError):
+                            tls.do_handshake()
+                    peer.sendall(outgoing.read() + b"\x17\x03\x03\x00\x20" + bytes(32))
+                    peer.recv(65536)
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(theft.stolen / "gateway/cert.pem", theft.stolen / "gateway/key.pem")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        with leasehold.Client(address, tls=theft.client) as db, pytest.raises(leasehold.Unavailable):
+            db.get("seat")

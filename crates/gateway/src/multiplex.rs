@@ -13,7 +13,7 @@ use crate::encoded::Encoded;
 use crate::link::Outbox;
 use crate::service::Service;
 use crate::succession::{Entry, Leg};
-use crate::transact::{read_to_end, transact};
+use crate::transact::transact;
 use leasehold::Error;
 use leasehold::limits::MAX_FRAME_BYTES;
 use prost::Message;
@@ -71,7 +71,11 @@ pub async fn multiplex(
         if !next.is_empty() {
             let next =
                 entry.take_successor(&next).ok_or_else(|| Status::unavailable("no stream goes on with this one"))?;
-            tokio::spawn(read_to_end(leg.hand_over(next)));
+            // Some gRPC libraries drop the last responses of a stream that ends while they still write.
+            if leg.inbox.try_next().await?.is_some() {
+                return Err(Status::invalid_argument("a message that has `next` must be its stream's last"));
+            }
+            leg.hand_over(next);
         }
     }
     Ok(())

@@ -37,11 +37,10 @@ impl<R> Leg<R> {
         _ = self.begin.take().map(|begin| begin.send(responses));
     }
 
-    /// Becomes `next`, and gives the inbox that it had.
-    pub fn hand_over(&mut self, next: Leg<R>) -> Streaming<Encoded> {
-        let Leg { inbox, end, .. } = std::mem::replace(self, next);
+    /// Becomes `next`.
+    pub fn hand_over(&mut self, next: Leg<R>) {
+        let Leg { end, .. } = std::mem::replace(self, next);
         _ = self.begin.take().map(|begin| end.send(begin));
-        inbox
     }
 }
 

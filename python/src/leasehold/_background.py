@@ -37,7 +37,7 @@ def loop() -> asyncio.AbstractEventLoop:
 
 
 def is_this_thread() -> bool:
-    return _loops[os.getpid()][1] == _thread.get_ident()
+    return os.getpid() in _loops and _loops[os.getpid()][1] == _thread.get_ident()
 
 
 def _run_loop(started: queue.SimpleQueue[Exception | None]) -> None:

@@ -115,7 +115,10 @@ class Endpoint:
                 if (session := writer.get_extra_info("ssl_object")) is None:
                     return None
                 self.tls.refresh()
-                if not self.tls.accepts(frozenset([certificate := session.getpeercert(binary_form=True)])):
+                # `ssl` refuses to tell once the connection has failed. The read then raises why.
+                with contextlib.suppress(ValueError):
+                    certificate = session.getpeercert(binary_form=True)
+                if certificate and not self.tls.accepts(frozenset([certificate])):
                     return "its certificate has been revoked"
             writer.write(_HTTP2_PREFACE)
             answer = await reader.read(64)

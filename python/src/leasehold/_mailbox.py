@@ -22,6 +22,7 @@ class Mailbox:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop, self._is_woken = loop, False
         self._waiting: collections.deque[tuple[Callable[..., None], Any]] = collections.deque()
+        self._afterwards: dict[Callable[[], None], None] | None = None
         self._ends: tuple[socket.socket, ...] = ()
         self._is_direct = _background.is_this_thread()
         # The default loop of Windows watches no socket, and nothing forks there.
@@ -51,19 +52,35 @@ class Mailbox:
                 self._ends[1].send(b".") if self._ends else self._loop.call_soon_threadsafe(self._work)
         return True
 
+    def afterwards(self, work: Callable[[], None]) -> None:
+        """Only for the loop. Does it once, and in this round, when all else that has come is done."""
+        if self._afterwards is None:
+            work()
+        else:
+            self._afterwards[work] = None
+
     def _work(self) -> None:
         if _process.is_forked():
             return
         if self._ends:
             with contextlib.suppress(BlockingIOError):
                 self._ends[0].recv(64)
-        self._is_woken = False
+        self._is_woken, self._afterwards = False, self._afterwards or {}
         for _ in range(len(self._waiting)):
-            work, arguments = self._waiting.popleft()
-            try:
-                work(*arguments)
-            except Exception as error:
-                self._loop.call_exception_handler({"message": "in the Leasehold client", "exception": error})
+            self._do(*self._waiting.popleft())
+        last, self._afterwards = self._afterwards, None
+        for work in last:
+            self._do(work, ())
+
+    def _do(self, work: Callable[..., None], arguments: Any) -> None:
+        try:
+            work(*arguments)
+        except Exception as error:
+            self._loop.call_exception_handler({"message": "in the Leasehold client", "exception": error})
+        except BaseException:
+            # After a KeyboardInterrupt the loop may run again.
+            self._loop.call_soon(self._work)
+            raise
 
     def __del__(self) -> None:
         for end in self._ends:

@@ -12,6 +12,7 @@ import math
 from typing import TYPE_CHECKING
 
 from leasehold import errors
+from leasehold._mailbox import Mailbox
 from leasehold._stream import Stream, Stuck, now
 from leasehold._wire import Call
 from leasehold.v1 import gateway_pb2 as pb
@@ -32,7 +33,7 @@ _NAME_HEADER = "leasehold-multiplex"
 
 class Multiplex:
     def __init__(self, channel: "Channel") -> None:
-        self.channel, self.loop = channel, asyncio.get_running_loop()
+        self.channel, self.loop, self._mailbox = channel, asyncio.get_running_loop(), Mailbox.here()
         self.is_sealed = False
         """It takes no more streams, and ends with its last."""
         self._streams: dict[int, Stream] = {}
@@ -84,7 +85,7 @@ class Multiplex:
 
     def _allow_write(self) -> None:
         self._may_write = True
-        self._write()
+        self._mailbox.afterwards(self._write)
 
     def _write(self) -> None:
         self._is_due = False
@@ -135,8 +136,8 @@ class Multiplex:
         for response in batch.responses:
             if stream := self._streams.get(response.stream):
                 stream.receive(response)
-        # Its echoes do not wait for the loop's next round.
-        self._write()
+        # So the echo is of the newest ping, and does not wait for the loop's next round.
+        self._mailbox.afterwards(self._write)
 
     async def _read(self) -> errors.Error | None:
         def note_taken() -> None:
