@@ -2,9 +2,11 @@
 
 import time
 
+from cases.tls import HOSTS, Secured, certs
 from harness.balancers import KINDS, start_balancer
 from harness.proxy import Proxy
-from harness.remote import Client, Transaction
+from harness.remote import Client, Transaction, fails
+from harness.servers import eventually
 from harness.world import LONG_MS, World, case, later
 
 
@@ -68,3 +70,22 @@ def it_leaves_a_gateway_that_is_cut_off_although_it_has_only_the_balancers_addre
     for link in links:
         link.cut("requests")
     assert app.run(lambda txn: txn.get(w.key), attempts=2) == "ann"
+
+
+@case(reason=["refusal", "crowd"])
+def a_connection_that_works_is_kept_until_a_new_one_does(w: World, reason: str) -> None:
+    """As while DNS is down."""
+    cluster = Secured(w, ours := certs(w.folder / "ours", *HOSTS))
+    certs(ours, "--role", "client", "--name", "seats", "--prefix", "seat")
+    app = w.client(way := Proxy(cluster.gateway), tls=f"{ours}/seats", timeout_ms=60_000)
+    app.put("seat", "ann")
+    way.refuses, dials = True, way.accepted
+    if reason == "refusal":
+        with fails("forbidden"):
+            app.get("account")
+    watches = [app.watch(prefix="seat") for _ in range(70 if reason == "crowd" else 1)]
+    eventually(lambda: way.accepted > dials)
+    assert app.get("seat") == "ann"
+    way.refuses = False
+    app.put("seat", "bob")
+    assert all(watch.values(1) == ["bob"] for watch in watches)

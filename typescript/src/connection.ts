@@ -43,6 +43,8 @@ export interface Endpoint {
 export class Connection {
   readonly session: Session = new Session(this, () => new Connection(this.endpoint));
   heardAt = -Infinity;
+  /** A call has timed out on it. */
+  isSilent = false;
   readonly #calls = new Set<grpc.Call>();
   /** The calls that may last long. */
   #streams = 0;
@@ -74,6 +76,10 @@ export class Connection {
     const name = isIP(host) && { "grpc.ssl_target_name_override": "gateway.invalid" };
     // Without the scheme, a host called `unix` would be taken for one.
     return (this.#client = new grpc.Client(`dns:///${address}`, credentials, { ...OPTIONS, ...name }));
+  }
+
+  get works(): boolean {
+    return !this.isSilent && this.#client?.getChannel().getConnectivityState(false) === grpc.connectivityState.READY;
   }
 
   /** Proxies allow 100 streams on a connection, and gRPC makes any more wait. */
@@ -116,6 +122,7 @@ export class Connection {
   }
 
   silence(): Unavailable {
+    this.isSilent = true;
     return new Unavailable(`gateway ${this.address} has fallen silent`, { transient: true });
   }
 

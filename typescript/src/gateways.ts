@@ -6,7 +6,7 @@ import { Asking } from "./asking.js";
 import { Connection, type Endpoint } from "./connection.js";
 import { Invalid, Overloaded, Unavailable } from "./errors.js";
 import { clientClosed, mayBeTheGateways } from "./kinds.js";
-import { Countdown, sleep, waitAtMost } from "./time.js";
+import { Countdown, now, sleep, waitAtMost } from "./time.js";
 import { readTlsFolder } from "./tls.js";
 import { refuse, text } from "./values.js";
 
@@ -15,6 +15,8 @@ const FIRST_TRY_MS = 2000;
 export const ROUND_PAUSE_MS = 50;
 const CLOSE_MS = 1000;
 const DIAL_MS = 10_000;
+/** How long new work waits for a new connection, after the old one's gateway has failed it. */
+const MOVE_MS = 1000;
 
 export interface Question<Answer> {
   signal?: AbortSignal;
@@ -44,7 +46,8 @@ export class Gateways {
   /** The one in use comes first. */
   readonly #connections: Connection[];
   readonly #retired = new Set<Connection>();
-  #successor: Connection | undefined;
+  readonly #dials = new Map<Connection, { successor: Connection; ended: Promise<void> }>();
+  #failedAt = -Infinity;
   /** By their latest failures. */
   readonly #setUpWrongly = new Set<Endpoint>();
   readonly #questions = new Set<Promise<unknown>>();
@@ -87,28 +90,42 @@ export class Gateways {
     const connection = this.#connections[0];
     if (this.#closed || !connection) throw clientClosed();
     // Calls that are aborted sooner than they would time out must not keep the client on a dead gateway.
-    connection.expectWord(this.timeoutMs / 2, () => this.moveOn(connection));
-    if (connection.isCrowded && !this.#successor) this.#dialSuccessor(connection);
+    connection.expectWord(this.timeoutMs / 2, () => this.moveOn(connection, connection.silence()));
+    if (connection.isCrowded) this.#dialSuccessor(connection);
     return connection;
   }
 
-  /** A crowded connection is replaced only once the new one works, since its name may no longer resolve. */
-  #dialSuccessor(connection: Connection): void {
-    const successor = (this.#successor = new Connection(connection.endpoint));
-    successor.client.waitForReady(Date.now() + Math.min(this.timeoutMs, DIAL_MS), (failure) => {
-      this.#successor = undefined;
-      if (failure || this.#closed || connection !== this.#connections[0]) {
-        successor.close();
-      } else {
-        this.#connections[0] = successor;
-        this.#retire(connection);
-      }
-    });
+  /** Await `moved` then, so that a call after a failure gets the new connection if that comes soon. */
+  get isMoving(): boolean {
+    return this.#dials.size > 0 && now() < this.#failedAt + MOVE_MS;
   }
 
-  #retire(connection: Connection): void {
+  async moved(): Promise<void> {
+    const dial = this.#connections[0] && this.#dials.get(this.#connections[0]);
+    if (dial) await waitAtMost(this.#failedAt + MOVE_MS - now(), dial.ended);
+  }
+
+  /** A connection that works is replaced only once the new one does, since its name may no longer resolve. */
+  #dialSuccessor(connection: Connection): void {
+    if (this.#dials.has(connection)) return;
+    const successor = new Connection(connection.endpoint);
+    const ended = new Promise<void>((resolve) => {
+      successor.client.waitForReady(Date.now() + Math.min(this.timeoutMs, DIAL_MS), (failure) => {
+        this.#dials.delete(connection);
+        if (failure || !this.#replace(connection, successor)) successor.close();
+        resolve();
+      });
+    });
+    this.#dials.set(connection, { successor, ended });
+  }
+
+  #replace(connection: Connection, successor: Connection): boolean {
+    const place = this.#connections.indexOf(connection);
+    if (place < 0 || this.#closed) return false;
+    this.#connections[place] = successor;
     this.#retired.add(connection);
     connection.retire(() => this.#retired.delete(connection));
+    return true;
   }
 
   /**
@@ -124,9 +141,13 @@ export class Gateways {
     }
     const place = this.#connections.indexOf(connection);
     if (place < 0 || this.#closed) return;
-    this.#connections.splice(place, 1);
-    this.#connections.push(new Connection(connection.endpoint));
-    this.#retire(connection);
+    this.#connections.push(...this.#connections.splice(place, 1));
+    if (!connection.works) {
+      this.#replace(connection, new Connection(connection.endpoint));
+    } else if (!this.#dials.has(connection)) {
+      this.#failedAt = now();
+      this.#dialSuccessor(connection);
+    }
   }
 
   /** Asks each gateway in turn until the timeout. */
@@ -153,7 +174,7 @@ export class Gateways {
     await waitAtMost(CLOSE_MS, Promise.allSettled(this.#questions));
     this.#closed = true;
     for (const connection of [...this.#connections, ...this.#retired]) connection.close();
-    this.#successor?.close();
+    for (const { successor } of this.#dials.values()) successor.close();
     await this.#feeds?.close();
   }
 
@@ -167,6 +188,7 @@ export class Gateways {
     signal?.addEventListener("abort", asking.cancel);
     try {
       for (let tries = 1, refusals = 0; ; tries++) {
+        if (this.isMoving) await this.moved();
         signal?.throwIfAborted();
         const connection = this.current();
         try {
