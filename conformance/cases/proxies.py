@@ -79,11 +79,13 @@ def a_connection_that_works_is_kept_until_a_new_one_does(w: World, reason: str) 
     certs(ours, "--role", "client", "--name", "seats", "--prefix", "seat")
     app = w.client(way := Proxy(cluster.gateway), tls=f"{ours}/seats", timeout_ms=60_000)
     app.put("seat", "ann")
+    watches = [app.watch(prefix="seat")]
     way.refuses, dials = True, way.accepted
     if reason == "refusal":
         with fails("forbidden"):
             app.get("account")
-    watches = [app.watch(prefix="seat") for _ in range(70 if reason == "crowd" else 1)]
+    else:
+        watches += [app.watch(prefix="seat") for _ in range(70)]
     eventually(lambda: way.accepted > dials)
     assert app.get("seat") == "ann"
     way.refuses = False

@@ -7,7 +7,7 @@ import time
 from harness.balancers import start_balancer
 from harness.proxy import Proxy
 from harness.remote import Client, fails, tries
-from harness.servers import MeteredGateway, eventually
+from harness.servers import eventually
 from harness.world import World, case, later
 
 
@@ -246,8 +246,7 @@ def a_name_acknowledges_while_the_application_is_busy(w: World) -> None:
 
 
 def behind(w: World, kind: str) -> Client:
-    gateways = [MeteredGateway(w.spawn, w.cluster.endpoints, "--threads", "2") for _ in range(2)]
-    return w.client(start_balancer(w, kind, gateways))
+    return w.client(start_balancer(w, kind))
 
 
 @case(heavy=True, kind=["haproxy-http", "nginx-with-its-size-limit"])
