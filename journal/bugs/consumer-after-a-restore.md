@@ -15,6 +15,8 @@
 
 The meta group decides all of these, so every client has the fix.
 
+**The same kind.** After `abandon-shard`, with or without `restore --shard`, the name survives and the shard refuses its old place as `too_old`. That needed no change.
+
 **Not chosen.** Putting the names into backups would spare new names their first `too_old`. But old backups lack them, a name may be younger than the backup, and a place in the old feed means nothing in the new one.
 
 **Cost.** On a restored cluster every new name needs a place at its first start, or a `drop-consumer`, for good.

@@ -26,7 +26,7 @@ A client says its own, a gateway says its application's, and a node replaces wha
 | The owner's name is stored, and not a hash | The refusal can then print the very command to run. It costs up to 255 bytes for each named consumer |
 | The URI has its own scheme | 0.4.1 refuses a certificate with an unknown `leasehold:` limit |
 | An operator's certificate is no exception | A mistaken name is likeliest at a shell |
-| A client leaves the owner out of each call until its map has format 8 | So a watch that runs through `finalize` claims its name with its next report. If its map is old and the name has been claimed, it repeats the call with its owner |
+| Before `finalize`, a client with TLS asks for the map's epoch before each call, and leaves the owner out | So a watch that runs through `finalize` claims its name with its next report. The first version trusted the client's map. In an upgrade from 0.4.1, a client that only watched never heard of the new format, and another certificate took its name |
 | The refusal is `invalid` | The first version said `forbidden`, which an application takes for a fault of its gateway, and tries another |
 | A running watch ends at this refusal | It ignored every refused report, and would have run on with no history kept for it |
 | A running process still takes a renewed certificate with another owner | Refusing it would stop nodes, and clients without consumers, when the old one expires |
@@ -35,4 +35,4 @@ A client says its own, a gateway says its application's, and a node replaces wha
 
 **What cannot be fixed.** Two programs with one certificate, or without TLS, look like one that has restarted.
 
-**Tests.** The one above, `a_certificate_with_equal_limits_cannot_move_anothers_consumer`, `an_open_watch_fails_once_its_dropped_name_belongs_to_another`, `a_renewal_has_the_first_owner_whatever_has_become_of_that_certificate` and `every_part_of_a_name_belongs_to_the_first_program_that_claims_one`.
+**Tests.** The one above, `a_client_from_before_finalize_claims_its_names_afterwards`, `a_certificate_with_equal_limits_cannot_move_anothers_consumer`, `an_open_watch_fails_once_its_dropped_name_belongs_to_another`, `a_renewal_has_the_first_owner_whatever_has_become_of_that_certificate` and `every_part_of_a_name_belongs_to_the_first_program_that_claims_one`.

@@ -530,6 +530,38 @@ async fn an_open_watch_fails_once_its_dropped_name_belongs_to_another() {
     assert!(matches!(tokio::time::timeout(PATIENCE, end).await, Ok(Error::Invalid(why)) if why.contains("--renews")));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_from_before_finalize_claims_its_names_afterwards() {
+    let mut shop = Shop::open();
+    let node = shop.cluster.node(0).clone();
+    shop.cluster.kill(0);
+    std::fs::remove_dir_all(&node.dir).unwrap();
+    shop.cluster.restart(0).unwrap();
+    let mut operator = shop.session("operator");
+    let map =
+        ClusterMap { format: 7, ..ClusterMap::new(7, vec![(node.address, String::new())], 1, 1, 600_000).unwrap() };
+    let founding = Founding { map, starts: vec![operator.status().unwrap().start] };
+    let mut command = |command: Command| operator.call(META, Request::Command(command.into())).unwrap();
+    assert_eq!(command(Command::Init(founding)), Response::Done);
+    shop.cluster.wait_until_serving(PATIENCE).unwrap();
+
+    let named = |name: &str| WatchOptions::default().name(name).manual_ack();
+    let (idle, watcher) = (shop.client("client").await, shop.client("client").await);
+    let mut running = watcher.watch_with(.., named("running")).await.unwrap();
+    assert_eq!(command(Command::Finalize(8)), Response::Done);
+    idle.watch_with(.., named("new")).await.unwrap();
+    let mut checkout = shop.checkout().await;
+    checkout.put(SEAT, "ann");
+    checkout.commit().await.unwrap();
+    running.consumer().acknowledge(running.next().await.unwrap().cursor).await.unwrap();
+
+    let other = shop.client("operator").await;
+    for name in ["new", "running"] {
+        let refusal = other.watch_with(.., named(name)).await.err();
+        assert!(matches!(refusal, Some(Error::Invalid(why)) if why.contains("--renews client")), "{name} is unclaimed");
+    }
+}
+
 #[test]
 fn a_renewal_has_the_first_owner_whatever_has_become_of_that_certificate() {
     let dir = tempfile::tempdir().unwrap();

@@ -43,16 +43,32 @@ impl Client {
     /// Makes a consumer's call. Its owner is left out until the cluster can record one.
     pub(super) async fn subscribe(&self, request: Request) -> Result<Response> {
         if let Request::Subscribe(who, step) = &request
-            && !self.map().has(8)
+            && !who.program.0.is_empty()
+            && !self.records_owners().await?
         {
             let who = leasehold_proto::Subscriber { program: Default::default(), ..(**who).clone() };
             match self.call_leader(META, Request::Subscribe(who.into(), *step)).await?.response {
-                // The name has an owner, so this client's map is old.
+                // The upgrade has been finalized meanwhile.
                 Response::OtherOwner(_) => {}
                 response => return Ok(response),
             }
         }
         Ok(self.call_leader(META, request).await?.response)
+    }
+
+    /// Nothing else tells a client that only watches of a `finalize`, and its name would be left for another to claim.
+    async fn records_owners(&self) -> Result<bool> {
+        let map = self.map();
+        if map.has(8) {
+            return Ok(true);
+        }
+        let probed = self.call_leader(META, Request::Probe).await?.response;
+        if matches!(probed, Response::Leader { epoch, .. } if epoch <= map.epoch) {
+            return Ok(false);
+        }
+        let newest = self.call_leader(META, Request::Map).await?.response;
+        self.pool().gather_maps();
+        Ok(matches!(newest, Response::Map(Some(map)) if map.has(8)))
     }
 }
 
