@@ -4,7 +4,7 @@
 
 **Cause.** `If-None-Match` and `If-Match` are all that keeps two writers apart. The manual asked for them, and nothing tried them.
 
-**Fix.** Every backup to S3 first creates an object of its own, and sees each condition fail and hold. That is seven requests.
+**Fix.** Every backup to S3 first creates an object of its own, and sees each condition fail and hold. That is eight requests.
 
 | Option | Why not |
 |---|---|

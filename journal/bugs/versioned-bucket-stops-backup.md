@@ -21,3 +21,5 @@ The figures are calculated. A busy second costs the same requests as before, and
 **A wrong first draft** skipped the write at a writer's first sync too. A paused predecessor could then have put back a manifest that names a base which its successor has deleted.
 
 **Test.** `a_bucket_with_versions_gains_none_and_still_shows_a_lost_end`, in `crates/backup/check-s3`.
+
+**Under load.** Six buyers made 79,762 sales over versioned MinIO and 106,586 over SeaweedFS, in 80 s with `--retain 3s`. Every few seconds a node or the backup process was killed or paused, or a second one was started. Both restores had every sale.

@@ -17,7 +17,7 @@ pub(crate) fn is_probe(name: &str) -> bool {
 }
 
 impl Store {
-    /// Fails unless this process can write, read and rely on conditions. Only an outage is worth repeating it for.
+    /// Fails unless this process can write, read, list and rely on conditions. Only an outage is worth repeating it for.
     pub async fn probe(&self) -> Result<()> {
         match self {
             Store::Bucket(bucket) if bucket.is_s3() => {
@@ -31,12 +31,14 @@ impl Store {
 async fn probe(bucket: &Bucket) -> Result<()> {
     let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
     bucket.create(&name, "first".into()).await?;
-    let tried = try_conditions(bucket, &name).await;
+    let tried = try_out(bucket, &name).await;
     _ = bucket.delete(vec![name]).await;
     tried
 }
 
-async fn try_conditions(bucket: &Bucket, name: &str) -> Result<()> {
+async fn try_out(bucket: &Bucket, name: &str) -> Result<()> {
+    // Listing takes a permission of its own.
+    bucket.has_data_in(name).await?;
     let ignores = |header| format!("the service ignores the condition {header}, which keeps two backups apart");
     ensure!(!bucket.create(name, "second".into()).await?, ignores("If-None-Match"));
     let stale = format!("\"{:032x}\"", 1);
