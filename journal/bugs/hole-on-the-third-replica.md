@@ -39,15 +39,15 @@ All had one cause: something cut the absent replica off from the log without ask
 **Cost.** While a hole waits for an absent node, the others' WALs are not purged, and a parent whose split that node missed stays on it. `drain-node` ends both.
 An exhausted disk gets the log's room back one scrub later. Retiring a damaged segment copies the needed log before it, at up to 64 MiB a second.
 
-## What is open
+## What cannot be mended
 
 A stale copy cannot stand in for the log. Take two runs that differ only in one write to the row during the absence. If the row, and every log entry and change record of that write, is lost on both other replicas,
-all three disks are the same in both runs. So any answer is wrong in one of them. The old store is [kept and named](set-aside-store-deleted.md), and the row fails as damaged.
+all three disks are the same in both runs. So any answer is wrong in one of them. The older copy is [kept and named](../older-copies.md), and the row fails as damaged.
 
-| Trigger | Why it stays | Test, expected to fail |
+| Trigger | Why it stays | Test |
 |---|---|---|
-| On both others, one of the shard's own entries that the absent replica lacks is damaged too. On a nearly full disk, any damage to the WAL does | If it is the row's entry, no copy of that write is left. If the two are different entries, the logs together have it, but a log cannot have a gap, and a damaged segment that is kept costs the node all its logs at a restart. | `damaged_log_entries_cost_no_row_that_an_absent_replica_can_mend` |
-| Both others move or trim, after a scrub that finds nothing, and are damaged afterwards | A log cannot be kept for ever against damage that has yet to happen. | `an_absent_replica_mends_a_child_whose_other_replicas_have_moved` |
+| On both others, one of the shard's own entries that the absent replica lacks is damaged too. On a nearly full disk, any damage to the WAL does | If it is the row's entry, no copy of that write is left. If the two are different entries, the logs together have it, but a log cannot have a gap, and a damaged segment that is kept costs the node all its logs at a restart. | `a_row_whose_last_write_is_lost_with_the_log_is_damaged_and_its_older_copy_is_kept` |
+| Both others move or trim, after a scrub that finds nothing, and are damaged afterwards | A log cannot be kept for ever against damage that has yet to happen. | `a_childs_row_is_damaged_and_its_older_copy_is_kept_once_the_other_replicas_have_moved` |
 
 **A wrong guess.** The second was blamed on the parent, which trimmed its log without hearing of an heir on other nodes. With the parent's log kept, the replica applied the split and the row was still lost:
 the child's logs began at entries 33 and 37, from their snapshots, and it needed entry 29. That change was taken out again.

@@ -13,7 +13,7 @@ A leader with a majority still waits, since a replica can keep only one store as
 
 **Cost.** Format 7. The node has both stores until the rows are given up.
 
-**What is left.** The shard still waits during a split of it, if the replica has a store aside already, or if the rows belong to a shard that was split off since.
-`a_parent_serves_beside_a_dead_node_although_an_old_store_is_kept_for_its_child` is expected to fail.
+**The rest.** The shard still waited during a split of it, if the replica had a store aside already, or if the rows belonged to a shard that was split off since. Now every replica [keeps its older copies](../older-copies.md), however many old stores it has had, so no snapshot waits for them.
+`a_parent_serves_beside_a_dead_node_although_an_old_store_is_kept_for_its_child` tests that.
 
 **Tests.** `a_replica_whose_old_store_is_kept_counts_towards_a_majority`, `a_shard_that_needs_both_of_two_old_stores_serves_and_keeps_them` and `an_old_store_that_is_set_aside_outlasts_restarts_and_a_drain_until_its_rows_are_given_up`.

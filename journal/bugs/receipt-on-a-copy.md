@@ -12,7 +12,7 @@ Both use the question that running receipts have, so no format changes.
 
 **Cost.** After a power cut each replica adds an entry to the meta group's log, and may rejoin up to 0.5 s later. It waits no longer, or a shard with all its disks would need the meta group to free a lock.
 
-**What is left.** The meta group does not answer in that time, or has gone back with the same two disks, as on three nodes. There the disks are just as after a shutdown and a power cut with no commit in between,
-from which the cluster must start by itself. Only doing without receipts would help, and every reboot beside a dead node would then need an operator.
+**The rest.** The meta group may not answer in that time, or may have gone back with the same two disks, as on three nodes. A node now [recognises a copy of its files](../copied-folders.md), and uses no receipt on one.
+With snapshots of whole disks, all is just as after a shutdown and a power cut with no commit in between, from which the cluster must start by itself. No design can tell those apart.
 
-**Tests.** The first two in `raft_nodes/look_alikes.rs`, of which the second is expected to fail. The seeds keep to one bad disk.
+**Tests.** `a_meta_group_on_other_nodes_remembers_that_a_receipt_was_used_on_a_copy`, and the first in `raft_nodes/copied_folders.rs`.

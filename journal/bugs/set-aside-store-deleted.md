@@ -20,10 +20,10 @@ The last case lost promised data: a named snapshot from before the change needs 
 
 **Tests.** `a_store_that_is_set_aside_outlasts_its_errors_until_its_rows_are_given_up` and the three after it in `lost_ranges.rs`. All four failed first.
 
-## What is open
+## Stores that could not be set aside
 
-Earlier versions of changed rows still go with a store that cannot be set aside for them: one that has missed the split which took those rows, or whose replica has another aside already.
-`a_parents_old_store_is_kept_for_an_earlier_version_of_a_childs_row` is expected to fail.
+Earlier versions of changed rows still went with a store that had missed the split which took those rows, or whose replica had another aside already. Every store is now [cut down to its older copies](../older-copies.md) before it is deleted, which replaced the fixes above for stores that cannot be read or forked.
+`a_parents_old_store_is_kept_for_an_earlier_version_of_a_childs_row` and `a_replica_that_keeps_older_copies_keeps_those_of_a_second_absence_too` test that.
 
 **A failed attempt.** The leader withheld its snapshot there, as it does for rows that may be current. The replica then stayed behind in both halves, and the split never ended, as the story `a_child_inherits_a_lost_row` showed.
 One more dead node would have stopped two shards, for versions that no call can read.

@@ -8,7 +8,6 @@ Its old store is set aside, and still had the deleted value 55 s after the delet
 **Cause.** The whole store is set aside, not only the damaged ranges. It applies no further entry, so it takes the row to be live, and no purge erases it.
 `poll_replaced` keeps the store until its ranges are mended or given up. Since 34d8f097 it does so also for the last copy of an overwritten version, even after that version's history has ended.
 
-**No fix was tried.** It was found minutes before the release's freeze, and a mistake here would delete a last copy. A fix would keep only the ranges that the other replicas lack.
+**Fix.** Once that store has given all that can be used, it is [cut down to the lost rows](../older-copies.md). It stays whole only while an absent node may have the log that reaches it, or the change log that vouches for it.
 
-**Test.** `a_store_that_is_set_aside_keeps_no_deleted_row_outside_the_damage` is expected to fail. The simulator has no table files to purge, so it shows the cause:
-three history windows after the delete, the row is still live in the old store. In its control, the range is given up and the row goes.
+**Tests.** `a_store_that_is_set_aside_keeps_no_deleted_row_outside_the_damage` in the simulator, and `an_old_store_is_cut_down_to_the_lost_rows_through_crashes_and_those_go_once_they_are_given_up`, which searches real nodes' files.

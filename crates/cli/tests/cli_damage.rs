@@ -7,7 +7,7 @@ mod server_support;
 use cli_support::{Site, Talk, eventually};
 use damage_support::{LARGE, ROWS, SMALL, key, listing, scattered, sparing_last_copies, value};
 use leasehold_check::chaos::disks;
-use leasehold_local::Process;
+use leasehold_local::{Options, Process};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde_json::json;
@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 #[test]
 fn scrub_succeeds_only_once_it_has_seen_every_replica() {
@@ -203,6 +204,62 @@ fn nothing_is_given_up_that_a_node_which_is_down_may_have() {
     site.scrub();
     site.cluster.kill(2);
     site.assert_has_all_orders();
+}
+
+/// Node 2 is older than every log and than the history, so nothing shows that its copies are current.
+#[test]
+fn an_old_store_is_cut_down_to_the_lost_rows_through_crashes_and_those_go_once_they_are_given_up() {
+    let node_args = vec!["--checkpoint-kib=64".into(), "--purge-within=3s".into()];
+    let history = Some(Duration::from_secs(2));
+    let mut site = Site::with(|options| Options { nodes: 3, shards: 1, node_args, history, ..options });
+    site.write((0..ROWS).map(|row| (key(row), value(row))));
+    site.flush();
+    let has = |site: &Site, node, row: usize| !site.places(node, &format!("[{row:04}]")).is_empty();
+    let shard_at = |site: &Site, node: usize| {
+        let session = leasehold_net::Session::open(&site.cluster.node(node).address, None, Duration::from_secs(30));
+        session.ok()?.status().ok()?.replicas.into_iter().find(|it| it.group == 0)
+    };
+    let missed = shard_at(&site, 2).unwrap().last_index + 10;
+    site.cluster.kill(2);
+    let deleted = [300, 951];
+    deleted.iter().for_each(|&row| _ = site.ok(&["delete", &key(row)]));
+    let is_outrun = || {
+        site.write([("z-padding".into(), "-".repeat(300_000))].into_iter());
+        let is_past = |node| shard_at(&site, node).unwrap().first_index > missed;
+        (0..2).all(|node| is_past(node) && !deleted.iter().any(|&row| has(&site, node, row)))
+    };
+    eventually(is_outrun, |&it| it);
+    assert!(deleted.iter().all(|&row| has(&site, 2, row)));
+    site.damage(&[vec![LARGE, SMALL], vec![LARGE, SMALL], vec![]]);
+
+    // It is killed whenever it has one more store than ever before.
+    let stores = |site: &Site| fs::read_dir(site.cluster.node(2).dir.join("stores")).unwrap().count();
+    let (mut most, began) = (stores(&site), Instant::now());
+    while deleted.iter().any(|&row| has(&site, 2, row)) {
+        assert!(began.elapsed() < Duration::from_secs(120), "the old store keeps a deleted row");
+        for _ in 0..100 {
+            if most < 6 && stores(&site) > most {
+                most += 1;
+                site.cluster.kill(2);
+                site.cluster.restart(2).unwrap();
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+    let older = format!("{} has older copies", site.cluster.node(2).address);
+    for _ in 0..2 {
+        eventually(
+            || shard_at(&site, 2),
+            |it| it.as_ref().is_some_and(|it| it.is_current && it.integrity.older_copy.is_some()),
+        );
+        eventually(|| site.ok(&["status"]), |status| status.contains(&older));
+        site.cluster.kill(2);
+        assert!(has(&site, 2, LARGE) && has(&site, 2, SMALL), "the last copy is gone");
+        site.cluster.restart(2).unwrap();
+    }
+    assert_eq!(site.report(&["get", &key(SMALL)])["kind"], "damaged");
+    eventually(|| site.run(&["abandon-range", "--shard", "0", "--yes"]), |ran| ran.code == 0);
+    eventually(|| (stores(&site), has(&site, 2, LARGE) || has(&site, 2, SMALL)), |&left| left == (2, false));
 }
 
 #[test]

@@ -34,6 +34,45 @@ fn an_orderly_reboot_needs_no_operator_and_a_power_cut_does() {
     assert!(status.code == 1 && status.out.contains("waits to hear from"), "{status:?}");
 }
 
+fn copy(from: &std::path::Path, to: &std::path::Path) {
+    assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn two_old_copies_of_folders_wait_for_an_operator_and_three_copies_do_not() {
+    let mut site = Site::start(3, 1);
+    put(&site, "seat/1");
+    let dirs = [0, 1, 2].map(|node| site.cluster.node(node).dir.clone());
+    let swap = |node: usize| {
+        let [own, other, spare] = ["", "other", "spare"].map(|it| dirs[node].with_extension(it));
+        [(&own, &spare), (&other, &own), (&spare, &other)]
+            .iter()
+            .for_each(|(from, to)| std::fs::rename(from, to).unwrap());
+    };
+    let restart_on_the_others = |site: &mut Site, swapped: &[usize]| {
+        (0..3).for_each(|node| site.cluster.kill(node));
+        swapped.iter().copied().for_each(swap);
+        (0..3).for_each(|node| boot(site, node));
+    };
+    (0..3).for_each(|node| site.cluster.kill(node));
+    dirs.iter().for_each(|dir| copy(dir, &dir.with_extension("other")));
+    restart_on_the_others(&mut site, &[0, 1, 2]);
+    put(&site, "seat/2");
+    eventually(|| site.run(&["status"]), |ran| ran.code == 0 && !ran.out.contains("recovering"));
+
+    // Nodes 0 and 1 sell a seat that their backups lack.
+    (0..3).for_each(|node| site.cluster.kill(node));
+    for node in [0, 1] {
+        std::fs::remove_dir_all(dirs[node].with_extension("other")).unwrap();
+        copy(&dirs[node], &dirs[node].with_extension("other"));
+        site.cluster.restart(node).unwrap();
+    }
+    put(&site, "seat/3");
+    restart_on_the_others(&mut site, &[0, 1]);
+    let status = eventually(|| site.run(&["status"]), |ran| ran.code == 0 || ran.out.contains("are copies"));
+    assert!(status.code == 1 && status.out.contains("--intact"), "{status:?}");
+}
+
 #[test]
 fn a_power_cut_needs_no_operator_while_the_meta_group_has_a_majority() {
     let mut site = Site::start(5, 4);

@@ -5,13 +5,16 @@
 
 use crate::error::At;
 use crate::file;
+use leasehold_core::node::disk::FolderId;
 use leasehold_core::rows::StoreError;
 use leasehold_proto::format::{Format, NEWEST, OLDEST};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
 
 /// The format is in a file's name, where no damage to contents can change it.
 const FORMAT_PREFIX: &str = "leasehold-format-";
@@ -32,6 +35,8 @@ pub enum OpenError {
 
 pub struct Folder {
     pub path: PathBuf,
+    /// That of its format file, which is only ever renamed.
+    pub id: FolderId,
     lock: File,
     pub format: Arc<FormatFile>,
 }
@@ -90,8 +95,11 @@ impl Folder {
             }
         };
         let file = File::open(format_path(&path, format)).map_err(unusable)?;
+        let about = file.metadata().map_err(unusable)?;
+        let born = about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        let id = FolderId { inode: about.ino(), born: born.map(|it| it.as_nanos() as u64) };
         let format = FormatFile { folder: path.clone(), named: format.into(), wanted: format.max(OLDEST).into(), file };
-        Ok(Folder { path, lock, format: format.into() })
+        Ok(Folder { path, id, lock, format: format.into() })
     }
 }
 
@@ -127,6 +135,28 @@ impl FormatFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_is_the_same_after_it_is_renamed_and_raised_and_a_copy_is_not() {
+        let root = tempfile::tempdir().unwrap();
+        let [first, renamed, copy] = ["first", "renamed", "copy"].map(|name| root.path().join(name));
+        let folder = Folder::claim(&first).unwrap();
+        folder.format.raise(NEWEST);
+        folder.format.settle().unwrap();
+        let id = folder.id;
+        drop(folder);
+        fs::rename(&first, &renamed).unwrap();
+        assert_eq!(Folder::claim(&renamed).unwrap().id, id);
+        assert!(std::process::Command::new("cp").arg("-a").args([&renamed, &copy]).status().unwrap().success());
+        assert!(Folder::claim(&copy).unwrap().id.differs_from(id));
+    }
+
+    #[test]
+    fn a_birth_time_tells_a_reused_inode_and_a_missing_one_tells_nothing() {
+        let id = |inode, born| FolderId { inode, born };
+        assert!(id(1, Some(5)).differs_from(id(1, Some(6))) && id(1, None).differs_from(id(2, None)));
+        assert!(!id(1, Some(5)).differs_from(id(1, None)) && !id(1, None).differs_from(id(1, None)));
+    }
 
     #[test]
     fn a_copy_of_the_descriptor_does_not_keep_a_folder_locked() {

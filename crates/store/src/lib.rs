@@ -119,7 +119,7 @@ impl DataFolder {
             space.clone(),
             reporter.clone(),
         )?;
-        recovered.stores = stores.list()?;
+        (recovered.stores, recovered.folder) = (stores.list()?, folder.id);
         if recovered.node.is_none() && recovered.stores.is_empty() {
             folder.format.reset()?;
         }

@@ -128,7 +128,7 @@ impl Site {
     }
 
     /// A compaction may have made a copy.
-    fn places(&self, node: usize, text: &str) -> Vec<(PathBuf, u64)> {
+    pub fn places(&self, node: usize, text: &str) -> Vec<(PathBuf, u64)> {
         let find = |file: PathBuf| {
             let at = fs::read(&file).ok()?.windows(text.len()).position(|bytes| bytes == text.as_bytes())?;
             Some((file, at as u64))

@@ -62,7 +62,7 @@ struct Hosts {
 }
 
 impl Hosts {
-    fn new(map: &ClusterMap, health: &Health, usage: &Usage) -> Hosts {
+    fn new(map: &ClusterMap, health: &Health, usage: &Usage, arrived: &[Move]) -> Hosts {
         let (mut zones, mut by_id) = (FxHashMap::from_iter([("", 0)]), FxHashMap::default());
         for &NodeInfo { id, ref zone, draining, .. } in &map.nodes {
             let next = zones.len();
@@ -75,7 +75,7 @@ impl Hosts {
         for id in map.groups().flat_map(|group| staying_replicas(map, group)) {
             by_id.entry(id).and_modify(|host| host.load += 1);
         }
-        for under_way in &map.moves {
+        for under_way in map.moves.iter().filter(|it| !arrived.contains(it)) {
             by_id.entry(under_way.to).and_modify(|host| host.expect(room_for(usage, under_way.group)));
             by_id.entry(under_way.from).and_modify(|host| host.needs_relief = false);
         }
@@ -152,7 +152,8 @@ impl Host {
 }
 
 /// Starts the moves that are due. Repairs come first, and balance waits until all nodes are well or given up.
-pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage) {
+/// The moves that have `arrived` may wait for an operator, so they hold up no other group's.
+pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage, arrived: &[Move]) {
     let epoch = map.epoch + 1;
     // A node that is drained may answer and yet take no copy, as when its disk hangs.
     let is_drained = |id| map.nodes.iter().any(|node| node.id == id && node.draining);
@@ -161,7 +162,7 @@ pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage) {
             (doomed.from, doomed.epoch) = (doomed.to, epoch);
         }
     }
-    let (mut hosts, most) = (Hosts::new(map, health, usage), map.moves.len() + MOVES_IN_PASS);
+    let (mut hosts, most) = (Hosts::new(map, health, usage, arrived), map.moves.len() + MOVES_IN_PASS);
     let mut moving: BTreeSet<GroupId> = map.moves.iter().map(|under_way| under_way.group).collect();
     moving.extend(pinned_groups(map));
     for repairing in [true].into_iter().chain((health.silent == health.dead).then_some(false)) {
@@ -209,7 +210,7 @@ mod tests {
     }
 
     fn plan(map: &mut ClusterMap, health: &Health) {
-        super::plan(map, health, &usage(map, |_| 100_000));
+        super::plan(map, health, &usage(map, |_| 100_000), &[]);
     }
 
     fn cluster(zones: &[&str], shards: u32) -> ClusterMap {
@@ -230,7 +231,7 @@ mod tests {
     fn settle_on_disks(map: &mut ClusterMap, health: &Health, size: fn(NodeId) -> u64) {
         for _ in 0..200 {
             let before = map.clone();
-            super::plan(map, health, &usage(map, size));
+            super::plan(map, health, &usage(map, size), &[]);
             assert!(map.is_valid());
             if *map == before && map.moves.is_empty() {
                 return;

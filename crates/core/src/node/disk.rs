@@ -76,6 +76,22 @@ pub struct Recovered {
     pub replicas: Vec<RecoveredReplica>,
     /// Every store that exists, even in part.
     pub stores: Vec<StoreId>,
+    pub folder: FolderId,
+}
+
+/// What tells a folder from a copy of its files. Renaming it keeps this, and so does a snapshot of the whole disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FolderId {
+    /// Of one file that is never replaced. The device's number may change at a boot, so that does not count.
+    pub inode: u64,
+    /// When that file was made, in nanoseconds since 1970, if the file system says.
+    pub born: Option<u64>,
+}
+
+impl FolderId {
+    pub fn differs_from(self, other: FolderId) -> bool {
+        self.inode != other.inode || self.born.zip(other.born).is_some_and(|(one, other)| one != other)
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -101,6 +101,8 @@ pub struct Node {
     after_sync: VecDeque<(u64, ReplyTo)>,
     /// Stores that no record names, and the log write that said so.
     orphans: Vec<(u64, StoreId)>,
+    /// On the first reactor.
+    folder: disk::FolderId,
     maps: map_history::MapHistory,
     early: split::Early,
     /// The layout of the last map that it has made its replicas follow.

@@ -1,5 +1,6 @@
 //! The bytes that a node keeps on its disk. Each kind starts with its format.
 
+use super::disk::FolderId;
 use super::raft::{Bond, Known, LoggedBoot};
 use super::transport::message::MAX_NUMBER;
 use crate::format::{self, Stored};
@@ -26,6 +27,8 @@ pub(super) struct NodeRecord {
     pub map: ClusterMap,
     /// If it was there when the cluster was created. The meta group's log starts from that map.
     pub founding: Option<Founding>,
+    /// The one that this was written to.
+    pub folder: Since<8, Option<FolderId>>,
 }
 
 impl NodeRecord {
@@ -36,7 +39,8 @@ impl NodeRecord {
 
 impl From<NodeRecordV2> for NodeRecord {
     fn from((id, map, founding): NodeRecordV2) -> NodeRecord {
-        NodeRecord { id, map: map.into(), founding: founding.map(|(map, starts)| Founding { map: map.into(), starts }) }
+        let founding = founding.map(|(map, starts)| Founding { map: map.into(), starts });
+        NodeRecord { id, map: map.into(), founding, folder: Since(None) }
     }
 }
 
@@ -119,6 +123,8 @@ pub(super) struct ReplicaRecord {
     pub proposed: Vec<Members>,
     pub logged_boot: Since<7, Option<LoggedBoot>>,
     pub checked: Since<8, Checked>,
+    /// It has started on a copy of its folder, and its group has yet to commit with it.
+    pub is_copy: Since<8, bool>,
     /// It follows the fields above, since version 3.
     #[serde(skip)]
     pub bond: Option<Bond>,
@@ -170,6 +176,7 @@ impl ReplicaRecord {
             proposed: Vec::new(),
             logged_boot: Since(None),
             checked: Since::default(),
+            is_copy: Since(false),
             bond: None,
             incarnations: Vec::new(),
             was_rejoining: false,

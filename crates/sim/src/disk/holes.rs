@@ -98,6 +98,26 @@ impl Files {
         });
     }
 
+    /// The versions of rows that damage has taken, and that no mend has brought back.
+    pub fn lost_versions(&self) -> impl Iterator<Item = &Put> {
+        self.damage.hidden.iter().filter(|put| put.space == Space::Rows && self.lacks(put) && !self.has(put))
+    }
+
+    /// Whether that version reads, at least until any damage there is found.
+    pub fn has(&self, put: &Put) -> bool {
+        let versions = self.open.rows.0[put.space as usize].get(&put.key);
+        versions.is_some_and(|it| it.get(&put.space.version(&put.value)) == Some(&put.value))
+    }
+
+    pub fn is_rotting(&self, put: &Put) -> bool {
+        self.damage.rot.iter().any(|rot| rot.range.contains(part_of(put), &put.key))
+    }
+
+    /// Whether it has a hole there.
+    pub fn lacks(&self, put: &Put) -> bool {
+        self.damage.holes.find(part_of(put), &put.key).is_some()
+    }
+
     /// The disk reads again what it could not.
     pub(super) fn heal(&mut self) {
         let Damage { holes, mut hidden, .. } = std::mem::take(&mut self.damage);

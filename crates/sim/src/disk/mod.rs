@@ -8,6 +8,7 @@ mod store;
 mod tables;
 
 pub use holes::Rot;
+pub use store::Files;
 
 use crate::time::{Micros, NEVER};
 use leasehold_core::node::disk::*;
@@ -18,7 +19,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
-use store::{Files, MemoryStore};
+use store::MemoryStore;
 
 /// The node holds one handle on the medium, and the simulator another.
 #[derive(Clone)]
@@ -33,8 +34,10 @@ pub struct Medium {
     /// Those that have become durable, and the verdicts that have been applied, likewise.
     pub synced: Vec<(GroupId, Entry)>,
     pub applied: Vec<Put>,
+    /// The stores that have been deleted, likewise.
+    pub destroyed: Vec<(GroupId, Files)>,
     /// The most that a store's writes take to become visible.
-    store_lag: Micros,
+    pub store_lag: Micros,
     pub stores_stalled: bool,
     /// A store that is forked fails before it is durable.
     pub spoils_forks: bool,
@@ -45,6 +48,8 @@ pub struct Medium {
     pub purged_through: BTreeMap<GroupId, u64>,
     /// What each store has yet to flush, besides the writes that it does not show yet.
     pub unflushed_bytes: usize,
+    /// This group's stores have so much that it applies nothing.
+    pub backlogged: Option<GroupId>,
     pub is_nearly_full: bool,
     /// How many faults have left it no room even for deletions.
     pub spent: usize,
@@ -67,9 +72,11 @@ pub struct Tmpfs {
     meta_notes: BTreeMap<(u64, NodeId), Option<u64>>,
 }
 
-/// A node's data folder. A clone of it is a backup.
+/// A node's data folder. A clone of it is a snapshot of the disk.
 #[derive(Clone, Default)]
 pub struct Folder {
+    /// A copy of its files has another.
+    pub inode: u64,
     /// Zero until it is raised.
     pub format: Format,
     pub log: Log,
@@ -220,6 +227,7 @@ impl MemoryDisk {
             written: Vec::new(),
             synced: Vec::new(),
             applied: Vec::new(),
+            destroyed: Vec::new(),
             store_lag,
             stores_stalled: false,
             spoils_forks: false,
@@ -227,6 +235,7 @@ impl MemoryDisk {
             doomed_through: BTreeMap::new(),
             purged_through: BTreeMap::new(),
             unflushed_bytes: 0,
+            backlogged: None,
             is_nearly_full: false,
             spent: 0,
             free_bytes: u64::MAX,
@@ -252,14 +261,20 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn recover(&mut self) -> Result<Recovered, StoreError> {
-        let Folder { log, stores, .. } = &self.medium().folder;
+        let Folder { log, stores, inode, .. } = &self.medium().folder;
         let replicas = log.records.iter().map(|(&group, record)| RecoveredReplica {
             group,
             record: record.clone(),
             last_index: log.entries.get(&group).and_then(VecDeque::back).map(|entry| entry.index),
         });
         let (replicas, stores) = (replicas.collect(), stores.keys().copied().collect());
-        Ok(Recovered { position: log.position, node: log.node.clone(), replicas, stores })
+        Ok(Recovered {
+            position: log.position,
+            node: log.node.clone(),
+            replicas,
+            stores,
+            folder: FolderId { inode: *inode, born: None },
+        })
     }
 
     fn format(&self) -> Format {
@@ -346,7 +361,8 @@ impl Disk for MemoryDisk {
     fn destroy(&mut self, id: StoreId) {
         let mut medium = self.medium();
         if medium.stopped.is_none() {
-            medium.folder.stores.remove(&id);
+            let files = medium.folder.stores.remove(&id);
+            medium.destroyed.extend(files.map(|files| (id.group, files)));
         }
     }
 

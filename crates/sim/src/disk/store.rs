@@ -324,7 +324,8 @@ impl Store for MemoryStore {
             Job::Write(puts) => puts.iter().map(|put| put.key.len() + put.value.len()).sum(),
             _ => 0,
         };
-        let unflushed = self.disk.medium().unflushed_bytes;
+        let is_backlogged = self.disk.medium().backlogged == Some(self.id.group);
+        let unflushed = if is_backlogged { 1 << 30 } else { self.disk.medium().unflushed_bytes };
         unflushed + self.with(|files, _| files.open.jobs.iter().map(bytes).sum::<usize>())
     }
 }

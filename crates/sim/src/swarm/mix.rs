@@ -261,6 +261,7 @@ impl Mix {
         // History is collected only after some seconds of peace, so some runs are long and sparse.
         let stretch = pick(rng, &[1, 1, 1, 1, 1, 1, 1, 3]);
         let setup = Setup {
+            copies_files: true,
             nodes: pick(rng, &[3, 3, 3, 3, 4, 4, 5, 9]),
             shards: pick(rng, &[1, 2, 2, 3, 3, 4]),
             history_ms: pick(rng, &[1_000, 3_000, 6_000, DEFAULT_HISTORY_MS]),

@@ -50,6 +50,8 @@ pub(super) struct Copies {
     pub bad: bool,
     /// It has had no proof, and has not caught up.
     pub doubted: bool,
+    /// The folder is a copy of files, and the node has not caught up.
+    pub copied: bool,
 }
 
 impl World {
@@ -65,7 +67,8 @@ impl World {
         if power || matches!(damage, Some(Damage::Moved | Damage::Replaced | Damage::MovedBack)) {
             self.timeline.begin(Trouble::Boot(node), self.now);
         }
-        let server = self.server(node);
+        let copies_files = self.setup.copies_files && self.now.is_multiple_of(2);
+        let (now, server) = (self.now, self.server(node));
         let (copies, clock, medium) = (&mut server.copies, &mut server.process.clock, &mut *server.disk.medium());
         medium.crash();
         if power {
@@ -98,6 +101,9 @@ impl World {
                 }
             }
             Damage::Undone => medium.folder = replaced,
+        }
+        if matches!(damage, Damage::Old | Damage::Moved) && copies_files {
+            (medium.folder.inode, copies.copied) = (now, true);
         }
     }
 
@@ -174,9 +180,11 @@ impl World {
         true
     }
 
-    /// Whether the group may rightly wait for an operator: one of its own disks is bad, and a second has no proof.
+    /// Whether the group may rightly wait for an operator: one of its own disks is bad, and a second has no proof. Or two
+    /// are copies.
     pub fn may_need_operator(&self, group: GroupId) -> bool {
         let copies = || self.timeline.hosts(group).map(|node| &self.servers[node as usize - 1].copies);
         copies().any(|it| it.bad) && copies().filter(|it| it.doubted).count() >= 2
+            || copies().filter(|it| it.copied).count() >= 2
     }
 }

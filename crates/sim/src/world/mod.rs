@@ -11,6 +11,7 @@ mod cold_rows;
 mod consumer;
 mod fault;
 mod handing_on;
+mod last_copies;
 mod links;
 mod machine;
 mod reactors;
@@ -68,11 +69,14 @@ pub struct Setup {
     /// How far a node's clock may be from the true speed, in parts per million.
     pub drift: u64,
     pub upgrade: Upgrade,
+    /// Half of the folders that move or go back are copies of files. The others are snapshots of the disk.
+    pub copies_files: bool,
 }
 
 impl Default for Setup {
     fn default() -> Setup {
         Setup {
+            copies_files: false,
             nodes: 3,
             shards: 3,
             history_ms: DEFAULT_HISTORY_MS,

@@ -226,6 +226,7 @@ impl World {
         }
         let deadline = server.process.clock.when(deadline).min(server.cold_rows.next_due());
         self.witness_writes(id);
+        self.witness_deletions(id);
         self.send_outputs(id, outputs);
         self.start_sync(id);
         self.check_mended(id);
@@ -407,7 +408,7 @@ impl World {
         if mending > 0 && self.now >= mending_since + NEWS && self.is_whole(node) {
             self.note(format_args!("n{node} # is whole"));
             let copies = &mut self.server(node).copies;
-            (copies.bad, copies.doubted) = (false, false);
+            (copies.bad, copies.doubted, copies.copied) = (false, false, false);
             for _ in 0..std::mem::take(&mut self.server(node).mending) {
                 self.timeline.end(Trouble::Node(node), self.now - NEWS + RECOVERY);
             }

@@ -529,6 +529,16 @@ fn a_dead_machine_of_a_damaged_shard_is_replaced() {
         }
         cluster.pass(2_000);
         drain(&mut cluster);
+        if is_dead {
+            // It loses its vote, but nobody knows that it lacks the row too.
+            cluster.wait_for(30_000, |cluster| {
+                cluster.replica(4, SHARD).is_some_and(|it| it.voters.len() == 3 && !it.voters.contains(&1))
+            });
+            cluster.pass(5_000);
+            assert!(matches!(cluster.command(3, Command::RemoveNode { node: 1 }), Some(Response::Invalid(_))));
+            let lost = cluster.replica(2, SHARD).unwrap().integrity.lost_ranges.remove(0);
+            assert_eq!(ask(&mut cluster, SHARD, Request::Command(Command::GiveUp(lost).into())), Some(Response::Done));
+        }
         await_removal(&mut cluster);
         cluster.kill(2);
         let stored = cluster.host(4).disk.medium().rows(SHARD);

@@ -6,7 +6,7 @@ use leasehold_core::node::{Event, Expected};
 use leasehold_proto::{ClusterName, Command, Founding, Response, format::New};
 
 /// Node 3 is down. Node 2 rejoins by its receipt, on a copy of its folder, and sells a seat with node 1. Then that one's disk
-/// goes back, and node 2 starts on its original folder, at first so many times alone.
+/// goes back, and node 2 starts on its original folder, at first so many times alone. All are snapshots of whole disks.
 fn use_a_receipt_on_a_copy(mut cluster: Cluster, lone_starts: usize) {
     cluster.pass(500);
     cluster.kill(3);
@@ -86,12 +86,6 @@ fn a_meta_group_on_other_nodes_remembers_that_a_receipt_was_used_on_a_copy() {
     for lone_starts in [0, 2] {
         (0..8).for_each(|seed| use_a_receipt_on_a_copy(Cluster::with_nodes(seed, 6, 1), lone_starts));
     }
-}
-
-#[test]
-#[should_panic(expected = "the sold seat is free")]
-fn a_receipt_that_was_used_on_a_copy_loses_nothing_although_every_witness_goes_back() {
-    use_a_receipt_on_a_copy(Cluster::new(1), 0);
 }
 
 fn dial_from_both(old: &mut Cluster, new: &mut Cluster) {

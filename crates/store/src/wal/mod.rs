@@ -94,7 +94,7 @@ impl Wal {
             position: tail.last.map(|head| head.position),
             node: index.node.clone(),
             replicas: index.replicas.iter().map(replica).collect(),
-            stores: Vec::new(),
+            ..Recovered::default()
         };
         let shared = Arc::new(Shared {
             folder: folder.into(),

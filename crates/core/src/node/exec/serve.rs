@@ -342,6 +342,7 @@ impl Executor {
             Work::Receipt(question) => _ = self.with_machine(io, raft, |machine, cx| machine.witness(cx, *question)),
             Work::Moved(done) if io.is_one_of_many() => _ = self.serving_meta().map(|meta| meta.moved_among_many(done)),
             Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
+            Work::Arrived(format::New(held)) => _ = self.serving_meta().map(|meta| meta.arrived(held)),
             Work::Split(step) => self.take_step_of_split(io, raft, step),
             Work::DiskNearlyFull => _ = self.serving_meta().map(|meta| meta.disk_nearly_full(io.now)),
             Work::Timestamp { .. } if raft.group != META => {}

@@ -145,10 +145,16 @@ impl Executor {
     /// ended without this node.
     pub fn inherit(&mut self, io: &mut Io, raft: &mut Consensus, birth: &ReplicaRecord, fork: Fork) {
         let (at, is_empty) = (birth.terms[0], raft.log_end() == LogEnd::default());
-        if self.state.is_ok() || raft.log().base() != at && !is_empty {
+        let has_holes = self.opened().is_some_and(|own| !own.store.holes().is_empty());
+        if !has_holes && (self.state.is_ok() || raft.log().base() != at && !is_empty) {
             return fork.discard(io);
         }
-        let Fork { id, store, shard, written, need } = fork;
+        let Fork { id, mut store, shard, written, need } = fork;
+        if has_holes {
+            // The parent is about to drop these rows.
+            store.set_logged(at);
+            return io.stores.retire_unsaved(id, (store, need));
+        }
         let mut state = State::new(io, shard, store, at, 0);
         let header = record::encode(&CheckpointHeader { cluster: io.map.cluster, group: id.group, at });
         let pieces = std::iter::once(header).chain(state.machine.checkpoint().0);

@@ -38,13 +38,10 @@ pub enum End {
         outdated: RangeSet,
         is_cut: bool,
     },
-    /// The peer's store is of the old entry `at`, and nothing shows that its `rows` are still current. It has no hole in
-    /// `readable`.
+    /// The peer's store is old, and nothing shows that its `rows` are still current.
     Unproven {
         ranges: RangeSet,
         rows: RangeSet,
-        readable: RangeSet,
-        at: LogEnd,
     },
     Failed,
 }
@@ -209,7 +206,7 @@ impl Fetch {
                     raft.others(io).into_iter().for_each(|id| io.test_link(id));
                 }
             }
-            Stage::Fetched if self.survey.is_some() => return Poll::Ready(Ok(self.end(at))),
+            Stage::Fetched if self.survey.is_some() => return Poll::Ready(Ok(self.end())),
             Stage::Fetched if state.applied() < at.index || state.logged() < at.index => {}
             Stage::Fetched if !self.is_verified => return Poll::Ready(Ok(End::Failed)),
             Stage::Fetched => {
@@ -219,7 +216,7 @@ impl Fetch {
             }
             Stage::Committing => {
                 io.poll_soon(raft.group);
-                return self.mend.poll().map_ok(|()| self.end(at));
+                return self.mend.poll().map_ok(|()| self.end());
             }
             Stage::Waiting(_) | Stage::Proving(..) => {}
         }
@@ -273,7 +270,7 @@ impl Fetch {
         survey.rows_in_holes.extend(batch.puts.last().map(of_row));
     }
 
-    fn end(&mut self, at: LogEnd) -> End {
+    fn end(&mut self) -> End {
         let ranges = std::mem::take(&mut self.ranges);
         let lacks = RangeSet::from_iter(self.lacks.drain(..).chain(self.mend.kept_open())).within(&ranges);
         let Some(Survey { has_rows, rows_in_holes }) = self.survey.take() else {
@@ -282,6 +279,6 @@ impl Fetch {
         };
         let readable = ranges.without(&lacks);
         let rows = readable.iter().filter(|_| has_rows).cloned().chain(rows_in_holes).collect();
-        End::Unproven { ranges, rows, readable, at }
+        End::Unproven { ranges, rows }
     }
 }

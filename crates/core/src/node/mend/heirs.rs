@@ -5,6 +5,7 @@
 //!
 //! Until then the old store answers in their name, as a store that is too old to catch up. So each heir's leader fetches what
 //! that can add before it sends its own snapshot. A child's change log continues its parent's, so it can vouch for the rows.
+//! What it cannot vouch for, each heir keeps as [older copies](super::older_copies) when that store is retired.
 
 use super::Mender;
 use super::message::{Message, Prospect, Report};
@@ -15,6 +16,7 @@ use crate::node::raft::Consensus;
 use crate::node::replica::Replica;
 use crate::node::transport::message::{Chunk, Part};
 use crate::rows::StoreError;
+use leasehold_proto::format::Since;
 use leasehold_proto::{GroupId, Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +50,7 @@ impl Referral {
 }
 
 fn report(applied: Option<u64>, prospect: Prospect, edition: u64) -> Message {
-    let (cleared, sets_aside) = Default::default();
+    let (cleared, sets_aside) = (None, Since(true));
     Message::Report(Report { applied, is_behind: true, replays: false, prospect, edition, cleared, sets_aside })
 }
 
@@ -107,7 +109,7 @@ impl Node {
             let (Replica { mender, raft, exec, .. }, io) = (&mut *replica, &mut self.io);
             let shards = io.map.shards.len() as Layout;
             let is_kept = exec.state().is_some_and(|state| {
-                is_kept_for_heir(io, group, state.layout(), shards)
+                (is_kept_for_heir(io, group, state.layout(), shards) || mender.saving.holds_up(io, raft, state, false))
                     && state.tick(io, raft).and_then(|()| mender.give_to_heirs(io, raft, state)).is_ok()
             });
             if is_kept || exec.opened().is_some_and(State::may_fork_again) {

@@ -57,14 +57,14 @@ pub struct Report {
     pub applied: Option<u64>,
     /// Its log does not lead to where its leader's begins.
     pub is_behind: bool,
-    /// It has a [replaced](super::replaced) store, which `prospect` is then about.
+    /// It has a [replaced](super::replaced) store or [older copies](super::older_copies), which `prospect` is then about.
     pub replays: bool,
     pub prospect: Prospect,
     /// Changes when its store can read more than before.
     pub edition: u64,
     /// It has scrubbed its store since this move began, and needs nothing from the replica that leaves.
     pub cleared: Option<Move>,
-    /// It would set its store aside for a snapshot that has holes.
+    /// If a snapshot that has holes replaces its store, it keeps what that has in them. Release 0.4.1 cannot always.
     pub sets_aside: Since<7, bool>,
 }
 

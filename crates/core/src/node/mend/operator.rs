@@ -27,9 +27,6 @@ impl Node {
     pub(in crate::node) fn damage_command(&mut self, group: GroupId, from: ReplyTo, command: Command) {
         let not_leader = Response::NotLeader { leader: self.leader_of(group), epoch: self.io.map.epoch };
         let response = match (command, self.wake(group)) {
-            (Command::GiveUp(range), Some((Replica { mender, raft, .. }, io))) if lacks_majority(io, raft) => {
-                mender.forgo_older_copies(io, &range).map_or_else(Response::Invalid, |()| not_leader)
-            }
             (Command::GiveUp(range), Some((Replica { mender, raft, exec, .. }, io))) if exec.is_serving() => {
                 let Some(response) = mender.give_up(io, raft, exec, from, range) else { return };
                 response
@@ -47,11 +44,6 @@ impl Node {
     }
 }
 
-/// Whether it leads, and can commit nothing until it has replaced some follower's store.
-fn lacks_majority(io: &Io, raft: &Consensus) -> bool {
-    raft.is_leader() && !raft.has_majority(|it| it.is_live(io.now) && !raft.needs_snapshot(it))
-}
-
 fn named(asked: &DamagedRange, holes: &RangeSet) -> RangeSet {
     let clip = |hole: &Hole| Hole {
         part: hole.part,
@@ -62,14 +54,6 @@ fn named(asked: &DamagedRange, holes: &RangeSet) -> RangeSet {
 }
 
 impl Mender {
-    /// The first step for a shard that has no majority to log the erasure. The operator asks again once it serves.
-    fn forgo_older_copies(&mut self, io: &Io, asked: &DamagedRange) -> Result<(), String> {
-        let lost = named(asked, &self.lost);
-        self.wait_for_peer(io, &lost).map_or(Ok(()), Err)?;
-        self.forgone.add(&lost);
-        Ok(())
-    }
-
     /// Erases the first lost range in `asked`, or as much of it as one log entry can put back what still reads of. The shard
     /// answers once that has committed.
     fn give_up(
@@ -128,9 +112,9 @@ impl Mender {
         }
     }
 
-    /// A node that keeps an old store for some of `lost`.
+    /// A node that keeps older copies of some of `lost`.
     fn older_copy(&self, own: NodeId, lost: &RangeSet) -> Option<NodeId> {
-        self.peers.with_older_rows(lost).or(self.unread.first().and(lost.first()).map(|_| own))
+        self.peers.with_older_rows(lost).or(lost.first().filter(|_| self.older_copies.keeps_any()).map(|_| own))
     }
 
     /// It names no key, since anybody may ask.
@@ -139,18 +123,13 @@ impl Mender {
             return (!self.holes.is_empty())
                 .then(|| "it is mending a part of its store from the other replicas".into());
         }
-        let meanwhile = if lacks_majority(io, raft) {
-            ". The shard has no majority meanwhile, so it waits for an operator"
-        } else {
-            ""
-        };
-        let older = |id| {
-            format!(
-                "node {id} has older copies of those rows, so it keeps its old store and cannot leave until they are \
-                 given up{meanwhile}"
-            )
-        };
-        let more = self.wait_for_peer(io, &self.lost).or(self.older_copy(io.id, &self.lost).map(older));
+        let older =
+            |id| format!("node {id} has older copies of those rows, so it cannot leave until they are given up");
+        let leaver = super::move_of(io, raft).map(|it| it.from).filter(|&id| super::peers::is_given_up(io, id));
+        let drained = leaver.filter(|&id| self.may_have_last_copy(id)).map(|id| {
+            format!("node {id} may have a copy, so its drain does not end until it is back or those rows are given up")
+        });
+        let more = self.wait_for_peer(io, &self.lost).or(drained).or(self.older_copy(io.id, &self.lost).map(older));
         let lost = "a part of its store cannot be read on any replica that answers";
         Some(more.map_or(lost.into(), |more| format!("{lost}; {more}")))
     }

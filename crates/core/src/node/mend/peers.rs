@@ -7,7 +7,6 @@
 use super::message::{Goal, Message, Prospect, Report};
 use crate::node::io::Io;
 use crate::node::raft::Consensus;
-use crate::node::record::LogEnd;
 use crate::range_set::RangeSet;
 use crate::rows::{Hole, Part};
 use crate::timing::MS;
@@ -45,11 +44,6 @@ pub struct Peer {
     pub lacks: RangeSet,
     /// The part of that in which its old store has rows.
     pub unproven: RangeSet,
-    /// Those of them that are known to have been written since.
-    pub outdated: RangeSet,
-    /// The part in which that store has no hole, and its last entry.
-    pub readable: RangeSet,
-    pub at: LogEnd,
     /// It may have mended something since. It is asked again once nothing else is left to fetch, or at once if it is awaited.
     has_gained: bool,
     pub checked_at: u64,
@@ -81,7 +75,7 @@ impl Peer {
     }
 
     fn forget(&mut self) {
-        (self.lacks, self.unproven, self.outdated, self.readable, self.has_gained) = Default::default();
+        (self.lacks, self.unproven, self.has_gained) = Default::default();
     }
 
     /// Those of `holes` in which it may have more than we do.
@@ -192,8 +186,8 @@ impl Peers {
 
     /// What they lack elsewhere may have changed by the time that it matters again.
     pub fn keep_within(&mut self, holes: &RangeSet) {
-        for Peer { lacks, unproven, outdated, readable, .. } in self.peers.values_mut() {
-            [lacks, unproven, outdated, readable].into_iter().for_each(|ranges| *ranges = ranges.within(holes));
+        for Peer { lacks, unproven, .. } in self.peers.values_mut() {
+            [lacks, unproven].into_iter().for_each(|ranges| *ranges = ranges.within(holes));
         }
     }
 
@@ -271,14 +265,17 @@ impl Peers {
         self.peers.values().any(|peer| peer.may_return() || !peer.may_cover(holes).is_empty())
     }
 
-    /// A peer whose old store has rows in `holes`.
+    /// A peer whose old store has rows in `holes`, or that keeps older copies for its own.
     pub fn with_older_rows(&self, holes: &RangeSet) -> Option<NodeId> {
-        self.peers.iter().find(|(_, peer)| !holes.within(&peer.unproven).is_empty()).map(|(&id, _)| id)
+        let keeps =
+            |&(&id, _): &(&NodeId, &Peer)| !holes.is_empty() && self.has_replaced_store(id) && self.is_stranded(id);
+        let has_rows = self.peers.iter().find(|(_, peer)| !holes.within(&peer.unproven).is_empty());
+        has_rows.or(self.peers.iter().find(keeps)).map(|(&id, _)| id)
     }
 
-    /// Whether that peer's store may have something in `holes` that ours has not. Its older rows in `spare` do not count.
-    pub fn needs(&self, id: NodeId, holes: &RangeSet, spare: &RangeSet) -> bool {
-        let has_older_rows = |peer: &Peer| !holes.within(&peer.unproven).without(spare).is_empty();
+    /// Whether that peer's store may have something in `holes` that ours has not. With `spares_older`, its older rows do not count.
+    pub fn needs(&self, id: NodeId, holes: &RangeSet, spares_older: bool) -> bool {
+        let has_older_rows = |peer: &Peer| !spares_older && !holes.within(&peer.unproven).is_empty();
         let has_more = |peer: &Peer| peer.has_gained || !peer.may_cover(holes).is_empty() || has_older_rows(peer);
         !holes.is_empty() && self.peers.get(&id).is_none_or(has_more)
     }
@@ -287,18 +284,6 @@ impl Peers {
     pub fn may_need_log_of(&self, io: &Io, id: NodeId, holes: &RangeSet) -> bool {
         let mut others = self.peers.iter().filter(|&(&other, _)| other != id && !is_given_up(io, other));
         !holes.is_empty() && others.any(|(_, peer)| peer.may_return() || !peer.may_cover(holes).is_empty())
-    }
-
-    /// Where an old store that is newer than that peer's reads whole.
-    pub fn superseded(&self, now: u64, id: NodeId) -> RangeSet {
-        let own = (self.peers.get(&id).map(|peer| peer.at), id);
-        let stores = self.peers.iter().filter(|(_, peer)| peer.prospect().is_some() && !peer.is_away(now));
-        let newer = stores.filter(|&(&other, peer)| (Some(peer.at), other) > own);
-        newer.flat_map(|(_, peer)| peer.readable.iter().cloned()).collect()
-    }
-
-    pub fn outdated(&self, id: NodeId) -> RangeSet {
-        self.peers.get(&id).map(|peer| peer.outdated.clone()).unwrap_or_default()
     }
 
     pub fn may_return(&self, id: NodeId) -> bool {
@@ -313,7 +298,7 @@ impl Peers {
         self.peers.get(&id).and_then(|peer| peer.report).is_some_and(|report| report.replays)
     }
 
-    /// Only a fresh report counts: one that is older than the pause between two snapshots may have been taken back.
+    /// Only a fresh report counts: release 0.4.1 may take that word back.
     pub fn sets_aside(&self, now: u64, id: NodeId) -> bool {
         let recent = self.peers.get(&id).filter(|peer| now < peer.heard_at + QUIET);
         recent.and_then(|peer| peer.report).is_some_and(|report| report.sets_aside.0)

@@ -6,7 +6,7 @@
 //! end of its log, before the snapshot is installed. Once the lender answers, the fork catches up, and the replica mends from
 //! it as from a peer that has its own node's number. No record names it, and a restart knows it by its checkpoint.
 //!
-//! If no log reaches it, it answers as any old store does. It then stays while it has older copies of lost rows.
+//! If no log reaches it, it answers as any old store does. Once it has given all that can be used, it is [retired](super::retired).
 
 use super::message::{Message, Prospect, Report};
 use super::peers::{AWAY, is_given_up};
@@ -39,7 +39,7 @@ struct Trailer {
 
 pub struct Replaced {
     pub id: StoreId,
-    /// The store that it is a fork of, unless the node has restarted since.
+    /// The store that it is a fork of, until it has taken that one's place.
     origin: Option<StoreId>,
     state: State,
     /// The last entry that it has applied, and those that follow.
@@ -100,6 +100,19 @@ impl Replaced {
         io.disk.destroy(id);
     }
 
+    pub fn retire(mut self, io: &Io) {
+        let id = self.id;
+        io.stores.note(id, self.state.layout());
+        drop(self);
+        io.stores.retire(io, id);
+    }
+
+    /// Whether some replica has yet to refuse it a log, if only one that has been given up.
+    pub fn may_borrow_later(&self, io: &Io, raft: &Consensus) -> bool {
+        let is_behind = self.risked == raft.risked() && !self.has_caught_up(raft);
+        is_behind && raft.others(io).iter().any(|id| !self.refused.contains(id))
+    }
+
     /// Whether the replica still has the store that this was forked from.
     pub fn is_fork_of(&self, raft: &Consensus) -> bool {
         self.origin.is_some() && self.origin == raft.store_id()
@@ -126,7 +139,7 @@ impl Replaced {
     }
 
     /// Whether it has come as far as it will.
-    pub fn gives(&self, io: &Io, raft: &Consensus) -> bool {
+    fn gives(&self, io: &Io, raft: &Consensus) -> bool {
         if self.prospect(io, raft) == Prospect::Stranded { self.state.has_replayed() } else { self.has_caught_up(raft) }
     }
 
@@ -180,7 +193,11 @@ impl Replaced {
     }
 
     pub fn poll(&mut self, io: &mut Io, raft: &mut Consensus) -> Result<(), StoreError> {
-        self.state.store.checkpointed()?;
+        if !self.is_syncing()?
+            && let Some(origin) = self.origin.take()
+        {
+            io.stores.release(io, origin, raft.group);
+        }
         if self.at.index < self.committed && self.state.store.backlog() <= OVERLOAD_BYTES {
             let has_split =
                 self.state.apply(self.entries.iter().take_while(|entry| entry.index <= self.committed), APPLY_BYTES)?;

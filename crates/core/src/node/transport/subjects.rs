@@ -36,7 +36,9 @@ impl PeerMessage {
                 Work::Timestamp { .. } | Work::Message(_, GroupMessage::AdvanceOracle(_)) => "timestamp",
                 Work::Message(_, GroupMessage::Question(_) | GroupMessage::Answer { .. }) => "question",
                 Work::Message(_, GroupMessage::Probes(_)) => "probe",
-                Work::Message(..) | Work::Moved(_) | Work::DiskNearlyFull | Work::Split(_) => "report",
+                Work::Message(..) | Work::Moved(_) | Work::Arrived(_) | Work::DiskNearlyFull | Work::Split(_) => {
+                    "report"
+                }
             },
         }
     }

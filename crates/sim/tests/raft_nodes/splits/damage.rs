@@ -163,10 +163,9 @@ fn child_reads(cluster: &mut Cluster, row: Key) -> bool {
     }
 }
 
-/// An open bug: journal/bugs/hole-on-the-third-replica.md.
+/// No log and no change record is left to show that the row has not changed.
 #[test]
-#[should_panic(expected = "the row is lost")]
-fn an_absent_replica_mends_a_child_whose_other_replicas_have_moved() {
+fn a_childs_row_is_damaged_and_its_older_copy_is_kept_once_the_other_replicas_have_moved() {
     let is_mended = |drained: &[NodeId], hosts: [NodeId; 2]| {
         let mut cluster = loaded(16);
         (cluster.tuning.retained_bytes, cluster.tuning.log_for_store) = (40_000, 0);
@@ -205,12 +204,12 @@ fn an_absent_replica_mends_a_child_whose_other_replicas_have_moved() {
         cluster.start(3);
         cluster.pass(10_000);
         let is_named = cluster.replica(hosts[0], CHILD).unwrap().integrity.older_copy == Some(3);
-        let (is_kept, reads) = (stored(&mut cluster, 3, SHARD).contains(&row), child_reads(&mut cluster, row));
+        let (is_kept, reads) = (stored(&mut cluster, 3, CHILD).contains(&row), child_reads(&mut cluster, row));
         assert!(reads || is_kept && is_named, "the last copy has been deleted");
         reads
     };
     assert!(is_mended(&[], [1, 2]));
-    assert!(is_mended(&[1, 2], [4, 5]), "the row is lost");
+    assert!(!is_mended(&[1, 2], [4, 5]));
 }
 
 #[test]
@@ -250,7 +249,7 @@ fn a_parents_snapshot_spares_the_last_copy_of_a_childs_row() {
 }
 
 #[test]
-fn a_parents_old_store_is_kept_until_a_childs_row_that_nothing_vouches_for_is_given_up() {
+fn a_childs_row_that_nothing_vouches_for_is_kept_from_its_parents_old_store_until_it_is_given_up() {
     let mut cluster = patient(12);
     let row = strand_the_last_copy_in_a_parent(&mut cluster);
     for id in 1..=2 {
@@ -259,18 +258,104 @@ fn a_parents_old_store_is_kept_until_a_childs_row_that_nothing_vouches_for_is_gi
     }
     cluster.pass(10_000);
     let leader = cluster.leader(CHILD).unwrap();
-    assert_eq!(stores_with(&mut cluster, &row), [(3, SHARD)]);
+    assert_eq!(stores_with(&mut cluster, &row), [(3, CHILD)]);
+    assert!([SHARD, CHILD].iter().all(|&it| cluster.replica(3, it).unwrap().is_current));
     assert_eq!(cluster.replica(leader, CHILD).unwrap().integrity.older_copy, Some(3));
     [SHARD, CHILD].into_iter().for_each(|shard| _ = sell(&mut cluster, 1, shard, "sold"));
 
     let give_up = Command::GiveUp(DamagedRange { contents: Contents::Rows, start: Key::new(), end: None });
     cluster.call(leader, CHILD, Request::Command(Box::new(give_up)));
-    cluster.wait_for(10_000, |cluster| [SHARD, CHILD].iter().all(|&it| cluster.replica(3, it).unwrap().is_current));
+    cluster.wait_for(10_000, |cluster| stores_with(cluster, &row).is_empty());
 }
 
-/// An open bug: journal/bugs/set-aside-store-deleted.md.
+fn lose_the_childs_change_log(cluster: &mut Cluster) {
+    for id in 1..=2 {
+        let range = Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 25].into() };
+        cluster.host(id).disk.medium().damage_range(CHILD, Rot { range, spared: 0, found_at: 0 });
+    }
+}
+
 #[test]
-#[should_panic(expected = "the last copy has been deleted")]
+fn a_childs_last_copy_outlasts_a_crash_at_every_step_of_its_parents_replacement() {
+    for step in 0..16 {
+        let mut cluster = patient(12);
+        let row = leave_the_last_copy_in_a_parent(&mut cluster, outrun_node_3, lose_the_childs_change_log);
+        cluster.host(3).disk.medium().store_lag = 1_000;
+        cluster.wait_for(10_000, |cluster| cluster.said("shard 0: installed a snapshot") > 0);
+        cluster.pass(2 * step);
+        cluster.kill(3);
+        cluster.start(3);
+        cluster.pass(3_000);
+        assert_eq!(stores_with(&mut cluster, &row), [(3, CHILD)], "after a crash at step {step}");
+    }
+}
+
+#[test]
+fn a_parents_old_store_is_saved_with_the_childs_rows_that_are_in_no_checkpoint() {
+    [false, true].into_iter().for_each(keep_a_row_that_is_in_no_checkpoint);
+}
+
+/// After a restart it is only in node 3's log.
+fn keep_a_row_that_is_in_no_checkpoint(restarts: bool) {
+    let mut cluster = patient(12);
+    plan(&mut cluster, 2);
+    let planned = loop {
+        cluster.step();
+        let map = map(&mut cluster, 1);
+        if map.planned().is_some() {
+            break map;
+        }
+    };
+    let row =
+        Key::from((0..).map(|it| format!("late{it}")).find(|it| planned.owner(it.as_bytes(), 2) == CHILD).unwrap());
+    assert!(cluster.put(1, std::str::from_utf8(&row).unwrap()));
+    cluster.wait_for(100, |cluster| stored(cluster, 3, SHARD).contains(&row));
+    cluster.cuts = vec![(1, 3), (3, 1), (2, 3), (3, 2)];
+    await_birth(&mut cluster);
+    sell(&mut cluster, 1, CHILD, "first");
+    outrun_node_3(&mut cluster);
+    (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_row(CHILD, &row));
+    lose_the_childs_change_log(&mut cluster);
+    assert!(cluster.replica(3, CHILD).is_none());
+    if restarts {
+        cluster.kill(3);
+        cluster.start(3);
+    }
+    cluster.cuts.clear();
+    cluster.pass(5_000);
+    for _ in 0..3 {
+        assert_eq!(stores_with(&mut cluster, &row), [(3, CHILD)], "the last copy has been deleted");
+        cluster.kill(3);
+        cluster.start(3);
+        cluster.pass(500);
+    }
+}
+
+/// The child has no majority, so it cannot wait for node 3's parent to get to the split.
+#[test]
+fn a_parent_that_splits_after_its_child_was_rebuilt_leaves_it_the_last_copy_of_a_row() {
+    let mut cluster = loaded(14);
+    let row = leave_the_last_copy_in_a_parent(
+        &mut cluster,
+        |cluster| await_end(cluster, 1, 2),
+        |cluster| {
+            lose_the_childs_change_log(cluster);
+            cluster.host(3).disk.medium().backlogged = Some(SHARD);
+        },
+    );
+    cluster.pass(3_000);
+    cluster.kill(2);
+    cluster.wait_for(15_000, |cluster| cluster.said("shard 1: installed a snapshot") > 0);
+    cluster.host(3).disk.medium().backlogged = None;
+    cluster.pass(5_000);
+    assert_eq!(
+        (cluster.said("shard 0: installed a snapshot"), stored(&mut cluster, 3, SHARD).contains(&row)),
+        (0, false)
+    );
+    assert!(stores_with(&mut cluster, &row).contains(&(3, CHILD)), "the last copy has been deleted");
+}
+
+#[test]
 fn a_parents_old_store_is_kept_for_an_earlier_version_of_a_childs_row() {
     let is_kept = |before| {
         let mut cluster = patient(11);
@@ -291,9 +376,7 @@ fn a_parents_old_store_is_kept_for_an_earlier_version_of_a_childs_row() {
     assert!(is_kept(resell), "the last copy has been deleted");
 }
 
-/// An open bug: journal/bugs/old-store-costs-a-majority.md.
 #[test]
-#[should_panic(expected = "the parent has no majority")]
 fn a_parent_serves_beside_a_dead_node_although_an_old_store_is_kept_for_its_child() {
     let serves = |without_change_log: &[NodeId]| {
         let mut cluster = patient(12);

@@ -1,0 +1,22 @@
+# A node recognises a copy of its folder
+
+**The problem.** Two old copies of folders, started after a reboot, looked just like a power cut, and [a receipt that was used on a copy](bugs/receipt-on-a-copy.md) left no trace once its holder went back too. Both lost commits with no error.
+
+| Option | Result |
+|---|---|
+| Do without receipts | Two old disks lose a sale just the same in the simulator, and every reboot beside a dead node needs an operator |
+| One more witness of each start | Each earlier fix added one. It can go back with the others |
+| The folder's path, or its device | A copy is usually put back under the same path, and a device's number can change at a boot |
+| The format file's change time | `chown` and the purge's stamp change it |
+| **The format file's inode and birth time** | Chosen. No copy of files keeps a birth time, and a rename keeps both. The inode alone is not enough, since a file system may reuse it at once |
+
+The identity is in the node's record, so it needs format 8. It is first written at `finalize`. Until then 0.4.1 can take the folder back, and a folder of an earlier release has no identity to differ from.
+
+**The rules.** A copy uses no receipt. Two copies that lack proof wait for `--intact` if some voter is no copy. Three copies start by themselves, since that is how a whole cluster is moved. A marker still proves a copy current.
+
+**A trap.** "A copy until it has caught up" is too short. Of three copies, the one with the best log has caught up as soon as it has heard the others. It would then pass for an original, and the other two would wait. So a replica counts as a copy until its group has committed with it.
+
+**What it cannot see.** A snapshot of the block device, and files that are overwritten in place, keep the inode. A file system whose inodes change at each mount makes every reboot look like a copy, which costs only the receipts.
+
+**A case that was never one.** The manual said that a folder which its node had left could serve with a replica that was removed before. A removal commits on three of four voters, so one of those two has it in its log, and has by then adopted the four voters. The other cannot win its vote, and it cannot win with two.
+`a_folder_that_was_left_does_not_serve_with_a_replica_that_was_removed_before` tries both ways round, and the row has gone.
