@@ -28,6 +28,9 @@ What failed:
 
 Two traps were seen on paper. The server's gRPC library shows a cancelled stream as one that has ended, so a move on the stream's end could have joined a commit to half of its writes. And if the gateway took the latest stream that had offered itself, a late one could replace the right one. So the old stream's last message names the new one.
 
+For 70 s behind each proxy, four writers committed up to 3.6 MB at a time, while every few seconds one of two gateways was killed, stopped or paused. Each result was read back directly.
+All 1,025 commits were whole, and none of the 31 that failed left a row.
+
 ## Idle streams
 
 A member of a keep-alive group gets a ping of its own every 15 s. That is a fifteenth of the messages that the group saves, needs no change in a client, and so also serves 0.4.1's packages.

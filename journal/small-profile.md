@@ -25,6 +25,7 @@ The runs took turns on 32 cores with a load of about 90, so only the ratios mean
 | 64 threads | 346, 312, 471 | 675, 804, 734 |
 
 The process's own time for a checkout fell from 1.3–1.8 ms to 0.4–0.5 with asyncio. Node was not measured again: it [gained 2.0 to 2.7 times](multiplex.md). So both packages keep it.
+Go and Java were not measured. Their clients should begin without it.
 
 ## What was not removed
 
