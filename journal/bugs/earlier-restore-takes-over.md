@@ -12,4 +12,4 @@
 
 **Why the tests missed it.** Their repeats took over in the order in which they began.
 
-**Test.** `a_repeat_does_not_take_over_from_one_that_began_later`.
+**Test.** `a_run_that_wakes_after_its_repeat_has_ended_undoes_nothing` and `no_row_is_loaded_into_shards_that_a_later_command_has_opened`. With [the record](../restore-record.md), a run's owner is a timestamp from its claim, so whoever claims last is the latest.

@@ -10,4 +10,4 @@
 
 **Why the tests missed it.** Their backup had one base, and their input was ready.
 
-**Tests.** `a_repeated_overwrite_finds_a_leftover_that_was_deleted_before_the_newest_base` and `nor_is_one_that_gets_a_row_while_import_waits_for_its_input`.
+**Tests.** `a_repeated_overwrite_finds_a_leftover_that_was_deleted_before_the_newest_base` and `a_cluster_that_gets_a_row_while_import_waits_for_its_input_is_no_longer_empty`.

@@ -8,4 +8,4 @@
 
 **Cost.** One more listing of locks.
 
-**Test.** `a_refused_restore_ends_no_snapshot`.
+**Test.** `a_restore_that_is_refused_ends_no_snapshot`.

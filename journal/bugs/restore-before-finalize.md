@@ -11,4 +11,4 @@ Having `finalize` close the shards was not chosen: it would stop a cluster whose
 
 **Cost.** An empty cluster must be finalized before a restore. Restores among other rows are as before.
 
-**Tests.** `a_restore_from_before_finalize_calls_no_row_absent` and `no_cluster_is_finalized_with_an_unfinished_restore_that_has_closed_no_shard`.
+**Tests.** `a_restore_from_before_finalize_calls_no_row_absent` and `no_cluster_is_finalized_with_a_restore_of_an_earlier_release_which_this_one_does_not_go_on_with`.

@@ -12,4 +12,4 @@ Refusing only transactions whose snapshot is older than the closing was not chos
 
 **Cost.** One comparison for each unlocked write.
 
-**Test.** `a_buyer_who_found_a_seat_free_before_a_restore_cannot_write_it_during_that`, and the planted bug `closed_shard_takes_a_write`.
+**Test.** `a_buyer_who_found_a_seat_free_before_a_restore_cannot_write_it_during_that`, `no_sale_is_undone_whenever_its_buyer_commits`, and the planted bug `closed_shard_takes_a_write`.

@@ -6,7 +6,7 @@
 |---|---|---|
 | Bob locked a sold seat as absent while the backup was being checked. His commit was confirmed, and the restore replaced it | Closing the shards left their locks | Once they are closed, the restore looks for locks and then for rows. If it finds either, it opens them and is refused |
 | A restore was killed after it had opened the shards. Its repeat freed 20 of 20 seats that had been sold since | The marker had only the progress before the last tasks | The marker says that all is loaded before the shards open. A repeat then writes nothing, and begins again only with `--overwrite` |
-| A second tester: a later restore was refused for a lock, and an earlier one then loaded into open shards | The refusal opened them under its own, later start, so they ignored the earlier one | A restore fails unless every shard has closed. `no_restore_loads_rows_into_shards_that_a_later_rival_has_opened` shows it |
+| A second tester: a later restore was refused for a lock, and an earlier one then loaded into open shards | The refusal opened them under its own, later start, so they ignored the earlier one | A restore fails unless every shard has closed. `no_row_is_loaded_into_shards_that_a_later_command_has_opened` shows it |
 
 Having the shards refuse Bob's commit was not chosen, since they cannot tell it from one of the restore's own batches.
 

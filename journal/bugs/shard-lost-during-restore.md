@@ -18,7 +18,7 @@
 
 **Fix.** `reopen` puts the marker back, and so does a whole restore with `--overwrite`, which then ends as any unfinished one does. Without that flag it must not, or a stale copy would let it write among a serving cluster's rows.
 
-**Test.** `no_copy_of_a_lost_marker_outlives_the_restore`.
+**Test.** `a_restore_that_has_lost_its_marker_is_still_known_to_be_unfinished`. [The record](../restore-record.md) has since replaced the copies.
 
 
 ## Every other loss

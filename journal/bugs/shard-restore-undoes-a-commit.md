@@ -10,4 +10,4 @@
 
 **Why the tests missed it.** None wrote during a restore.
 
-**Tests.** `a_restore_of_missing_rows_leaves_what_is_committed_meanwhile_and_waits_for_no_row_that_is_there` and `a_cluster_that_gets_a_row_before_the_first_write_is_no_longer_empty`.
+**Tests.** `a_restore_of_missing_rows_leaves_what_is_committed_meanwhile_and_waits_for_no_row_that_is_there` and `no_sale_is_undone_whenever_its_buyer_commits`.

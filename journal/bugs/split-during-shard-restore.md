@@ -15,6 +15,8 @@
 | A name for each heir that is left | Up to 255 names, of the cluster's 256 |
 | A name for the other half of each split on the way to this shard | Chosen |
 
+[The record](../restore-record.md) has since replaced the names. It lists the same halves, and one log entry changes them.
+
 **Cost.** Two more calls to each shard at the end of every restore.
 
 **Why the tests missed it.** They split only during restores of a whole cluster.

@@ -117,8 +117,8 @@ impl Refill {
         }
         ensure!(
             loss.ranges == 0 || !missing.ranges.is_empty(),
-            "shard {shard} has been reopened, and no longer knows which ranges it has lost, so rows that have been deleted \
-             elsewhere would come back. {ROW_BY_ROW}"
+            "shard {shard} awaits no rows: it has been reopened, or has given up only verdicts. So rows that have been deleted \
+             outside any lost range would come back. {ROW_BY_ROW}"
         );
         let phase =
             ShardPhase::Unfinished { began: missing.since, ranges: missing.ranges.clone(), is_incomplete: false };

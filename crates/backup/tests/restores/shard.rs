@@ -4,6 +4,7 @@ use crate::world::{Run, STOPPED, World, block_on};
 use anyhow::Result;
 use leasehold_backup::restore::shard::{Missing, Refill};
 use leasehold_backup::restore::{Losses, record, serve_as_it_is};
+use leasehold_core::rows::{Hole, Part};
 use leasehold_proto::*;
 use std::cell::RefCell;
 
@@ -139,10 +140,19 @@ fn a_shard_that_was_reopened_gets_its_lost_rows_or_none() {
         if has_begun {
             assert_exact(world, refunded, step);
         } else {
-            assert!(outcome.unwrap_err().to_string().contains("no longer knows which ranges"));
+            assert!(outcome.unwrap_err().to_string().contains("awaits no rows"));
             assert!(ROWS.iter().all(|row| world.row(row).is_none()));
         }
     }
+}
+
+#[test]
+fn a_shard_that_has_given_up_only_verdicts_gets_no_deleted_row_back() {
+    let world = &World::new(3, 1, 600_000);
+    assert!(world.put(ROWS[0], Some("ann")) && world.put(ROWS[0], None));
+    world.give_up_range(Hole { part: Part::Verdicts, start: vec![0; 8].into(), end: vec![1; 8].into() });
+    assert!(restore(&Run::new(world), 0).unwrap_err().to_string().contains("awaits no rows"));
+    assert_eq!(world.row(ROWS[0]), None);
 }
 
 #[test]

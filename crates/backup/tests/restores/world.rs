@@ -129,9 +129,12 @@ impl World {
 
     /// Every replica of shard 0 loses these rows, and the operator gives them up.
     pub fn give_up(&self, start: &'static str, end: &'static str) {
+        self.give_up_range(Hole { part: Part::Plain, start: start.into(), end: end.into() });
+    }
+
+    pub fn give_up_range(&self, range: Hole) {
         self.pass(100);
-        let (range, nodes) =
-            (Hole { part: Part::Plain, start: start.into(), end: end.into() }, &mut *self.nodes.borrow_mut());
+        let nodes = &mut *self.nodes.borrow_mut();
         for id in 1..=3 {
             nodes.host(id).disk.medium().damage_range(0, Rot { range: range.clone(), spared: 0, found_at: u64::MAX });
             assert_eq!(nodes.call(id, 0, Request::Command(Command::Scrub.into())), Some(Response::Done));

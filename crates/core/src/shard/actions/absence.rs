@@ -35,7 +35,11 @@ pub(super) fn of_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
 
 /// Tells a restore where rows may be missing.
 pub(super) fn lost(s: &Snapshot) -> Act {
-    let lost = s.state.missing.lost(s.state.repairs.ended);
+    let mut lost = s.state.missing.lost(s.state.repairs.ended);
+    // One that has given up only verdicts must not pass for one in which any row may be missing.
+    if lost.loss == Loss::NONE && s.state.verdicts_erased != Timestamp::NONE {
+        lost.loss.ranges = 1;
+    }
     if format::size(&lost) > restore::MAX_RECORD_BYTES {
         return Err(invalid("the shard has lost too many ranges to list: restore it with --prefix or --overwrite"));
     }
