@@ -50,4 +50,6 @@ Each test does one thing at every step in turn: it stops the command, lets a buy
 
 A restore that meets a shard which has been open, and has rows, needs `--overwrite`. 0.4.1 went on in some such cases, and replaced what applications had written after a `reopen`.
 
-One gap is left. A shard that is abandoned during a restore loses its flag, and takes blind writes until the repeat closes it, which may then replace them.
+That includes a shard that was abandoned, since it loses its flag and takes blind writes. I first exempted it, so that the repeat would need no flag, and that replaced such a write.
+
+A run that is still going when an operator opens one of its shards goes on writing there until its last check. The manual says to stop it first. Closing that gap would take a mark on each batch, for the shard to refuse.

@@ -46,6 +46,22 @@ fn an_unfinished_restore_begins_again_whichever_shard_is_given_up() {
 }
 
 #[test]
+fn but_not_over_a_write_that_the_shard_has_taken_since() {
+    let (source, mut target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
+    let night = &local(&source, "night");
+    interrupt(&target, night, &[]);
+    give_up(&mut target, "0");
+    let (runtime, db) = connect(&target);
+    runtime.block_on(async {
+        let mut txn = db.begin().await.unwrap();
+        txn.put("ticket/7", "sold");
+        txn.commit().await.unwrap();
+    });
+    assert!(target.refused(&["restore", night]).contains("applications may have written"));
+    assert_eq!(target.ok(&["get", "ticket/7"]), "sold\n");
+}
+
+#[test]
 fn a_restore_that_has_lost_its_marker_is_still_known_to_be_unfinished() {
     let source = Site::start(1, 1);
     source.script("put gate 1\nput seat ann\n");
@@ -138,7 +154,12 @@ fn a_restore_fails_if_a_shard_is_given_up_while_it_runs() {
         restore.process.resume();
         assert_eq!(exit_code(restore), 1, "shard {shard}");
 
-        target.ok(&["restore", live]);
+        // It may have written to that shard since, which cannot be told from an application's writes.
+        let repeat = target.run(&["restore", live]);
+        if repeat.code != 0 {
+            assert!(repeat.err.contains("applications may have written"), "{repeat:?}");
+            target.ok(&["restore", live, "--overwrite"]);
+        }
         assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
     }
 }

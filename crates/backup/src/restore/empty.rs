@@ -144,16 +144,13 @@ impl Fill {
         if earlier.phase == Phase::Closing {
             return Ok((false, all));
         }
-        let (Losses { given_up, closed }, is_loaded) =
-            (Losses::find(cluster, &all).await?, earlier.phase == Phase::Loaded);
+        let (closed, is_loaded) = (Losses::find(cluster, &all).await?.closed, earlier.phase == Phase::Loaded);
         let is_whole = snapshot(cluster, RESTORE_SNAPSHOT, earlier.began, &all).await? == Snapshot::Readable;
         if is_whole && (is_loaded || closed == all) {
             return Ok((true, Vec::new()));
         }
         ensure!(self.overwrite || !is_loaded || closed == all, Error::Invalid(self.may_be_in_use()));
-        // One that was abandoned has lost its flag, and has refused applications in its own way.
-        let is_abandoned = |it: &Portion| given_up.iter().any(|&(shard, loss)| shard == it.shard && loss.ranges == 0);
-        let is_exposed = |it: &Portion| !(self.overwrite || closed.contains(it) || is_abandoned(it));
+        let is_exposed = |it: &Portion| !(self.overwrite || closed.contains(it));
         Ok((false, all.into_iter().filter(is_exposed).collect()))
     }
 
