@@ -186,7 +186,8 @@ fn rows_that_no_replica_has_fail_by_name_until_an_operator_gives_them_up() {
     let left = site.ok(&["scan", "a", "z"]);
     let missing = Vec::from_iter((0..ROWS).filter(|&row| !left.contains(&format!("{}\t", key(row)))));
     assert!(missing.iter().all(|&row| is_lost(row)), "{missing:?}");
-    site.ok(&["restore", "before", "--shard", "0"]);
+    assert!(site.refused(&["restore", "before", "--shard", "0"]).contains("has been reopened"));
+    site.ok(&["restore", "before", "--shard", "0", "--overwrite"]);
     site.assert_has_all_orders();
 }
 
