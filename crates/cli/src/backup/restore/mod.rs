@@ -354,8 +354,8 @@ impl Args {
         let flags =
             [(self.overwrite && !is_empty).then(|| "--overwrite".into()), end.map(|end| format!("--until {end}"))];
         let flags = Vec::from_iter(flags.into_iter().flatten()).join(" ");
-        let again = if flags.is_empty() { "run it again".into() } else { format!("run it again with {flags}") };
-        if self.overwrite && is_empty { format!("{again}, without --overwrite") } else { again }
+        let again = if self.overwrite && is_empty { "leave out --overwrite, and run it again" } else { "run it again" };
+        if flags.is_empty() { again.into() } else { format!("{again} with {flags}") }
     }
 
     fn tell(&self, source: &Source, outcome: Outcome) -> Result<()> {
