@@ -69,6 +69,8 @@ pub struct History {
     pub waits: Vec<LockWait>,
     /// The deletions of expired rows that were logged: by which shard, when, and of which keys.
     pub expiries: BTreeMap<TxnId, (GroupId, Micros, Vec<Key>)>,
+    /// When a node first told a caller of each highest timestamp of the oracle.
+    pub issued: Vec<(Micros, Timestamp)>,
     /// Each primary's stretches of commits without the oracle, with the lowest end that was logged.
     pub undated: BTreeMap<(GroupId, Timestamp), Timestamp>,
     /// The cluster has had a format that logs those from its start.

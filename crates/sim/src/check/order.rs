@@ -1,12 +1,12 @@
 //! A commit that begins after another's acknowledgement lands above it: always through one client, and otherwise
 //! if they are 50 ms apart and the meta group has a majority. One that does not has waited for the oracle first,
-//! and its primary calls the other's timestamp undated, so that no time of day shows it too early.
+//! and its primary calls its timestamp undated, so that no time of day shows it too early.
 
 use super::{Findings, Promise, name};
 use crate::history::{History, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::Timeline;
-use leasehold_proto::{META, Timestamp};
+use leasehold_proto::{GroupId, META, Timestamp};
 use std::collections::BTreeMap;
 
 const APART: Micros = 50 * MS;
@@ -43,14 +43,8 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
         let has_oracle = [META, primary].into_iter().all(|group| timeline.majority(group, began, until));
         let clocks_ran = timeline.clocks_ran(primary, began.saturating_sub(SECOND), until);
         let is_promised = clocks_ran && (has_oracle || until - began < LEAST_WAIT);
-        let passed = all.before(began.saturating_sub(APART)).filter(|&(_, earlier_at, _)| earlier_at >= at);
-        if let Some((when, earlier_at, _)) = passed.filter(|_| clocks_ran && history.logs_undated) {
-            findings.tally.count("judged: undated commits");
-            if !history.undated.range((primary, Timestamp::NONE)..=(primary, at)).any(|(_, &end)| earlier_at < end) {
-                let (name, when, began) = (name(txn), At(when), At(began));
-                findings
-                    .broken(Promise::Snapshots, format!("{name} began to commit at {began}, and shows as of {when}"));
-            }
+        if clocks_ran && history.logs_undated {
+            is_dated(history, txn, (began, primary, at), findings);
         }
         let own = by_app.get(&txn.app).and_then(|own| own.before(began));
         let any = all.before(began.saturating_sub(APART)).filter(|_| is_promised);
@@ -62,5 +56,21 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                 findings.broken(Promise::Snapshots, evidence);
             }
         }
+    }
+}
+
+/// If the oracle had reached a commit's tick well before that began, a stretch has all from there to what it had issued.
+fn is_dated(
+    history: &History,
+    txn: &TxnRecord,
+    (began, primary, at): (Micros, GroupId, Timestamp),
+    findings: &mut Findings,
+) {
+    let earlier = &history.issued[..history.issued.partition_point(|&(when, _)| when + APART < began)];
+    let Some(&(when, issued)) = earlier.last().filter(|(_, issued)| issued.tick() >= at.tick()) else { return };
+    findings.tally.count("judged: undated commits");
+    if !history.undated.range((primary, Timestamp::NONE)..=(primary, at)).any(|(_, &end)| issued.max(at) < end) {
+        let evidence = format!("{} began to commit at {}, and shows as of {}", name(txn), At(began), At(when));
+        findings.broken(Promise::Snapshots, evidence);
     }
 }

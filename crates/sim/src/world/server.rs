@@ -350,6 +350,11 @@ impl World {
         if number == OWN {
             return self.witness_reply(notice);
         }
+        if let Notice::Reply(Reply { issued, .. }) = &notice
+            && self.history.issued.last().is_none_or(|(_, highest)| issued.tick > highest.tick())
+        {
+            self.history.issued.push((self.now, leasehold_proto::Timestamp::from_tick(issued.tick)));
+        }
         if let Notice::Reply(Reply { response: Response::Damaged { shard, key }, .. }) = &notice {
             self.witness_damage(*shard, key);
         }
