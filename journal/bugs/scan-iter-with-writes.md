@@ -9,6 +9,8 @@ Showing every later write would be consistent too, but that loop would then neve
 
 At first an iterator counted as open only from its first row, since a generator runs no sooner. Reading found that it still showed the writes before that. It now notes at the call how many writes there have been.
 
+The gateway has since [taken this over](../thin-clients.md).
+
 **Test.** `test_scan_iter_shows_no_write_that_is_made_between_its_rows` and `test_each_scan_iter_shows_the_writes_up_to_its_call`.
 
 **Cost.** One more round trip for a call that sends such writes, and the memory of those rows until they are reached.

@@ -8,7 +8,7 @@
 
 On three shared cores, 20 of 20 leases expired before the fix and none after it (one run each). A development build with all three nodes on one shared core still lost them. That run had no control.
 Later, under a load average of 50 to 100, a release build on three shared cores and a development build on ten lost none. On two cores a development build could not even elect leaders for the 1,024 shards, before any watch had opened.
-So that loss was probably one of [starved nodes](starved-nodes.md). It was not reproduced.
+That loss was [the nodes' share of the same calls](idle-watches-cost-leases.md).
 
 **Why the tests missed it.** They have few shards, and the simulator has no runtime.
 

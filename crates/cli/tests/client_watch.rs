@@ -278,3 +278,15 @@ async fn idle_watches_wait_together_for_slow_shards_and_each_tells_of_that() {
     let calls = db.stats().messages - before;
     assert!(calls < WATCHES * u64::from(SHARDS), "{calls} calls");
 }
+
+#[tokio::test]
+async fn a_watch_that_may_not_read_its_range_is_refused_beside_others_that_may() {
+    let store = Store::small().await;
+    let since = store.db.timestamp().await.unwrap();
+    store.put("account/1", "secret").await;
+    let seats = store.db.limited_to(&leasehold::proto::Permissions::new(true, vec!["seat/".into()]).into());
+    let first_batch =
+        async |db: &leasehold::Client| db.watch(Range::prefix("account/"), since).await?.next_batch().await;
+    let batches = futures_util::future::join_all([&store.db, &store.db, &seats].map(first_batch)).await;
+    assert!(matches!(batches[..], [Ok(_), Ok(_), Err(Error::Forbidden(_))]), "{batches:?}");
+}

@@ -101,3 +101,20 @@ async fn pass_on(running: &mut JoinSet<(FeedCall, Result<Reply>)>, left: usize, 
         _ = to.send(ended);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Instant;
+
+    #[tokio::test]
+    async fn a_wide_round_that_is_not_answered_holds_the_next_back_but_not_for_ever() {
+        let (line, own, began) = (Line::default(), Handle::current(), Instant::now());
+        let [mut first, mut second] = [(); 2].map(|()| Calls::default());
+        first.start(&line, &own, vec![std::future::pending(); AT_ONCE]);
+        let refused = async { (FeedCall { shard: 0, round: 1 }, Err(crate::Error::Overloaded)) };
+        second.start(&line, &own, vec![refused]);
+        assert!(second.next().await.is_some());
+        assert!(began.elapsed() >= LONGEST_TURN);
+    }
+}

@@ -103,7 +103,7 @@ impl Watch {
         }
     }
 
-    /// The next transactions. While nothing commits it returns none, a few times a second, and the cursor moves on.
+    /// The next transactions. While nothing commits it returns none, normally a few times a second, and the cursor moves on.
     pub async fn next_batch(&mut self) -> Result<Vec<Committed>> {
         self.fill().await?;
         self.last_commit = self.unread.back().map(|committed| committed.cursor).or(self.last_commit);

@@ -127,7 +127,8 @@ impl Reader {
             if let Some(batch) = self.feed.take() {
                 let pause = |lasting, applies| Instant::now() + if applies { lasting } else { Duration::ZERO };
                 self.next_call_at = pause(Duration::from_micros(self.feed.pause()), self.feed.is_current());
-                (self.idle_until, self.asked_at) = (pause(self.idle(), self.feed.is_idle()), None);
+                let idle = idle(self.feed.layout(), self.listed_at.elapsed());
+                (self.idle_until, self.asked_at) = (pause(idle, self.feed.is_idle()), None);
                 self.stretch = if was_current { 1 } else { self.stretch + 1 };
                 self.fetch_ahead(batch.iter().map(Committed::bytes).sum());
                 return Ok(batch);
@@ -135,12 +136,6 @@ impl Reader {
             self.pause().await;
             unless_transient(self.await_reply().await)?;
         }
-    }
-
-    /// Shards that are slow to say that nothing has committed are asked that less often, the more there are.
-    fn idle(&self) -> Duration {
-        let longest = IDLE_FOR_EACH_SHARD * self.feed.layout();
-        (4 * self.listed_at.elapsed()).min(longest).max(IDLE)
     }
 
     /// Has the shards work while the application handles a batch of this size, if there is memory for that.
@@ -236,10 +231,26 @@ impl Reader {
     }
 }
 
+/// Shards that are slow to say that nothing has committed are asked that less often, the more there are.
+fn idle(shards: u32, round: Duration) -> Duration {
+    (4 * round).min(IDLE_FOR_EACH_SHARD * shards).max(IDLE)
+}
+
 fn unless_transient(result: Result<()>) -> Result<()> {
     result.or_else(|error| if error.is_transient() { Ok(()) } else { Err(error) })
 }
 
 fn shut_down(_: JoinError) -> Error {
     Error::Unavailable("the client's runtime has shut down".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_many_slow_shards_are_asked_less_often() {
+        let idle_ms = |(shards, round_ms)| idle(shards, Duration::from_millis(round_ms)).as_millis();
+        assert_eq!([(24, 9_000), (1_024, 50), (1_024, 300), (1_024, 9_000)].map(idle_ms), [400, 400, 1_200, 2_048]);
+    }
 }

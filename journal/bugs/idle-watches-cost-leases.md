@@ -1,0 +1,35 @@
+# Opening watches starved the nodes, and holders lost their leases
+
+**Found by** an independent tester, which is a model: 20 of 20 holds with leases of 2 s were lost as 256 idle watches opened on 1,024 shards, in one run of four. [An earlier fix](watches-bury-signs-of-life.md) had cured the gateway's side.
+
+**Reproduced** by starting the cluster freely, and only then pinning its three nodes, the gateway and the clients to two cores, beside 14 busy loops. Pinned from the start, the shards never got leaders. With 0 or 6 loops no lease was lost, but only 90 and 58 watches opened in 22 s.
+
+**Cause.** The gateway was nearly idle. It was the nodes that the watches overloaded, until they were held up for seconds and lost their leaders.
+
+1. Each new watch asked every shard by itself: 262,144 calls. An opening that timed out was repeated, so that never ended.
+2. A call that took over 50 ms gave up its place in line. So the slower the nodes, the more calls waited there.
+3. A hub that was slow for a second let all its members go, and each asked every shard again.
+4. The hub sent each shard all 256 ranges, 2.5 times a second.
+
+**Fix.**
+
+1. Only one new watch at a time reads by itself. The others share a hub, apart from that of the current watches.
+2. A round of 256 calls or more keeps its place until half are answered, or for 2 s.
+3. A hub keeps its members while the primaries are slow to list, and passes its stall on. If it falls behind, it lets go the busy ones first.
+4. With over 16 ranges it asks the primaries about all keys, and sorts their lists out itself. While nothing commits, it waits four times as long as its last round took, up to 2 ms for each shard.
+
+**Measured** with the nodes of 0.4.1 and 14 busy loops, alternately, under a load average of 70 to 115. The new gateway was a development build.
+
+| Gateway | Holds lost, of 20 | Watches open after 22 s | Elections after the first 1,024 | Gateway's memory, MiB |
+|---|---|---|---|---|
+| 0.4.1 | 16, 20, 20 | 10, 0, 16 | 2,797, 3,901, 5,602 | 243, 254, 237 |
+| New | 0, 0, 0 | All, after 5.9, 4.3 and 7.1 s | 1,199, 692, 1,631 | 118, 116, 117 |
+
+With 0.4.1 and no watch there were 246 elections, and with one watch 1,231, in one run each and with no hold lost. So 256 watches now cost about what one did.
+Without the ranges' change, one run with development nodes lost no hold, but had up to 16 in doubt and 191 MiB. The other parts were not measured apart.
+
+**Left.** One watch still polls every shard, and on such cores that puts a lease in doubt now and then. Nodes that are starved enough [lose leases with no watch](starved-nodes.md).
+
+**Tests.** `watches_that_open_together_share_their_rounds_and_each_begins_where_it_asked`, `idle_watches_wait_together_for_slow_shards_and_each_tells_of_that`, the suite's `watches.watches_that_open_together_share_their_calls_and_cost_no_lease`, and a unit test for each of the rest. They count calls, since CI cannot starve cores reliably.
+
+**Cost.** A watch that opens beside another waits for up to one more round. On over 200 slow shards, an idle watch's cursor moves less often.
