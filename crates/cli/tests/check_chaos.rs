@@ -69,6 +69,15 @@ fn the_promises_hold_while_shards_split() {
 }
 
 #[test]
+fn two_given_up_disks_that_return_together_undo_no_sale() {
+    let dir = tempfile::tempdir().unwrap();
+    let args = "chaos --secs 1 --seed 1 --tasks 1 --faults none --spare-coordinators --give-up-disks --json --dir";
+    let (report, log) = leasehold_with_log(args, dir.path());
+    assert_judged(&report, &[]);
+    assert!(log.contains("sales since the recovery"), "{log}");
+}
+
+#[test]
 fn a_rolling_restart_fails_no_transaction_of_the_chaos_load() {
     let dir = tempfile::tempdir().unwrap();
     let args = "chaos --secs 10 --seed 2 --tasks 3 --think 30ms --faults rolling --spare-coordinators --json --dir";

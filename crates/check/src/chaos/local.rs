@@ -23,7 +23,7 @@ use super::operator::Operator;
 use super::stage::{Stage, node_name};
 use super::tail::Tail;
 use super::upgrade::Upgrade;
-use super::{Args, audit, load};
+use super::{Args, audit, given_up, load};
 use crate::checker::{self, Report};
 use crate::command::exit_code;
 use crate::history::{Event, Fault, FaultKind, Micros, Recorder, now};
@@ -49,7 +49,7 @@ struct Summary {
 pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
     let least = if args.local.faults.iter().flatten().any(NodeFault::needs_a_spare_node) { 4 } else { 3 };
     let by_seed = [3, 3, 3, 4, 4, 5][load::rng(seed, "size").random_range(0..6)].max(least);
-    let nodes = args.local.nodes.unwrap_or(by_seed) as usize;
+    let nodes = args.local.nodes.or(args.local.give_up_disks.then_some(3)).unwrap_or(by_seed) as usize;
     ensure!(nodes >= least as usize, "these faults need at least {least} nodes");
     let mut temporary = None;
     let dir = match &args.dir {
@@ -163,6 +163,9 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
         if let Some(status) = cluster.reap(node) {
             stage.incident(format!("{} ended unasked ({status})", node_name(node)));
         }
+    }
+    if args.local.give_up_disks {
+        given_up::bring_back(&mut cluster, &operator, &stage, &runtime)?;
     }
     recorder.record(&Event::Cluster { nodes: (0..nodes).map(node_name).collect() })?;
     Ok(stage.incidents())

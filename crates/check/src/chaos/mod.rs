@@ -11,6 +11,7 @@ mod bases;
 mod client_faults;
 pub mod disks;
 mod feed;
+mod given_up;
 mod handles;
 mod load;
 mod local;
@@ -82,6 +83,9 @@ pub struct LocalArgs {
     /// Leave the coordinators alone
     #[arg(long)]
     pub spare_coordinators: bool,
+    /// After the audit, recover from one of three disks, and bring the other two back together
+    #[arg(long, conflicts_with = "nodes")]
+    pub give_up_disks: bool,
     /// Meanwhile, upgrade the cluster to this program, go back, upgrade again and finalize. The run lasts until that is done
     #[arg(long, value_name = "BINARY")]
     pub upgrade_to: Option<PathBuf>,
