@@ -10,6 +10,6 @@
 
 **Cost.** For each leader that a greeting names, one look-up in each of the node's shards. It was not measured.
 
-**What is left.** A leader that already serves goes on until another node has applied the fence and is then greeted, which happens once a second. `nodes_that_start_after_two_given_up_disks_stop_them_at_once` is expected to fail.
+**Second fix.** A leader still served until another node had applied the fence and was then greeted, which happens once a second. From format 8 on [the map lists every recovery](../listed-recoveries.md), and a node that has that map gives the old leader no timestamp.
 
-**Test.** `nodes_that_start_after_two_given_up_disks_have_elected_a_leader_stop_it`. The earlier test started the other nodes first, and the seeds never bring two disks back.
+**Test.** `nodes_that_start_after_two_given_up_disks_have_elected_a_leader_stop_it`. The earlier test started the other nodes first. `nodes_that_start_after_two_given_up_disks_stop_them_at_once` failed until the second fix.

@@ -18,9 +18,11 @@ Marking such a disk as bad was rejected on paper. If a wrong clock has given the
 
 **Cost.** One number for each group in each node. A timestamp from far ahead now stops the oracle until its holders and all nodes have stopped, where it used to turn timestamps back.
 
-**What is left.** The two serve if they hear nobody who remembers the recovery, as when all three nodes of a small cluster and all its clients have restarted. Their disks and their inputs are then just those of a run
-in which the good node died and nobody recovered, and in that run they must serve. So no fix exists. Nor is a leader stopped before the answer to its announcement arrives. It needs a timestamp first, which takes as long, but one lost message can leave it a second.
+**Second fix.** The two still served if they heard nobody who remembered the recovery, as when all three nodes of a small cluster and all its clients had restarted. Nor was a leader stopped before the answer to its announcement arrived.
+From format 8 on [the map lists every recovery](../listed-recoveries.md), and one of the meta group gives the cluster a new name, which clients keep in their settings.
+
+**What is left.** A client without that name that hears only the two. Their disks and their inputs are then just those of a run in which the good node died and nobody recovered, and in that run they must serve. So no fix exists.
 
 A tester then found three gaps: [late nodes](given-up-disks-and-late-nodes.md), [the oracle](given-up-oracle-advanced.md) and [the advice](advice-for-a-stopped-oracle.md).
 
-**Tests.** `raft_nodes/given_up.rs`, and `no_answer_counts_from_before_a_repair_that_it_has_seen`. The seeds never bring two disks back. `two_disks_that_were_given_up_are_no_majority_together` still shows what is left, now with a new client.
+**Tests.** `raft_nodes/given_up.rs`, and `no_answer_counts_from_before_a_repair_that_it_has_seen`. For the second fix: `two_disks_that_were_given_up_are_no_majority_together`, `raft_nodes/listed.rs`, `cli_cluster_name.rs`, the seeds of the shape `returning` and `chaos --give-up-disks`.

@@ -12,7 +12,8 @@ A restore moves the oracle by another request, which is committed before any sha
 
 **Cost.** Restarting every client and node no longer makes those disks serve, since the shards' logs remember. If the good disk is gone, it takes another recovery, from one of the old ones.
 
-**What is left.** Each new leader on the old disks issues old timestamps until a shard's leader or a client has shown it a later one.
-`two_given_up_disks_of_the_meta_group_issue_nothing_before_a_shard_has_told_them` is expected to fail. Waiting for every shard at each election would let one shard's outage stop the cluster.
+**Second fix.** Each new leader on the old disks still issued old timestamps until a shard's leader or a client had shown it a later one. Waiting for every shard at each election would let one shard's outage stop the cluster.
+From format 8 on [the map lists every recovery](../listed-recoveries.md), so nobody who knows of it takes such a timestamp, and the old disks resign once they have the map.
+`two_given_up_disks_of_the_meta_group_issue_nothing_before_a_shard_has_told_them` failed until then.
 
 **Test.** `a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_repair`, which also takes both ways out. In the earlier test the only shard was on the old disks too.

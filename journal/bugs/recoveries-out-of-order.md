@@ -13,6 +13,7 @@ Leaping past it unasked was rejected on paper. An earlier recovery that was cut 
 
 **Cost.** An operator may have to set a clock during an outage, or run the command on the node's machine.
 
-**What is left.** Both clocks are wrong alike, and nobody who saw the first recovery is there for the second. Nothing then connects the two.
+**Second fix.** The earlier still won if both clocks were wrong alike, and nobody who saw it was there for the second. From format 8 on [the map lists every recovery](../listed-recoveries.md). A shard's leap passes the listed one, and an unlisted one stays silent.
+Two recoveries of the meta group that never met are two clusters, until the operator empties one.
 
-**Tests.** The last two in `raft_nodes/given_up.rs`. The earlier test of two recoveries had a right clock.
+**Tests.** The last two in `raft_nodes/given_up.rs`, and `a_recovery_that_was_cut_off_at_any_moment_undoes_no_later_one`. The earlier test of two recoveries had a right clock.

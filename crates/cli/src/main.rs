@@ -94,10 +94,11 @@ fn main() -> ExitCode {
     _ = rlimit::increase_nofile_limit(u64::MAX);
     let command = Cli::parse().command;
     if command.starts_its_own_cluster() {
-        // Such a cluster has no TLS, and neither must the clients and processes that are started for it.
+        // Such a cluster has no TLS and a name of its own, so its clients and processes must not obey these.
         #[allow(unsafe_code, reason = "no thread has been started that could read the environment")]
         unsafe {
-            std::env::remove_var(leasehold_net::TLS_VARIABLE)
+            std::env::remove_var(leasehold_net::TLS_VARIABLE);
+            std::env::remove_var(leasehold_proto::CLUSTER_VARIABLE);
         };
     }
     let result = match command {

@@ -2,7 +2,8 @@
 
 mod cli_support;
 
-use cli_support::{Site, Talk, eventually};
+use cli_support::{Site, Talk, eventually, timestamp};
+use leasehold::proto::{META, Request, Timestamp};
 use leasehold_check::chaos::machines::Machine;
 use std::time::Duration;
 
@@ -18,19 +19,21 @@ fn replace(site: &mut Site, nodes: [usize; 2]) -> [Machine; 2] {
     })
 }
 
-/// Follows the advice of `status`, and returns the name that the last command has printed.
+/// Follows the advice of `status` until a command prints a new name.
 fn recover(site: &Site) -> String {
-    let advice = eventually(|| site.run(&["status"]), |ran| ran.out.contains("`leasehold accept-risk ")).out;
-    let node = advice.split("`leasehold accept-risk ").nth(1).unwrap().split(['`', ' ']).next().unwrap();
-    let said = site.ok(&["accept-risk", node, "--yes"]);
-    let name = said.split("LEASEHOLD_CLUSTER=").nth(1).and_then(|rest| rest.lines().next());
-    name.unwrap_or_else(|| panic!("no new name in {said:?}")).to_owned()
+    let accept = || {
+        let advice = site.run(&["status"]).out;
+        let node = advice.split("`leasehold accept-risk ").nth(1)?.split(['`', ' ']).next()?;
+        let said = site.run(&["accept-risk", node, "--yes"]).out;
+        Some(said.split("LEASEHOLD_CLUSTER=").nth(1)?.lines().next()?.to_owned())
+    };
+    eventually(accept, Option::is_some).unwrap()
 }
 
 /// Node 0 has every commit afterwards, since each majority has needed it.
-fn sell_without_node_2(site: &mut Site, flags: &[&str], buyer: &str) {
+fn sell_without_node_2(site: &mut Site) {
     site.cluster.kill(2);
-    eventually(|| site.run(&[&["put", "seat", buyer], flags].concat()), |ran| ran.code == 0);
+    eventually(|| site.run(&["put", "seat", "free"]), |ran| ran.code == 0);
 }
 
 #[test]
@@ -38,7 +41,7 @@ fn only_clients_with_the_new_name_are_served_and_never_by_the_lost_disks() {
     let mut site = Site::start(3, 1);
     let mut running = site.shell(&[]);
     running.ok(&["get seat"]);
-    sell_without_node_2(&mut site, &[], "free");
+    sell_without_node_2(&mut site);
     let lost = replace(&mut site, [1, 2]);
     let name = recover(&site);
     let (named, step) = (["--cluster", &name], format!("LEASEHOLD_CLUSTER={name}"));
@@ -73,15 +76,44 @@ fn only_clients_with_the_new_name_are_served_and_never_by_the_lost_disks() {
     assert!(matches!(connected, Err(leasehold::Error::Unavailable(_))), "the lost disks were accepted");
 
     site.cluster.restart(0).unwrap();
-    assert_ne!(recover(&site), "");
+    recover(&site);
+    eventually(|| site.report(&["status"]), |status| status["serving"] == true);
     let name = site.report(&["status"])["cluster"].as_str().unwrap().to_owned();
     assert_eq!(eventually(|| site.run(&["get", "seat", "--cluster", &name]), |ran| ran.code == 0).out, "ann\n");
 }
 
 #[test]
+fn under_the_new_name_no_timestamp_goes_back_and_no_earlier_backup_is_followed_on() {
+    let mut site = Site::start(3, 1);
+    let mut follower = Talk::start(site.command(&["backup", "--follow", "kept", "--json"]));
+    follower.answer();
+    site.cluster.kill(0);
+    // The disk that will be left has missed a day.
+    let skip = async {
+        let db =
+            leasehold::Client::builder().timeout(Duration::from_secs(60)).connect(site.cluster.endpoints()).await?;
+        let later = Timestamp::from_tick(db.timestamp().await?.tick() + 86_400_000_000);
+        db.call_leader(META, Request::SkipPast(later)).await
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(skip).unwrap();
+    let sell = |site: &Site, flags: &[&str]| {
+        let sold = eventually(|| site.run(&[&["put", "seat", "ann", "--json"], flags].concat()), |ran| ran.code == 0);
+        timestamp(&sold.lines()[0]["commit_ts"])
+    };
+    let before = sell(&site, &[]);
+    follower.process.kill();
+    replace(&mut site, [1, 2]);
+    site.cluster.restart(0).unwrap();
+    let name = recover(&site);
+    assert!(sell(&site, &["--cluster", &name]) > before);
+    let why = site.refused(&["backup", "--follow", "kept", "--cluster", &name]);
+    assert!(why.contains("from before a repair"), "{why}");
+}
+
+#[test]
 fn status_names_the_folder_of_a_recovery_that_the_others_never_saw() {
     let mut site = Site::start(3, 1);
-    sell_without_node_2(&mut site, &[], "free");
+    sell_without_node_2(&mut site);
     site.cluster.kill(1);
     std::fs::remove_dir_all(&site.cluster.node(1).dir).unwrap();
     site.cluster.restart(1).unwrap();

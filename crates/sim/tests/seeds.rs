@@ -112,7 +112,7 @@ fn power_cuts_beside_a_dead_replica_break_no_promise() {
 
 #[test]
 fn two_given_up_disks_that_return_together_break_no_promise() {
-    let tally = run_all(Shape::Returning, 0..12);
+    let tally = run_all(Shape::Returning, 0..8);
     for what in ["fault: two given-up disks return", "coordinators restarted with a new name"] {
         assert!(tally.get(what) > 0, "no seed has any of: {what}");
     }

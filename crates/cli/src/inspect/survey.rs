@@ -80,8 +80,8 @@ impl Survey {
             let status = match contacts.remove(&address.clone()) {
                 Some(Ok(Contact { map: Some(own), .. })) if own.cluster == cluster && !map.descends_from(&own) => {
                     Err(down(
-                        "its folder is from another recovery of the meta group, and the two have never met. Empty it. Or, to \
-                     keep that one's commits instead, empty the other nodes' folders",
+                        "its folder is from another recovery of the meta group, and the two have never met. Empty it, and `add-node` it. Or, to \
+                     keep that one's commits instead, do that to the other nodes",
                     ))
                 }
                 Some(Ok(contact)) if (contact.status.cluster, contact.status.node) == (map.cluster, node.id) => {

@@ -90,7 +90,7 @@ impl ClusterMap {
 impl Request {
     /// Whether a node answers it although the caller's map lists other recoveries.
     pub fn is_for_strangers(&self) -> bool {
-        matches!(self, Request::Map | Request::Status | Request::Command(_))
+        matches!(self, Request::Map | Request::Status | Request::Echo(_) | Request::Command(_))
     }
 }
 

@@ -49,6 +49,7 @@ impl Run {
         absent.into_iter().for_each(|node| self.strike(crash(node), lasting));
         // So that no message of the replacements reaches them.
         self.run_until(self.world.now + 50 * MS);
+        lost.into_iter().for_each(|node| self.world.mark_given_up(node));
         returning.iter().for_each(|crash| self.world.relieve(crash));
         self.world.findings.tally.count("fault: two given-up disks return");
         self.run_until(self.world.now + lasting);

@@ -48,6 +48,8 @@ pub(super) struct Copies {
     superseded_in: Option<BTreeSet<GroupId>>,
     /// The folder has lost data, and the node has not caught up.
     pub bad: bool,
+    /// An unsafe recovery has given the folder up.
+    is_given_up: bool,
     /// It has had no proof, and has not caught up.
     pub doubted: bool,
     /// The folder is a copy of files, and the node has not caught up.
@@ -116,6 +118,18 @@ impl World {
             self.timeline.begin(Trouble::Node(node), self.now);
             self.mend(node);
         }
+    }
+
+    /// The node is about to start on a disk that an unsafe recovery has given up.
+    pub fn mark_given_up(&mut self, node: NodeId) {
+        self.server(node).copies.is_given_up = true;
+    }
+
+    /// Until it hears of the recovery, such a node goes on with a history of its own. No client may be told of that.
+    pub(super) fn is_in_a_given_up_history(&self, node: NodeId) -> bool {
+        let server = &self.servers[node as usize - 1];
+        let map = server.node.as_ref().and_then(|node| node.map());
+        server.copies.is_given_up && map.is_some_and(|map| map.digest() == Default::default())
     }
 
     pub fn has_moved(&self, node: NodeId) -> bool {

@@ -138,6 +138,9 @@ impl World {
                 }
             }
         }
+        if self.is_in_a_given_up_history(node) {
+            return;
+        }
         for (txn, verdict) in applied.iter().filter_map(verdict_in) {
             self.witness_verdict(node, txn, verdict);
         }
