@@ -219,7 +219,6 @@ fn replace(cluster: &mut Cluster, id: NodeId) {
 /// What the meta group lists once `lose` has taken the disks of nodes 2 and 3.
 fn recover_meta(lose: impl Fn(&mut Cluster)) -> Vec<RecoveryKind> {
     let mut cluster = Cluster::new(8);
-    cluster.pass(1_000);
     lose(&mut cluster);
     cluster.pass(2_000);
     accept_risk(&mut cluster, 2, RIGHT);

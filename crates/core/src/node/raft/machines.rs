@@ -32,10 +32,10 @@ impl Consensus {
         self.group == META && self.risked() > self.listed.checked.term
     }
 
-    /// With each Raft heartbeat.
+    /// Before each write of the replica's.
     pub(super) fn note_machine(&mut self, io: &Io) {
-        let is_current = self.recovery.is_proven() && self.leader().is_some() && !self.lacks_listed_recovery();
-        if self.group == META && io.map.has(8) && is_current && !self.awaits_listing() {
+        let is_current = || self.recovery.is_proven() && !self.is_foreign() && !self.lacks_listed_recovery();
+        if self.group == META && io.map.has(8) && is_current() && !self.awaits_listing() {
             self.set_note(io, Some(self.listed.checked.term));
         }
     }
