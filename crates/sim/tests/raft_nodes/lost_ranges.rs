@@ -1030,6 +1030,7 @@ fn a_follower_gives_up_no_drained_node_that_others_hear_once_it_leads() {
     cluster.wait_for(1_000, |cluster| cluster.leader(SHARD) == Some(4));
     cluster.wait_for(1_000, |cluster| cluster.command(3, Command::Drain { node: 2 }) == Some(Response::Done));
     cluster.pass(2_500);
+    assert!(cluster.replica(4, SHARD).unwrap().voters.contains(&2), "it has been given up");
     cluster.start(2);
     cluster.cuts.clear();
     cluster.wait_for(30_000, |cluster| cluster.replica(2, SHARD).is_none());

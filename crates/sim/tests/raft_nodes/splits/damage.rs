@@ -268,6 +268,19 @@ fn a_childs_row_that_nothing_vouches_for_is_kept_from_its_parents_old_store_unti
     cluster.wait_for(10_000, |cluster| stores_with(cluster, &row).is_empty());
 }
 
+#[test]
+fn a_childs_row_is_mended_from_its_parents_old_store_although_only_the_snapshot_meets_the_damage() {
+    let mut cluster = patient(11);
+    let row = leave_the_last_copy_in_a_parent(&mut cluster, outrun_node_3, |_| ());
+    cluster.kill(3);
+    (1..=2).for_each(|id| cluster.host(id).disk.medium().heal(CHILD));
+    cluster.pass(2_000);
+    (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_row(CHILD, &row));
+    cluster.start(3);
+    cluster.pass(10_000);
+    assert_eq!(stores_with(&mut cluster, &row), [1, 2, 3].map(|id| (id, CHILD)));
+}
+
 fn lose_the_childs_change_log(cluster: &mut Cluster) {
     for id in 1..=2 {
         let range = Hole { part: Part::Verdicts, start: Key::new(), end: vec![u8::MAX; 25].into() };
