@@ -18,6 +18,7 @@ impl Run {
             self.world.findings.tally.count("shards abandoned by mistake");
             map.born().for_each(|shard| self.world.abandon_shard(shard));
         }
+        self.world.mistake_names();
         let (node, spare) = (pick(&mut self.world.rng, &map.nodes), map.last_node + 1);
         let command = match self.world.rng.random_range(0..4) {
             // A node's number is its machine's, so no machine may be added under a second one.

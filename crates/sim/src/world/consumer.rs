@@ -109,6 +109,19 @@ impl World {
         [Task::Read, Task::Keep].into_iter().for_each(|task| self.queue.push(self.now, Event::Consume(index, task)));
     }
 
+    /// Another program uses each name that is known to have an owner. A recovery may have forgotten that.
+    pub fn mistake_names(&mut self) {
+        let has_commit = self.history.txns.iter().any(|txn| self.history.committed_at(txn).is_some());
+        let is_owned = |it: &&Consumer| {
+            let is_known = it.kept_until > 0 && !self.history.is_before_repair(it.subscribed, self.now);
+            is_known && !it.who.program.0.is_empty() && has_commit && self.leader(META).is_some()
+        };
+        for name in Vec::from_iter(self.consumers.iter().filter(is_owned).map(|it| it.who.name.clone())) {
+            self.findings.tally.count("feed: names used by another");
+            self.acknowledge_as_another(&name);
+        }
+    }
+
     /// It uses the name with the same range and limits, and moves it past every commit.
     pub fn acknowledge_as_another(&mut self, name: &str) {
         let who = &self.consumers.iter().find(|it| it.who.name == name).expect("a consumer").who;
