@@ -25,5 +25,5 @@ One with holes first copies what it lacks into a store with an empty checkpoint.
 **Cost.** Nothing while no replica on the node has holes, except that an old store goes one tick later. With holes, a snapshot waits for a checkpoint of the old store, and each start copies the older copies again.
 A crash in the few milliseconds between the copy and the deletion leaves two copies, until the rows are given up.
 
-**The simulator** now judges each store that is deleted, in every seed: it must not have had the last copy of a version that its shard has lost. Its excuse for a call that waits for the only sound copy is about a node that is down, and not about old stores, so that stays.
+**The simulator** now judges each store that is deleted, in every seed: it must not have had the last copy of a version that its shard has lost. With the planted bug `older_copies_go`, one of 600 `stormy` seeds failed that check, so the scripted tests do most of the work. Its excuse for a call that waits for the only sound copy is about a node that is down, and not about old stores, so that stays.
 So does the excuse for a range that is lost beside a replica that no log reaches, which [no design can mend](bugs/hole-on-the-third-replica.md#what-cannot-be-mended).

@@ -9,6 +9,8 @@
 **Fix.** The move has two gates instead of one. Dead and drained still takes the node's vote, so the shard gets three replicas again. The move ends, which deletes the store, only once a replica that stays has scrubbed and needs nothing from it.
 So `abandon-range` is the word for "gone", and no new command is needed. Counting only a drain that comes after the death would not have saved the seed.
 
+The `stormy` seed 8572 of commit 0385388d lost rows the same way. With only this gate added, the returning node mended them before it left.
+
 **Two things that the plan had missed.** At most two replicas may be on their way to one node, so two such waiting moves stopped every other shard from leaving the dead node. A leader now tells the meta group that its newcomer has arrived, which needs format 8.
 And a node that returns may have the row only in its log, where no fetch sees it. It now reports that it may have older copies while it has entries that it does not know to be committed.
 
