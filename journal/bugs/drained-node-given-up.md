@@ -14,6 +14,9 @@ The `stormy` seed 8572 of commit 0385388d lost rows the same way. With only this
 **Two things that the plan had missed.** At most two replicas may be on their way to one node, so two such waiting moves stopped every other shard from leaving the dead node. A leader now tells the meta group that its newcomer has arrived, which needs format 8.
 And a node that returns may have the row only in its log, where no fetch sees it. It now reports that it may have older copies while it has entries that it does not know to be committed.
 
+**A wrong first version** took the node out of the group with its vote. When it came back nobody sent it entries, so it could give only rows that the change log vouched for, and no verdicts. The `stormy` seeds found that once in about 2,000.
+It now stays as a learner, catches up, and gives everything.
+
 **Cost.** Removing a dead node waits for one scrub of each of its shards, which runs beside the copy. If a shard has lost rows, it waits for the operator, and that shard makes no other move meanwhile.
 
-**Tests.** `a_node_that_is_down_for_long_while_it_is_drained_still_gives_its_last_copy`, and the last two in `raft_nodes/older_copies.rs`.
+**Tests.** `a_node_that_is_down_for_long_while_it_is_drained_still_gives_its_last_copy`, and the last three in `raft_nodes/older_copies.rs`.

@@ -169,22 +169,21 @@ fn an_old_store_stays_whole_while_an_absent_replica_may_have_the_change_log_that
 }
 
 #[test]
-fn a_drained_node_keeps_a_last_copy_that_it_has_only_in_its_log() {
+fn a_drained_node_that_has_lost_its_vote_catches_up_and_gives_a_row_that_nothing_else_vouches_for() {
     let mut cluster = Cluster::new(29);
     cluster.add_node();
     cluster.pass(10_000);
     sell(&mut cluster, "seat");
     cluster.pass(10);
     cluster.kill(2);
-    lose(&mut cluster, &[1, 3, 4], row("seat"));
+    [row("seat"), change_log()].into_iter().for_each(|range| lose(&mut cluster, &[1, 3, 4], range));
     assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
     cluster.pass(cluster.tuning.dead_after_ms + 5_000);
     cluster.start(2);
     assert_eq!(copies(&mut cluster, 2, "seat").0, 0);
-    cluster.pass(5_000);
-    assert!(cluster.replica(2, SHARD).is_some(), "the move has deleted the last copy");
-    give_up(&mut cluster, &row("seat"));
-    cluster.wait_for(5_000, |cluster| cluster.replica(2, SHARD).is_none());
+    assert!(!cluster.replica(1, SHARD).unwrap().voters.contains(&2));
+    cluster.wait_for(10_000, |cluster| cluster.replica(2, SHARD).is_none());
+    assert!(cluster.has(1, "seat"));
 }
 
 #[test]
@@ -201,9 +200,14 @@ fn a_drained_node_keeps_the_last_copy_of_a_version_that_has_been_overwritten() {
     lose(&mut cluster, &[1, 3, 4], row(&key(1)));
     assert_eq!(cluster.command(3, Command::Drain { node: 2 }), Some(Response::Done));
     cluster.pass(cluster.tuning.dead_after_ms + 5_000);
+    let doomed = cluster.replica(1, SHARD).unwrap().last_index;
+    [1, 3, 4].into_iter().for_each(|id| _ = cluster.host(id).disk.medium().doomed_through.insert(SHARD, doomed));
+    cluster.pass(1_000);
     cluster.cuts.clear();
     cluster.pass(5_000);
-    assert_eq!(copies(&mut cluster, 2, &key(1)).0, 1, "the move has deleted the last copy");
+    let stored = cluster.host(2).disk.medium().rows(SHARD);
+    let is_earlier = |(row, value): &(Key, Value)| *row == key(1) && !value.ends_with(b"resold");
+    assert!(stored.iter().any(is_earlier), "the move has deleted the last copy");
 }
 
 #[test]
