@@ -89,7 +89,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    leasehold_server::security::choose_cryptography();
+    leasehold_service::security::choose_cryptography();
     // A large cluster takes more sockets than the usual 1,024. A small one works without this.
     _ = rlimit::increase_nofile_limit(u64::MAX);
     let command = Cli::parse().command;

@@ -2,9 +2,9 @@
 
 mod server_support;
 
-use leasehold_core::node::PeerMessage;
 use leasehold_local::{Cluster, Options};
 use leasehold_net::Session;
+use leasehold_node::PeerMessage;
 use leasehold_proto::wire::{self, Hello, Lane};
 use leasehold_proto::{Call, Get, Request, Timestamp, limits};
 use rand::rngs::SmallRng;

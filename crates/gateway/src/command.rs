@@ -10,7 +10,7 @@ use leasehold::{Client, ClientBuilder, WatchMemory};
 use leasehold_flags::{self as flags, List};
 use leasehold_net::TLS_VARIABLE;
 use leasehold_proto::wire::Purpose;
-use leasehold_server::{http, logging, security};
+use leasehold_service::{http, logging, security};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::process::ExitCode;

@@ -3,8 +3,8 @@
 use crate::api;
 use leasehold::Client;
 use leasehold_net::Tls;
-use leasehold_server::http::{Page, StatusCode};
-use leasehold_server::logging::RateLimit;
+use leasehold_service::http::{Page, StatusCode};
+use leasehold_service::logging::RateLimit;
 use prometheus::core::Collector;
 use prometheus::{Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts, Registry, exponential_buckets};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -30,7 +30,7 @@ impl Metrics {
             registry.register(Box::new(metric.clone())).map(|()| metric)
         }
         let registry = Registry::new_custom(Some("leasehold_gateway".into()), None)?;
-        leasehold_server::security::register_expiry(&registry, tls)?;
+        leasehold_service::security::register_expiry(&registry, tls)?;
         let counter = |name: &str, help: &str| add(&registry, IntCounter::new(name, help)?);
         let histogram = |name: &str, help: &str| {
             let options = HistogramOpts::new(name, help).buckets(exponential_buckets(25e-5, 2.0, 18)?);

@@ -1,8 +1,8 @@
 //! Gives a reactor's part of the node its input, by way of the read-ahead where rows may have to come from the disk.
 
 use crate::jobs::Jobs;
-use leasehold_core::machine::ReplyTo;
-use leasehold_core::node::{Mail, Node, PeerMessage};
+use leasehold_machine::contract::ReplyTo;
+use leasehold_node::{Mail, Node, PeerMessage};
 use leasehold_proto::{Call, Command, Request};
 use leasehold_store::{Held, ReadAhead, Ready};
 

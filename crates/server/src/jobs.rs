@@ -20,7 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
 
-pub use leasehold_core::frozen::{Frozen, Settled};
+pub use leasehold_shard::frozen::{Frozen, Settled};
 
 /// More wait for their turn.
 const JOBS_AT_ONCE: usize = 8;

@@ -222,7 +222,7 @@ impl Link {
     }
 }
 
-pub fn hello(node: &leasehold_core::node::Node, lane: wire::Lane) -> Hello {
+pub fn hello(node: &leasehold_node::Node, lane: wire::Lane) -> Hello {
     let (cluster, id) = node.identity().unzip();
     Hello {
         format: node.format(),

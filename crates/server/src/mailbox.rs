@@ -8,7 +8,7 @@
 use crate::callers::Connection;
 use crate::mailed_calls::MailedCall;
 use crate::metrics::Probe;
-use leasehold_core::node::{Mail, Node};
+use leasehold_node::{Mail, Node};
 use leasehold_proto::frames::Size;
 use leasehold_proto::{NodeId, Notice};
 use mio::{Events, Poll, Token, Waker};

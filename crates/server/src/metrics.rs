@@ -1,13 +1,13 @@
 //! A node's `/metrics`, `/health` and `/ready`. Each asks every reactor, so a stuck one shows.
 
 use crate::callers::Callers;
-use crate::http::{Page, StatusCode, Visitor};
 use crate::mailbox::Letter;
 use crate::resources::Resources;
 use crate::shared::Shared;
 use leasehold_flags::spelling::spell;
 use leasehold_net::Tls;
 use leasehold_proto::{ClusterMap, ConsumerInfo, META, NodeId, NodeStatus, ReplicaStatus, Role, Room};
+use leasehold_service::http::{Page, StatusCode, Visitor};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -97,7 +97,7 @@ impl Endpoints {
         registry.register(Box::new(self.shared.histograms.commits.clone()))?;
         registry.register(Box::new(self.shared.histograms.lock_waits.clone()))?;
         registry.register(Box::new(self.resources.syncs.clone()))?;
-        crate::security::register_expiry(&registry, self.tls.as_ref())?;
+        leasehold_service::security::register_expiry(&registry, self.tls.as_ref())?;
 
         let (status, traffic) = (&report.status, report.status.traffic);
         let mut whole = vec![

@@ -19,8 +19,8 @@
 use crate::callers::Callers;
 use crate::link::{Link, hello};
 use crate::liveness::Liveness;
-use leasehold_core::node::{Node, PeerMessage};
 use leasehold_net::{Names, Role, Routes, Tls, rustls};
+use leasehold_node::{Node, PeerMessage};
 use leasehold_proto::NodeId;
 use leasehold_proto::wire::{Hello, Lane, Refusal};
 use mio::event::Event;
@@ -357,7 +357,7 @@ impl Peer {
         };
         self.state = State::Down { until: now + delay };
         if wrong {
-            crate::logging::limited!(warn, node = self.id, %error, "cannot work with a peer");
+            leasehold_service::limited!(warn, node = self.id, %error, "cannot work with a peer");
         } else if self.lane == Lane::Pulse && !std::mem::replace(&mut self.reported, true) {
             tracing::warn!(node = self.id, %error, "cannot reach a peer");
         }
@@ -385,7 +385,7 @@ fn fellows(node: &Node) -> BTreeSet<NodeId> {
 mod tests {
     use super::*;
     use crate::shared::{Settings, Shared};
-    use leasehold_core::node::{Config, Outputs, Tuning};
+    use leasehold_node::{Config, Outputs, Tuning};
     use leasehold_proto::{Call, ClusterMap, Command, Founding, META, Request, wire};
     use leasehold_store::{DataFolder, Options};
     use std::io::Read;

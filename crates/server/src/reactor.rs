@@ -6,7 +6,6 @@
 use crate::callers::Callers;
 use crate::hold_ups::HoldUps;
 use crate::intake::Intake;
-use crate::logging;
 use crate::mailbox::{Letter, Mailbox};
 use crate::mailed_calls::{MailedCall, MailedCalls};
 use crate::metrics::Report;
@@ -14,7 +13,7 @@ use crate::peers::{self, Peers};
 use crate::polling::Polling;
 use crate::shared::{MAILBOX, Shared};
 use anyhow::Result;
-use leasehold_core::node::{Event, Outputs};
+use leasehold_node::{Event, Outputs};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use std::sync::Arc;
@@ -218,7 +217,7 @@ impl Reactor {
         self.shared.mailboxes.iter().zip(&mut self.letters).for_each(|(to, letters)| to.post(letters));
         self.callers.flush();
         outputs.disconnected.drain(..).for_each(|caller| self.intake.ahead.forget(caller));
-        outputs.events.drain(..).for_each(|event| logging::event(&event));
+        outputs.events.drain(..).for_each(|event| crate::events::log(&event));
     }
 
     fn account(&mut self, began: u64, hold_ups: &HoldUps) {
@@ -226,7 +225,7 @@ impl Reactor {
         self.busy_micros += now - began;
         if now - began > SLOW_ROUND_MICROS {
             let (ms, working) = ((now - began) / 1_000, hold_ups.worked() / 1_000);
-            logging::limited!(warn, ms, working, "the node was held up");
+            leasehold_service::limited!(warn, ms, working, "the node was held up");
         }
         let Intake { node, ahead, .. } = &mut self.intake;
         let wait = self.callers.take_wait();

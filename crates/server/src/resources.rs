@@ -1,6 +1,6 @@
 //! The metrics of a node's disk work and memory.
 
-use leasehold_core::shard::LockBudget;
+use leasehold_shard::LockBudget;
 use leasehold_store::{DataFolder, Meter};
 use prometheus::{Histogram, HistogramOpts, exponential_buckets};
 use std::time::UNIX_EPOCH;

@@ -4,8 +4,8 @@
 //! node could neither serve nor go back.
 
 use anyhow::{Error, Result, anyhow, bail};
-use leasehold_core::node::recorded_peers;
 use leasehold_net::{Routes, Session, Tls, rustls};
+use leasehold_node::recorded_peers;
 use leasehold_proto::NodeId;
 use leasehold_proto::format::OLDEST;
 use leasehold_proto::wire::{self, Hello, Refusal};

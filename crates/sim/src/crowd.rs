@@ -8,7 +8,7 @@ use crate::time::{MS, Micros, SECOND};
 use crate::trouble::Trouble;
 use crate::world::{Fault, Happening, Setup, Sickness, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, Op, Options};
-use leasehold_core::node::Event;
+use leasehold_node::Event;
 use leasehold_proto::{Command, Cut, Expect, Key, META, NodeId, Request, Role, Value};
 use rand::Rng;
 use rustc_hash::FxHashMap;

@@ -49,9 +49,9 @@ pub struct History {
     /// From an operator's command that may have given commits up, until all nodes were whole again.
     pub repairs: Vec<(Micros, Micros)>,
     /// A replica whose store was beyond every log while the leader had holes, and a range that another had damaged then.
-    pub stranded: Vec<(leasehold_proto::GroupId, leasehold_proto::NodeId, leasehold_core::rows::Hole)>,
+    pub stranded: Vec<(leasehold_proto::GroupId, leasehold_proto::NodeId, leasehold_machine::rows::Hole)>,
     /// Each range that was damaged, and whether all the shard's replicas were up and level then.
-    pub damage: Vec<(leasehold_proto::GroupId, leasehold_core::rows::Hole, bool)>,
+    pub damage: Vec<(leasehold_proto::GroupId, leasehold_machine::rows::Hole, bool)>,
     /// When a replica found damage that only this node could mend.
     pub sole_sources: Vec<(leasehold_proto::NodeId, Micros)>,
     /// When a shard called a key damaged, while the replicas that may have had a sound copy were away.

@@ -2,9 +2,9 @@
 //! tables, and without. It does so for rows that were written in key order, as past orders are, and at random, as accounts are.
 
 use clap::Parser;
-use leasehold_core::node::disk::{Disk, Store, StoreId};
-use leasehold_core::node::holes::Batch;
-use leasehold_core::rows::{HEADER_BYTES, NEWEST, Put, ROWS_PER_STEP, Space};
+use leasehold_machine::disk::{Disk, Store, StoreId};
+use leasehold_machine::holes::Batch;
+use leasehold_machine::rows::{HEADER_BYTES, NEWEST, Put, ROWS_PER_STEP, Space};
 use leasehold_store::{DataFolder, Options};
 use rand::prelude::*;
 use std::fs::{self, File};

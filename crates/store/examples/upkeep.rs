@@ -1,8 +1,8 @@
 //! Times a scrub, a mend, a fork and the dropping of the other half's rows, on one large store.
 
 use clap::Parser;
-use leasehold_core::node::disk::{Disk, Store, StoreId};
-use leasehold_core::rows::{HEADER_BYTES, NEWEST, Put, Space};
+use leasehold_machine::disk::{Disk, Store, StoreId};
+use leasehold_machine::rows::{HEADER_BYTES, NEWEST, Put, Space};
 use leasehold_proto::{SLOTS, Slots};
 use leasehold_store::{DataFolder, Options};
 use rand::prelude::*;

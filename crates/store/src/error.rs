@@ -4,7 +4,7 @@
 //! their checksum, or fewer bytes or files than there were. An error says nothing about the file, so it is fatal. The
 //! exception is a disk that cannot read a table or a value. That makes a hole, which destroys nothing if the error passes.
 
-use leasehold_core::rows::StoreError;
+use leasehold_machine::rows::StoreError;
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::Path;

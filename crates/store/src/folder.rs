@@ -5,8 +5,8 @@
 
 use crate::error::At;
 use crate::file;
-use leasehold_core::node::disk::FolderId;
-use leasehold_core::rows::StoreError;
+use leasehold_machine::disk::FolderId;
+use leasehold_machine::rows::StoreError;
 use leasehold_proto::format::{Format, NEWEST, OLDEST};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};

@@ -29,9 +29,9 @@ pub use os::write_back;
 pub use report::Event;
 
 use bytes::Bytes;
-use leasehold_core::node::disk::{ClockSetting, Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
-use leasehold_core::node::holes::LogScrub;
-use leasehold_core::rows::StoreError;
+use leasehold_machine::disk::{ClockSetting, Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
+use leasehold_machine::holes::LogScrub;
+use leasehold_machine::rows::StoreError;
 use leasehold_proto::{Format, GroupId, NodeId, Room};
 use report::Reporter;
 use space::DiskSpace;

@@ -10,8 +10,8 @@
 //! Its file also has the settings of the replicas' lease clocks, and a note on the meta group's replica, which likewise mean nothing after a boot.
 
 use crate::error::{At, Result};
-use leasehold_core::node::disk::{ClockSetting, Position};
-use leasehold_core::rows::StoreError;
+use leasehold_machine::disk::{ClockSetting, Position};
+use leasehold_machine::rows::StoreError;
 use leasehold_proto::{GroupId, META, NodeId};
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};

@@ -1,7 +1,7 @@
 //! The system calls that the standard library lacks.
 #![allow(unsafe_code)]
 
-use leasehold_core::rows::StoreError;
+use leasehold_machine::rows::StoreError;
 use std::fs::File;
 use std::io;
 use std::thread::{Builder, JoinHandle};

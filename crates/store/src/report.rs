@@ -4,7 +4,7 @@
 //! and trying again would hide that.
 
 use crate::error::Result;
-use leasehold_core::rows::StoreError;
+use leasehold_machine::rows::StoreError;
 use std::sync::Mutex;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

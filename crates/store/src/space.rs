@@ -13,7 +13,7 @@
 //! [small enough](DiskSpace::piece_bytes) for that quarter, and a compaction begins only with a [`Claim`] on all that it needs.
 
 use crate::error::Result;
-use leasehold_core::rows::StoreError;
+use leasehold_machine::rows::StoreError;
 use leasehold_proto::Room;
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -4,7 +4,7 @@ use crate::world::{Run, STOPPED, World, block_on};
 use anyhow::Result;
 use leasehold_backup::restore::shard::{Missing, Refill};
 use leasehold_backup::restore::{Losses, record, serve_as_it_is};
-use leasehold_core::rows::{Hole, Part};
+use leasehold_machine::rows::{Hole, Part};
 use leasehold_proto::*;
 use std::cell::RefCell;
 

@@ -4,7 +4,7 @@ use crate::cluster::Cluster as Nodes;
 use anyhow::{Result, bail, ensure};
 use futures_util::FutureExt;
 use leasehold_backup::restore::Cluster;
-use leasehold_core::rows::{Hole, Part};
+use leasehold_machine::rows::{Hole, Part};
 use leasehold_proto::restore::Moment;
 use leasehold_proto::*;
 use leasehold_sim::disk::Rot;

@@ -11,7 +11,7 @@ use crate::{output, spelling};
 use anyhow::{Result, ensure};
 use leasehold_flags as flags;
 use leasehold_local::Interrupts;
-use leasehold_server::http::{self, Page, StatusCode};
+use leasehold_service::http::{self, Page, StatusCode};
 use sampler::Sampler;
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -43,7 +43,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     );
     let (dialler, runtime) = (args.target.dialler()?, runtime(1)?);
     let mut interrupts = runtime.block_on(async { Interrupts::for_service() })?;
-    leasehold_server::security::watch(dialler.tls.clone())?;
+    leasehold_service::security::watch(dialler.tls.clone())?;
     output::line(format!("The page is at http://{}/", serve(dialler, args.listen)?))?;
     runtime.block_on(interrupts.next());
     Ok(ExitCode::SUCCESS)

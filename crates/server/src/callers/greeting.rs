@@ -5,8 +5,8 @@
 use super::connection::{Class, Kind};
 use crate::link::{Link, hello};
 use crate::shared::Shared;
-use leasehold_core::node::Node;
 use leasehold_net::Role;
+use leasehold_node::Node;
 use leasehold_proto::NodeId;
 use leasehold_proto::wire::{Hello, Lane, Purpose, REACTORS_WITH_FRONT, Refusal};
 

@@ -4,9 +4,9 @@
 
 use super::store::{Files, Job, MemoryStore, Spaces, value_at};
 use crate::time::Micros;
-use leasehold_core::node::holes::{Batch, Batches, Holes, Mend, Scrub};
-use leasehold_core::range_set::RangeSet;
-use leasehold_core::rows::{Hole, NEWEST, Part, Put, Rows, Space, StoreError, header};
+use leasehold_machine::holes::{Batch, Batches, Holes, Mend, Scrub};
+use leasehold_machine::range_set::RangeSet;
+use leasehold_machine::rows::{Hole, NEWEST, Part, Put, Rows, Space, StoreError, header};
 use leasehold_proto::{Bytes, Timestamp};
 use std::collections::{BTreeSet, VecDeque};
 use std::task::Poll;

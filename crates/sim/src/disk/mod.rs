@@ -11,9 +11,9 @@ pub use holes::Rot;
 pub use store::Files;
 
 use crate::time::{Micros, NEVER};
-use leasehold_core::node::disk::*;
-use leasehold_core::node::holes::LogScrub;
-use leasehold_core::rows::{Hole, Put, Space, StoreError};
+use leasehold_machine::disk::*;
+use leasehold_machine::holes::LogScrub;
+use leasehold_machine::rows::{Hole, Put, Space, StoreError};
 use leasehold_proto::{Bytes, Format, GroupId, NodeId, Room, format};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};

@@ -4,11 +4,12 @@
 use super::holes::{Care, Damage};
 use super::{Medium, MemoryDisk};
 use crate::time::Micros;
-use leasehold_core::machine::Checkpoint;
-use leasehold_core::node::disk::{LogEnd, Store, StoreId};
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{Hole, NEWEST, Part, Put, Rows, Space, StoreError, expired};
-use leasehold_core::write_batch::WriteBatch;
+use leasehold_machine::contract::Checkpoint;
+use leasehold_machine::disk::{Store, StoreId};
+use leasehold_machine::position::LogEnd;
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{Hole, NEWEST, Part, Put, Rows, Space, StoreError, expired};
+use leasehold_machine::write_batch::WriteBatch;
 use leasehold_proto::{Bytes, Slots, Timestamp};
 use rand::{Rng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};

@@ -2,9 +2,9 @@
 
 use super::Medium;
 use super::store::{Spaces, value_at};
-use leasehold_core::rows::{NEWEST, Rows, Space, StoreError};
-use leasehold_core::shard::{Tables, feed_start, prefetch_feed};
+use leasehold_machine::rows::{NEWEST, Rows, Space, StoreError};
 use leasehold_proto::{Bytes, Call, Timestamp};
+use leasehold_shard::{Tables, feed_start, prefetch_feed};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 impl Medium {

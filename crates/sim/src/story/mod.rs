@@ -20,7 +20,7 @@ mod words;
 use crate::check::Violation;
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Fault, Happening, Setup, TxnIndex, Upgrade, World};
-use leasehold_core::node::{Event, Tuning};
+use leasehold_node::{Event, Tuning};
 use leasehold_proto::{DEFAULT_HISTORY_MS, GroupId, NodeId, slot};
 use std::collections::BTreeSet;
 use words::Words;

@@ -24,8 +24,8 @@ use super::Story;
 use super::words::{self, Words};
 use crate::time::{MS, Micros, NEVER, SECOND};
 use crate::world::{Fault, Upgrade, address};
-use leasehold_core::node::Event;
-use leasehold_core::rows::{Hole, Space};
+use leasehold_machine::rows::{Hole, Space};
+use leasehold_node::Event;
 use leasehold_proto::format::NEWEST;
 use leasehold_proto::{Command, Cut, GroupId, META, NodeId, Request, Timestamp, slot};
 

@@ -41,7 +41,7 @@ use crate::disk::Rot;
 use crate::net::{Cut, Host};
 use crate::time::MS;
 use crate::world::{Damage, Fault, Filter, Message, Packet, Sickness, Way};
-use leasehold_core::rows::{Hole, Part, Space};
+use leasehold_machine::rows::{Hole, Part, Space};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Counters, GroupId, Key, NodeId, NodeStatus, Role, Room};
 use std::collections::BTreeMap;

@@ -297,8 +297,8 @@ mod tests {
     use crate::disk::Rot;
     use crate::swarm::mix::{Mix, Shape};
     use crate::world::{Filter, Packet, Setup, World};
-    use leasehold_core::node::Tuning;
-    use leasehold_core::rows::{Hole, Part, Space};
+    use leasehold_machine::rows::{Hole, Part, Space};
+    use leasehold_node::Tuning;
     use leasehold_proto::{Cut, Get, Lock, META, Pinned, Terms, Timestamp, Txn, TxnId, Wait, slot};
     use rand::{SeedableRng, rngs::SmallRng};
 

@@ -8,7 +8,7 @@ use super::plan::Kind;
 use super::shows::{self, KEYS_OF_A_SHOW, ON_SALE};
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Setup, Upgrade};
-use leasehold_core::node::Tuning;
+use leasehold_node::Tuning;
 use leasehold_proto::{DEFAULT_HISTORY_MS, Key};
 use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};

@@ -26,7 +26,7 @@ use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
 use crate::world::{Fault, Habits, Happening, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, FEED_PAUSE, Op, Options};
-use leasehold_core::node::Event;
+use leasehold_node::Event;
 use leasehold_proto::{GroupId, Key, META, NodeId, Request, Timestamp, prefix_end};
 use mix::Mix;
 use rand::{Rng, SeedableRng, rngs::SmallRng};

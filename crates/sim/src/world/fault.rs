@@ -257,7 +257,7 @@ impl World {
         self.note(format_args!("! n{node} transfers its groups"));
         self.findings.tally.count("fault: node terminated");
         self.timeline.add(Trouble::Node(node), Spell { from: self.now, until: self.now + RECOVERY });
-        self.server(node).node.as_mut().expect("it runs").each(leasehold_core::node::Node::transfer_leaders);
+        self.server(node).node.as_mut().expect("it runs").each(leasehold_node::Node::transfer_leaders);
     }
 
     /// Tells a running node that its machine is shutting down. It takes no further part, so it must then be ended.
@@ -267,7 +267,7 @@ impl World {
         self.timeline.add(Trouble::Node(node), Spell { from: self.now, until: self.now + RECOVERY });
         let server = self.server(node);
         server.copies.doubted = true;
-        server.node.as_mut().expect("it runs").each(leasehold_core::node::Node::give_receipts);
+        server.node.as_mut().expect("it runs").each(leasehold_node::Node::give_receipts);
         self.wake_soon(Host::Node(node));
     }
 

@@ -3,7 +3,7 @@
 use super::World;
 use crate::check::Promise;
 use crate::disk::Files;
-use leasehold_core::rows::Put;
+use leasehold_machine::rows::Put;
 use leasehold_proto::NodeId;
 
 impl World {

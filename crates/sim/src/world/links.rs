@@ -5,7 +5,7 @@ use super::{Event, World};
 use crate::net::{Cut, Host};
 use crate::time::{MS, Micros};
 use crate::trouble::{Spell, Trouble};
-use leasehold_core::node::PeerMessage;
+use leasehold_node::PeerMessage;
 use leasehold_proto::frames::Size;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Call, Heartbeat, NodeId, Notice, Request, Response, TxnId};

@@ -37,7 +37,7 @@ use crate::net::{Host, Net};
 use crate::time::{At, Clock, MS, Micros, NEVER, Queue, SECOND};
 use crate::trouble::Timeline;
 use leasehold_coordinator::{Answer, Error};
-use leasehold_core::node::Tuning;
+use leasehold_node::Tuning;
 use leasehold_proto::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -112,7 +112,7 @@ pub enum Happening {
     /// A consumer in this application has been given a commit, or has failed for good.
     Fed(usize, Result<leasehold_coordinator::Committed, Error>),
     /// A line of a node's own log.
-    Logged(NodeId, leasehold_core::node::Event),
+    Logged(NodeId, leasehold_node::Event),
 }
 
 enum Event {

@@ -1,6 +1,6 @@
 //! A node's reactors, which take their rounds in turn. Mail waits for the receiver's next round.
 
-use leasehold_core::node::{Mail, Node, Outputs, PeerMessage};
+use leasehold_node::{Mail, Node, Outputs, PeerMessage};
 use leasehold_proto::{ClusterMap, NodeStatus};
 
 pub(super) struct Reactors(Vec<(Node, Vec<Mail>)>);

@@ -9,8 +9,8 @@ use crate::disk::MemoryDisk;
 use crate::net::Host;
 use crate::time::{MS, Micros, SECOND};
 use crate::trouble::{RECOVERY, Spell, Trouble};
-use leasehold_core::node::{self, Config, Node, Outputs, Tuning};
-use leasehold_core::rows::{Hole, Part, Space};
+use leasehold_machine::rows::{Hole, Part, Space};
+use leasehold_node::{Config, Node, Outputs, Tuning};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rand::Rng;
@@ -27,7 +27,7 @@ pub(super) struct Server {
     pub disk: MemoryDisk,
     pub copies: Copies,
     /// What its machine remembers outside the folder.
-    cluster: node::Expected,
+    cluster: leasehold_node::Expected,
     /// Counts its crashes.
     pub life: u32,
     /// A machine without power refuses no connection: it says nothing.
@@ -90,13 +90,13 @@ impl World {
 
     /// From its next start it remembers no cluster.
     pub fn forget_cluster(&mut self, node: NodeId) {
-        self.server(node).cluster = node::Expected::None;
+        self.server(node).cluster = leasehold_node::Expected::None;
     }
 
     /// As `add-node` does. The machine also gets `--cluster`, in case it is down or crashes first.
     pub fn admit(&mut self, node: NodeId) {
         let cluster = self.map.name();
-        self.server(node).cluster = node::Expected::Required(cluster);
+        self.server(node).cluster = leasehold_node::Expected::Required(cluster);
         if self.server(node).node.is_some() {
             self.ask(node, 0, META, Request::Command(Command::Admit(leasehold_proto::format::New(cluster)).into()));
         }
@@ -109,7 +109,7 @@ impl World {
             node: None,
             disk: MemoryDisk::new(self.rng.random(), self.setup.store_lag),
             copies: Copies::default(),
-            cluster: node::Expected::None,
+            cluster: leasehold_node::Expected::None,
             life: 0,
             powered: true,
             clients: Vec::new(),
@@ -285,22 +285,24 @@ impl World {
         for event in outputs.events {
             self.note(format_args!("{host} # {event}"));
             match event {
-                node::Event::Joined { .. } => self.server(id).cluster = node::Expected::Remembered(self.map.name()),
-                node::Event::Leading { group, .. } => {
+                leasehold_node::Event::Joined { .. } => {
+                    self.server(id).cluster = leasehold_node::Expected::Remembered(self.map.name())
+                }
+                leasehold_node::Event::Leading { group, .. } => {
                     self.findings.tally.count("elections");
                     self.timeline.add(Trouble::Elected(group, id), Spell { from: self.now, until: self.now });
                     self.witness_birth(if group == META { 0 } else { group + 1 });
                 }
-                node::Event::Ended { reason: leasehold_proto::AbortReason::Expired, .. } => {
+                leasehold_node::Event::Ended { reason: leasehold_proto::AbortReason::Expired, .. } => {
                     self.findings.tally.count("leases expired")
                 }
-                node::Event::SteppedDown { group, why, .. } => {
+                leasehold_node::Event::SteppedDown { group, why, .. } => {
                     if why.starts_with("its host") {
                         self.findings.tally.count("transfers for steal");
                     }
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
-                node::Event::Damaged { group, .. } => {
+                leasehold_node::Event::Damaged { group, .. } => {
                     self.findings.tally.count("replicas found damaged");
                     self.witness_sole_sources(id, group);
                     let earlier = self.history.stranded.iter().filter(|it| it.0 == group).map(|it| it.1);
@@ -308,21 +310,21 @@ impl World {
                         .into_iter()
                         .for_each(|node| self.witness_stranded(node, group));
                 }
-                node::Event::Replica { group, ref what } if what.contains("no replica has the log") => {
+                leasehold_node::Event::Replica { group, ref what } if what.contains("no replica has the log") => {
                     self.witness_stranded(id, group)
                 }
-                node::Event::Replica { group, ref what }
+                leasehold_node::Event::Replica { group, ref what }
                     if what.starts_with("sending node")
                         && self.medium(id).damaged_ranges().any(|(of, _)| of == group) =>
                 {
                     self.witness_stranded(what.split(' ').nth(2).unwrap().parse().unwrap(), group);
                 }
-                node::Event::Bound { group, holder, ignored } => {
+                leasehold_node::Event::Bound { group, holder, ignored } => {
                     self.timeline.bind(group, [id, holder, ignored], self.now)
                 }
-                node::Event::Unbound { group, .. } => self.timeline.unbind(group, id, self.now),
-                node::Event::Superseded { group } => self.superseded(id, group),
-                node::Event::Map { .. } => {
+                leasehold_node::Event::Unbound { group, .. } => self.timeline.unbind(group, id, self.now),
+                leasehold_node::Event::Superseded { group } => self.superseded(id, group),
+                leasehold_node::Event::Map { .. } => {
                     let map =
                         self.servers[id as usize - 1].node.as_ref().and_then(Reactors::map).expect("it has a map");
                     if map.epoch > self.history.map.epoch {

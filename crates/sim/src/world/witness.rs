@@ -4,11 +4,11 @@ use super::{Event, Happening, World};
 use crate::check::{Promise, TRANSFER};
 use crate::history::Inspection;
 use crate::time::{MS, NEVER};
-use leasehold_core::machine::Machine;
-use leasehold_core::range_set::RangeSet;
-use leasehold_core::shard::{Shard, verdict_in};
-use leasehold_core::write_batch::WriteBatch;
+use leasehold_machine::contract::Machine;
+use leasehold_machine::range_set::RangeSet;
+use leasehold_machine::write_batch::WriteBatch;
 use leasehold_proto::*;
+use leasehold_shard::{Shard, verdict_in};
 use std::mem::take;
 
 /// The number of a call that is no inspection.

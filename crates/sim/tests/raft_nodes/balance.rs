@@ -1,7 +1,7 @@
 //! When the lead goes back to the map's first replica, which is node 1's.
 
 use crate::cluster::{Cluster, SHARD};
-use leasehold_core::node::disk::Disk;
+use leasehold_machine::disk::Disk;
 use leasehold_proto::{Command, Get, Key, Request, Response, Timestamp};
 
 /// Node 1 has just come back, and the others lead.

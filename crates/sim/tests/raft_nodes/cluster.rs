@@ -1,6 +1,6 @@
 //! Nodes in lockstep, a millisecond at a time, with a test's hands on every message between them.
 
-use leasehold_core::node::{Config, Event, Expected, Node, Outputs, PeerMessage, Tuning};
+use leasehold_node::{Config, Event, Expected, Node, Outputs, PeerMessage, Tuning};
 use leasehold_proto::*;
 use leasehold_sim::disk::MemoryDisk;
 use rand::{Rng, SeedableRng, rngs::SmallRng};

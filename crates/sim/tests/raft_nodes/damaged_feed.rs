@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, SHARD};
 use crate::repairs::sell;
 use leasehold_coordinator::{Cursor, Feed};
-use leasehold_core::rows::Space;
+use leasehold_machine::rows::Space;
 use leasehold_proto::*;
 
 fn key(row: u64) -> Vec<u8> {

@@ -1,7 +1,7 @@
 //! A shard with a working majority serves, whatever its disks have been through.
 
 use crate::cluster::{Cluster, SHARD};
-use leasehold_core::node::Tuning;
+use leasehold_node::Tuning;
 use leasehold_proto::{Command, META, NodeId, Response};
 
 /// Node 1 leads.

@@ -4,7 +4,7 @@
 //! `NODES=603` and `SHARDS=200` set the size, and `--nocapture` shows the counts.
 
 use super::cluster::Cluster;
-use leasehold_core::node::PeerMessage;
+use leasehold_node::PeerMessage;
 use leasehold_proto::*;
 use rand::Rng;
 use std::collections::{BTreeMap, HashMap};

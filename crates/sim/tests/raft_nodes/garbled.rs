@@ -1,7 +1,7 @@
 //! Changes bytes of real traffic, which reaches far more of a node than random bytes would.
 
 use crate::cluster::{Cluster, SHARD};
-use leasehold_core::node::PeerMessage;
+use leasehold_node::PeerMessage;
 use leasehold_proto::*;
 use rand::{Rng, rngs::SmallRng};
 

@@ -1,7 +1,7 @@
 //! Nodes that share no group do not greet each other.
 
 use crate::cluster::{Cluster, SHARD};
-use leasehold_core::node::Event;
+use leasehold_node::Event;
 use leasehold_proto::*;
 
 #[test]

@@ -3,8 +3,8 @@
 use crate::cluster::{Cluster, SHARD};
 use crate::lost_ranges::now;
 use crate::repairs::sell;
-use leasehold_core::node::Tuning;
-use leasehold_core::rows::{Space, verdict_key};
+use leasehold_machine::rows::{Space, verdict_key};
+use leasehold_node::Tuning;
 use leasehold_proto::*;
 use leasehold_sim::disk::Medium;
 

@@ -1,8 +1,8 @@
 //! A follower must hold whatever its leader grants.
 
 use crate::cluster::{Cluster, SHARD};
-use leasehold_core::shard::LockBudget;
 use leasehold_proto::*;
+use leasehold_shard::LockBudget;
 
 /// How many transactions of 200 KB the coordinator gets, up to 100.
 fn fill(cluster: &mut Cluster, coordinator: u64) -> usize {

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use crate::repairs::{power_off, sell};
-use leasehold_core::node::{Event, Expected};
+use leasehold_node::{Event, Expected};
 use leasehold_proto::{ClusterName, Command, Founding, Response, format::New};
 
 /// Node 3 is down. Node 2 rejoins by its receipt, on a copy of its folder, and sells a seat with node 1. Then that one's disk

@@ -4,7 +4,7 @@ use crate::cluster::{Cluster, SHARD};
 use crate::last_store::{key, reads};
 use crate::lost_ranges::overwrite;
 use crate::repairs::sell;
-use leasehold_core::rows::{Hole, Part, Space};
+use leasehold_machine::rows::{Hole, Part, Space};
 use leasehold_proto::*;
 use leasehold_sim::disk::Rot;
 
@@ -156,7 +156,7 @@ fn an_old_store_stays_whole_while_an_absent_replica_may_have_the_change_log_that
     cluster.pass(100);
     cluster.start(3);
     // Node 2 refuses its log, and then fails.
-    let is_loan = |it: &leasehold_core::node::PeerMessage| it.from == 2 && format!("{it:?}").contains("Loan");
+    let is_loan = |it: &leasehold_node::PeerMessage| it.from == 2 && format!("{it:?}").contains("Loan");
     cluster.wait_for(2_000, |cluster| cluster.in_flight.iter().any(is_loan));
     cluster.kill(2);
     lose(&mut cluster, &[1], change_log());

@@ -3,7 +3,7 @@
 //! `NODES=1000` sets the size of the larger cluster, and `--nocapture` shows the figures.
 
 use super::cluster::Cluster;
-use leasehold_core::node::Event;
+use leasehold_node::Event;
 use leasehold_proto::*;
 use std::collections::BTreeSet;
 

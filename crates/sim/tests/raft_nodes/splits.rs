@@ -306,8 +306,7 @@ fn a_child_that_is_born_again_on_an_old_disk_is_not_trusted() {
     cluster.host(behind).disk.medium().stalled_checkpoints = Some(CHILD);
     cluster.wait_for(5_000, |cluster| cluster.replica(behind, CHILD).is_some());
     cluster.layout = 2;
-    let is_childs =
-        |message: &leasehold_core::node::PeerMessage| format!("{message:?}").contains("Replica { group: 1,");
+    let is_childs = |message: &leasehold_node::PeerMessage| format!("{message:?}").contains("Replica { group: 1,");
     let map_then = map(&mut cluster, leader);
     let key =
         (0..).map(|number| format!("new{number}")).find(|key| map_then.owner(key.as_bytes(), 2) == CHILD).unwrap();

@@ -6,9 +6,9 @@
 mod shard;
 
 use clap::Parser;
-use leasehold_core::node::Tuning;
-use leasehold_core::node::disk::{Change, Disk, Entry, LogWrite, Position, StoreId};
-use leasehold_core::retention::Retention;
+use leasehold_machine::disk::{Change, Disk, Entry, LogWrite, Position, StoreId};
+use leasehold_machine::retention::Retention;
+use leasehold_node::Tuning;
 use leasehold_proto::{GroupId, Timestamp};
 use leasehold_store::{DataFolder, Event, Options};
 use rand::prelude::*;

@@ -1,8 +1,8 @@
 //! What a sale night reads from and writes to one replica's store, with every answer checked.
 
 use bytes::Bytes;
-use leasehold_core::node::disk::Store;
-use leasehold_core::rows::{EXPIRES, NEWEST, Put, REPLACES, Space};
+use leasehold_machine::disk::Store;
+use leasehold_machine::rows::{EXPIRES, NEWEST, Put, REPLACES, Space};
 use rand::prelude::*;
 use std::ops::Range;
 use std::sync::LazyLock;

@@ -6,7 +6,7 @@
 //! own threads go on trying, and copy what reads again to a new file.
 
 use crate::error::{Result, is_unreadable};
-use leasehold_core::rows::StoreError;
+use leasehold_machine::rows::StoreError;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -19,7 +19,7 @@ use super::table::{Residence, Table, TableWriter};
 use super::values::{Pointer, ValueFile};
 use super::version::Version;
 use crate::error::{Result, unless_damaged};
-use leasehold_core::rows::Space;
+use leasehold_machine::rows::Space;
 use leasehold_proto::Timestamp;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;

@@ -13,9 +13,9 @@ use super::value_writer::Tail;
 use super::writer::RunWriter;
 use crate::error::Result;
 use bytes::Bytes;
-use leasehold_core::node::disk::LogEnd;
-use leasehold_core::prefetch::prefetch;
-use leasehold_core::rows::{NEWEST, Space, expired};
+use leasehold_machine::position::LogEnd;
+use leasehold_machine::prefetch::prefetch;
+use leasehold_machine::rows::{NEWEST, Space, expired};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 

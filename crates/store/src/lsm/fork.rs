@@ -16,7 +16,7 @@ use super::values::{Extent, ValueFile};
 use super::version::Version;
 use super::writer::Site;
 use crate::error::{At, Result, unless_missing};
-use leasehold_core::rows::{Space, StoreError};
+use leasehold_machine::rows::{Space, StoreError};
 use leasehold_proto::Slots;
 use std::collections::BTreeMap;
 use std::fs;

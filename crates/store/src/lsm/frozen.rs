@@ -8,7 +8,7 @@ use super::feed_ahead::Flushed;
 use super::scheduler::Scheduler;
 use crate::error::Result;
 use bytes::Bytes;
-use leasehold_core::rows::{Rows, Space};
+use leasehold_machine::rows::{Rows, Space};
 use leasehold_proto::Timestamp;
 use std::sync::Arc;
 

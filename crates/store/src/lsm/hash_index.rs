@@ -63,7 +63,7 @@ impl HashIndex {
     pub fn find(&self, seed: u64, key: &[u8]) -> Place<'_> {
         let hash = xxh3_64_with_seed(key, seed);
         let bucket = &self.buckets[((u128::from(hash) * self.buckets.len() as u128) >> 64) as usize];
-        leasehold_core::prefetch::prefetch(bucket);
+        leasehold_machine::prefetch::prefetch(bucket);
         Place(bucket, hash as u32)
     }
 

@@ -10,7 +10,7 @@ use super::version::Version;
 use super::writer::Site;
 use crate::error::Result;
 use crate::file;
-use leasehold_core::node::disk::LogEnd;
+use leasehold_machine::position::LogEnd;
 use leasehold_proto::{Format, Slots};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

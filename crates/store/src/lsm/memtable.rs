@@ -7,7 +7,7 @@
 use super::part::{shared_prefix, tagged_prefix};
 use super::sort;
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
-use leasehold_core::rows::Space;
+use leasehold_machine::rows::Space;
 use leasehold_proto::{Order, Timestamp};
 use lsm_tree::Slice;
 use std::cell::{Ref, RefCell};

@@ -56,7 +56,7 @@ use crate::report::Reporter;
 use crate::space::DiskSpace;
 use crate::{Options, file};
 use flush_plan::Gauges;
-use leasehold_core::node::disk::{Opened, StoreId};
+use leasehold_machine::disk::{Opened, StoreId};
 use scheduler::{Queues, Scheduler, Task};
 use scrubber::Scrubber;
 use shared::Shared;

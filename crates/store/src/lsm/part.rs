@@ -3,8 +3,8 @@
 //! Scans are mostly inside one `{tag}`, and earn compactions for the parts that they visit. So rows with a tag end up in
 //! few runs, and the others are compacted less often.
 
-pub use leasehold_core::rows::Part;
-use leasehold_core::rows::Space;
+pub use leasehold_machine::rows::Part;
+use leasehold_machine::rows::Space;
 
 /// The key up to the end of its `{tag}`.
 pub fn tagged_prefix(key: &[u8]) -> Option<&[u8]> {

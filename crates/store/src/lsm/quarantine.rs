@@ -12,7 +12,7 @@ use super::run::{self, Run};
 use super::table::{Caches, Table};
 use super::version::Version;
 use crate::error::Result;
-use leasehold_core::rows::{NEWEST, Part};
+use leasehold_machine::rows::{NEWEST, Part};
 use leasehold_proto::Timestamp;
 use std::sync::Arc;
 
@@ -143,7 +143,7 @@ impl Holes {
     }
 }
 
-/// As [`leasehold_core::rows::Rows::may_have_lost_verdict`]. The manifest has the last timestamp of each table, so the older
+/// As [`leasehold_machine::rows::Rows::may_have_lost_verdict`]. The manifest has the last timestamp of each table, so the older
 /// ones need not be read.
 pub fn may_have_lost_verdict(version: &Version, key: &[u8], since: Timestamp, received: Timestamp) -> bool {
     let hole = version.holes[Part::Verdicts as usize].holding(key);

@@ -12,7 +12,7 @@ use super::scheduler::Scheduler;
 use super::table::Table;
 use super::values::ValueFiles;
 use crate::error::Result;
-use leasehold_core::rows::StoreError;
+use leasehold_machine::rows::StoreError;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};

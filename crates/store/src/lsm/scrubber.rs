@@ -13,7 +13,7 @@ use super::version::Version;
 use super::{Schedulers, examiner, verify};
 use crate::error::{Result, unless_damaged};
 use crate::os;
-use leasehold_core::node::holes::Scrub;
+use leasehold_machine::holes::Scrub;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};

@@ -11,7 +11,7 @@ use crate::Options;
 use crate::folder::FormatFile;
 use crate::report::Reporter;
 use crate::space::DiskSpace;
-use leasehold_core::node::disk::StoreId;
+use leasehold_machine::disk::StoreId;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

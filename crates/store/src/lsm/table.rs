@@ -10,7 +10,7 @@ use super::writer::Site;
 use crate::error::{At, Result, damaged, fatal_if_unreadable};
 use crate::os;
 use bytes::Bytes;
-use leasehold_core::rows::{NEWEST, StoreError};
+use leasehold_machine::rows::{NEWEST, StoreError};
 use leasehold_proto::Timestamp;
 use lsm_tree::config::BloomConstructionPolicy;
 use lsm_tree::table::{Block, DataBlock, Scanner, Writer, filter::standard_bloom};

@@ -13,7 +13,7 @@ use super::writer::Site;
 use crate::error::{At, Result, unless_damaged, unless_missing};
 use crate::file;
 use bytes::Bytes;
-use leasehold_core::rows::StoreError;
+use leasehold_machine::rows::StoreError;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};

@@ -12,7 +12,7 @@ use super::writer::Site;
 use crate::error::{At, Result, damaged, unless_missing};
 use crate::space::{DiskSpace, VALUE_FILE_PIECES};
 use crate::{file, os};
-use leasehold_core::rows::HEADER_BYTES;
+use leasehold_machine::rows::HEADER_BYTES;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;

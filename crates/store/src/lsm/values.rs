@@ -12,7 +12,7 @@ use super::writer::Site;
 use crate::error::{At, Result, damaged, unknown};
 use bytes::Bytes;
 use hashbrown::HashMap;
-use leasehold_core::rows::{HEADER_BYTES, StoreError};
+use leasehold_machine::rows::{HEADER_BYTES, StoreError};
 use leasehold_proto::Timestamp;
 use lsm_tree::GlobalTableId;
 use serde::{Deserialize, Serialize};

@@ -9,7 +9,7 @@ use super::values::{Extent, Pointer, ValueFiles};
 use crate::error::{Result, unless_damaged};
 use crate::folder::FormatFile;
 use crate::space::DiskSpace;
-use leasehold_core::rows::{BLIND, EXPIRES, NEWEST, REPLACES, header};
+use leasehold_machine::rows::{BLIND, EXPIRES, NEWEST, REPLACES, header};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};

@@ -5,7 +5,7 @@
 //! records nor a user's bytes can pass for one.
 
 use crate::direct::Aligned;
-use leasehold_core::node::disk::{Entry, Position};
+use leasehold_machine::disk::{Entry, Position};
 use leasehold_proto::GroupId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;

@@ -14,7 +14,7 @@ use super::writer::Tail;
 use crate::error::{At, Result, damaged};
 use crate::file;
 use bytes::Bytes;
-use leasehold_core::rows::StoreError;
+use leasehold_machine::rows::StoreError;
 use std::fs;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;

@@ -12,7 +12,7 @@ use super::{Shared, index, read_chunk};
 use crate::error::{At, Result};
 use crate::file;
 use crate::space::{self, DiskSpace};
-use leasehold_core::rows::StoreError;
+use leasehold_machine::rows::StoreError;
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;

@@ -12,7 +12,7 @@ use crate::direct::Aligned;
 use crate::error::Result;
 use crate::folder::FormatFile;
 use crate::lsm::Pacer;
-use leasehold_core::node::disk::{Change, LogWrite};
+use leasehold_machine::disk::{Change, LogWrite};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;

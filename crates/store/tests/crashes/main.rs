@@ -16,7 +16,7 @@ mod sales;
 mod system;
 
 use harness::*;
-use leasehold_core::retention::Retention;
+use leasehold_machine::retention::Retention;
 use leasehold_proto::Timestamp;
 use leasehold_store::Event;
 use model::*;

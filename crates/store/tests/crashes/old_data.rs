@@ -2,9 +2,9 @@
 
 use crate::harness::*;
 use crate::system::{Call, System};
-use leasehold_core::node::disk::{Disk, Opened};
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{HEADER_BYTES, NEWEST, Put, Space};
+use leasehold_machine::disk::{Disk, Opened};
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{HEADER_BYTES, NEWEST, Put, Space};
 use leasehold_proto::Timestamp;
 use leasehold_store::Event;
 use std::fs::File;

@@ -3,8 +3,8 @@
 use crate::harness::*;
 use crate::system::{Call, System};
 use crate::{Promised, check, work};
-use leasehold_core::node::holes::Batch;
-use leasehold_core::rows::{NEWEST, Put, Space, StoreError};
+use leasehold_machine::holes::Batch;
+use leasehold_machine::rows::{NEWEST, Put, Space, StoreError};
 use leasehold_store::OpenError;
 use std::os::unix::fs::FileExt;
 use std::path::Path;

@@ -3,8 +3,8 @@
 use crate::harness::*;
 use crate::model::*;
 use crate::system::{Call, System};
-use leasehold_core::node::disk::{Disk, Store, StoreId};
-use leasehold_core::rows::{Hole, Put, Space, StoreError};
+use leasehold_machine::disk::{Disk, Store, StoreId};
+use leasehold_machine::rows::{Hole, Put, Space, StoreError};
 use leasehold_proto::{SLOTS, Slots};
 use std::os::unix::fs::FileExt;
 use std::path::Path;

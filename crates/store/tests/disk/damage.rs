@@ -2,9 +2,9 @@
 
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::{Change, Disk, Entry, Store};
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Put, Space, StoreError};
+use leasehold_machine::disk::{Change, Disk, Entry, Store};
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{NEWEST, Put, Space, StoreError};
 use leasehold_proto::Timestamp;
 use rand::prelude::*;
 use std::fs;

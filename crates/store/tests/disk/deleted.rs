@@ -1,10 +1,10 @@
 //! Scans jump over deleted rows, and over nothing else.
 
 use crate::harness::*;
-use leasehold_core::node::disk::Store;
-use leasehold_core::node::holes::Batch;
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Put, Rows, Space, expired};
+use leasehold_machine::disk::Store;
+use leasehold_machine::holes::Batch;
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{NEWEST, Put, Rows, Space, expired};
 use leasehold_proto::{Order, Timestamp};
 use leasehold_store::Options;
 use rand::prelude::*;

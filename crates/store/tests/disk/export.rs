@@ -2,10 +2,10 @@
 
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::{Disk, StoreId};
-use leasehold_core::node::holes::Batch;
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{Put, Space};
+use leasehold_machine::disk::{Disk, StoreId};
+use leasehold_machine::holes::Batch;
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{Put, Space};
 use leasehold_proto::Timestamp;
 
 const SEED: u64 = 8;
@@ -112,7 +112,7 @@ fn frozen_tables_have_every_earlier_write_through_later_writes_and_merges() {
     let root = tempfile::tempdir().unwrap();
     let mut node = Node::open(root.path());
     let mut store = node.disk.open(STORE).unwrap().store;
-    let all = |rows: &dyn leasehold_core::rows::Rows| {
+    let all = |rows: &dyn leasehold_machine::rows::Rows| {
         let mut all = Vec::new();
         let mut visit = |key: &[u8], value: &[u8]| {
             all.push([key, value].concat());

@@ -2,8 +2,8 @@
 
 use crate::harness::*;
 use bytes::Bytes;
-use leasehold_core::machine::Caller;
-use leasehold_core::rows::{EXPIRES, Put, Space};
+use leasehold_machine::contract::Caller;
+use leasehold_machine::rows::{EXPIRES, Put, Space};
 use leasehold_proto::{Call, Key, ListWrites, Ranges, Request, Timestamp, TxnId};
 use leasehold_store::{Held, Ready};
 use std::ops::Range;

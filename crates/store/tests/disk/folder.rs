@@ -1,6 +1,6 @@
 use crate::harness::*;
-use leasehold_core::node::disk::ClockSetting;
-use leasehold_core::node::disk::{Disk, Position};
+use leasehold_machine::disk::ClockSetting;
+use leasehold_machine::disk::{Disk, Position};
 use leasehold_proto::META;
 use leasehold_store::{Event, OpenError};
 use std::fs;

@@ -3,10 +3,11 @@
 use crate::harness::*;
 use crate::model::*;
 use bytes::Bytes;
-use leasehold_core::node::disk::{Disk, LogEnd, Store, StoreId};
-use leasehold_core::node::holes::Batch;
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Put, Space};
+use leasehold_machine::disk::{Disk, Store, StoreId};
+use leasehold_machine::holes::Batch;
+use leasehold_machine::position::LogEnd;
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{NEWEST, Put, Space};
 use leasehold_proto::{SLOTS, Slots, Timestamp};
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
@@ -213,7 +214,7 @@ fn a_fork_waits_for_an_erasure_that_came_before_it() {
     let (mut store, _) = node.open_store().unwrap();
     store.set_logged(LogEnd { term: 1, index: 1 });
     store.write(1, vec![row(1, 1), row(2, 1)]);
-    store.erase(2, leasehold_core::rows::Hole::of_key(Space::Rows, &row(1, 1).key), Vec::new());
+    store.erase(2, leasehold_machine::rows::Hole::of_key(Space::Rows, &row(1, 1).key), Vec::new());
     store.write(3, Vec::new());
     let fork = store.fork(FORK).unwrap();
     assert_eq!(fork.visible(), 1);

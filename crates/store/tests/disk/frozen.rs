@@ -1,8 +1,8 @@
 //! The tables that a backup reads.
 
 use crate::harness::*;
-use leasehold_core::node::disk::Disk;
-use leasehold_core::rows::{Put, Space};
+use leasehold_machine::disk::Disk;
+use leasehold_machine::rows::{Put, Space};
 use leasehold_proto::Timestamp;
 use std::task::Poll;
 

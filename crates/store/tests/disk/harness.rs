@@ -1,9 +1,9 @@
 //! A data folder with tiny files, so that a short test passes through many of them.
 
 use bytes::Bytes;
-use leasehold_core::node::disk::{Change, Disk, LogWrite, Position, Recovered, Store, StoreId};
-use leasehold_core::node::holes::{Batch, Batches, Mend};
-use leasehold_core::rows::{EXPIRES, Hole, REPLACES, Space, StoreError};
+use leasehold_machine::disk::{Change, Disk, LogWrite, Position, Recovered, Store, StoreId};
+use leasehold_machine::holes::{Batch, Batches, Mend};
+use leasehold_machine::rows::{EXPIRES, Hole, REPLACES, Space, StoreError};
 use leasehold_store::{DataFolder, Event, OpenError, Options};
 use rand::prelude::*;
 use std::path::{Path, PathBuf};

@@ -3,10 +3,10 @@
 use crate::harness::*;
 use crate::model::*;
 use bytes::Bytes;
-use leasehold_core::node::disk::{Disk, Store, StoreId};
-use leasehold_core::node::holes::{Batch, Mend};
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{Hole, NEWEST, Part, Put, Space, StoreError};
+use leasehold_machine::disk::{Disk, Store, StoreId};
+use leasehold_machine::holes::{Batch, Mend};
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{Hole, NEWEST, Part, Put, Space, StoreError};
 use leasehold_proto::Timestamp;
 use rand::prelude::*;
 use std::collections::BTreeSet;
@@ -566,7 +566,7 @@ fn check_offered(model: &StoreModel, store: &mut dyn Store) {
     let mut answered = BTreeSet::new();
     for hole in store.holes() {
         let space = hole.part.space();
-        let is_live = |value: Bytes| !leasehold_core::rows::expired(&value, model.retention.expiry(space));
+        let is_live = |value: Bytes| !leasehold_machine::rows::expired(&value, model.retention.expiry(space));
         let keys = model.spaces[space as usize].keys().filter(|key| hole.contains(Part::of(space, key), key));
         let keys = keys.filter(|key| store.get(space, key, NEWEST).ok().flatten().is_some_and(is_live));
         let mut keys = BTreeSet::from_iter(keys.cloned());

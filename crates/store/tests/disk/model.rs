@@ -2,10 +2,10 @@
 
 use crate::harness::*;
 use bytes::Bytes;
-use leasehold_core::node::disk::{Change, Disk, Entry, Store};
-use leasehold_core::node::holes::Batch;
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Part, Put, Space, StoreError, expired};
+use leasehold_machine::disk::{Change, Disk, Entry, Store};
+use leasehold_machine::holes::Batch;
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{NEWEST, Part, Put, Space, StoreError, expired};
 use leasehold_proto::{GroupId, Timestamp};
 use leasehold_store::DataFolder;
 use rand::prelude::*;

@@ -2,10 +2,10 @@
 
 use crate::harness::*;
 use crate::sales::*;
-use leasehold_core::node::disk::{Change, Disk, Entry, Store, StoreId};
-use leasehold_core::node::holes::Batch;
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Put, Space};
+use leasehold_machine::disk::{Change, Disk, Entry, Store, StoreId};
+use leasehold_machine::holes::Batch;
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{NEWEST, Put, Space};
 use leasehold_proto::Timestamp;
 use leasehold_store::Options;
 use std::os::unix::fs::FileExt;

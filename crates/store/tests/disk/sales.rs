@@ -1,9 +1,9 @@
 //! Traffic that keeps the collector busy: every value file gets orders, which stay, and accounts, which are replaced.
 
 use crate::harness::*;
-use leasehold_core::node::disk::Store;
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{Put, Space};
+use leasehold_machine::disk::Store;
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{Put, Space};
 use leasehold_proto::Timestamp;
 use rand::prelude::*;
 

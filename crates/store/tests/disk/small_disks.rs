@@ -2,9 +2,9 @@
 #![cfg(target_os = "linux")]
 
 use crate::harness::*;
-use leasehold_core::node::disk::{Change, Disk, Entry, StoreId};
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Put, Space};
+use leasehold_machine::disk::{Change, Disk, Entry, StoreId};
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{NEWEST, Put, Space};
 use leasehold_proto::{Room, Timestamp};
 use leasehold_store::Options;
 use std::path::{Path, PathBuf};

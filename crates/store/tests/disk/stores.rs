@@ -1,8 +1,9 @@
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::{Disk, LogEnd, Store, StoreId};
-use leasehold_core::retention::Retention;
-use leasehold_core::rows::{NEWEST, Put, Space};
+use leasehold_machine::disk::{Disk, Store, StoreId};
+use leasehold_machine::position::LogEnd;
+use leasehold_machine::retention::Retention;
+use leasehold_machine::rows::{NEWEST, Put, Space};
 use leasehold_proto::Timestamp;
 use leasehold_store::{DataFolder, Options};
 use rand::prelude::*;

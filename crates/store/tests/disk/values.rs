@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 use crate::sales::*;
-use leasehold_core::rows::{NEWEST, Put, Space};
+use leasehold_machine::rows::{NEWEST, Put, Space};
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};

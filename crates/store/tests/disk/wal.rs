@@ -1,6 +1,6 @@
 use crate::harness::*;
 use crate::model::*;
-use leasehold_core::node::disk::{Change, Disk, Entry};
+use leasehold_machine::disk::{Change, Disk, Entry};
 use rand::prelude::*;
 use std::fs::File;
 use std::os::unix::fs::FileExt;

@@ -2,7 +2,7 @@
 
 use super::first_lock_for;
 use crate::cluster::{Cluster, SHARD};
-use leasehold_core::node::{Event, PeerMessage};
+use leasehold_node::{Event, PeerMessage};
 use leasehold_proto::*;
 
 const COORDINATORS: u64 = 24;

@@ -2,7 +2,7 @@
 
 use super::repairs::{patient, sell};
 use super::*;
-use leasehold_core::rows::{Hole, Part, Space};
+use leasehold_machine::rows::{Hole, Part, Space};
 use leasehold_sim::disk::Rot;
 
 /// Each row stays on one node. Files are shared, so a child that exists has the same damage.

@@ -1,7 +1,7 @@
 //! A follower misses splits, and comes back with a full disk.
 
 use super::*;
-use leasehold_core::rows::{Hole, Part};
+use leasehold_machine::rows::{Hole, Part};
 use leasehold_sim::disk::Rot;
 
 /// The others have deleted and collected all its rows. If a shard is `damaged`, one of its rows is left, which only node 3 can read.

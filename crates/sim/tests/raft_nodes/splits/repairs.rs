@@ -112,7 +112,7 @@ fn a_child_that_the_meta_group_has_forgotten_is_deleted() {
     let kept = cluster.leader(META).unwrap() % 3 + 1;
     let (wiped, away) = (kept % 3 + 1, (kept + 1) % 3 + 1);
     let says_fit =
-        |message: &leasehold_core::node::PeerMessage| message.from == kept && format!("{message:?}").contains("Fit {");
+        |message: &leasehold_node::PeerMessage| message.from == kept && format!("{message:?}").contains("Fit {");
     cluster.wait_for(1_000, |cluster| cluster.in_flight.iter().any(says_fit));
     cluster.kill(kept);
     cluster.pass(500);
@@ -266,7 +266,7 @@ fn a_repair_ends_although_its_disk_was_sent_a_splits_entry_and_not_its_map() {
 #[test]
 #[should_panic(expected = "the repair never ends")]
 fn a_repair_ends_although_an_earlier_release_has_left_its_disk_a_splits_entry_and_no_map() {
-    let hide_epoch = |message: &mut leasehold_core::node::PeerMessage| {
+    let hide_epoch = |message: &mut leasehold_node::PeerMessage| {
         let bytes = format::encode(message);
         let head = (message.cluster, message.from, message.to, message.reactor, message.format);
         let (before, rest) = bytes.split_at(format::encode(&head).len());
@@ -277,7 +277,7 @@ fn a_repair_ends_although_an_earlier_release_has_left_its_disk_a_splits_entry_an
     assert!(serves_from_one_disk(true, hide_epoch), "the repair never ends");
 }
 
-fn serves_from_one_disk(misses_the_map: bool, edit: impl Fn(&mut leasehold_core::node::PeerMessage)) -> bool {
+fn serves_from_one_disk(misses_the_map: bool, edit: impl Fn(&mut leasehold_node::PeerMessage)) -> bool {
     let mut cluster = patient(5);
     let leaders = [SHARD, META].map(|group| cluster.leader(group).unwrap());
     let kept = (1..=3).find(|id| !leaders.contains(id)).unwrap();

@@ -1,0 +1,370 @@
+//! Decides where replicas should move: apart by zone, off disks that are nearly full, and then evenly by number.
+//!
+//! It runs on the meta leader's loop, so a pass compares each group with a short list of nodes and not with all,
+//! and starts a bounded number of moves.
+
+use super::placement::{replicas_mut, staying_replicas};
+use super::split::pinned_groups;
+use super::usage::{Space, Usage};
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+
+/// The replicas that may be on their way to one node.
+const MAX_ARRIVING: usize = 2;
+
+const MOVES_IN_PASS: usize = 64;
+
+/// One more than a group's replicas. However those lie, the best node for the group is then among this many of the
+/// least loaded in this many of the zones.
+const SHORTLIST: usize = 4;
+
+/// What the meta leader's node has heard of the others.
+#[derive(Clone, Default, PartialEq)]
+pub struct Health {
+    /// They get no new replica.
+    pub silent: Vec<NodeId>,
+    /// Those of them that have been silent for so long that their replicas are rebuilt elsewhere.
+    pub dead: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy)]
+struct Host {
+    id: NodeId,
+    /// Zero for a node that has none.
+    zone: usize,
+    /// Its replicas, once the moves under way are done.
+    load: usize,
+    arriving: usize,
+    draining: bool,
+    /// What is left once the replicas on their way have arrived.
+    space: Space,
+    /// Its disk is nearly full, and no replica is leaving it yet.
+    needs_relief: bool,
+}
+
+/// Whether it is short of space, its load, its number and its zone.
+type Order = (bool, usize, NodeId, usize);
+
+/// A replica needs its size, and as much again for compaction.
+fn room_for(usage: &Usage, group: GroupId) -> u64 {
+    usage.weight(group).bytes.saturating_mul(2)
+}
+
+/// The nodes, as one pass has left them so far.
+struct Hosts {
+    by_id: FxHashMap<NodeId, Host>,
+    /// Those that may get a replica.
+    open: BTreeSet<Order>,
+    /// What the mean shard needs.
+    usual_room: u64,
+    shortlist: Vec<Host>,
+}
+
+impl Hosts {
+    fn new(map: &ClusterMap, health: &Health, usage: &Usage, arrived: &[Move]) -> Hosts {
+        let (mut zones, mut by_id) = (FxHashMap::from_iter([("", 0)]), FxHashMap::default());
+        for &NodeInfo { id, ref zone, draining, .. } in &map.nodes {
+            let next = zones.len();
+            let zone = *zones.entry(zone).or_insert(next);
+            // Until it has reported, it gets only the replicas that cannot wait.
+            let space = usage.space(id).unwrap_or(Space { free: u64::MAX, spare: 0 });
+            let needs_relief = usage.space(id).is_some_and(|space| space.spare == 0);
+            by_id.insert(id, Host { id, zone, load: 0, arriving: 0, draining, space, needs_relief });
+        }
+        for id in map.groups().flat_map(|group| staying_replicas(map, group)) {
+            by_id.entry(id).and_modify(|host| host.load += 1);
+        }
+        for under_way in map.moves.iter().filter(|it| !arrived.contains(it)) {
+            by_id.entry(under_way.to).and_modify(|host| host.expect(room_for(usage, under_way.group)));
+            by_id.entry(under_way.from).and_modify(|host| host.needs_relief = false);
+        }
+        let usual_room = map.born().map(|shard| room_for(usage, shard) / u64::from(map.layout)).sum();
+        let open = by_id.values().filter(|host| !host.draining && !health.silent.contains(&host.id));
+        let mut hosts =
+            Hosts { open: open.map(|host| host.order(usual_room)).collect(), usual_room, by_id, shortlist: Vec::new() };
+        hosts.draw_up_shortlist();
+        hosts
+    }
+
+    fn draw_up_shortlist(&mut self) {
+        let mut zones: Vec<(usize, usize)> = Vec::new();
+        let listed = self.open.iter().filter(|&&(.., zone)| {
+            if zones.len() < SHORTLIST && zones.iter().all(|&(listed, _)| listed != zone) {
+                zones.push((zone, 0));
+            }
+            let room = zones.iter_mut().find(|(listed, count)| *listed == zone && *count < SHORTLIST);
+            room.map(|(_, count)| *count += 1).is_some()
+        });
+        self.shortlist = listed.map(|(_, _, id, _)| self.by_id[id]).collect();
+    }
+
+    fn begin(&mut self, from: NodeId, to: NodeId, room: u64) {
+        for id in [from, to] {
+            let host = self.by_id.get_mut(&id).expect("replicas are on known nodes");
+            let was_open = self.open.remove(&host.order(self.usual_room));
+            if id == to {
+                host.load += 1;
+                host.expect(room);
+            } else {
+                (host.load, host.needs_relief) = (host.load - 1, false);
+            }
+            self.open.extend(was_open.then(|| host.order(self.usual_room)));
+        }
+        self.draw_up_shortlist();
+    }
+
+    fn next_move(&self, replicas: &[NodeId], room: u64, health: &Health, repairing: bool) -> Option<(NodeId, NodeId)> {
+        if 2 * replicas.iter().filter(|id| !health.silent.contains(id)).count() <= replicas.len() {
+            return None;
+        }
+        let hosts: Vec<&Host> = replicas.iter().map(|id| &self.by_id[id]).collect();
+        // Lower is better: first for the zones, then for the disk, then for the load.
+        let rank = |from: &Host, host: &Host| {
+            let clashes = hosts.iter().filter(|other| other.id != from.id && other.zone == host.zone && host.zone != 0);
+            (clashes.count(), host.needs_relief && room > 0, host.load + usize::from(host.id != from.id))
+        };
+        let fits =
+            |to: &&Host| !replicas.contains(&to.id) && room < if repairing { to.space.free } else { to.space.spare };
+        let best = |from| self.shortlist.iter().filter(fits).min_by_key(|to| (room >= to.space.spare, rank(from, to)));
+        let (from, to) = if repairing {
+            let dead = hosts.iter().find(|host| health.dead.contains(&host.id));
+            let from = *dead.or(hosts.iter().find(|host| host.draining))?;
+            (from, best(from)?)
+        } else {
+            let offers = hosts.iter().filter_map(|&from| Some((from, best(from)?)));
+            offers.filter(|(from, to)| rank(from, to) < rank(from, from)).max_by_key(|(from, _)| rank(from, from))?
+        };
+        (to.arriving < MAX_ARRIVING).then_some((from.id, to.id))
+    }
+}
+
+impl Host {
+    fn order(&self, usual_room: u64) -> Order {
+        (self.space.spare <= usual_room, self.load, self.id, self.zone)
+    }
+
+    fn expect(&mut self, room: u64) {
+        let Space { free, spare } = self.space;
+        self.space = Space { free: free.saturating_sub(room), spare: spare.saturating_sub(room) };
+        self.arriving += 1;
+    }
+}
+
+/// Starts the moves that are due. Repairs come first, and balance waits until all nodes are well or given up.
+/// The moves that have `arrived` may wait for an operator, so they hold up no other group's.
+pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage, arrived: &[Move]) {
+    let epoch = map.epoch + 1;
+    // A node that is drained may answer and yet take no copy, as when its disk hangs.
+    let is_drained = |id| map.nodes.iter().any(|node| node.id == id && node.draining);
+    for doomed in map.moves.iter_mut().filter(|under_way| under_way.from != under_way.to) {
+        if health.dead.contains(&doomed.to) || is_drained(doomed.to) {
+            (doomed.from, doomed.epoch) = (doomed.to, epoch);
+        }
+    }
+    let (mut hosts, most) = (Hosts::new(map, health, usage, arrived), map.moves.len() + MOVES_IN_PASS);
+    let mut moving: BTreeSet<GroupId> = map.moves.iter().map(|under_way| under_way.group).collect();
+    moving.extend(pinned_groups(map));
+    for repairing in [true].into_iter().chain((health.silent == health.dead).then_some(false)) {
+        for group in map.groups() {
+            if map.moves.len() < most
+                && !moving.contains(&group)
+                && let Some((from, to)) =
+                    hosts.next_move(map.replicas(group), room_for(usage, group), health, repairing)
+            {
+                replicas_mut(map, group).push(to);
+                map.moves.push(Move { group, from, to, epoch });
+                moving.insert(group);
+                hosts.begin(from, to, room_for(usage, group));
+            }
+        }
+    }
+    if map.moves.is_empty() {
+        super::leaders::even_out_counts(map, &health.silent, usage, |id| hosts.by_id[&id].zone);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::{command, moved};
+    use crate::usage::{Report, Weight};
+
+    const GB: u64 = 1 << 30;
+
+    /// Each shard takes 10 GB of a disk of `size` GB, which is nearly full with 10 GB left.
+    fn usage(map: &ClusterMap, size: impl Fn(NodeId) -> u64) -> Usage {
+        let (mut usage, mut held) = (Usage::default(), FxHashMap::<NodeId, u64>::default());
+        map.shards.iter().flatten().for_each(|&id| *held.entry(id).or_default() += 10);
+        for &NodeInfo { id, .. } in &map.nodes {
+            let free = (size(id) - held.get(&id).unwrap_or(&0)) * GB;
+            usage.hear(
+                0,
+                id,
+                Report { space: Some(Space { free, spare: free.saturating_sub(10 * GB) }), shards: vec![] },
+            );
+        }
+        let shards = map.born().map(|shard| (shard, Weight { bytes: 10 * GB, calls_per_sec: 0 })).collect();
+        usage.hear(0, 1, Report { space: None, shards });
+        usage
+    }
+
+    fn plan(map: &mut ClusterMap, health: &Health) {
+        super::plan(map, health, &usage(map, |_| 100_000), &[]);
+    }
+
+    fn cluster(zones: &[&str], shards: u32) -> ClusterMap {
+        let nodes = zones.iter().enumerate().map(|(at, zone)| (format!("n{at}:1"), zone.to_string())).collect();
+        ClusterMap::new(1, nodes, shards, 3, 0).unwrap()
+    }
+
+    fn add(map: &mut ClusterMap, zone: &str) {
+        let address = format!("new{}:1", map.last_node);
+        command(map, Command::AddNode { address, zone: zone.into() }).unwrap();
+    }
+
+    /// Completes every move until there are no more.
+    fn settle(map: &mut ClusterMap, health: &Health) {
+        settle_on_disks(map, health, |_| 100_000);
+    }
+
+    fn settle_on_disks(map: &mut ClusterMap, health: &Health, size: fn(NodeId) -> u64) {
+        for _ in 0..200 {
+            let before = map.clone();
+            super::plan(map, health, &usage(map, size), &[]);
+            assert!(map.is_valid());
+            if *map == before && map.moves.is_empty() {
+                return;
+            }
+            map.moves.clone().into_iter().for_each(|done| moved(map, done));
+        }
+        panic!("the map keeps changing");
+    }
+
+    fn held(map: &ClusterMap, node: NodeId) -> usize {
+        map.groups().filter(|&group| map.replicas(group).contains(&node)).count()
+    }
+
+    #[test]
+    fn new_nodes_get_their_share_of_replicas_and_leaders() {
+        let mut map = cluster(&["a", "b", "c"], 59);
+        ["a", "b", "c"].into_iter().for_each(|zone| add(&mut map, zone));
+        settle(&mut map, &Health::default());
+        for node in 1..=6 {
+            assert_eq!(held(&map, node), 30);
+            assert!((9..=11).contains(&map.shards.iter().filter(|replicas| replicas[0] == node).count()));
+        }
+        assert!(map.shards.iter().all(|replicas| replicas.iter().all(|&node| map.zone_clashes(node, replicas) == 0)));
+    }
+
+    #[test]
+    fn a_small_disk_gets_only_what_it_has_room_for() {
+        let mut map = cluster(&[""; 3], 12);
+        (0..2).for_each(|_| add(&mut map, ""));
+        settle_on_disks(&mut map, &Health::default(), |id| if id == 4 { 55 } else { 500 });
+        assert_eq!(map.shards.iter().filter(|replicas| replicas.contains(&4)).count(), 3);
+    }
+
+    #[test]
+    fn a_nearly_full_disk_is_relieved_within_its_zone() {
+        let mut map = cluster(&["a", "b", "c", "a", "b", "c"], 12);
+        let shards_on = |map: &ClusterMap, id| map.shards.iter().filter(|replicas| replicas.contains(&id)).count();
+        settle_on_disks(&mut map, &Health::default(), |id| if id == 1 { 65 } else { 500 });
+        assert_eq!([1, 4].map(|id| shards_on(&map, id)), [5, 7]);
+
+        let before = map.clone();
+        settle_on_disks(&mut map, &Health::default(), |id| [0, 55, 500, 500, 75, 500, 500][id as usize]);
+        assert!(map == before, "two replicas would share a zone");
+    }
+
+    #[test]
+    fn a_lost_zone_is_rebuilt_only_as_far_as_the_other_disks_allow() {
+        let mut map = cluster(&["a", "b", "c", "a", "b", "c"], 12);
+        settle_on_disks(&mut map, &Health { silent: vec![3, 6], dead: vec![3, 6] }, |_| 95);
+        assert_eq!(held(&map, 3) + held(&map, 6), 4);
+    }
+
+    #[test]
+    fn a_new_cluster_needs_no_change() {
+        for (nodes, zones, shards) in [(3, 3, 12), (6, 3, 60), (15, 15, 4), (15, 15, 24), (15, 5, 60), (183, 3, 60)] {
+            let zones: Vec<_> = (0..nodes).map(|node| format!("z{}", node % zones)).collect();
+            let first = cluster(&zones.iter().map(String::as_str).collect::<Vec<_>>(), shards);
+            let mut map = first.clone();
+            plan(&mut map, &Health::default());
+            assert!(map == first, "{nodes} nodes and {shards} shards: {:?}", map.moves);
+        }
+    }
+
+    #[test]
+    fn leaders_leave_the_oracles_node_once_there_is_room() {
+        let mut map = cluster(&[""; 3], 3);
+        (0..2).for_each(|_| add(&mut map, ""));
+        settle(&mut map, &Health::default());
+        assert!(map.shards.iter().all(|replicas| replicas[0] != map.meta[0]), "{:?} {:?}", map.shards, map.meta);
+    }
+
+    #[test]
+    fn a_dead_node_loses_its_replicas_and_a_silent_one_keeps_them() {
+        let mut map = cluster(&[""; 4], 11);
+        settle(&mut map, &Health { silent: vec![2], dead: vec![] });
+        assert_eq!(held(&map, 2), 9);
+        settle(&mut map, &Health { silent: vec![2], dead: vec![2] });
+        assert_eq!(held(&map, 2), 0);
+    }
+
+    #[test]
+    fn a_node_is_removed_only_after_it_has_been_drained() {
+        let mut map = cluster(&[""; 3], 4);
+        assert!(command(&mut map, Command::Drain { node: 1 }).is_err());
+        add(&mut map, "");
+        command(&mut map, Command::Drain { node: 1 }).unwrap();
+        assert!(command(&mut map, Command::RemoveNode { node: 1 }).is_err());
+        settle(&mut map, &Health::default());
+        command(&mut map, Command::RemoveNode { node: 1 }).unwrap();
+        assert!(map.node(1).is_none() && map.is_valid());
+    }
+
+    #[test]
+    fn a_move_to_a_node_that_dies_is_called_off() {
+        let mut map = cluster(&[""; 3], 4);
+        add(&mut map, "");
+        plan(&mut map, &Health::default());
+        let late_report = map.moves[0];
+        let health = Health { silent: vec![4], dead: vec![4] };
+        plan(&mut map, &health);
+        moved(&mut map, late_report);
+        settle(&mut map, &health);
+        assert!(map.groups().all(|group| map.replicas(group).len() == 3) && held(&map, 4) == 0);
+    }
+
+    #[test]
+    fn a_move_to_a_silent_node_is_called_off_once_that_is_drained() {
+        let mut map = cluster(&[""; 3], 4);
+        add(&mut map, "");
+        plan(&mut map, &Health::default());
+        let health = Health { silent: vec![4], dead: vec![] };
+        plan(&mut map, &health);
+        assert!(!map.moves.is_empty() && map.moves.iter().all(|under_way| under_way.from != under_way.to));
+        command(&mut map, Command::Drain { node: 4 }).unwrap();
+        plan(&mut map, &health);
+        assert!(map.moves.iter().all(|under_way| under_way.from == under_way.to));
+        settle(&mut map, &health);
+        command(&mut map, Command::RemoveNode { node: 4 }).unwrap();
+    }
+
+    #[test]
+    fn a_thousand_nodes_even_out_in_bounded_passes_whatever_their_zones() {
+        for zones in [1, 2, 3, 300] {
+            let zone = |node: usize| if zones == 1 { String::new() } else { format!("z{}", node % zones) };
+            let nodes = (0..300).map(|node| (format!("n{node}:1"), zone(node))).collect();
+            let mut map = ClusterMap::new(1, nodes, 999, 3, 0).unwrap();
+            (300..1_000).for_each(|node| add(&mut map, &zone(node)));
+            plan(&mut map, &Health::default());
+            assert_eq!(map.moves.len(), MOVES_IN_PASS);
+            settle(&mut map, &Health::default());
+            assert!((1..=1_000).all(|node| (2..=4).contains(&held(&map, node))), "{zones} zones");
+            let clashes = |replicas: &Vec<NodeId>| replicas.iter().map(|&id| map.zone_clashes(id, replicas)).sum();
+            assert_eq!(map.shards.iter().map(clashes).max(), Some(if zones == 2 { 2 } else { 0 }));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Admission control: decides what share of new transactions and reads a reactor refuses.
+//!
+//! Invariant: at least as large a share of reads is refused as of transactions, and reads that wait refuse no transaction.
+//!
+//! Calls wait for the reactor, and then first locks and first reads each stand in a line at their leader. A [`Tolerance`]
+//! for each kind turns that wait into a share. Leaders put it in their replies, and coordinators obey it.
+
+use leasehold_machine::timing::MS;
+use leasehold_proto::shed::Shed;
+use leasehold_proto::tolerance::Tolerance;
+
+/// From this delay on, a round no longer gets through all that has come, and reads are rationed.
+const PRESSED: u64 = 2 * MS;
+/// From this delay on, new work waits behind all other.
+const BEHIND: u64 = 40 * MS;
+/// A reactor is saturated once its delay has stayed above this, for this long.
+const SATURATED: u64 = 10 * MS;
+const SATURATED_FOR: u64 = 1_000 * MS;
+
+#[derive(Default)]
+pub(super) struct Admission {
+    transactions: Tolerance,
+    reads: Tolerance,
+    /// The longest waits in the leaders' lines of those two, in this round.
+    in_line: (u64, u64),
+    shed: Shed,
+    queued_since: Option<u64>,
+}
+
+/// The share to refuse for a backlog: none up to its limit, and all at twice that.
+pub(super) fn excess(level: usize, limit: usize) -> f64 {
+    level.saturating_sub(limit) as f64 / limit as f64
+}
+
+impl Admission {
+    /// How long a transaction's calls have lately waited for the reactor.
+    pub fn delay(&self) -> u64 {
+        self.transactions.wait()
+    }
+
+    pub fn is_pressed(&self) -> bool {
+        self.delay() > PRESSED
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.delay() > BEHIND
+    }
+
+    /// It may still refuse nothing: a backlog can stay in clients' sockets, until they refuse work themselves.
+    pub fn is_saturated(&self, now: u64) -> bool {
+        self.queued_since.is_some_and(|since| now >= since + SATURATED_FOR)
+    }
+
+    pub fn lines_waited(&mut self, transactions: u64, reads: u64) {
+        self.in_line = (self.in_line.0.max(transactions), self.in_line.1.max(reads));
+    }
+
+    /// The calls of the round that has just ended had waited this long for the driver.
+    pub fn waited(&mut self, now: u64, wait: u64) {
+        let (transactions, reads) = std::mem::take(&mut self.in_line);
+        self.transactions.observe(now, wait + transactions);
+        self.reads.observe(now, wait + reads);
+        self.queued_since = (self.delay() > SATURATED).then(|| self.queued_since.unwrap_or(now));
+        self.shed = Shed::of(self.transactions.share()).max(Shed::of_reads(self.reads.share()));
+    }
+
+    /// Each backlog is a level and its limit.
+    pub fn shed(&self, backlogs: impl IntoIterator<Item = (usize, usize)>) -> Shed {
+        let full = backlogs.into_iter().filter(|(level, limit)| level > limit);
+        full.map(|(level, limit)| Shed::of(excess(level, limit))).fold(self.shed, Shed::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_that_wait_refuse_only_reads_and_transactions_that_wait_refuse_both() {
+        let shed = |(transactions, reads)| {
+            let mut admission = Admission::default();
+            for ms in 0..200 {
+                admission.lines_waited(transactions, reads);
+                admission.waited(ms * MS, 0);
+            }
+            admission.shed([])
+        };
+        assert_eq!([(0, 3_000 * MS), (3_000 * MS, 0)].map(shed), [Shed::of_reads(1.0), Shed::ALL]);
+    }
+
+    #[test]
+    fn the_fullest_backlog_decides() {
+        let shed = |level| Admission::default().shed([(10, 100), (level, 1_000)]);
+        assert_eq!([1_000, 1_500, 2_000].map(shed), [Shed::NONE, Shed::of(0.5), Shed::ALL]);
+    }
+}

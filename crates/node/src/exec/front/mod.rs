@@ -1,0 +1,217 @@
+//! A leader's dealings with its coordinators, apart from what their calls ask of its machine.
+//!
+//! | Part | Says |
+//! |---|---|
+//! | [`spread`] | Which replica each coordinator should send its calls to |
+//! | [`window`] | How much each may have on the way, while the link is full |
+//! | [`open_calls`] | Which calls were lost, and need repeating |
+
+mod open_calls;
+mod spread;
+mod window;
+
+use crate::io::Io;
+use crate::raft::Consensus;
+use crate::reservations::Link;
+use crate::transport::message::Body;
+use leasehold_machine::contract::{Caller, ReplyTo};
+use leasehold_machine::timing::{HEARTBEAT, MS};
+use leasehold_proto::shed::Shed;
+use leasehold_proto::*;
+use open_calls::OpenCalls;
+use rand::Rng;
+use rustc_hash::FxHashSet;
+use spread::{CROWD, Condition, Spread, machine_leads_another};
+use window::Window;
+
+/// How often a leader looks at its load.
+const PERIOD: u64 = 100 * MS;
+
+/// Coordinators are counted over this long.
+const CENSUS: u64 = 1_000 * MS;
+
+/// The share that coordinators are told rises by this much in a millisecond, and falls twice as fast. They hear of it late,
+/// so a share that followed each swing would leave the leader idle now and then.
+const SLEW: f64 = 0.002;
+
+#[derive(Default)]
+pub struct Front {
+    spread: Spread,
+    window: Window,
+    open: OpenCalls,
+    /// What coordinators are told to refuse, and the millisecond in which that was set.
+    shed: (Shed, u64),
+    backlog_until: u64,
+    next_period: u64,
+    /// Those that have called since the last census, and how many that found.
+    callers: FxHashSet<Caller>,
+    counted: usize,
+    next_census: u64,
+}
+
+impl Front {
+    /// It owes nothing from an earlier term, but has that term's load.
+    pub fn take_office(&mut self, now: u64) {
+        let Front { spread, window, counted, .. } = std::mem::take(self);
+        *self = Front {
+            spread,
+            window: Window::inherit(window.legacy()),
+            counted,
+            next_census: now + CENSUS,
+            ..Front::default()
+        };
+    }
+
+    pub fn coordinators(&self) -> usize {
+        self.counted.max(self.callers.len())
+    }
+
+    /// Notes a call that has reached the leader, and gives it back if it is for the machine.
+    pub fn take(&mut self, io: &mut Io, from: ReplyTo, request: Request, header: Header) -> Option<Request> {
+        self.callers.insert(from.caller);
+        match request {
+            Request::Check { calls } => {
+                let (calls, in_line) = self.open.check(from.caller, calls);
+                self.reply(io, from, header, Response::Missing { calls, in_line, epoch: io.map.epoch });
+            }
+            Request::Reserve { bytes } => {
+                self.open.open(from);
+                io.reservations.reserve(header.0, from, bytes);
+            }
+            Request::Unreserve { call } => io.reservations.give_back(ReplyTo { id: call, ..from }),
+            request => {
+                if from.id != 0 {
+                    self.open.open(from);
+                    self.window.called();
+                }
+                return Some(request);
+            }
+        }
+        None
+    }
+
+    /// Sends a leader's answer.
+    pub fn reply(&mut self, io: &mut Io, to: ReplyTo, (group, term_and_clock): Header, mut response: Response) {
+        if matches!(response, Response::Queued { .. }) {
+            self.open.queued(to)
+        } else {
+            self.open.close(to)
+        }
+        if let Some(bytes) = response.large_read().filter(|&bytes| !io.reservations.lets_out(io.now, to, bytes)) {
+            response = Response::NoRoom { bytes };
+        }
+        let ways = if self.spread.ways.leader == io.id { self.spread.ways } else { Ways::straight_to(io.id) };
+        let window = self.window.of_each(self.coordinators());
+        io.reply_with(
+            to,
+            group,
+            term_and_clock,
+            Some(Ways { window, shed: self.shed.0, has_backlog: io.now < self.backlog_until, ..ways }),
+            response,
+        );
+    }
+
+    /// The leader now refuses this much. `is_idle`: nothing stands in its lines.
+    pub fn refuses(&mut self, now: u64, shed: Shed, is_idle: bool) {
+        let (told, step) = (self.shed.0, (now / MS - self.shed.1) as f64 * SLEW);
+        let least = if is_idle && step > SLEW { Shed::NONE } else { told.minus(2.0 * step) };
+        self.shed = (shed.min(told.plus(step)).max(least), now / MS);
+    }
+
+    /// The first in its lines has waited this long. Its answer takes a moment more.
+    pub fn line_waited(&mut self, now: u64, wait: u64) {
+        if wait > PERIOD {
+            self.backlog_until = now + 2 * PERIOD;
+        }
+    }
+
+    pub fn expect(&mut self, call: ReplyTo) {
+        self.open.open(call);
+    }
+
+    pub fn turned_away(&mut self, call: ReplyTo) {
+        self.open.close(call);
+    }
+
+    pub fn disconnected(&mut self, caller: Caller) {
+        self.open.forget(caller);
+    }
+
+    /// A leader's part of a round.
+    pub fn serve(&mut self, io: &mut Io, raft: &mut Consensus) {
+        if io.now >= self.next_period && !io.health.vitals.is_waking(io.now) {
+            self.next_period = io.now + PERIOD;
+            self.open.tick(io.now);
+            self.end_period(io, raft);
+        }
+        if io.reservations.is_in_use(io.now) {
+            // An echo may wait for the next heartbeat.
+            io.reservations.observe(match raft.lag(io).saturating_sub(self.window.usual_round_trip()) {
+                ..HEARTBEAT => Link::Free,
+                HEARTBEAT..PERIOD => Link::Busy,
+                _ => Link::Full,
+            });
+        }
+    }
+
+    fn end_period(&mut self, io: &mut Io, raft: &mut Consensus) {
+        if io.now >= self.next_census {
+            (self.counted, self.next_census) = (std::mem::take(&mut self.callers).len(), io.now + CENSUS);
+        }
+        let is_bulky = io.reservations.is_in_use(io.now);
+        let is_watchful = self.window.is_watchful() || is_bulky;
+        self.window.adjust(io.now, self.coordinators());
+        // Followers spare a link packets, but no bytes.
+        let delay = io.admission.delay().max(if is_bulky { 0 } else { self.window.queue_delay() });
+        let followers: Vec<_> = raft.voting_followers().map(|follower| follower.id).collect();
+        self.spread.seat(io.id, &followers);
+        if io.tuning.shuffles_coordinators && io.rng.random_ratio(1, 10) {
+            self.spread.ways.followers[io.rng.random_range(0..2)].1 = io.rng.random_range(0..=LOTS / 2);
+        }
+        let is_crowded = self.coordinators() >= CROWD && !io.tuning.shuffles_coordinators;
+        let may_gain = |node| !is_crowded || !machine_leads_another(&io.map, node, raft.group);
+        let condition = |node| {
+            let delay = io.transport.delay_of(io.now, node);
+            match raft.voting_followers().find(|follower| follower.id == node && follower.is_live(io.now)) {
+                Some(_) if !delay.is_finite() => Condition::Away,
+                // Its coordinators move before they would all fall to one leader at once, but not to a starved one.
+                Some(it) if it.is_leaving() => Condition::Away,
+                Some(it) if raft.announced_successor(io.now) == Some(node) && !it.has_starved_leader(io) => {
+                    Condition::Away
+                }
+                Some(_) if !may_gain(node) => Condition::Away,
+                Some(follower) if follower.sickness().is_far_above(io.health.vitals.delay()) => Condition::Sick,
+                Some(follower) if follower.is_starved(io) => Condition::Starved,
+                Some(_) => Condition::Well,
+                None => Condition::Away,
+            }
+        };
+        let was_in_use = self.spread.is_in_use();
+        self.spread.adjust(io.now, delay, self.coordinators(), condition);
+        for to in followers.into_iter().filter(|_| is_watchful || was_in_use) {
+            let (ways, window, coordinators) = (self.spread.ways, self.window.legacy(), self.coordinators() as u32);
+            raft.send(to, Body::Ways { ways, window, coordinators, sent_at: io.now });
+        }
+    }
+
+    /// From another replica.
+    pub fn hear(&mut self, io: &Io, raft: &mut Consensus, from: NodeId, body: Body) {
+        match body {
+            Body::Ways { ways, window, coordinators, sent_at } if raft.leader() == Some(from) => {
+                (self.spread.ways, self.window, self.counted) = (ways, Window::inherit(window), coordinators as usize);
+                raft.send(
+                    from,
+                    Body::Load { queue_delay: io.admission.delay().try_into().unwrap_or(u32::MAX), sent_at },
+                );
+            }
+            Body::Load { queue_delay, sent_at } if raft.is_leader() && sent_at <= io.now => {
+                self.window.round_trip(io.now - sent_at, self.spread.relays(from));
+                self.spread.hear(io.now, from, queue_delay.into(), io.now - sent_at);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A reply's group, term and lease clock.
+pub type Header = (GroupId, (u64, LeaseTime));

@@ -1,0 +1,132 @@
+//! Says how many bytes of calls each coordinator may have on the way, while a leader's link is full.
+//!
+//! Invariant: there is a window only while round trips to *all* followers are well over their usual, and soon after.
+//!
+//! A queue in the network delays heartbeats, and nobody can refuse what stands in it. With a window it forms in the
+//! coordinators instead, which refuse new transactions before sending them. The window shrinks while the link has a
+//! queue, and grows while it has none.
+
+use super::PERIOD;
+use leasehold_machine::timing::MS;
+use leasehold_proto::CALL_BYTES;
+
+/// A link whose round trips take this much longer than usual is full. No healthy machine is held up for as long.
+const FULL: u64 = 60 * MS;
+
+/// The usual round trip is the quickest of the last one to two such spans.
+const SPAN: u64 = 15_000 * MS;
+
+/// Of all coordinators together. Fewer calls than this are not what fills a link.
+const LEAST_BYTES: u64 = 64 * CALL_BYTES as u64;
+
+#[derive(Default)]
+pub struct Window {
+    /// The quickest round trip of this period, and of this span and the last.
+    quickest: Option<u64>,
+    usual: [Option<u64>; 2],
+    slowest_relay: u64,
+    span_ends_at: u64,
+    /// How much longer than usual the last two periods' quickest took, the newer first.
+    excess: [u64; 2],
+    calls: u64,
+    total_bytes: Option<u64>,
+}
+
+fn lower(least: &mut Option<u64>, sample: u64) {
+    *least = Some(least.map_or(sample, |least| least.min(sample)));
+}
+
+impl Window {
+    pub fn called(&mut self) {
+        self.calls += 1;
+    }
+
+    /// Whether there is enough traffic to be worth timing the link. A little is, if the usual round trip is not known.
+    pub fn is_watchful(&self) -> bool {
+        self.calls >= if self.usual == [None; 2] { 1 } else { 16 } || self.total_bytes.is_some()
+    }
+
+    /// `relays`: with a follower whose link is on the way of many calls.
+    pub fn round_trip(&mut self, took: u64, relays: bool) {
+        lower(&mut self.quickest, took);
+        self.slowest_relay = self.slowest_relay.max(if relays { took } else { 0 });
+    }
+
+    /// How long messages have lately waited for the link.
+    pub fn queue_delay(&self) -> u64 {
+        self.excess[0].min(self.excess[1])
+    }
+
+    pub fn usual_round_trip(&self) -> u64 {
+        self.usual.into_iter().flatten().min().unwrap_or(0)
+    }
+
+    fn is_full(&self) -> bool {
+        self.excess[0] > FULL
+    }
+
+    /// What a successor starts from: the window, and the usual round trip.
+    pub fn legacy(&self) -> Option<(u64, u64)> {
+        self.total_bytes.zip(self.usual.into_iter().flatten().min())
+    }
+
+    pub fn inherit(legacy: Option<(u64, u64)>) -> Window {
+        let (total_bytes, usual) = legacy.map(|(bytes, usual)| (bytes.min(u32::MAX.into()), usual)).unzip();
+        Window { total_bytes, usual: [usual, None], ..Window::default() }
+    }
+
+    pub fn of_each(&self, coordinators: usize) -> Option<u32> {
+        self.total_bytes.map(|bytes| (bytes / coordinators.max(1) as u64).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Ends a period.
+    pub fn adjust(&mut self, now: u64, coordinators: usize) {
+        let offered = std::mem::take(&mut self.calls) * u64::from(CALL_BYTES);
+        let Some(took) = self.quickest.take() else { return };
+        // A window keeps a short queue for as long as the overload lasts, and that must not become the usual.
+        if now >= self.span_ends_at && self.total_bytes.is_none() {
+            (self.usual, self.span_ends_at) = ([None, self.usual[0]], now + SPAN);
+        }
+        lower(&mut self.usual[0], took);
+        // A follower that is merely slow opens no window: it loses its coordinators instead.
+        let relayed = Some(std::mem::take(&mut self.slowest_relay)).filter(|_| self.total_bytes.is_some());
+        let took = took.max(relayed.unwrap_or(0));
+        self.excess = [took - self.usual.into_iter().flatten().min().unwrap_or(took), self.excess[0]];
+        // What the link has just carried in that time keeps it busy, with no longer a queue.
+        let (carried, least) = (offered * FULL / PERIOD, LEAST_BYTES.max(coordinators as u64 * u64::from(CALL_BYTES)));
+        self.total_bytes = match self.total_bytes {
+            None if self.queue_delay() > FULL => Some(carried.max(least)),
+            None => None,
+            Some(bytes) if self.is_full() => Some(bytes.min(carried).max(least)),
+            Some(bytes) if self.excess[0] > FULL / 2 => Some(bytes),
+            // It is lifted once it is a second's calls, and so holds nobody back.
+            Some(bytes) => {
+                Some(bytes + bytes / 8).filter(|&bytes| bytes < (offered * 1_000 * MS / PERIOD).max(8 * least))
+            }
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window of each of ten coordinators, after periods with these round trips and a thousand calls each.
+    fn after(window: &mut Window, round_trips_ms: &[u64]) -> Option<u32> {
+        for took in round_trips_ms {
+            window.calls = 1_000;
+            window.round_trip(took * MS, false);
+            window.adjust(SPAN, 10);
+        }
+        window.of_each(10).map(|bytes| bytes / CALL_BYTES)
+    }
+
+    #[test]
+    fn a_distant_follower_and_one_stall_are_no_queue_and_a_queue_is_soon_forgotten() {
+        let window = &mut Window::default();
+        assert_eq!(after(window, &[200, 200, 3_000, 200, 200]), None);
+        assert_eq!(after(window, &[300, 300]), Some(60));
+        assert_eq!(after(window, &[300; 50]), Some(60));
+        assert_eq!(after(window, &[200; 25]), None);
+    }
+}

@@ -1,0 +1,273 @@
+//! The lease heartbeats that a replica has noted, until the log has them.
+//!
+//! Invariant: while there is room, each coordinator's last two heartbeats to each replica are kept, with all their parts.
+//!
+//! A heartbeat says what was [noted](Noted) before it, so those bridge an outage of any length. The last alone would not,
+//! if it set out before the answer to the one before had come.
+
+use crate::transport::message::LeaseHeartbeat;
+use leasehold_machine::contract::ReplyTo;
+use leasehold_machine::timing::MS;
+use leasehold_proto::*;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, VecDeque};
+
+/// A note goes once the log has got this far past it, and as long again has passed. The first entries of a leader that
+/// follows an outage are past all notes, and have none of them.
+const KEEP: u64 = 3_000 * MS;
+
+/// Notes may take this much, and more for each transaction of the shard. Beyond that the oldest go.
+const ROOM: usize = 8 << 20;
+/// Two heartbeats to each of three replicas take three quarters of this. It is half of what the lock table charges.
+const ROOM_FOR_TXN: usize = 256;
+
+/// A replica that has stood still reads a coordinator's repeats this close together. They count as one heartbeat.
+const AT_ONCE: u64 = 10 * MS;
+
+/// The coordinator, the replica that the heartbeat came to, and the call's id. The parts of a long one have falling ids.
+type NoteId = (u64, NodeId, u64);
+
+struct Note {
+    from: ReplyTo,
+    beat: Heartbeat,
+    noted_at: u64,
+    /// On the lease clock, once the replica that it came to has a reading.
+    arrived: Option<LeaseTime>,
+    /// It came to another replica.
+    elsewhere: bool,
+    is_first_part: bool,
+    /// Each copy of a heartbeat gets one chance to bring an answer.
+    was_sent: bool,
+}
+
+impl Note {
+    fn arrival(&self, micros: u64, now: LeaseTime) -> LeaseTime {
+        self.arrived.unwrap_or(now.saturating_sub((micros - self.noted_at) / MS))
+    }
+
+    fn size(&self) -> usize {
+        let capped = self.beat.capped.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
+        let noted = self.beat.noted.iter().map(|group| size_of_val(group) + size_of_val(&group.1[..]));
+        size_of::<(NoteId, Note)>() + size_of_val(&self.beat.numbers[..]) + capped.chain(noted).sum::<usize>()
+    }
+}
+
+#[derive(Default)]
+pub struct Notes {
+    notes: BTreeMap<NoteId, Note>,
+    /// Some may have gone.
+    unsent: VecDeque<NoteId>,
+    pub bytes: usize,
+    /// What has been sent since this was last reset.
+    pub sent_bytes: usize,
+    transactions: usize,
+    /// When the last applied entry was written, as it was last looked up, and when that was.
+    logged: (u64, u64),
+}
+
+impl Notes {
+    /// `arrived` is known for one that came to another replica.
+    pub fn add(&mut self, now: u64, from: ReplyTo, beat: Heartbeat, arrived: Option<LeaseTime>) {
+        let id @ (coordinator, node, _) = (beat.coordinator, from.caller.node, from.id);
+        if self.notes.contains_key(&id) {
+            return;
+        }
+        let is_first_part = self.notes.range(id..=(coordinator, node, u64::MAX)).next().is_none();
+        if is_first_part {
+            let earlier = self.notes.range((coordinator, node, 0)..id).rev();
+            let is_repeat = |(_, last): (_, &Note)| arrived.is_none() && now <= last.noted_at + AT_ONCE;
+            let (stays, mut age) = (if earlier.clone().next().is_some_and(is_repeat) { 2 } else { 1 }, 0);
+            let superseded = earlier.filter(|(_, note)| {
+                age += usize::from(note.is_first_part);
+                age != stays
+            });
+            Vec::from_iter(superseded.map(|(&id, _)| id)).into_iter().for_each(|id| self.remove(id));
+        }
+        let elsewhere = arrived.is_some();
+        let note = Note { from, beat, noted_at: now, arrived, elsewhere, is_first_part, was_sent: false };
+        self.bytes += note.size();
+        self.notes.insert(id, note);
+        self.unsent.push_back(id);
+        self.make_room();
+    }
+
+    fn remove(&mut self, id: NoteId) {
+        self.bytes -= self.notes.remove(&id).map_or(0, |note| note.size());
+    }
+
+    /// For more than one note, since this takes a pass over all.
+    fn make_room(&mut self) {
+        let room = ROOM + self.transactions * ROOM_FOR_TXN;
+        if self.bytes > room {
+            let mut by_age = Vec::from_iter(self.notes.iter().map(|(&id, note)| (note.noted_at, id)));
+            by_age.sort_unstable_by(|a, b| b.cmp(a));
+            while let Some((_, id)) = by_age.pop_if(|_| self.bytes > room / 8 * 7) {
+                self.remove(id);
+            }
+        }
+        if self.unsent.len() > 2 * self.notes.len() {
+            self.unsent.retain(|id| self.notes.contains_key(id));
+        }
+    }
+
+    /// `logged_at`: when the last applied entry was written. It left so many transactions in the shard.
+    pub fn expire(&mut self, now: u64, logged_at: u64, transactions: usize) {
+        self.transactions = transactions;
+        if now >= self.logged.1 + KEEP {
+            let (earlier, _) = std::mem::replace(&mut self.logged, (logged_at, now));
+            let logged = self.notes.extract_if(.., |_, note| note.noted_at + KEEP < earlier);
+            self.bytes -= logged.map(|(_, note)| note.size()).sum::<usize>();
+        }
+    }
+
+    /// Sends all again, but of a heartbeat that came to several replicas only the first to arrive. Its lease counts from
+    /// no earlier than its coordinator believes.
+    pub fn send_again(&mut self) {
+        let mut first = FxHashMap::default();
+        for (&(coordinator, _, call), note) in self.notes.iter().filter(|(_, note)| note.was_sent) {
+            let arrived = first.entry((coordinator, call)).or_insert(note.arrived);
+            *arrived = note.arrived.min(*arrived);
+        }
+        let needed = self.notes.iter().filter(|(id, note)| !note.was_sent || first[&(id.0, id.2)] == note.arrived);
+        self.unsent = needed.map(|(&id, _)| id).collect();
+    }
+
+    /// Whether any that was noted by then has yet to be sent.
+    pub fn has_unsent(&self, noted_by: u64) -> bool {
+        self.unsent.iter().any(|id| self.notes.get(id).is_some_and(|note| note.noted_at <= noted_by))
+    }
+
+    /// When the earliest arrived that has yet to be sent.
+    pub fn first_unsent(&self, micros: u64, now: LeaseTime) -> Option<LeaseTime> {
+        self.unsent.iter().filter_map(|id| Some(self.notes.get(id)?.arrival(micros, now))).min()
+    }
+
+    /// About so many bytes of those not yet sent, in order of arrival, each with whether it came to another replica.
+    pub fn next_slice(&mut self, micros: u64, now: LeaseTime, mut bytes: usize) -> Vec<(LeaseHeartbeat, bool)> {
+        let arrival = |note: &mut Note| *note.arrived.insert(note.arrival(micros, now));
+        // Each renews only a lease that the one before it kept alive.
+        self.unsent.make_contiguous().sort_by_cached_key(|id| self.notes.get_mut(id).map(arrival));
+        let mut slice = Vec::new();
+        while bytes > 0
+            && let Some(id) = self.unsent.pop_front()
+        {
+            let Some(note) = self.notes.get_mut(&id) else { continue };
+            (bytes, note.was_sent) = (bytes.saturating_sub(note.size()), true);
+            self.sent_bytes += note.size();
+            let heartbeat = LeaseHeartbeat { from: note.from, beat: note.beat.clone(), arrived: arrival(note) };
+            slice.push((heartbeat, note.elsewhere));
+        }
+        slice
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use leasehold_machine::contract::Caller;
+
+    fn call(node: NodeId, id: u64) -> ReplyTo {
+        ReplyTo { caller: Caller { node, connection: 1 }, id }
+    }
+
+    fn beat(coordinator: u64, transactions: usize) -> Heartbeat {
+        let (numbers, noted) = (vec![1; transactions], vec![(Noted { since: 1, from: 1 }, vec![1]); transactions / 2]);
+        Heartbeat { coordinator, numbers, noted, ..Heartbeat::default() }
+    }
+
+    fn send(notes: &mut Notes, bytes: usize) -> Vec<LeaseHeartbeat> {
+        notes.next_slice(1_000_000 * MS, 1_000_000, bytes).into_iter().map(|(heartbeat, _)| heartbeat).collect()
+    }
+
+    fn calls(notes: &mut Notes) -> Vec<u64> {
+        assert_eq!(notes.bytes, notes.notes.values().map(Note::size).sum());
+        send(notes, usize::MAX).iter().map(|heartbeat| heartbeat.from.id).collect()
+    }
+
+    #[test]
+    fn repeats_that_are_read_at_once_do_not_supersede_the_heartbeat_before_them() {
+        let mut notes = Notes::default();
+        for (id, ms) in [(1, 0), (2, 1_000), (3, 4_000), (4, 4_000), (5, 4_001)] {
+            notes.add(ms * MS, call(1, id), beat(1, 1), None);
+        }
+        assert_eq!(calls(&mut notes), [2, 5]);
+    }
+
+    #[test]
+    fn a_new_leader_gets_only_the_first_copy_of_each_heartbeat_to_arrive() {
+        let mut notes = Notes::default();
+        for (node, id, arrived) in [(1, 1, 12), (2, 1, 10), (3, 1, 11), (1, 2, 20)] {
+            notes.add(0, call(node, id), beat(1, 1), Some(arrived));
+        }
+        assert_eq!(calls(&mut notes), [1, 1, 1, 2]);
+        notes.add(0, call(2, 2), beat(1, 1), Some(21));
+        notes.send_again();
+        let arrivals = Vec::from_iter(send(&mut notes, usize::MAX).iter().map(|heartbeat| heartbeat.arrived));
+        assert_eq!(arrivals, [10, 20, 21], "the last was never sent");
+    }
+
+    #[test]
+    fn a_note_goes_only_well_after_the_log_has_passed_it() {
+        let mut notes = Notes::default();
+        notes.add(KEEP, call(1, 1), beat(1, 1), None);
+        let kept = [(10, 0), (20, 2), (30, 30), (31, 31)].map(|(now, logged_at)| {
+            notes.expire(now * KEEP, logged_at * KEEP, 1);
+            notes.notes.len()
+        });
+        assert_eq!((kept, notes.bytes), ([1, 1, 1, 0], 0));
+    }
+
+    /// The second coordinator has a long lease, and is heard only once.
+    #[test]
+    fn notes_bridge_an_outage_of_any_length() {
+        for transactions in [10, 4_000, 300_000] {
+            let mut notes = Notes::default();
+            notes.add(0, call(1, 0), beat(2, 1), None);
+            for id in 1..600 {
+                let beat = Heartbeat { coordinator: 1, numbers: vec![1; transactions], ..Heartbeat::default() };
+                notes.add(id * 1_000 * MS, call(1, id), beat, None);
+                notes.expire(id * 1_000 * MS, 0, 0);
+                assert!(notes.unsent.len() <= 6 && notes.bytes <= ROOM);
+            }
+            assert_eq!(calls(&mut notes), [0, 598, 599]);
+        }
+    }
+
+    /// Thirty coordinators tell every replica of 10,000 transactions each, three times.
+    fn crowd(transactions_in_shard: usize) -> Notes {
+        let mut notes = Notes::default();
+        notes.expire(0, 0, transactions_in_shard);
+        for (id, node) in (1..=3).flat_map(|id| [(id, 1), (id, 2), (id, 3)]) {
+            (0..30).for_each(|coordinator| notes.add(id, call(node, id), beat(coordinator, 10_000), Some(id)));
+        }
+        notes
+    }
+
+    #[test]
+    fn each_coordinators_last_note_is_kept_however_many_transactions_a_shard_has() {
+        assert_eq!(calls(&mut crowd(300_000)), [[2; 90], [3; 90]].concat());
+    }
+
+    #[test]
+    fn heartbeats_of_transactions_that_the_shard_lacks_take_little_memory() {
+        assert!(crowd(0).bytes <= ROOM);
+    }
+
+    #[test]
+    fn notes_are_sent_in_slices_and_the_earliest_first() {
+        let mut notes = Notes::default();
+        (0..10).for_each(|coordinator| notes.add(0, call(2, 1), beat(coordinator, 100), Some(100 - coordinator)));
+        let slices = std::iter::from_fn(|| notes.has_unsent(0).then(|| send(&mut notes, 12_000)));
+        let coordinators = slices.map(|slice| Vec::from_iter(slice.iter().map(|it| it.beat.coordinator)));
+        assert_eq!(Vec::from_iter(coordinators), [vec![9, 8, 7, 6], vec![5, 4, 3, 2], vec![1, 0]]);
+    }
+
+    #[test]
+    fn every_part_of_a_long_heartbeat_is_kept_once() {
+        let mut notes = Notes::default();
+        for id in [3, 2, 1, 6, 5, 4, 6, 5, 4, 9, 8, 7] {
+            notes.add(0, call(2, id), beat(1, 1), Some(8));
+        }
+        assert_eq!(calls(&mut notes), [6, 5, 4, 9, 8, 7]);
+    }
+}

@@ -1,0 +1,486 @@
+//! Runs a leader's machine: gives it its input, proposes its entries and delivers its answers.
+//!
+//! Invariant: a machine leads only on the state that the whole log so far produces.
+//!
+//! So a new leader first commits and applies an entry of its own term. Work that comes meanwhile waits.
+//!
+//! Once its reactor falls behind, new transactions and reads wait too, and all else passes them. So the queue of an
+//! overload delays no commit, no renewal and no handoff. A new leader's backlog is put in the same order.
+//!
+//! New reads have a line of their own. While the reactor is pressed, a round takes only a few of them for each transaction
+//! that begins. So a flood of reads fills its own line and is refused, while rounds stay short.
+
+use super::answers::Answers;
+use super::queue::Queue;
+use super::state::Replicated;
+use super::{Executor, State};
+use crate::Event;
+use crate::io::Io;
+use crate::oracle_client::{Asker, Waiter};
+use crate::raft::Consensus;
+use crate::transport::message::{Leadership, Part, Work};
+use leasehold_machine::contract::{Batch, Caller, Context, Machine, Output, ReplyTo};
+use leasehold_machine::rows::StoreError;
+use leasehold_machine::timing::MS;
+use leasehold_meta::Meta;
+use leasehold_proto::shed::{Priority, Shed};
+use leasehold_proto::*;
+use leasehold_shard::Shard;
+
+/// A share of new work is refused while more than this waits for the log or the store.
+pub const OVERLOAD_BYTES: usize = 32 << 20;
+
+/// And while more answers than this wait to become certain.
+const OVERLOAD_ANSWERS: usize = 20_000;
+
+/// How much of each queue a leader takes in one round. All at once could delay its heartbeats, and depose it.
+const QUEUED_IN_ROUND: usize = 32;
+
+/// So many refusals cost as much as a call that is served.
+const REFUSALS_FOR_ONE: usize = 16;
+
+/// While reads are rationed, a round takes one, and another for every so many transactions that have begun.
+const TRANSACTIONS_FOR_A_READ: usize = 3;
+
+/// Reads are rationed for no longer than this after a transaction has begun.
+const RATIONED_FOR: u64 = 100 * MS;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// Until the term's first entry, at this index, has been applied.
+    Starting(u64),
+    Serving,
+    Transferring,
+}
+
+pub(super) struct Leader {
+    phase: Phase,
+    /// The machine gets its tick after the round's input, so that no lease is judged while its renewal waits.
+    tick_due: bool,
+    answers: Answers,
+    /// What came while it was not serving.
+    queued: Queue,
+    newcomers: Queue,
+    readers: Queue,
+    /// The transactions that have begun and have yet to let a read in, and until when the last of them rations reads.
+    begun: usize,
+    rations_until: u64,
+}
+
+impl Leader {
+    pub fn tick(&mut self) {
+        self.tick_due = true;
+    }
+
+    fn lines(&mut self) -> [&mut Queue; 3] {
+        [&mut self.queued, &mut self.newcomers, &mut self.readers]
+    }
+
+    fn is_behind(&self, io: &Io) -> bool {
+        io.admission.is_behind() || !self.queued.is_empty() || !self.newcomers.is_empty()
+    }
+
+    fn rations_reads(&self, io: &Io) -> bool {
+        io.admission.is_pressed() && io.now < self.rations_until
+    }
+
+    fn reads_in_round(&mut self, io: &Io) -> usize {
+        let earned = (self.begun / TRANSACTIONS_FOR_A_READ).min(self.readers.len());
+        self.begun = (self.begun - earned * TRANSACTIONS_FOR_A_READ).min(QUEUED_IN_ROUND);
+        if self.rations_reads(io) { 1 + earned } else { QUEUED_IN_ROUND.max(earned) }
+    }
+}
+
+fn is_heartbeat(work: &Work) -> bool {
+    matches!(work, Work::Call(_, Request::Heartbeat(_), _))
+}
+
+/// Of a call that begins a transaction at its primary, or a read. A lock on another shard never waits, since its rollback
+/// would pass it.
+fn newcomers_priority(work: &Work) -> Option<Priority> {
+    match work {
+        Work::Call(_, Request::Lock(Lock { open: None, .. }), _) => None,
+        Work::Call(from, request, _) => Priority::of_call(from.id, request),
+        _ => None,
+    }
+}
+
+fn is_refused(shed: Shed, work: &Work) -> bool {
+    newcomers_priority(work).is_some_and(|priority| shed.refuses(priority))
+}
+
+/// A lease cannot begin from an old reading. If the line is what has made it old, the coordinator must not just ask again,
+/// or the line would be full of calls that are too late each time.
+fn has_outwaited_its_lease(work: &Work, waited: u64, clock: LeaseTime) -> bool {
+    let Work::Call(_, Request::Lock(Lock { txn, open: Some(open), .. }), _) = work else { return false };
+    let allowed = limits::heartbeat_interval_ms(txn.lease_ms) + limits::longest_round_trip_ms(txn.lease_ms);
+    waited / MS > allowed * 3 / 4 && clock.saturating_sub(open.reading) > allowed * 15 / 16
+}
+
+/// Where work stands while there is a backlog.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// A lease or a handoff may wait for it.
+    Urgent,
+    Ordinary,
+    Newcomer,
+    Reader,
+}
+
+fn rank(machine: &dyn Machine, work: &Work) -> Rank {
+    match work {
+        Work::Call(_, request, _) if is_heartbeat(work) || machine.is_part_of_handoff(request) => Rank::Urgent,
+        Work::Call(..) => match newcomers_priority(work) {
+            Some(priority) if priority.is_read() => Rank::Reader,
+            Some(_) => Rank::Newcomer,
+            None => Rank::Ordinary,
+        },
+        _ => Rank::Urgent,
+    }
+}
+
+impl Executor {
+    pub fn is_serving(&self) -> bool {
+        self.state.is_ok() && self.leader.as_ref().is_some_and(|leader| leader.phase == Phase::Serving)
+    }
+
+    pub(super) fn is_starting(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| matches!(leader.phase, Phase::Starting(_)))
+    }
+
+    /// Whether no answer waits for a majority.
+    pub fn is_drained(&self) -> bool {
+        self.leader.as_ref().is_none_or(|leader| leader.answers.count() == 0)
+    }
+
+    /// For how long an answer has been waiting for a majority.
+    pub(super) fn commit_delay(&self, now: u64) -> u64 {
+        self.leader.as_ref().map_or(0, |leader| leader.answers.wait(now))
+    }
+
+    fn serving(&mut self) -> Option<&mut State> {
+        let serving = self.is_serving();
+        self.state().filter(|_| serving)
+    }
+
+    pub fn serving_meta(&mut self) -> Option<&mut Meta> {
+        self.serving()?.machine.meta()
+    }
+
+    /// The term and the lease clock, which every reply carries.
+    pub fn term_and_clock(&self, io: &Io, raft: &Consensus) -> (u64, LeaseTime) {
+        (raft.term(), self.clock.now(io.now))
+    }
+
+    pub fn shed(&self, io: &Io, raft: &Consensus) -> Shed {
+        let backlogs = [
+            (io.wal.unsynced_bytes(), 2 * OVERLOAD_BYTES),
+            (raft.log().cached_bytes().saturating_sub(io.tuning.cached_bytes), OVERLOAD_BYTES),
+            (self.state.as_ref().map_or(0, State::backlog), OVERLOAD_BYTES),
+            (self.leader.as_ref().map_or(0, |leader| leader.answers.count()), OVERLOAD_ANSWERS),
+        ];
+        let shed = if io.refusing { Shed::ALL } else { io.admission.shed(backlogs) };
+        let Some(Leader { newcomers, readers, .. }) = &self.leader else { return shed };
+        [newcomers.excess().map(Shed::of), readers.excess().map(Shed::of_reads)]
+            .into_iter()
+            .flatten()
+            .fold(shed, Shed::max)
+    }
+
+    /// Runs `act` if the replica is serving. After an error it gives up its store.
+    pub fn with_machine<T>(
+        &mut self,
+        io: &mut Io,
+        raft: &mut Consensus,
+        act: impl FnOnce(&mut dyn Replicated, &Context) -> Result<T, StoreError>,
+    ) -> Option<T> {
+        let (now, shed, next_index) = (self.clock.now(io.now), self.shed(io, raft), raft.log_end().index + 1);
+        let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
+        let (followers_free, collected) = (self.room.least(io.now), self.forwarded.collected(io.now, now));
+        let (follows_outage, has_unread_notes) = (self.forwarded.follows_outage(), self.forwarded.has_unread_notes());
+        let (fullness, first_unread) = (self.disks.fullness, self.forwarded.first_unread);
+        let may_have_rivals = raft.may_have_rivals(io);
+        let State { machine, store, .. } = self.serving()?;
+        let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
+        let cx = Context {
+            now,
+            collected,
+            follows_outage,
+            has_unread_notes,
+            first_unread,
+            micros,
+            next_index,
+            rows: &**store,
+            map: &io.map,
+            shed,
+            page_bytes,
+            followers_free,
+            fullness,
+            issued,
+            term,
+            risked,
+            may_have_rivals,
+        };
+        act(&mut **machine, &cx).map_err(|error| self.fail(io, raft, error)).ok()
+    }
+
+    /// The same, if it is a shard's.
+    pub fn with_shard(
+        &mut self,
+        io: &mut Io,
+        raft: &mut Consensus,
+        act: impl FnOnce(&mut Shard, &Context) -> Result<(), StoreError>,
+    ) {
+        self.with_machine(io, raft, |machine, cx| machine.shard().map_or(Ok(()), |shard| act(shard, cx)));
+    }
+
+    pub fn take_office(&mut self, now: u64, first_entry: u64) {
+        self.front.take_office(now);
+        let (tick_due, answers, queued, newcomers, readers, begun, rations_until) = Default::default();
+        let phase = Phase::Starting(first_entry);
+        self.leader = Some(Leader { phase, tick_due, answers, queued, newcomers, readers, begun, rations_until });
+    }
+
+    /// Proposes what the machine has concluded, and keeps further work for the next leader.
+    pub fn stop_serving(&mut self, io: &mut Io, raft: &mut Consensus) {
+        self.leader.iter_mut().for_each(|leader| leader.answers.stop_pacing());
+        self.flush(io, raft);
+        self.serving().into_iter().for_each(|state| state.machine.follow());
+        self.leader.iter_mut().for_each(|leader| leader.phase = Phase::Transferring);
+    }
+
+    /// Answers that are not certain are dropped, and their callers ask again.
+    pub fn leave_office(&mut self, io: &mut Io, raft: &Consensus) {
+        self.serving().into_iter().for_each(|state| state.machine.follow());
+        let Some(mut leader) = self.leader.take() else { return };
+        while let Some(work) = leader.lines().into_iter().find_map(Queue::pop) {
+            self.turn_away(io, raft, work);
+        }
+    }
+
+    pub fn work(&mut self, io: &mut Io, raft: &mut Consensus, work: Work) {
+        let work = match work {
+            Work::Call(from, request, layout) if self.leader.is_some() => {
+                // It will refuse the call, and the map that it lacks may be too large for its links.
+                if layout as usize > io.map.shards.len() {
+                    raft.test_links(io);
+                }
+                let header = (raft.group, self.term_and_clock(io, raft));
+                let Some(request) = self.front.take(io, from, request, header) else { return };
+                Work::Call(from, request, layout)
+            }
+            work => work,
+        };
+        let rank = self.is_serving().then(|| self.rank_now(io, raft, &work));
+        let Some(leader) = &mut self.leader else { return self.turn_away(io, raft, work) };
+        match rank {
+            Some(Rank::Urgent) => self.take_up(io, raft, work),
+            Some(Rank::Ordinary) if leader.queued.is_empty() => self.take_up(io, raft, work),
+            // Neither overflows, since a full one has all of its kind refused.
+            Some(Rank::Newcomer) => leader.newcomers.push(io.now, work),
+            Some(Rank::Reader) => leader.readers.push(io.now, work),
+            _ if leader.queued.is_full() => self.turn_away(io, raft, work),
+            _ => {
+                leader.queued.push(io.now, work);
+                // One for one, so that a serving leader's queue only shrinks.
+                self.take_up_queued(io, raft, |leader| &mut leader.queued, 1);
+            }
+        }
+    }
+
+    /// For a leader that serves. What is to be refused hears so at once.
+    fn rank_now(&self, io: &Io, raft: &Consensus, work: &Work) -> Rank {
+        let is_reader = || newcomers_priority(work).is_some_and(Priority::is_read);
+        let may_wait = |leader: &Leader| {
+            leader.is_behind(io) || (leader.rations_reads(io) || !leader.readers.is_empty()) && is_reader()
+        };
+        match &self.state {
+            Ok(state) if self.leader.as_ref().is_some_and(may_wait) => {
+                if is_refused(self.shed(io, raft), work) {
+                    Rank::Urgent
+                } else {
+                    rank(&*state.machine, work)
+                }
+            }
+            _ => Rank::Urgent,
+        }
+    }
+
+    /// Serves so many, or their worth of refusals.
+    fn take_up_queued(&mut self, io: &mut Io, raft: &mut Consensus, queue: fn(&mut Leader) -> &mut Queue, most: usize) {
+        let (shed, mut cost) = (self.shed(io, raft), 0);
+        while cost < most * REFUSALS_FOR_ONE {
+            let (true, Some(leader)) = (self.is_serving(), &mut self.leader) else { return };
+            let waited = queue(leader).wait(io.now);
+            let Some(work) = queue(leader).pop() else { return };
+            let is_late = has_outwaited_its_lease(&work, waited, self.clock.now(io.now));
+            cost += if is_late || is_refused(shed, &work) { 1 } else { REFUSALS_FOR_ONE };
+            if is_late && waited > tolerance::BURST / 2 {
+                // Only such refusals keep the line from growing, so it is no backlog.
+                io.admission.lines_waited(2 * tolerance::BURST, 0);
+            }
+            let was_refusing = io.refusing;
+            io.refusing |= is_late;
+            self.take_up(io, raft, work);
+            io.refusing = was_refusing;
+        }
+        io.wake_at(io.now, raft.group);
+    }
+
+    fn take_up(&mut self, io: &mut Io, raft: &mut Consensus, work: Work) {
+        if let Some(leader) = self.leader.as_mut().filter(|_| newcomers_priority(&work).is_some_and(|it| !it.is_read()))
+        {
+            (leader.begun, leader.rations_until) = (leader.begun + 1, io.now + RATIONED_FOR);
+        }
+        match work {
+            Work::Call(from, Request::Heartbeat(beat), _) => self.heartbeat(io, raft, from, beat),
+            Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp, _) => {}
+            Work::Call(from, request, layout) => {
+                _ = self.with_machine(io, raft, |machine, cx| machine.request(cx, from, request, layout))
+            }
+            Work::Message(_, message) => _ = self.with_machine(io, raft, |machine, cx| machine.message(cx, message)),
+            Work::Receipt(question) => _ = self.with_machine(io, raft, |machine, cx| machine.witness(cx, *question)),
+            Work::Moved(done) if io.is_one_of_many() => _ = self.serving_meta().map(|meta| meta.moved_among_many(done)),
+            Work::Moved(done) => _ = self.serving_meta().map(|meta| meta.moved(done)),
+            Work::Arrived(format::New(held)) => _ = self.serving_meta().map(|meta| meta.arrived(held)),
+            Work::Split(step) => self.take_step_of_split(io, raft, step),
+            Work::DiskNearlyFull => _ = self.serving_meta().map(|meta| meta.disk_nearly_full(io.now)),
+            Work::Timestamp { .. } if raft.group != META => {}
+            Work::Timestamp { asker, id, witness } => {
+                let witnessed = witness.is_some_and(|witness| raft.is_majority_with(witness));
+                let from = ReplyTo { caller: Caller { node: asker, connection: Asker { witnessed }.connection() }, id };
+                self.with_machine(io, raft, |machine, cx| machine.request(cx, from, Request::Timestamp, 0));
+            }
+        }
+    }
+
+    fn turn_away(&mut self, io: &mut Io, raft: &Consensus, work: Work) {
+        if let Work::Call(from, ..) = work {
+            self.front.turned_away(from);
+            let leader = raft.leader().filter(|&leader| leader != io.id);
+            let response = Response::NotLeader { leader, epoch: io.map.epoch };
+            io.reply(from, raft.group, self.term_and_clock(io, raft), response);
+        }
+    }
+
+    pub fn disconnected(&mut self, io: &mut Io, raft: &mut Consensus, caller: Caller) {
+        self.front.disconnected(caller);
+        self.leader.iter_mut().flat_map(Leader::lines).for_each(|line| line.forget(caller));
+        self.with_machine(io, raft, |machine, cx| machine.disconnected(cx, caller));
+    }
+
+    pub fn leader_changed(&mut self, group: GroupId) {
+        self.serving().into_iter().for_each(|state| state.machine.leader_changed(group));
+    }
+
+    /// A leader's part of a round, after its input.
+    pub fn serve(&mut self, io: &mut Io, raft: &mut Consensus) {
+        self.start_serving(io, raft);
+        self.front.serve(io, raft);
+        self.take_up_queued(io, raft, |leader| &mut leader.queued, QUEUED_IN_ROUND);
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.phase == Phase::Serving) {
+            let (newcomers, readers) = (leader.newcomers.outlook(io.now), leader.readers.outlook(io.now));
+            io.admission.lines_waited(newcomers, readers);
+            self.front.line_waited(io.now, newcomers.max(readers));
+            let (reads, is_idle) = (leader.reads_in_round(io), leader.lines().iter().all(|line| line.is_empty()));
+            self.take_up_queued(io, raft, |leader| &mut leader.newcomers, QUEUED_IN_ROUND);
+            self.take_up_queued(io, raft, |leader| &mut leader.readers, reads);
+            self.front.refuses(io.now, self.shed(io, raft), is_idle && !io.admission.is_pressed());
+        }
+        if self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.tick_due)) {
+            self.with_machine(io, raft, |machine, cx| machine.tick(cx));
+        }
+        self.flush(io, raft);
+        while raft.is_leader()
+            && let Some(outputs) = self.leader.as_mut().and_then(|leader| leader.answers.next_certain(io.now, raft))
+        {
+            self.deliver(io, raft, outputs);
+        }
+    }
+
+    fn start_serving(&mut self, io: &mut Io, raft: &mut Consensus) {
+        let (Some(leader), Ok(state)) = (&mut self.leader, &self.state) else { return };
+        if !matches!(leader.phase, Phase::Starting(first) if state.applied() >= first) {
+            return;
+        }
+        if !state.shows_all_writes() {
+            return io.wake_at(io.now + MS, raft.group);
+        }
+        leader.phase = Phase::Serving;
+        let heartbeats = leader.queued.extract(is_heartbeat);
+        let (group, term) = (raft.group, raft.term());
+        self.clock.serve(io.now, term, state.machine.logged_clock());
+        self.forwarded.collect(io.now, raft.voted_at());
+        self.with_machine(io, raft, |machine, cx| {
+            machine.lead(cx);
+            Ok(())
+        });
+        io.outputs.events.push(Event::Leading { group, term });
+        io.elected.push(Leadership { group, term, leader: io.id });
+        raft.send_heartbeats(io.now);
+        self.forward_heartbeats(io, raft);
+        self.take_up_heartbeats(io, raft, heartbeats);
+        if let (Some(Leader { queued, newcomers, readers, .. }), Ok(state)) = (&mut self.leader, &self.state)
+            && queued.len() > QUEUED_IN_ROUND
+        {
+            *readers = queued.sort_and_split(|work| rank(&*state.machine, work), Rank::Reader);
+            *newcomers = queued.sort_and_split(|work| rank(&*state.machine, work), Rank::Newcomer);
+        }
+    }
+
+    /// Proposes what the machine has concluded, or lets only its immediate answers go while the next entry is still
+    /// filling. Returns whether it serves, and has kept nothing back.
+    pub fn flush(&mut self, io: &mut Io, raft: &mut Consensus) -> bool {
+        let next_batch_at = self.leader.as_ref().map_or(0, |leader| leader.answers.next_batch_at());
+        let flush = |machine: &mut dyn Replicated, cx: &Context| {
+            if cx.micros < next_batch_at { machine.flush_immediate(cx) } else { machine.flush(cx) }
+        };
+        let Some(batch) = self.with_machine(io, raft, flush) else { return false };
+        let Batch { entry, mut after_commit, immediate, oracle_ticket, more, more_now } = batch;
+        self.deliver(io, raft, immediate);
+        if let Some(ticket) = oracle_ticket {
+            io.oracle.wait(Waiter::Shard { group: raft.group, term: raft.term(), ticket });
+        }
+        if more {
+            io.wake_at(if more_now { io.now } else { io.now.max(next_batch_at) }, raft.group);
+        }
+        let logged = entry.map(|data| raft.propose(data)).is_some();
+        if let Some(meta) = self.serving_meta() {
+            let witnessed = |output: &mut Output| match output {
+                Output::Reply(to, Response::Timestamp(at)) => {
+                    meta.has_reserved(*at) && Asker::of(to.caller.connection).is_some_and(|asker| asker.witnessed)
+                }
+                _ => false,
+            };
+            let witnessed = after_commit.extract_if(.., witnessed).collect();
+            self.deliver(io, raft, witnessed);
+        }
+        self.leader.as_mut().expect("it serves").answers.hold(io.now, raft, logged, after_commit);
+        !more
+    }
+
+    fn deliver(&mut self, io: &mut Io, raft: &Consensus, outputs: Vec<Output>) {
+        let (group, term_and_clock) = (raft.group, self.term_and_clock(io, raft));
+        let sender = Leadership { group, term: raft.term(), leader: io.id };
+        for output in outputs {
+            match output {
+                Output::Reply(to, response) => {
+                    // The shard takes it only on a node's word.
+                    if let Response::Errand(errand) = &response
+                        && let Request::Stamped(_, at) = *errand.request
+                    {
+                        io.issued.raise(io.map.cluster, at);
+                    }
+                    self.front.reply(io, to, (group, term_and_clock), response)
+                }
+                Output::Witnessed(to, answer) => io.send_for(answer.group, to, Part::Witnessed(answer)),
+                Output::Dropped(call) => self.front.turned_away(call),
+                Output::Notice(caller, notice) => io.notify(group, caller, notice),
+                Output::Group(to, route, message) => io.send_to_group(sender, to, route, message),
+                Output::Ended { txn, name, lease_ms, reason } => {
+                    io.outputs.events.push(Event::Ended { group, txn, name, lease_ms, reason });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! What a leader knows of its followers.
+
+use super::Consensus;
+use super::catch_up::CatchUp;
+use super::transfer::Probation;
+use crate::health::Delay;
+use crate::io::Io;
+use crate::transport::TEST_INTERVAL;
+use crate::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
+use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT};
+use leasehold_proto::NodeId;
+use raft::eraftpb::{Message, MessageType};
+
+/// The entries that go to a follower whose log may not fit them, unless a single one is larger.
+const PROBE_BYTES: u64 = 4 << 10;
+
+/// A follower that lacks more entries than this is not close behind.
+const MAX_LAG: u64 = 256;
+
+#[derive(Default)]
+pub struct Follower {
+    pub id: NodeId,
+    pub heard_at: u64,
+    pub(super) answered_at: Option<u64>,
+    /// When it last answered a heartbeat.
+    pub(super) acked_at: u64,
+    pub(super) last_ack: HeartbeatAck,
+    pub(super) probation: Probation,
+    pub(super) catch_up: CatchUp,
+    /// How much log it had acknowledged at its last answer to a heartbeat.
+    matched_at_heartbeat: u64,
+    /// It has answered one since the last was sent.
+    has_answered: bool,
+    next_test_at: u64,
+}
+
+impl Follower {
+    pub fn is_leaving(&self) -> bool {
+        self.last_ack.leaving
+    }
+
+    pub(crate) fn sickness(&self) -> Delay {
+        self.last_ack.sickness
+    }
+
+    pub(crate) fn is_starved(&self, io: &Io) -> bool {
+        self.last_ack.steal.zip(io.health.steal.usual()).is_some_and(|(its, own)| its.is_worse_than(own))
+    }
+
+    pub(crate) fn has_starved_leader(&self, io: &Io) -> bool {
+        self.last_ack.steal.zip(io.health.steal.usual()).is_some_and(|(its, own)| own.is_worse_than(its))
+    }
+
+    /// Not so for a silent one that a new leader takes for live. Also so for one that a bond makes it ignore.
+    pub fn is_answering(&self, now: u64) -> bool {
+        self.answered_at.is_some_and(|at| now < at + ELECTION_TIMEOUT)
+    }
+
+    pub fn is_live(&self, now: u64) -> bool {
+        now < self.heard_at + ELECTION_TIMEOUT
+    }
+}
+
+impl Consensus {
+    /// Keeps a [`Follower`] for each other member, if it leads.
+    pub(super) fn track_members(&mut self, io: &Io) {
+        let (members, leads) = (&self.members.current, self.is_leader());
+        self.followers.retain(|follower| members.all().any(|id| id == follower.id));
+        for id in members.all().filter(|&id| leads && id != io.id) {
+            if self.followers.iter().all(|follower| follower.id != id) {
+                self.followers.push(Follower { id, heard_at: io.now, acked_at: io.now, ..Follower::default() });
+            }
+        }
+    }
+
+    /// Nothing that the follower has said counts any more, towards a commit, a read or a change of members.
+    pub(super) fn forget_follower(&mut self, id: NodeId) {
+        let last = self.log_end().index;
+        let Some(follower) = self.followers.iter_mut().find(|follower| follower.id == id) else { return };
+        *follower = Follower { id, heard_at: follower.heard_at, acked_at: follower.acked_at, ..Follower::default() };
+        self.read_index.forget(id);
+        let progress = self.raft.mut_prs().get_mut(id).expect("it is a member");
+        progress.become_probe();
+        (progress.matched, progress.next_idx) = (0, last + 1);
+    }
+
+    pub fn followers(&self) -> &[Follower] {
+        &self.followers
+    }
+
+    pub fn voting_followers(&self) -> impl Iterator<Item = &Follower> {
+        self.followers.iter().filter(|follower| self.members().voters.contains(&follower.id))
+    }
+
+    /// Whether the leader and the followers that `agree` are a majority.
+    pub fn has_majority(&self, agree: impl Fn(&Follower) -> bool) -> bool {
+        let own = usize::from(self.members().voters.contains(&self.raft.id));
+        own + self.voting_followers().filter(|follower| agree(follower)).count() >= self.members().majority()
+    }
+
+    /// Whether it leads, and may soon have to resign.
+    pub fn is_in_doubt(&self, io: &Io) -> bool {
+        self.is_leader()
+            && !io.health.vitals.is_waking(io.now)
+            && !self.has_majority(|follower| io.now < follower.heard_at + DOUBT + io.health.vitals.slack())
+    }
+
+    /// Whether it leads and hears a majority, or has just heard a leader.
+    pub fn is_led(&self, io: &Io) -> bool {
+        self.leader().is_some()
+            && self.election.silence(io.now) < DOUBT + io.health.vitals.slack()
+            && !self.is_in_doubt(io)
+    }
+
+    /// When it last voted or stood in an election. Zero if it has not since it started, or if that was the group's first.
+    pub fn voted_at(&self) -> u64 {
+        self.election.voted_at()
+    }
+
+    /// How much log the member has acknowledged.
+    pub fn matched(&self, id: NodeId) -> u64 {
+        self.raft.prs().get(id).map_or(0, |progress| progress.matched)
+    }
+
+    pub(super) fn is_close_behind(&self, id: NodeId) -> bool {
+        self.matched(id) > 0 && self.matched(id) + MAX_LAG >= self.log_end().index
+    }
+
+    /// Whether it has no store, or the entries that it needs next have been trimmed.
+    pub fn needs_snapshot(&self, follower: &Follower) -> bool {
+        let trimmed = self.raft.prs().get(follower.id).is_some_and(|it| it.next_idx <= self.log().base().index);
+        follower.last_ack.needs_snapshot || trimmed
+    }
+
+    /// The follower has refused a snapshot, or can go on from the entry `installed`.
+    pub fn snapshot_ended(&mut self, id: NodeId, installed: Option<u64>) {
+        self.followers.iter_mut().filter(|it| it.id == id).for_each(|it| it.last_ack.needs_snapshot = false);
+        if let Some((progress, index)) = self.raft.mut_prs().get_mut(id).zip(installed) {
+            progress.become_probe();
+            progress.next_idx = progress.next_idx.max(index + 1);
+            self.raft.send_append(id);
+        }
+    }
+
+    pub(super) fn hear_follower(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {
+        let (term, last, committed) = (self.term(), self.log_end().index, self.committed());
+        let (matched, first_cached) = (self.matched(from), self.log().first_cached());
+        let follower = self.followers.iter_mut().find(|follower| follower.id == from)?;
+        if !follower.is_live(io.now) {
+            follower.probation = Probation::default();
+        }
+        // That is so small that it crosses a link which loses entries and padded heartbeats.
+        if !matches!(body, Body::ReadIndexAck { .. }) {
+            (follower.heard_at, follower.answered_at) = (io.now, Some(io.now));
+        }
+        let message = Message { from, term, ..Default::default() };
+        match body {
+            Body::Appended { index } if index <= last => {
+                self.step(io, MessageType::MsgAppendResponse, Message { index, ..message });
+            }
+            Body::Rejected { index, hint } if index <= last && hint.index <= last => {
+                let message = Message { index, reject: true, reject_hint: hint.index, log_term: hint.term, ..message };
+                self.step(io, MessageType::MsgAppendResponse, message);
+            }
+            Body::ReadIndexAck { round } => self.read_index.confirm(from, round),
+            Body::HeartbeatAck(ack) => {
+                self.read_index.confirm(from, ack.round);
+                (follower.last_ack, follower.acked_at) = (ack, io.now);
+                let prompt = !io.transport.delay_of(io.now, from).is_far_above(io.health.vitals.delay());
+                follower.probation.observe(io.now, ack, prompt, committed, self.transfer.usual_lag());
+                let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
+                follower.catch_up.is_stuck = stuck;
+                let progress = self.raft.mut_prs().get_mut(from).expect("it is a member");
+                if stuck && progress.ins.count() > 0 && progress.next_idx < first_cached {
+                    // Raft finds a loss by sending the next entry, which it cannot do once that has left the cache.
+                    progress.become_probe();
+                }
+                // At each answer Raft sends again what may have been lost, and a follower that wakes answers many at once.
+                if !std::mem::replace(&mut follower.has_answered, true) || progress.state != raft::ProgressState::Probe
+                {
+                    self.step(io, MessageType::MsgHeartbeatResponse, message);
+                }
+            }
+            body => return Some(body),
+        }
+        None
+    }
+
+    /// A probe is repeated with every heartbeat, until it is answered.
+    pub(super) fn shorten_probes(&mut self) {
+        for at in 0..self.raft.msgs.len() {
+            let Message { to, ref entries, .. } = self.raft.msgs[at];
+            let is_probed = || self.raft.prs().get(to).is_some_and(|it| it.state == raft::ProgressState::Probe);
+            // A new leader may be waiting for this follower.
+            if entries.len() > 1 && is_probed() && self.raft.commit_to_current_term() {
+                let mut entries = self.raft.msgs[at].take_entries().into_vec();
+                raft::util::limit_size(&mut entries, Some(PROBE_BYTES));
+                self.raft.msgs[at].entries = entries.into();
+            }
+        }
+    }
+
+    /// A leader whose links fail this loses its followers.
+    pub fn test_links(&mut self, io: &mut Io) {
+        for follower in &mut self.followers {
+            if io.now >= follower.next_test_at {
+                follower.next_test_at = io.now + TEST_INTERVAL;
+                io.test_link(follower.id);
+            }
+        }
+    }
+
+    pub fn send_heartbeats(&mut self, now: u64) {
+        let silence = self.longest_silence(now);
+        let everyone = self.members().all().map(|id| self.matched(id)).min().unwrap_or(0);
+        self.everyone = everyone;
+        let (base, committed, round) = (self.log().base().index, self.committed(), self.read_index.round());
+        for at in 0..self.followers.len() {
+            let to = self.followers[at].id;
+            self.followers[at].has_answered = false;
+            let commit = self.log().at(self.matched(to).min(committed)).unwrap_or_default();
+            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round, silence }));
+        }
+    }
+
+    pub(super) fn tick_leader(&mut self, io: &mut Io, heartbeat: bool) {
+        if !io.health.vitals.is_waking(io.now)
+            && !self.has_majority(|follower| follower.is_live(io.now.saturating_sub(io.health.vitals.slack())))
+        {
+            return self.resign(io, "it hears no majority");
+        }
+        self.tick_succession(io);
+        if heartbeat && self.is_leader() {
+            self.send_heartbeats(io.now);
+            self.give_receipt_if_one_is_silent(io);
+        }
+    }
+}

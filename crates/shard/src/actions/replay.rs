@@ -1,0 +1,47 @@
+//! Keeps applications from the rows that a restore [has yet to write or replace](crate::table::superseded).
+
+use super::{Act, Snapshot};
+use crate::waits::Call;
+use leasehold_machine::rows::NEWEST;
+use leasehold_proto::*;
+
+/// For a call that tells of rows. The restore's own marker is not hidden, since `status` reads it.
+pub(super) fn admit(s: &Snapshot, call: &Call) -> Act<()> {
+    let at = match call.request {
+        Request::Get(Get { at, .. }) | Request::Scan(Scan { at, .. }) if at != Timestamp::NONE => at,
+        Request::Get(_) | Request::Scan(_) => call.fresh.unwrap_or(NEWEST),
+        _ => NEWEST,
+    };
+    let key = match &call.request {
+        Request::Lock(lock) => return admit_lock(s, lock, call.restores),
+        _ if !s.state.missing.superseded.affects(at) || call.restores => None,
+        Request::Get(get) if s.state.missing.superseded.has_old_versions(at) => get.keys.iter().find(is_hidden),
+        Request::Scan(Scan { start, end, .. }) => {
+            (is_hidden(&start) || end.is_none() || *end > prefix_end(RESTORE_MARKER)).then_some(start)
+        }
+        _ => None,
+    };
+    refuse(s, key)
+}
+
+/// Also a commit's lock that tells nothing, since the restore would replace what that commit writes.
+pub(super) fn admit_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
+    if restores { Ok(()) } else { admit_keys(s, lock.keys.iter().map(|(key, _)| key), NEWEST) }
+}
+
+/// For keys that are absent, or whose rows are to be changed: the restore may write those again.
+pub(super) fn admit_keys<'k>(s: &Snapshot, mut keys: impl Iterator<Item = &'k Key>, at: Timestamp) -> Act<()> {
+    if s.state.missing.superseded.affects(at) { refuse(s, keys.find(is_hidden)) } else { Ok(()) }
+}
+
+fn is_hidden(key: &&Key) -> bool {
+    !key.starts_with(RESTORE_MARKER)
+}
+
+fn refuse(s: &Snapshot, key: Option<&Key>) -> Act<()> {
+    match key.cloned() {
+        None => Ok(()),
+        key if s.state.missing.superseded.is_replaying() => Err(Response::Damaged { shard: s.shard, key }.into()),
+        _ => Err(Response::TooOld.into()),
+    }
+}

@@ -1,0 +1,149 @@
+//! Goes on after an operator has accepted that the end of a shard's log is lost.
+//!
+//! Invariant: once the shard serves again, nothing that rests on the lost entries can commit, be read or be followed.
+//!
+//! Ann's lock on a seat was in those entries, and her primary is another shard. Nobody can tell which transactions are like
+//! hers. So the shard serves nothing until every primary, itself too, has logged a *fence*. That rolls back all its open
+//! transactions, and refuses every cursor and start timestamp from before, since they may have seen commits that are gone.
+//!
+//! If Ann committed meanwhile, her primary still has the value that she carried for the seat. It hands such values over
+//! before it answers. At last the shard gives up its history, and with it the snapshots that saw the lost entries.
+//!
+//! Before all that the map must [list](Recoveries) the recovery, so that nobody who serves it works with the disks that it gave up.
+//!
+//! If a split is planned, it may have been among those entries, and all its child's log with it. So the shard splits before it
+//! asks anybody, and the child is born under the same repair.
+
+use super::Leader;
+use crate::Result;
+use crate::actions::resolve;
+use crate::actions::verdict::TxnStatus;
+use crate::table::effect::Effect;
+use leasehold_machine::contract::{Context, GroupMessage, Output, Route};
+use leasehold_machine::inquiry::Status;
+use leasehold_machine::retention::Retention;
+use leasehold_machine::roll_call::RollCall;
+use leasehold_proto::format::New;
+use leasehold_proto::*;
+
+/// The commits whose values a primary hands over each time that it is asked.
+const HANDED_OVER: usize = 1_024;
+
+pub struct Repair {
+    primaries: RollCall,
+    /// For a timestamp above all that the lost entries had, and then that timestamp.
+    ticket: u64,
+    at: Option<Timestamp>,
+}
+
+impl Repair {
+    pub fn oracle_answered(&mut self, ticket: u64, at: Timestamp) {
+        self.at = self.at.or((ticket >= self.ticket).then_some(at));
+    }
+}
+
+impl Leader {
+    pub(super) fn is_under_repair(&self, cx: &Context) -> bool {
+        cx.risked > self.state.repairs.ended
+    }
+
+    /// For the operator.
+    pub fn waiting(&self) -> Option<String> {
+        let Repair { primaries, at, .. } = self.repair.as_ref()?;
+        let awaited = at.map_or("the meta group".into(), |_| primaries.awaited());
+        Some(format!("after accept-risk it serves nothing until every shard has a leader; it waits for {awaited}"))
+    }
+
+    pub(super) fn tick_repair(&mut self, cx: &Context) {
+        if self.is_under_repair(cx) {
+            self.repeat_lost_splits(cx);
+        }
+        if self.is_under_repair(cx) && self.repair.as_ref().is_none_or(|it| it.primaries.term != cx.risked) {
+            let primaries = RollCall::new(cx.risked, cx.map.layout);
+            self.repair = Some(Repair { primaries, ticket: self.oracle.ask(), at: None });
+        }
+        if self.repair.is_some()
+            && self.due_child(cx).is_none()
+            && let Some(Repair { primaries, at: Some(at), .. }) = &mut self.repair
+        {
+            let last = cx.map.recoveries.0.last_term(self.id);
+            if cx.map.has(8) && last < primaries.term {
+                let recovered = Recovered { group: self.id, term: cx.term, kind: RecoveryKind::Unsafe };
+                let request = Output::Group(META, Route::Leader, GroupMessage::Recovered(New((recovered, last))));
+                return self.out.send_now(vec![request]);
+            }
+            let fence = GroupMessage::Fence { from: self.id, repair: primaries.term, at: *at };
+            self.out.send_now(primaries.ask(cx.micros, fence));
+        }
+    }
+
+    /// At a primary. It logs one fence for each repair, however often it is asked, and answers once the verdicts are logged too.
+    pub(super) fn fence(&mut self, cx: &Context, shard: GroupId, repair: u64, at: Timestamp) -> Result {
+        if self.state.repairs.fences.get(&shard) != Some(&repair) {
+            let since = at.max(Timestamp(self.timestamps.max_read_ts().0.saturating_add(1)));
+            self.emit(Effect::Fence { shard, repair, clock: cx.now, since });
+            self.leases.expect(0);
+        }
+        // Its ancestors pass on what is kept for them, when they are next asked.
+        let carried = &self.state.carried;
+        let inherited = cx.map.lineage(shard).skip(1).flat_map(|ancestor| carried.txns(ancestor));
+        let mut undelivered = cx.map.replicas(shard).is_empty();
+        for txn in inherited {
+            undelivered = undelivered || !carried.needed_by(cx.map, shard, txn)?.is_empty();
+        }
+        for txn in Vec::from_iter(self.state.carried.txns(shard).take(HANDED_OVER)) {
+            let status = self.check_txn_status(cx, txn);
+            let status = match self.unless_damaged(status)? {
+                Some(TxnStatus::Decided(verdict)) => Some(Status::Decided(verdict, Vec::new())),
+                Some(_) => continue,
+                None => self.carried_verdict(cx, shard, txn),
+            };
+            status.into_iter().for_each(|status| self.answers.tell(shard, Route::Leader, txn, status));
+            undelivered = true;
+        }
+        if !undelivered && !self.state.table.has_revoked_lease() {
+            self.out.send(Output::Group(
+                shard,
+                Route::Leader,
+                GroupMessage::Fenced { from: self.id, repair, layout: self.state.lineage.layout },
+            ));
+        }
+        Ok(())
+    }
+
+    /// Writes the values that a commit has carried, although its votes here may be lost. Its primary then drops them.
+    ///
+    /// It waits for the mend of a row that cannot be read. One that is lost stays so, since it may be newer.
+    pub(super) fn salvage(
+        &mut self,
+        cx: &Context,
+        from: GroupId,
+        txn: TxnId,
+        at: Timestamp,
+        values: &[Mutation],
+    ) -> Result {
+        let mut readable = Vec::new();
+        for value in values.iter().filter(|value| self.state.lineage.owns(&value.key)).collect::<Vec<_>>() {
+            let row = self.overlay.over(cx.rows).newest(&value.key).map(|_| value.clone());
+            if row.as_ref().is_err_and(|error| self.damage.awaits(error)) {
+                return Ok(());
+            }
+            readable.extend(self.unless_damaged(row)?);
+        }
+        if self.act(cx, |s, effects| resolve::without_votes(s, from, txn, at, &readable, effects))? {
+            self.answers.tell(from, Route::Leader, txn, Status::Delivered(self.state.lineage.layout));
+        }
+        Ok(())
+    }
+
+    pub(super) fn fenced(&mut self, primary: GroupId, repair: u64, layout: Layout) {
+        if self.repair.take_if(|it| it.primaries.answered(primary, repair, layout)).is_some() {
+            let (max_read_ts, kept) = (self.timestamps.max_read_ts(), &self.state.header.retention);
+            // Other shards may have yet to hear its verdicts.
+            let retention = Retention { verdicts: kept.verdicts, ..Retention::at(max_read_ts.max(kept.safe_point)) };
+            self.emit(Effect::Retain { retention, max_read_ts });
+            self.emit(Effect::Repaired(repair));
+            self.out.hurry();
+        }
+    }
+}
