@@ -16,7 +16,7 @@
 
 | Test | Why |
 |---|---|
-| `a_snapshot_that_a_repair_has_ended_is_not_listed_as_kept` | 6d10581e had already put assertions back. It has all of 0.4.0's. Those that `find` and `keep` fail came with a [fix that was undone](bugs/dead-names-listed.md), and a restore needs both calls. It requires instead that every such name is listed as lost and stays unreadable. |
+| `a_snapshot_that_an_unsafe_recovery_has_ended_is_not_listed_as_kept` | 6d10581e had already put assertions back. It has all of 0.4.0's. Those that `find` and `keep` fail came with a [fix that was undone](bugs/dead-names-listed.md), and a restore needs both calls. It requires instead that every such name is listed as lost and stays unreadable. |
 | The draws of `filling` | Half are still `Full`. The other half is divided between the two kinds of exhausted disk, and the judge excuses less. |
 | `an_operator_cannot_vouch_for_a_disk_that_is_known_to_be_old` | It keeps both assertions, and adds that `--intact` alone begins nothing |
 | `a_resume_that_waits_for_memory_keeps_a_hold_whose_time_runs_out` | The old case is unchanged. It no longer stands aside, and the new one does. |

@@ -6,4 +6,4 @@
 
 **Fix.** After two calls it pauses for 0.1 s between them, since a watch that is open soon clears the doubt. At the client's timeout it fails as unavailable, and says to open the watch from a cursor.
 
-**Test.** `an_acknowledgement_for_a_name_that_a_repair_has_put_in_doubt_ends_and_says_why`.
+**Test.** `an_acknowledgement_for_a_name_that_an_unsafe_recovery_has_put_in_doubt_ends_and_says_why`.

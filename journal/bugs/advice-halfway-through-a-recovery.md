@@ -14,4 +14,4 @@ Letting `--intact` join the recovery in the first case was not chosen, since tha
 
 **Why the tests missed it.** They looked at the advice only before the first command.
 
-**Tests.** `an_empty_disk_is_still_called_so_once_it_has_begun_a_repair` and `no_advice_makes_an_unsafe_recovery_of_a_shard_with_two_good_disks`.
+**Tests.** `an_empty_disk_is_still_called_so_once_it_has_begun_an_unsafe_recovery` and `no_advice_makes_an_unsafe_recovery_of_a_shard_with_two_good_disks`.

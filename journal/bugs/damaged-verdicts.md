@@ -19,7 +19,7 @@ in a commit on two shards, the shard stayed down, and `backup`, `abort` and rest
 logged the values, which are usually dropped within 5 s.
 
 **Tests.** `a_heartbeat_that_reaches_a_damaged_verdict_does_not_stop_the_shard`, `a_verdict_that_no_replica_can_read_blocks_only_its_rows_and_is_kept`, `carried_values_arrive_though_no_replica_can_read_their_verdict`,
-`a_repair_ends_though_its_fence_reaches_a_damaged_verdict` and `a_repair_ends_though_a_carried_value_is_for_a_damaged_row` fail without the fix.
+`an_unsafe_recovery_ends_though_its_fence_reaches_a_damaged_verdict` and `an_unsafe_recovery_ends_though_a_carried_value_is_for_a_damaged_row` fail without the fix.
 
 On real processes eight clients were killed as their commits on two shards returned, and two disks were lost. With one verdict table's footer damaged on the third, neither shard served for 90 s. With the fix both served throughout, with
 all 48 rows. In another trial 24 clients were killed under load, and all of one shard's verdict tables were damaged on every replica. That shard had no leader in 100 s. With the fix it had one in 93% of the samples, counted from the

@@ -14,4 +14,4 @@
 
 **Why the tests missed it.** The seeds judge reads, which rightly failed, and not the list.
 
-**Test.** `a_snapshot_that_a_repair_has_ended_is_not_listed_as_kept`, which was expected to fail.
+**Test.** `a_snapshot_that_an_unsafe_recovery_has_ended_is_not_listed_as_kept`, which was expected to fail.

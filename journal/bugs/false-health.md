@@ -10,6 +10,6 @@ A replica that knows no leader while its group has one is `cut_off`.
 **Test.** `a_follower_is_current_only_while_it_has_what_its_leader_has_lately_committed`.
 
 **A bug of the fix.** An independent check of it found that a follower went on waiting for an entry which a repair had given up, and so stayed unready. It now forgets an
-index above its leader's. The test is `it_does_not_wait_for_an_entry_that_a_repair_has_given_up`.
+index above its leader's. The test is `it_does_not_wait_for_an_entry_that_an_unsafe_recovery_has_given_up`.
 
 **Cost.** A few bytes in each Raft heartbeat. A returning node is ready a heartbeat later.

@@ -25,4 +25,4 @@ From format 8 on [the map lists every recovery](../listed-recoveries.md), and on
 
 A tester then found three gaps: [late nodes](given-up-disks-and-late-nodes.md), [the oracle](given-up-oracle-advanced.md) and [the advice](advice-for-a-stopped-oracle.md).
 
-**Tests.** `raft_nodes/given_up.rs`, and `no_answer_counts_from_before_a_repair_that_it_has_seen`. For the second fix: `two_disks_that_were_given_up_are_no_majority_together`, `raft_nodes/listed.rs`, `cli_cluster_name.rs`, the seeds of the shape `returning` and `chaos --give-up-disks`.
+**Tests.** `raft_nodes/given_up.rs`, and `no_answer_counts_from_before_an_unsafe_recovery_that_it_has_seen`. For the second fix: `two_disks_that_were_given_up_are_no_majority_together`, `raft_nodes/listed.rs`, `cli_cluster_name.rs`, the seeds of the shape `returning` and `chaos --give-up-disks`.

@@ -16,4 +16,4 @@ A restore moves the oracle by another request, which is committed before any sha
 From format 8 on [the map lists every recovery](../listed-recoveries.md), so nobody who knows of it takes such a timestamp, and the old disks resign once they have the map.
 `two_given_up_disks_of_the_meta_group_issue_nothing_before_a_shard_has_told_them` failed until then.
 
-**Test.** `a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_repair`, which also takes both ways out. In the earlier test the only shard was on the old disks too.
+**Test.** `a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_unsafe_recovery`, which also takes both ways out. In the earlier test the only shard was on the old disks too.

@@ -21,4 +21,4 @@ The story of the two empty disks passed with its planted bug, since a recovery t
 
 **Why the tests missed it.** Their operator acts only once every machine that will return is up, or on one shard.
 
-**Tests.** The stories `intact_gives_up_no_disk_that_a_majority_needs` and `intact_begins_no_unsafe_recovery_beside_two_empty_disks`, `a_word_for_intact_disks_begins_no_repair_beside_a_disk_that_is_known_to_be_old`, and `advice_that_loses_nothing_leaves_out_the_nodes_shards_that_would_lose`. The second half of `intact_disks_end_nothing` and three tests of old disks now need a word without `intact`.
+**Tests.** The stories `intact_gives_up_no_disk_that_a_majority_needs` and `intact_begins_no_unsafe_recovery_beside_two_empty_disks`, `a_word_for_intact_disks_begins_no_unsafe_recovery_beside_a_disk_that_is_known_to_be_old`, and `advice_that_loses_nothing_leaves_out_the_nodes_shards_that_would_lose`. The second half of `intact_disks_end_nothing` and three tests of old disks now need a word without `intact`.

@@ -17,4 +17,4 @@ It never begins a recovery itself, and is deleted once the child serves without 
 
 **Cost.** The fork's files stay until the child serves. An operator who abandons the child before recovering the parent still gives those rows up.
 
-**Tests.** `a_repair_keeps_the_rows_of_a_child_that_had_moved_away_and_lost_every_disk` and `a_childs_reserve_gives_way_to_any_disk_of_its_own`. No earlier test moved a child before losing disks.
+**Tests.** `an_unsafe_recovery_keeps_the_rows_of_a_child_that_had_moved_away_and_lost_every_disk` and `a_childs_reserve_gives_way_to_any_disk_of_its_own`. No earlier test moved a child before losing disks.

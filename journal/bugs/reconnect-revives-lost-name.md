@@ -11,6 +11,6 @@ When the consumer itself restarted, it got neither the order nor `TooOld`.
 
 **Not chosen.** To ask first whether the name is lost leaves a race. To reopen without the name would show the consumer as stopped.
 
-**Tests.** `a_stream_that_reopens_does_not_move_a_lost_name_past_what_it_never_acknowledged`, `a_stream_that_reopens_after_a_repair_takes_a_lost_step_back_again`, `test_a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit` and `test_a_reconnect_does_not_bring_back_a_name_whose_history_has_gone`.
+**Tests.** `a_stream_that_reopens_does_not_move_a_lost_name_past_what_it_never_acknowledged`, `a_stream_that_reopens_after_an_unsafe_recovery_takes_a_lost_step_back_again`, `test_a_reconnect_does_not_start_a_name_anew_past_an_unacknowledged_commit` and `test_a_reconnect_does_not_bring_back_a_name_whose_history_has_gone`.
 
 **Cost.** One field in `WatchRequest`, which a gRPC client of one's own has to set.

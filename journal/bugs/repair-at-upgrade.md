@@ -6,6 +6,6 @@
 
 **Fix.** It logs a mark before any skip, if one is due.
 
-**Test.** `a_repair_at_the_first_start_after_an_upgrade_does_not_age_the_history`.
+**Test.** `an_unsafe_recovery_at_the_first_start_after_an_upgrade_does_not_age_the_history`.
 
 **Cost.** None.

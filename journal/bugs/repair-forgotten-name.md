@@ -15,8 +15,8 @@ Two other ways were weighed on paper. Recording each name on the shards fails wi
 would let a consumer that returns later skip after all.
 
 **Tests.** `a_consumer_whose_name_was_only_on_the_lost_disks_is_told_so`, `vouching_for_the_meta_groups_disks_spares_new_names_and_still_turns_no_timestamp_back` and
-`after_a_repair_an_unknown_name_is_lost_until_it_says_where_it_begins_or_is_dropped`.
+`after_an_unsafe_recovery_an_unknown_name_is_lost_until_it_says_where_it_begins_or_is_dropped`.
 
 **Cost.** On a cluster whose meta group has had such a repair, every new name needs a place to begin at its first start, for good.
 
-**A second check** saw `status` say that such a new name was behind, and its history given up. It now names the repair, as `a_name_that_a_repair_may_have_forgotten_is_not_said_to_be_behind` shows.
+**A second check** saw `status` say that such a new name was behind, and its history given up. It now names the repair, as `a_name_that_an_unsafe_recovery_may_have_forgotten_is_not_said_to_be_behind` shows.

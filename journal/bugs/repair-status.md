@@ -7,4 +7,4 @@ that the repair waited for.
 
 **Cause.** A leader that waits counts as recovering, so its group had two ready replicas and no leader. That case was matched first.
 
-**Fix.** A repair's own reason comes first. **Test.** `status_names_the_group_that_a_repair_waits_for`. **Cost.** None.
+**Fix.** A repair's own reason comes first. **Test.** `status_names_the_group_that_an_unsafe_recovery_waits_for`. **Cost.** None.

@@ -10,6 +10,6 @@ bookmark, and skipped the rest in silence. That happened even if it had run thro
 **Fix.** After a repair the consumer's first word counts, whether that is a cursor or an acknowledgement. Until then an opening by name alone fails with `TooOld`, and the history is kept.
 Going on from the oldest history instead would skip nothing either, but would give a name commits from before its beginning.
 
-**Test.** `a_repair_that_may_have_lost_a_step_back_lets_no_name_go_on_from_its_old_bookmark`.
+**Test.** `an_unsafe_recovery_that_may_have_lost_a_step_back_lets_no_name_go_on_from_its_old_bookmark`.
 
 **Cost.** After a repair of the meta group without `--intact`, each stopped consumer needs a cursor or a timestamp once, although few will have stepped back.

@@ -186,7 +186,7 @@ fn an_empty_disk_and_an_unproven_one_wait_for_an_operator() {
     shop.assert_b_is_rebuilt();
 }
 
-/// C has heard of the image's start, so it takes the true folder for old. The repair loses no commit, and ends the holds.
+/// C has heard of the image's start, so it takes the true folder for old. The unsafe recovery loses no commit, and ends the holds.
 #[test]
 fn a_true_folder_that_is_put_back_after_an_old_image_has_every_commit() {
     let mut shop = Shop::open();

@@ -56,14 +56,15 @@ fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given
     site.cluster.restart(2).unwrap();
     let dry_run = || site.run(&["abandon-shard", "--shard", "1"]);
     eventually(dry_run, |ran| ran.err.contains("repeat this with --yes"));
-    // It waits in vain for the repair to end.
-    let mut repair = site.command(&["accept-risk", &nodes[1].address, "--yes"]).stdout(Stdio::null()).spawn().unwrap();
+    // It waits in vain for the unsafe recovery to end.
+    let mut unsafe_recovery =
+        site.command(&["accept-risk", &nodes[1].address, "--yes"]).stdout(Stdio::null()).spawn().unwrap();
     eventually(|| site.run(&["status"]), |ran| ran.out.contains("abandon-shard --shard 1"));
     eventually(dry_run, |ran| ran.code != 0 && ran.out.contains(&format!("- \"{}\"", sound[1])));
 
     assert!(site.ok(&["abandon-shard", "--shard", "1", "--yes"]).contains("Shard 1 is empty now"));
     eventually(|| site.run(&["status"]), |ran| ran.code == 0);
-    repair.wait().unwrap();
+    unsafe_recovery.wait().unwrap();
     assert!(site.refused(&["abandon-shard", "--shard", "1", "--yes"]).contains("has a store of shard 1"));
     let rows = |keys: &[&str], changed: &[(&str, &str)]| {
         let value = |key| changed.iter().find(|(it, _)| *it == key).map_or("paid", |(_, value)| value);

@@ -195,7 +195,7 @@ fn accepting_a_risk_fails_if_the_node_then_waits_all_the_same() {
 }
 
 #[test]
-fn status_names_the_group_that_a_repair_waits_for() {
+fn status_names_the_group_that_an_unsafe_recovery_waits_for() {
     let mut site = Site::start(3, 2);
     let wiped = site.cluster.node(1).clone();
     [0, 1].into_iter().for_each(|node| site.cluster.kill(node));

@@ -230,7 +230,7 @@ fn watch_waits_for_nodes_that_are_down() {
 
 /// As a gateway does for an application whose stream has closed.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_acknowledgement_for_a_name_that_a_repair_has_put_in_doubt_ends_and_says_why() {
+async fn an_acknowledgement_for_a_name_that_an_unsafe_recovery_has_put_in_doubt_ends_and_says_why() {
     let (mut site, outbox) = (Site::start(3, 1), WatchOptions::default().name("outbox"));
     site.cluster.kill(0);
     eventually(|| site.run(&["put", "seat", "ann"]), |ran| ran.code == 0);

@@ -432,7 +432,7 @@ async fn an_application_that_has_read_an_error_or_does_not_care_goes_on() {
     assert_eq!(site.ok(&["get", "seat"]), "cat\n");
 }
 
-/// A take from the transaction's own write asks no shard. Its token does, and after a repair that is refused as too old.
+/// A take from the transaction's own write asks no shard. Its token does, and after an unsafe recovery that is refused as too old.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_take_that_has_been_applied_is_confirmed_although_its_token_is_refused() {
     let mut site = Site::start(3, 1);

@@ -50,7 +50,7 @@ impl Contention {
     }
 
     /// How strongly `keys` ask for their shard to be the primary: by the hottest, then by having a tag, since such
-    /// a lock is no vote on another shard, and then by their number.
+    /// a lock is no implicit prepare on another shard, and then by their number.
     /// Ties go by key rather than by shard, which spreads records evenly and makes rivals agree.
     pub fn rank<'a>(
         &self,

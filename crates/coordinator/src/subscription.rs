@@ -200,7 +200,7 @@ impl Subscription {
     }
 
     pub fn advance(&self) -> Request {
-        // Others may have acknowledged for it, as at a gateway. After a repair this is all that is known of that.
+        // Others may have acknowledged for it, as at a gateway. After an unsafe recovery this is all that is known of that.
         let done = self.confirmed.filter(|it| it.place > self.bookmark.place).unwrap_or(self.bookmark);
         let step = match self.given.filter(|given| given.place > done.place) {
             Some(given) if given.quiet_since <= done.place => Subscribe::Advance(given, self.confirmed_at),

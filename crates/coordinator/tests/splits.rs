@@ -117,16 +117,16 @@ fn a_lost_request_for_the_map_is_repeated() {
 }
 
 #[test]
-fn the_map_of_a_repair_that_has_lost_a_plan_is_taken() {
+fn the_map_of_an_unsafe_recovery_that_has_lost_a_plan_is_taken() {
     let takes_it = |has_heard_of_the_plan| {
         let (mut coordinator, planned) = before_the_plan();
-        // A repair leaps the epoch.
-        let repaired = ClusterMap { epoch: planned.epoch + (1 << 40), ..ClusterMap::clone(coordinator.map()) };
+        // An unsafe recovery leaps the epoch.
+        let recovered = ClusterMap { epoch: planned.epoch + (1 << 40), ..ClusterMap::clone(coordinator.map()) };
         if has_heard_of_the_plan {
             coordinator.offer_map(0, &planned);
         }
-        coordinator.offer_map(0, &repaired);
-        coordinator.map().epoch == repaired.epoch
+        coordinator.offer_map(0, &recovered);
+        coordinator.map().epoch == recovered.epoch
     };
     assert!(takes_it(false));
     assert!(takes_it(true), "it keeps the map that was given up");
@@ -135,7 +135,7 @@ fn the_map_of_a_repair_that_has_lost_a_plan_is_taken() {
 /// An open bug: journal/bugs/recovery-loses-a-split.md.
 #[test]
 #[should_panic(expected = "it calls a shard that is not born")]
-fn a_birth_that_a_repair_has_lost_is_forgotten_although_the_same_split_is_planned_anew() {
+fn a_birth_that_an_unsafe_recovery_has_lost_is_forgotten_although_the_same_split_is_planned_anew() {
     let (mut coordinator, planned) = before_the_plan();
     coordinator.offer_map(0, &ClusterMap { layout: 2, ..planned.clone() });
     let anew = ClusterMap { epoch: planned.epoch + (1 << 40), ..planned };
@@ -145,12 +145,12 @@ fn a_birth_that_a_repair_has_lost_is_forgotten_although_the_same_split_is_planne
 }
 
 #[test]
-fn after_a_repair_has_lost_a_birth_its_transactions_fail_and_the_next_go_to_the_parent() {
+fn after_an_unsafe_recovery_has_lost_a_birth_its_transactions_fail_and_the_next_go_to_the_parent() {
     for is_planned_anew in [false, true] {
         let (mut coordinator, planned) = before_the_plan();
-        let mut repaired = ClusterMap { epoch: planned.epoch + (1 << 40), ..ClusterMap::clone(coordinator.map()) };
+        let mut recovered = ClusterMap { epoch: planned.epoch + (1 << 40), ..ClusterMap::clone(coordinator.map()) };
         if is_planned_anew {
-            repaired.plan_split(0, 0..20);
+            recovered.plan_split(0, 0..20);
         }
         coordinator.offer_map(0, &ClusterMap { layout: 2, ..planned });
         let key = (0..).map(|it| Key::from(format!("{it}"))).find(|key| slot(key) < 10).unwrap();
@@ -165,9 +165,9 @@ fn after_a_repair_has_lost_a_birth_its_transactions_fail_and_the_next_go_to_the_
         assert_eq!(read(&mut coordinator), (CHILD, 2));
 
         let fetch = Call::new(1, META, Request::Map);
-        answer(&mut coordinator, &fetch, Response::Map(Some(repaired.clone())));
+        answer(&mut coordinator, &fetch, Response::Map(Some(recovered.clone())));
         assert!(matches!(outputs(&mut coordinator)[..], [Output::Done { result: Err(Error::Unavailable(_)), .. }]));
-        assert_eq!(**coordinator.map(), repaired);
+        assert_eq!(**coordinator.map(), recovered);
         assert_eq!(read(&mut coordinator), (0, 1));
         feed.follow(coordinator.map());
         assert_eq!((feed.layout(), Vec::from_iter(feed.calls(0).map(|call| call.shard))), (1, vec![0]));

@@ -23,7 +23,7 @@ pub struct Founders {
     pub epoch: u64,
     /// Of their replicas of the parent.
     pub incarnations: Known,
-    /// The parent's. If that is under repair, so is the child.
+    /// The parent's. If that is in an unsafe recovery, so is the child.
     pub risked: u64,
 }
 
@@ -38,7 +38,7 @@ impl Founders {
         }
     }
 
-    /// Where the child's log begins, after the parent's entry `at`. Two repairs must not give it the same beginning.
+    /// Where the child's log begins, after the parent's entry `at`. Two unsafe recoveries must not give it the same beginning.
     pub fn start(&self, at: LogEnd) -> LogEnd {
         if self.leader == 0 { LogEnd { index: at.index + at.term, ..LogEnd::FOUNDING } } else { at }
     }

@@ -74,7 +74,7 @@ pub struct Context<'a> {
 /// How full a disk is, or those of a group.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fullness {
-    pub room: Room,
+    pub room: FreeSpace,
     /// It is exhausted, and has no room to store even deletions.
     pub is_spent: bool,
 }
@@ -100,36 +100,40 @@ pub enum GroupMessage {
     },
     /// To the meta group: issue only timestamps above this from now on.
     AdvanceOracle(Timestamp),
-    /// From the meta group, which may have lost entries from before the term `repair`.
+    /// From the meta group, which may have lost entries from before the term `unsafe_recovery`.
     AskHighest {
-        repair: u64,
+        #[serde(rename = "repair")]
+        unsafe_recovery: u64,
     },
     /// The answer: shard `from` knows of no timestamp above `at`, and of no map after `epoch`.
     Highest {
         from: GroupId,
-        repair: u64,
+        #[serde(rename = "repair")]
+        unsafe_recovery: u64,
         at: Timestamp,
         epoch: u64,
         /// Here and in the next answer: that of its last split, whose child must be asked too.
         layout: Layout,
     },
-    /// To every primary: shard `from` may have lost entries from before the term `repair` and the timestamp `at`.
+    /// To every primary: shard `from` may have lost entries from before the term `unsafe_recovery` and the timestamp `at`.
     Fence {
         from: GroupId,
-        repair: u64,
+        #[serde(rename = "repair")]
+        unsafe_recovery: u64,
         at: Timestamp,
     },
     /// The answer: no transaction of the primary `from` that may rest on those can commit.
     Fenced {
         from: GroupId,
-        repair: u64,
+        #[serde(rename = "repair")]
+        unsafe_recovery: u64,
         layout: Layout,
     },
     /// From the meta group: keep this, and the verdicts of these transactions.
     Retain(Retention, Vec<TxnId>),
     /// Steps of searches for deadlocks.
     Probes(Vec<crate::probe::Probe>),
-    /// The answer to `Retain`: these snapshots can never be read here again, as after a repair.
+    /// The answer to `Retain`: these snapshots can never be read here again, as after an unsafe recovery.
     Unkept(New<7, Vec<Timestamp>>),
     /// To the meta group: lists this in the map, if the shard's last recovery there still has that term.
     Recovered(New<8, (leasehold_proto::Recovered, u64)>),

@@ -11,7 +11,7 @@ use crate::position::LogEnd;
 use crate::retention::Retention;
 use crate::rows::{Put, Rows, StoreError};
 use crate::write_batch::WriteBatch;
-use leasehold_proto::{Bytes, Format, GroupId, LeaseTime, NodeId, Room};
+use leasehold_proto::{Bytes, Format, FreeSpace, GroupId, LeaseTime, NodeId};
 use serde::{Deserialize, Serialize};
 use std::sync::mpsc::Receiver;
 
@@ -179,7 +179,7 @@ pub trait Disk: Send {
     fn spare_bytes(&self) -> u64;
 
     /// Called at every tick. While the disk has no room, writes wait for some.
-    fn room(&mut self) -> Room;
+    fn room(&mut self) -> FreeSpace;
 
     /// Whether a deletion could still be flushed, without which it frees nothing.
     fn can_store_deletions(&self) -> bool;

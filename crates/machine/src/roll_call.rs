@@ -1,4 +1,4 @@
-//! How a repaired group asks every shard's leader, until each has answered.
+//! How a recovered group asks every shard's leader, until each has answered.
 
 use crate::contract::{GroupMessage, Output, Route};
 use leasehold_proto::{GroupId, Layout};

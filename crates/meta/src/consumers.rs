@@ -12,9 +12,9 @@
 //! where it began is kept like a second bookmark, but only for runs that say where they begin. The name
 //! does not begin anew meanwhile, unless it has been told that it is lost.
 //!
-//! Once a repair may have lost names, a new one cannot be told from one of those. Unless it says where it begins, it counts as lost.
-//! A name that survives may have come further than its bookmark says, so all history that is left is kept for it. It may also
-//! have stepped back, so it too must say where it is.
+//! Once an unsafe recovery may have lost names, a new one cannot be told from one of those. Unless it says where it
+//! begins, it counts as lost. A name that survives may have come further than its bookmark says, so all history that is
+//! left is kept for it. It may also have stepped back, so it too must say where it is.
 //!
 //! A restore from another cluster has lost all that cluster's names in the same way. One of them may have come here before the
 //! restore did, and been taken for a new one. So a name that began at the present, and has had no commit, is lost too.
@@ -51,9 +51,9 @@ pub struct Consumer {
     /// Where the first part of its name began.
     began: FeedPlace,
     opened_at: Timestamp,
-    /// A repair may have lost its bookmark.
+    /// An unsafe recovery may have lost its bookmark.
     forgotten: bool,
-    /// The end of a repair that may have lost a later bookmark, until the consumer has said where it is. Or none.
+    /// The end of an unsafe recovery that may have lost a later bookmark, until the consumer has said where it is. Or none.
     doubted_at: Timestamp,
     /// A quiet stretch past the bookmark.
     ahead: Since<7, Option<Box<Bookmark>>>,
@@ -79,7 +79,7 @@ pub struct Bookmarks {
     consumers: BTreeMap<Id, Consumer>,
     /// History below this may have gone.
     floor: Timestamp,
-    /// After a repair that may have lost names: those that have been dropped since. Only they are known to be new.
+    /// After an unsafe recovery that may have lost names: those that have been dropped since. Only they are known to be new.
     vacant: Option<BTreeSet<String>>,
     /// When a restore from another cluster last began, or none. An earlier place may be in that cluster's feed.
     restored_at: Since<8, Timestamp>,
@@ -89,8 +89,9 @@ pub struct Bookmarks {
 pub enum Update {
     Consumer(Id, Option<Consumer>),
     Floor(Timestamp),
-    /// The end of a repair that may have lost names and bookmarks.
-    Repaired(Timestamp),
+    /// The end of an unsafe recovery that may have lost names and bookmarks.
+    #[serde(rename = "Repaired")]
+    UnsafelyRecovered(Timestamp),
     Dropped(String),
     Restored(New<8, Timestamp>),
 }
@@ -101,7 +102,7 @@ impl Bookmarks {
             Update::Consumer(id, Some(consumer)) => _ = self.consumers.insert(id, consumer),
             Update::Consumer(id, None) => _ = self.consumers.remove(&id),
             Update::Floor(floor) => self.floor = floor,
-            Update::Repaired(at) => {
+            Update::UnsafelyRecovered(at) => {
                 self.vacant = Some(BTreeSet::new());
                 for consumer in self.consumers.values_mut().filter(|it| it.named && !it.forgotten) {
                     if consumer.bookmark.place.complete_through().max(consumer.doubted_at) >= self.floor {
@@ -333,9 +334,9 @@ impl Consumers {
         ids.into_iter().for_each(|id| self.update(id, None));
     }
 
-    /// A repair that may have given up entries has ended at this timestamp.
-    pub fn repaired(&mut self, at: Timestamp) {
-        self.log(Update::Repaired(at));
+    /// An unsafe recovery that may have given up entries has ended at this timestamp.
+    pub fn recovered(&mut self, at: Timestamp) {
+        self.log(Update::UnsafelyRecovered(at));
     }
 
     /// A restore is about to write another cluster's rows, all above this timestamp.
@@ -506,10 +507,10 @@ mod tests {
     }
 
     #[test]
-    fn a_repair_that_may_have_lost_a_step_back_lets_no_name_go_on_from_its_old_bookmark() {
+    fn an_unsafe_recovery_that_may_have_lost_a_step_back_lets_no_name_go_on_from_its_old_bookmark() {
         let mut consumers = with(&[("runs", 3 * HOUR), ("stopped", 3 * HOUR)]);
         // In the lost entries both have stepped back by two hours.
-        consumers.repaired(at(4 * HOUR));
+        consumers.recovered(at(4 * HOUR));
         advance(&mut consumers, "runs", HOUR, 4 * HOUR);
         assert_eq!(open(&mut consumers, "runs", None, 5 * HOUR), Some(place(HOUR)));
 
@@ -593,9 +594,9 @@ mod tests {
     }
 
     #[test]
-    fn a_stream_that_reopens_after_a_repair_takes_a_lost_step_back_again() {
+    fn a_stream_that_reopens_after_an_unsafe_recovery_takes_a_lost_step_back_again() {
         let mut consumers = with(&[("outbox", 3 * HOUR)]);
-        consumers.repaired(at(4 * HOUR));
+        consumers.recovered(at(4 * HOUR));
         for name in ["outbox", "forgotten"] {
             consumers.subscribe(who(name), Subscribe::Reopen(place(HOUR)), &time(4 * HOUR), 4 * HOUR);
             assert_eq!(open(&mut consumers, name, None, 5 * HOUR), Some(place(HOUR)));
@@ -686,9 +687,9 @@ mod tests {
     }
 
     #[test]
-    fn after_a_repair_an_unknown_name_is_lost_until_it_says_where_it_begins_or_is_dropped() {
+    fn after_an_unsafe_recovery_an_unknown_name_is_lost_until_it_says_where_it_begins_or_is_dropped() {
         let mut old = with(&[("kept", HOUR)]);
-        old.repaired(at(HOUR));
+        old.recovered(at(HOUR));
         advance(&mut old, "kept", HOUR, HOUR);
         let mut logged = Bookmarks::default();
         old.take_updates().into_iter().for_each(|update| logged.apply(update));
@@ -706,9 +707,9 @@ mod tests {
         consumers.drop_all_parts("dropped".into(), 2 * HOUR);
         assert_eq!(open(&mut consumers, "dropped", None, 3 * HOUR), Some(place(3 * HOUR)));
 
-        // The next repair may have lost an opening that came after the drop.
+        // The next unsafe recovery may have lost an opening that came after the drop.
         consumers.drop_all_parts("dropped".into(), 3 * HOUR);
-        consumers.repaired(at(3 * HOUR));
+        consumers.recovered(at(3 * HOUR));
         assert_eq!(open(&mut consumers, "dropped", None, 4 * HOUR), None);
     }
 
@@ -753,9 +754,9 @@ mod tests {
     }
 
     #[test]
-    fn a_bookmark_that_a_repair_set_back_keeps_what_is_left_for_a_day_and_skips_nothing() {
+    fn a_bookmark_that_an_unsafe_recovery_set_back_keeps_what_is_left_for_a_day_and_skips_nothing() {
         let mut consumers = with(&[("back", HOUR), ("gone", HOUR)]);
-        consumers.repaired(at(3 * HOUR));
+        consumers.recovered(at(3 * HOUR));
         consumers.collected_below(at(2 * HOUR));
         assert_eq!(open(&mut consumers, "back", None, 4 * HOUR), None);
         assert_eq!(consumers.window_end(&time(27 * HOUR), 27 * HOUR), at(2 * HOUR));
@@ -764,12 +765,12 @@ mod tests {
     }
 
     #[test]
-    fn a_second_repair_keeps_a_doubted_name_for_another_day_and_revives_no_lost_one() {
+    fn a_second_unsafe_recovery_keeps_a_doubted_name_for_another_day_and_revives_no_lost_one() {
         let mut consumers = with(&[("lost", HOUR), ("doubted", 3 * HOUR)]);
         consumers.collected_below(at(2 * HOUR));
-        consumers.repaired(at(5 * HOUR));
+        consumers.recovered(at(5 * HOUR));
         consumers.collected_below(at(4 * HOUR));
-        consumers.repaired(at(20 * HOUR));
+        consumers.recovered(at(20 * HOUR));
         let listed = consumers.list(&time(40 * HOUR), 40 * HOUR).into_iter().map(|it| (it.name, it.lost));
         assert_eq!(Vec::from_iter(listed), [("doubted".into(), false), ("lost".into(), true)]);
     }

@@ -14,12 +14,12 @@ mod pins;
 pub mod placement;
 mod planner;
 mod receipts;
-mod repair;
 mod restores;
 mod safe_point;
 mod shares;
 pub mod split;
 mod timeline;
+mod unsafe_recovery;
 pub mod usage;
 
 pub use planner::Health;
@@ -39,11 +39,11 @@ use named::Named;
 use oracle::Oracle;
 use pins::AllPinned;
 use receipts::Witness;
-use repair::Repair;
 use safe_point::{Absences, SafePoint};
 use serde::{Deserialize, Serialize};
 use split::{Splits, Step};
 use timeline::{Mark, Marks, Timeline};
+use unsafe_recovery::UnsafeRecovery;
 
 /// Half of all ticks, which leaves 71 years.
 const FURTHEST_SKIP: Timestamp = Timestamp(u64::MAX / 2);
@@ -60,8 +60,9 @@ struct MetaState {
     /// No tick at or above this has been issued.
     bound: u64,
     clock: LeaseTime,
-    /// The term of the last repair that `bound` has made up for.
-    repaired: u64,
+    /// The term of the last unsafe recovery that `bound` has made up for.
+    #[serde(rename = "repaired")]
+    recovered: u64,
     bookmarks: Bookmarks,
     marks: Marks,
     pinned: AllPinned,
@@ -76,7 +77,8 @@ struct MetaState {
 enum Effect<Map = ClusterMap> {
     Bound(u64),
     Map(Box<Map>),
-    Repaired(u64),
+    #[serde(rename = "Repaired")]
+    UnsafelyRecovered(u64),
     Consumer(consumers::Update),
     Mark(Mark),
     Pins(pins::Update),
@@ -98,7 +100,7 @@ impl MetaState {
                     let map = Some((*map).into()).filter(ClusterMap::is_valid);
                     self.map = map.ok_or_else(|| format::malformed("the cluster map is not valid"))?;
                 }
-                Effect::Repaired(term) => self.repaired = term,
+                Effect::UnsafelyRecovered(term) => self.recovered = term,
                 Effect::Consumer(update) => self.bookmarks.apply(update),
                 Effect::Mark(mark) => self.marks.add(mark),
                 Effect::Pins(update) => self.pinned.apply(update),
@@ -127,9 +129,9 @@ struct Leader {
     arrived: Vec<Move>,
     oracle: Oracle,
     /// While there is one, the oracle is silent and the map stands still.
-    repair: Option<Repair>,
-    repaired: u64,
-    /// Somebody has a timestamp from after a repair that this log lacks. The oracle is silent then too.
+    unsafe_recovery: Option<UnsafeRecovery>,
+    recovered: u64,
+    /// Somebody has a timestamp from after an unsafe recovery that this log lacks. The oracle is silent then too.
     is_outdated: bool,
     /// The highest such timestamp in a shard's log. To go on from it would be to go below other shards' commits.
     leapt_to: Timestamp,
@@ -160,7 +162,7 @@ impl Meta {
                 map,
                 bound: 1,
                 clock: 0,
-                repaired: 0,
+                recovered: 0,
                 bookmarks,
                 marks,
                 pinned,
@@ -186,7 +188,7 @@ impl Meta {
 
     /// For the leader: a group's members have completed this move.
     pub fn moved(&mut self, done: Move) {
-        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.repair.is_none()) {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none()) {
             leader.change_map(|map| placement::moved(map, done));
         }
     }
@@ -194,7 +196,7 @@ impl Meta {
     /// The same, for a large cluster. Every node logs each map whole and every coordinator fetches it, so the moves of a second share one.
     pub fn moved_among_many(&mut self, done: Move) {
         if let Some(leader) =
-            self.leader.as_mut().filter(|leader| leader.repair.is_none() && !leader.moved.contains(&done))
+            self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none() && !leader.moved.contains(&done))
         {
             leader.moved.push(done);
         }
@@ -216,7 +218,7 @@ impl Meta {
 
     /// For the leader.
     pub fn hear_of_split(&mut self, micros: u64, step: Step) {
-        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.repair.is_none()) {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none()) {
             let (mut splits, health) = (std::mem::take(&mut leader.splits), leader.planned.1.clone());
             leader.change_map(|map| splits.hear(map, &health, micros, step));
             leader.splits = splits;
@@ -230,7 +232,9 @@ impl Meta {
 
     /// For the leader: starts the moves that are due. Returns the leaders that should give way.
     pub fn plan(&mut self, micros: u64, health: &Health, usage: &usage::Usage) -> Vec<(GroupId, NodeId)> {
-        let Some(leader) = self.leader.as_mut().filter(|leader| leader.repair.is_none()) else { return Vec::new() };
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none()) else {
+            return Vec::new();
+        };
         if let moved @ [_, ..] = &std::mem::take(&mut leader.moved)[..] {
             leader.change_map(|map| moved.iter().for_each(|&done| placement::moved(map, done)));
         }
@@ -260,11 +264,11 @@ impl Leader {
     }
 
     fn timestamp(&mut self, cx: &Context) -> Option<Timestamp> {
-        self.notice_repair(cx);
+        self.notice_unsafe_recovery(cx);
         if self.is_outdated {
             return None;
         }
-        let (at, bound) = self.repair.is_none().then(|| self.oracle.issue(cx.micros))?;
+        let (at, bound) = self.unsafe_recovery.is_none().then(|| self.oracle.issue(cx.micros))?;
         self.effects.extend(bound.map(Effect::Bound));
         self.timeline.advance(cx.micros / 1000, at);
         Some(at)
@@ -279,13 +283,14 @@ impl Leader {
         self.effects.extend(self.oracle.issue(cx.micros).1.map(Effect::Bound));
     }
 
-    fn notice_repair(&mut self, cx: &Context) {
-        // Timestamps must not go back even if an operator has wrongly vouched for the disks, and only the term shows that repair.
-        let last = self.repair.as_ref().map_or(self.repaired, Repair::term);
+    fn notice_unsafe_recovery(&mut self, cx: &Context) {
+        // Timestamps must not go back even if an operator has wrongly vouched for the disks, and only the term shows
+        // that unsafe recovery.
+        let last = self.unsafe_recovery.as_ref().map_or(self.recovered, UnsafeRecovery::term);
         if cx.risked > last || is_leap(last, cx.term) {
-            self.repair = Some(Repair::new(cx.term.max(cx.risked), self.map.layout));
+            self.unsafe_recovery = Some(UnsafeRecovery::new(cx.term.max(cx.risked), self.map.layout));
         }
-        self.is_outdated = repair::has_leapt(self.oracle.reading(cx.micros), cx.issued.max(self.leapt_to));
+        self.is_outdated = unsafe_recovery::has_leapt(self.oracle.reading(cx.micros), cx.issued.max(self.leapt_to));
         // A map from the lost entries, which nodes would prefer to any that this leader makes.
         if cx.map.epoch > self.map.epoch || !self.map.descends_from(cx.map) {
             self.map = cx.map.clone();
@@ -312,7 +317,7 @@ impl Machine for Meta {
         (self.applied.bound, self.applied.clock) = body.take()?;
         // One from disk format 1 or 2 ends here, one from format 3 after the next field, and one from format 4 before the last three.
         if !body.rest.is_empty() {
-            self.applied.repaired = body.take()?;
+            self.applied.recovered = body.take()?;
         }
         if !body.rest.is_empty() {
             let MetaState { bookmarks, marks, pinned, absences, .. } = &mut self.applied;
@@ -353,7 +358,7 @@ impl Machine for Meta {
             "a client or node has far later timestamps, so a recovery has gone on from another disk; it issues none"
                 .into()
         };
-        leader.repair.as_ref().map(Repair::waiting).or_else(|| leader.is_outdated.then(outdated))
+        leader.unsafe_recovery.as_ref().map(UnsafeRecovery::waiting).or_else(|| leader.is_outdated.then(outdated))
     }
 
     fn lead(&mut self, cx: &Context) {
@@ -369,10 +374,10 @@ impl Machine for Meta {
             balancer: Default::default(),
             moved: Vec::new(),
             arrived: Vec::new(),
-            repair: None,
+            unsafe_recovery: None,
             is_outdated: false,
             leapt_to: Timestamp::NONE,
-            repaired: self.applied.repaired,
+            recovered: self.applied.recovered,
             safe_point,
             calendar: self.applied.calendar.clone(),
             dated: Default::default(),
@@ -385,7 +390,7 @@ impl Machine for Meta {
             effects: Vec::new(),
             batch: Batch::default(),
         });
-        self.leader.iter_mut().for_each(|leader| leader.notice_repair(cx));
+        self.leader.iter_mut().for_each(|leader| leader.notice_unsafe_recovery(cx));
         self.leader.as_mut().and_then(|leader| leader.read_wall_clock(cx));
     }
 
@@ -443,7 +448,7 @@ impl Machine for Meta {
             Request::Command(ref command) if let Command::DropConsumerUnlessStale(New((name, heard))) = &**command => {
                 leader.consumers.drop_unless_stale(name, *heard, cx.now)
             }
-            Request::Command(_) if leader.repair.is_some() => return Ok(()),
+            Request::Command(_) if leader.unsafe_recovery.is_some() => return Ok(()),
             Request::Command(ref command) if let Command::Split(cut) = **command => {
                 leader.splits.command(&leader.map, cx.micros, from, cut);
                 return Ok(());
@@ -486,30 +491,33 @@ impl Machine for Meta {
                     leader.batch.after_commit.push(Output::Group(from, Route::Leader, retain));
                 }
             }
-            GroupMessage::Recovered(New((recovered, last))) if leader.repair.is_none() => {
-                leader.change_map(|map| repair::list(map, recovered, last))
+            GroupMessage::Recovered(New((recovered, last))) if leader.unsafe_recovery.is_none() => {
+                leader.change_map(|map| unsafe_recovery::list(map, recovered, last))
             }
             GroupMessage::Unkept(New(snapshots)) => leader.safe_point.named.note_broken(&snapshots),
             GroupMessage::AdvanceOracle(past)
-                if leader.repair.is_none() && repair::has_leapt(leader.oracle.reading(cx.micros), past) =>
+                if leader.unsafe_recovery.is_none()
+                    && unsafe_recovery::has_leapt(leader.oracle.reading(cx.micros), past) =>
             {
                 leader.leapt_to = leader.leapt_to.max(past);
             }
             GroupMessage::AdvanceOracle(past) => leader.oracle.advance(past),
             // A newer map is on its way from that shard's leader, who is then asked again.
-            GroupMessage::Highest { from, repair, at, epoch, layout } if epoch <= leader.map.epoch => {
-                if let Some(past) = leader.repair.as_mut().and_then(|it| it.answered(from, repair, at, layout)) {
+            GroupMessage::Highest { from, unsafe_recovery, at, epoch, layout } if epoch <= leader.map.epoch => {
+                if let Some(past) =
+                    leader.unsafe_recovery.as_mut().and_then(|it| it.answered(from, unsafe_recovery, at, layout))
+                {
                     leader.skip_past(cx, past);
-                    let kind = repair::kind(cx, leader.repaired);
-                    leader.change_map(|map| repair::leap(map, repair, kind));
-                    if cx.risked > leader.repaired {
-                        leader.consumers.repaired(past);
+                    let kind = unsafe_recovery::kind(cx, leader.recovered);
+                    leader.change_map(|map| unsafe_recovery::leap(map, unsafe_recovery, kind));
+                    if cx.risked > leader.recovered {
+                        leader.consumers.recovered(past);
                     }
                     let void = receipts::Update::VoidBefore(leader.map.epoch);
                     leader.witness.apply(void);
                     leader.effects.push(Effect::Receipts(void));
-                    leader.effects.push(Effect::Repaired(repair));
-                    (leader.repair, leader.repaired) = (None, repair);
+                    leader.effects.push(Effect::UnsafelyRecovered(unsafe_recovery));
+                    (leader.unsafe_recovery, leader.recovered) = (None, unsafe_recovery);
                 }
             }
             _ => {}
@@ -517,14 +525,14 @@ impl Machine for Meta {
         Ok(())
     }
 
-    /// A repair waits for every shard's leader, so it must take cancellations meanwhile.
+    /// An unsafe recovery waits for every shard's leader, so it must take cancellations meanwhile.
     fn witness(&mut self, cx: &Context, question: leasehold_machine::receipts::Question) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
-        leader.notice_repair(cx);
-        // Otherwise the asker may know of a repair that has given this leader up.
+        leader.notice_unsafe_recovery(cx);
+        // Otherwise the asker may know of an unsafe recovery that has given this leader up.
         if question.epoch <= leader.map.epoch {
             let giver = question.giver;
-            let (answer, updates) = leader.witness.answer(question, leader.repair.is_some());
+            let (answer, updates) = leader.witness.answer(question, leader.unsafe_recovery.is_some());
             leader.effects.extend(updates.into_iter().map(Effect::Receipts));
             leader.batch.after_commit.push(Output::Witnessed(giver, Box::new(answer)));
         }
@@ -537,9 +545,9 @@ impl Machine for Meta {
 
     fn tick(&mut self, cx: &Context) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
-        leader.notice_repair(cx);
-        match &mut leader.repair {
-            Some(repair) => leader.batch.immediate.extend(repair.ask(cx.micros)),
+        leader.notice_unsafe_recovery(cx);
+        match &mut leader.unsafe_recovery {
+            Some(unsafe_recovery) => leader.batch.immediate.extend(unsafe_recovery.ask(cx.micros)),
             None => {
                 leader.effects.extend(leader.oracle.reserve(cx.micros).map(Effect::Bound));
                 leader.timeline.advance(cx.micros / 1000, leader.oracle.reading(cx.micros));
@@ -567,7 +575,7 @@ impl Machine for Meta {
         leader.effects.extend(leader.safe_point.coordinators.take_updates().into_iter().map(Effect::Pins));
         leader.effects.extend(leader.safe_point.named.take_updates().into_iter().map(Effect::Named));
         // The oracle's bound makes an entry every half second.
-        if !leader.effects.is_empty() && leader.repair.is_none() {
+        if !leader.effects.is_empty() && leader.unsafe_recovery.is_none() {
             leader.timeline.advance(cx.micros / 1000, leader.oracle.reading(cx.micros));
             leader.effects.extend(leader.timeline.mark().map(Effect::Mark));
         }
@@ -646,17 +654,20 @@ mod tests {
     }
 
     #[test]
-    fn a_repair_at_the_first_start_after_an_upgrade_does_not_age_the_history() {
+    fn an_unsafe_recovery_at_the_first_start_after_an_upgrade_does_not_age_the_history() {
         let map = ClusterMap::new(1, vec![("a:1".into(), String::new())], 1, 1, 600_000).unwrap();
         let cx = context(&map, LEAP);
         let (mut meta, last) = (Meta::new(map.clone(), None), Timestamp::from_tick(3_600_000_000));
         meta.applied.bound = last.tick();
         meta.lead(&cx);
-        meta.message(&cx, GroupMessage::Highest { from: 0, repair: LEAP, at: last, epoch: map.epoch, layout: 0 })
-            .unwrap();
+        meta.message(
+            &cx,
+            GroupMessage::Highest { from: 0, unsafe_recovery: LEAP, at: last, epoch: map.epoch, layout: 0 },
+        )
+        .unwrap();
         meta.flush(&cx).unwrap();
-        let Leader { timeline, repair, .. } = meta.leader.unwrap();
-        assert!(repair.is_none() && timeline.before(timeline.latest(), 600_000) < last);
+        let Leader { timeline, unsafe_recovery, .. } = meta.leader.unwrap();
+        assert!(unsafe_recovery.is_none() && timeline.before(timeline.latest(), 600_000) < last);
         assert!(timeline.age_ms(last) < 1_000);
     }
 }

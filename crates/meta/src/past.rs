@@ -18,7 +18,7 @@ const SKEW_MICROS: u64 = 500_000;
 impl Leader {
     pub(super) fn read_wall_clock(&mut self, cx: &Context) -> Option<u64> {
         let reading = Reading { wall: self.wall_clock?(cx.micros), at: self.oracle.reading(cx.micros) };
-        if self.repair.is_none() && !self.calendar.predicts(reading) {
+        if self.unsafe_recovery.is_none() && !self.calendar.predicts(reading) {
             self.calendar.add(reading, self.consumers.floor());
             self.effects.push(Effect::Calendar(reading, self.consumers.floor()));
         }

@@ -21,7 +21,7 @@ pub(super) struct Replica {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Update {
     Replica(GroupId, NodeId, Replica),
-    /// A repair has ended with a map of this epoch. It may have lost the cancellation of any receipt from before.
+    /// An unsafe recovery has ended with a map of this epoch. It may have lost the cancellation of any receipt from before.
     VoidBefore(u64),
 }
 
@@ -40,7 +40,7 @@ impl Witness {
     }
 
     /// The answer may leave once the updates have committed.
-    pub fn answer(&mut self, question: Question, is_in_repair: bool) -> (Answer, Vec<Update>) {
+    pub fn answer(&mut self, question: Question, is_in_unsafe_recovery: bool) -> (Answer, Vec<Update>) {
         let Question { group, giver, bond, epoch, wish } = question;
         let mut updates = Vec::new();
         let outcome = match wish {
@@ -50,7 +50,7 @@ impl Witness {
             }
             Wish::Use { nonce, incarnations } => {
                 let is_cancelled = self.replicas.get(&(group, giver)).is_some_and(|it| it.cancelled >= bond.rank());
-                let granted = (bond.is_start() || !is_cancelled) && !is_in_repair && epoch >= self.void_before;
+                let granted = (bond.is_start() || !is_cancelled) && !is_in_unsafe_recovery && epoch >= self.void_before;
                 for (node, heard) in incarnations.into_iter().filter(|_| granted) {
                     updates.extend(self.change(group, node, |it| it.incarnation = it.incarnation.merge(heard)));
                 }

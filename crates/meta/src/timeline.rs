@@ -2,7 +2,7 @@
 //!
 //! Invariant: [`Timeline::before`] never gives a timestamp that is younger than was asked for.
 //!
-//! Timestamps skip ahead at elections, restores and repairs, so their difference is no measure of time. The meta group
+//! Timestamps skip ahead at elections, restores and unsafe recoveries, so their difference is no measure of time. The meta group
 //! therefore counts the time for which it has run, and logs where the oracle stood now and then. Old marks are thinned out.
 
 use leasehold_proto::Timestamp;

@@ -3,10 +3,11 @@
 //! Invariant: nothing is given up while a replica has a store, or does not answer.
 //!
 //! The shard's first replica in the map asks the others, which keep out of elections for as long as it does. It then makes an
-//! empty store, and a log that begins there, in a term that has leapt. From then on this is a [repair](super::raft) that has lost
-//! every entry: that log wins the election, the others get snapshots, and the shard serves only once every primary is fenced.
-//! The shard's state says that it has lost its verdicts too, so it tells nobody that an earlier commit did not happen. And
-//! it says that all its rows are missing, so it calls none absent until it has been restored.
+//! empty store, and a log that begins there, in a term that has leapt. From then on this is an [unsafe
+//! recovery](super::raft) that has lost every entry: that log wins the election, the others get snapshots, and the
+//! shard serves only once every primary is fenced. The shard's state says that it has lost its verdicts too, so it
+//! tells nobody that an earlier commit did not happen. And it says that all its rows are missing, so it calls none
+//! absent until it has been restored.
 
 use super::Node;
 use super::exec::{Executor, State};

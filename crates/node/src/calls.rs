@@ -9,7 +9,7 @@ use leasehold_proto::*;
 use leasehold_shard::frozen::{Frozen, Settled};
 use std::task::Poll;
 
-/// Less than it takes to finish one repair, change disks and begin another.
+/// Less than it takes to finish one unsafe recovery, change disks and begin another.
 const CLOCKS_APART_SECS: u64 = 10;
 
 impl PeerMessage {
@@ -30,7 +30,7 @@ impl Node {
 
     /// The driver holds this call back for a while, so its coordinator must not be told that it was lost.
     pub fn expect_call(&mut self, group: GroupId, from: ReplyTo) {
-        self.replicas.get_mut(&group).into_iter().for_each(|replica| replica.exec.front.expect(from));
+        self.replicas.get_mut(&group).into_iter().for_each(|replica| replica.exec.flow_control.expect(from));
     }
 
     /// A client's call. `connection` is below `1 << 32`, and not used again while the node runs.
@@ -61,7 +61,7 @@ impl Node {
             Request::Echo(bytes) => Response::Echo(bytes),
             Request::Status => return self.pass_status(from, Box::new(self.status())),
             Request::Command(ref command) if let Command::AcceptRisk(risk) = **command => {
-                match self.date_repair(risk.unix_micros) {
+                match self.date_unsafe_recovery(risk.unix_micros) {
                     Ok(unix_micros) => return self.accept_risk(from, Risk { unix_micros, ..risk }, false),
                     Err(why) => Response::Invalid(why),
                 }
@@ -81,7 +81,9 @@ impl Node {
             }
             _ if self.io.map.replicas(group).is_empty() => Response::Invalid(format!("there is no shard {group}")),
             Request::Command(ref command) if let Command::AbandonShard { unix_micros } = **command => {
-                let Err(why) = self.date_repair(unix_micros).and_then(|at| self.abandon_shard(group, from, at)) else {
+                let Err(why) =
+                    self.date_unsafe_recovery(unix_micros).and_then(|at| self.abandon_shard(group, from, at))
+                else {
                     return;
                 };
                 Response::Invalid(why)
@@ -107,7 +109,7 @@ impl Node {
     }
 
     /// The time of day orders two recoveries from different disks that the map does not list, so it takes two clocks that agree. The node's is the one used.
-    fn date_repair(&self, operators_micros: u64) -> Result<u64, String> {
+    fn date_unsafe_recovery(&self, operators_micros: u64) -> Result<u64, String> {
         let own = self.io.tuning.wall_clock.map_or(operators_micros, |clock| clock(self.io.now));
         match own.abs_diff(operators_micros) / 1_000_000 {
             ..CLOCKS_APART_SECS => Ok(own),
@@ -199,7 +201,7 @@ impl Node {
             match self.replicas.get_mut(&group).filter(|replica| replica.raft.is_leader()) {
                 Some(replica) => {
                     let header = (group, replica.exec.term_and_clock(&self.io, &replica.raft));
-                    replica.exec.front.reply(&mut self.io, to, header, Response::Reserved);
+                    replica.exec.flow_control.reply(&mut self.io, to, header, Response::Reserved);
                 }
                 None => self.io.reservations.give_back(to),
             }

@@ -130,7 +130,7 @@ impl Node {
             leaving: false,
             admission: Default::default(),
             refusing: false,
-            room: Room::Ample,
+            room: FreeSpace::Ample,
             next_transfer_at: 0,
         };
         Node {
@@ -259,7 +259,7 @@ impl Node {
         self.io.transport.follow_map(&self.io.map);
         self.io.oracle.follow_map(id, self.io.place, &self.io.map, self.io.tuning.oracle_askers);
         let place = self.io.place;
-        // A repair of the meta group may have forgotten a split.
+        // An unsafe recovery of the meta group may have forgotten a split.
         let forgotten = Vec::from_iter(self.replicas.keys().copied().filter(|&it| self.io.map.replicas(it).is_empty()));
         for group in self.io.map.groups().chain(forgotten).filter(|&group| id != 0 && place.owns(group)) {
             let listed = self.io.map.replicas(group).contains(&self.io.id);

@@ -48,7 +48,7 @@ pub(super) struct Io {
     pub rng: SmallRng,
     pub disk: SharedDisk,
     /// Of the disk, as of the last tick.
-    pub room: Room,
+    pub room: FreeSpace,
     pub wal: Wal,
     pub transport: Transport,
     pub throttle: Throttle,

@@ -3,7 +3,7 @@
 use super::{Mail, PeerMessage};
 use leasehold_machine::contract::Caller;
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{AbortReason, ClusterName, GroupId, META, NodeId, Notice, Room, TxnId};
+use leasehold_proto::{AbortReason, ClusterName, FreeSpace, GroupId, META, NodeId, Notice, TxnId};
 use std::fmt;
 
 /// [`super::Node::poll`] appends to these, and the driver drains them.
@@ -68,7 +68,7 @@ pub enum Event {
         error: String,
     },
     /// The node's disk has come to this.
-    Disk(Room),
+    Disk(FreeSpace),
     /// A peer has shown that the replica's disk is old.
     Superseded {
         group: GroupId,
@@ -114,10 +114,10 @@ impl fmt::Display for Event {
                 write!(f, "{}: transaction {txn} {label:?} was rolled back: {reason:?}", name(group))
             }
             Event::Damaged { group, error } => write!(f, "{}: the replica is damaged: {error}", name(group)),
-            Event::Disk(Room::Ample) => write!(f, "the disk has room again"),
-            Event::Disk(Room::Low) => write!(f, "the disk is nearly full"),
-            Event::Disk(Room::Full) => write!(f, "the disk is full, but for its reserve"),
-            Event::Disk(Room::Exhausted) => write!(f, "the disk is full, and its reserve is used up"),
+            Event::Disk(FreeSpace::Ample) => write!(f, "the disk has room again"),
+            Event::Disk(FreeSpace::Low) => write!(f, "the disk is nearly full"),
+            Event::Disk(FreeSpace::Full) => write!(f, "the disk is full, but for its reserve"),
+            Event::Disk(FreeSpace::Exhausted) => write!(f, "the disk is full, and its reserve is used up"),
             Event::Superseded { group } => {
                 write!(f, "{}: the node has run from another copy of its folder since, so this one is old", name(group))
             }

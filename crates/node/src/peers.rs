@@ -208,7 +208,7 @@ impl Node {
         }
     }
 
-    /// Notes the term of that shard's last repair, which every other shard has logged. So it outlives this node's restart.
+    /// Notes the term of that shard's last unsafe recovery, which every other shard has logged. So it outlives this node's restart.
     fn note_fences(&mut self, shard: GroupId) {
         let shards = self.replicas.values_mut().filter_map(|replica| replica.exec.state()?.machine.shard());
         if let Some(term @ 1..) = shards.map(|own| own.last_fence_for(shard)).max() {

@@ -85,7 +85,7 @@ impl Replica {
         match rest {
             Some(Body::LeaseHeartbeat(forwarded)) => self.exec.hear_forwarded(io.now, *forwarded),
             Some(body @ (Body::Ways { .. } | Body::Load { .. })) => {
-                self.exec.front.hear(io, &mut self.raft, from, body)
+                self.exec.flow_control.hear(io, &mut self.raft, from, body)
             }
             Some(Body::Mend(message)) => self.mender.receive(io, &mut self.raft, &self.exec, from, *message),
             // A link that heals delivers what it has held back, which may no longer be so.
@@ -215,7 +215,7 @@ impl Replica {
         }
         self.raft.execution = Execution {
             sending_snapshot: self.sender.slots(io.now).next().is_some(),
-            coordinators: self.exec.front.coordinators(),
+            coordinators: self.exec.flow_control.coordinators(),
             keeps_leaver: self.mender.keeps_leaver(io, &self.raft),
             keeps_leavers_store: self.mender.keeps_leavers_store(io, &self.raft),
             ..self.exec.execution()

@@ -16,13 +16,13 @@ use leasehold_proto::{GroupId, LARGE_BYTES};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
-const ROOM_BYTES: std::ops::RangeInclusive<u64> = LARGE_BYTES as u64..=8 << 20;
+const CREDIT_BYTES: std::ops::RangeInclusive<u64> = LARGE_BYTES as u64..=8 << 20;
 /// The room while nothing is known of the link. Even a narrow one carries this in time.
 const USUAL_BYTES: u64 = 256 << 10;
 /// How often the room is adjusted.
 const PERIOD: u64 = 50 * MS;
 /// One coordinator that falls silent leaves the rest to the others.
-const SHARE_BYTES: u64 = *ROOM_BYTES.end() / 2;
+const SHARE_BYTES: u64 = *CREDIT_BYTES.end() / 2;
 /// Room that has not been given back after this long is taken back.
 const LAPSE: u64 = 1_000 * MS;
 /// Of one coordinator. Further calls are dropped, to be sent again.
@@ -98,7 +98,7 @@ impl Reservations {
             Some(_) => room,
             None => (31 * room + USUAL_BYTES) / 32,
         };
-        (self.room, self.next_period) = (room.clamp(*ROOM_BYTES.start(), *ROOM_BYTES.end()), now + PERIOD);
+        (self.room, self.next_period) = (room.clamp(*CREDIT_BYTES.start(), *CREDIT_BYTES.end()), now + PERIOD);
     }
 
     fn grant(&mut self, now: u64, to: ReplyTo, bytes: u32) {

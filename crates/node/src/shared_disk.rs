@@ -5,7 +5,7 @@
 use leasehold_machine::disk::{Change, ClockSetting, Disk, Entry, LogWrite, Opened, Position, StoreId};
 use leasehold_machine::holes::LogScrub;
 use leasehold_machine::rows::StoreError;
-use leasehold_proto::{Format, GroupId, NodeId, Room};
+use leasehold_proto::{Format, FreeSpace, GroupId, NodeId};
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -120,7 +120,7 @@ impl SharedDisk {
         self.spare_bytes() == 0
     }
 
-    pub fn room(&self) -> Room {
+    pub fn room(&self) -> FreeSpace {
         self.lock().disk.room()
     }
 

@@ -2,7 +2,7 @@
 
 use crate::frames::Size;
 use crate::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
-use crate::{Activity, Build, ClusterMap, DamagedRange, Format, GroupId, Integrity, NodeId, Room};
+use crate::{Activity, Build, ClusterMap, DamagedRange, Format, FreeSpace, GroupId, Integrity, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Answered with [`crate::Response::Done`] once it is durable, or with [`crate::Response::Invalid`].
@@ -108,7 +108,7 @@ pub struct NodeStatus {
     pub overloaded: bool,
     /// On the disk of its folder.
     pub free_bytes: u64,
-    pub room: Room,
+    pub room: FreeSpace,
     /// The last that it has seen end since it started.
     pub last_split: Option<Ended>,
     pub last_move: Option<Ended>,
@@ -205,7 +205,7 @@ pub struct ReplicaStatus {
     pub is_current: bool,
     pub checkpointed: u64,
     /// From a leader: that of its shard.
-    pub room: Room,
+    pub room: FreeSpace,
     /// Why it is not yet a full member, in words for the operator.
     pub waiting: Option<String>,
     /// How its holes stand, in words for the operator, while it has any.

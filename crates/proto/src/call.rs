@@ -77,7 +77,7 @@ pub enum Request {
     Resolve {
         txn: TxnId,
         verdict: Verdict,
-        /// All that the commit carried for this shard. Without it, a shard that has votes asks the primary.
+        /// All that the commit carried for this shard. Without it, a shard that has implicit prepares asks the primary.
         carried: Option<Vec<Mutation>>,
     },
     Heartbeat(Heartbeat),

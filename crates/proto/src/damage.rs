@@ -61,14 +61,15 @@ pub struct Integrity {
 /// Names all that a shard has lost so far. A restore that began under another may have lost some of its own writes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
-    /// The term of its last repair.
-    pub repair: u64,
+    /// The term of its last unsafe recovery.
+    #[serde(rename = "repair")]
+    pub unsafe_recovery: u64,
     /// How many ranges it has given up.
     pub ranges: u64,
 }
 
 impl Loss {
-    pub const NONE: Loss = Loss { repair: 0, ranges: 0 };
+    pub const NONE: Loss = Loss { unsafe_recovery: 0, ranges: 0 };
 }
 
 /// No more of a shard's missing rows will come back, so they are absent.

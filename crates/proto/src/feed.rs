@@ -278,7 +278,7 @@ pub struct ConsumerInfo {
     pub silent_ms: u64,
     /// Its history has been given up.
     pub lost: bool,
-    /// It has been refused, since a repair or a restore may have lost its bookmark and it has not said where it begins.
+    /// It has been refused, since an unsafe recovery or a restore may have lost its bookmark and it has not said where it begins.
     pub needs_place: bool,
 }
 

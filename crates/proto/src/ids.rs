@@ -106,10 +106,10 @@ impl TxnId {
     }
 }
 
-/// More elections than the missing disks can have held. A repair skips once to twice as many terms.
+/// More elections than the missing disks can have held. An unsafe recovery skips once to twice as many terms.
 pub const LEAP: u64 = 1 << 20;
 
-/// Whether a repair lies between two terms.
+/// Whether an unsafe recovery lies between two terms.
 pub fn is_leap(from: u64, to: u64) -> bool {
     to.saturating_sub(from) >= LEAP / 2
 }

@@ -99,7 +99,7 @@ pub struct Counters {
     pub grants: u64,
     pub lock_waits: u64,
     pub deadlocks: u64,
-    /// Transactions whose votes became plain locks.
+    /// Transactions whose implicit prepares became plain locks.
     pub demotions: u64,
     pub reads: u64,
     pub overloaded: u64,

@@ -20,8 +20,8 @@ pub const MAX_READ_SET_BYTES: usize = 4 << 20;
 pub const MAX_CLIENT_READ_SET_BYTES: usize = 256 << 20;
 /// A detached transaction's writes, with the rows that it has locked and read.
 pub const MAX_DETACHED_BYTES: usize = 128 << 20;
-/// Only so many of a transaction's locks on a shard are votes, and a commit carries only so many bytes for them.
-pub const MAX_VOTES: usize = 256;
+/// Only so many of a transaction's locks on a shard are implicit prepares, and a commit carries only so many bytes for them.
+pub const MAX_IMPLICIT_PREPARES: usize = 256;
 pub const MAX_CARRIED_BYTES: usize = 256 << 10;
 /// The transactions in a question that a client relays between shards, and in its answer.
 pub const MAX_ASKED: usize = 1_024;

@@ -9,14 +9,14 @@ pub const LARGE_BYTES: usize = 64 << 10;
 /// What a call takes of a window beside its own bytes: its packets, its answer and its copies to the followers.
 pub const CALL_BYTES: u32 = 1_024;
 
-/// For each group, a coordinator draws one of this many lots.
-pub const LOTS: u8 = 120;
+/// For each group, a coordinator draws one of this many buckets.
+pub const ROUTING_BUCKETS: u8 = 120;
 
 /// Which replica each coordinator should send its calls to, and how many at a time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ways {
     pub leader: NodeId,
-    /// Each with how many lots it takes. The first takes the lowest and the second the highest, so a change to one of
+    /// Each with how many buckets it takes. The first takes the lowest and the second the highest, so a change to one of
     /// them moves nobody else.
     pub followers: [(NodeId, u8); 2],
     /// While the leader's link is full: the bytes of unanswered calls that each may have. One call always fits.
@@ -32,10 +32,10 @@ impl Ways {
         Ways { leader, ..Ways::default() }
     }
 
-    pub fn of(&self, lot: u8) -> NodeId {
+    pub fn of(&self, bucket: u8) -> NodeId {
         match self.followers {
-            [(first, lots), _] if lot < lots => first,
-            [_, (second, lots)] if lot >= LOTS.saturating_sub(lots) => second,
+            [(first, buckets), _] if bucket < buckets => first,
+            [_, (second, buckets)] if bucket >= ROUTING_BUCKETS.saturating_sub(buckets) => second,
             _ => self.leader,
         }
     }

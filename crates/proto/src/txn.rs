@@ -293,7 +293,7 @@ pub struct Granted {
     /// For a request with no start timestamp: `NONE`, or one that the oracle issued while the rows were held. They do
     /// not change up to it, whatever becomes of the transaction. A primary gives it here or in `start_ts`.
     pub fresh: Timestamp,
-    /// Unless this is `NONE` the locks are votes: a commit at or above it may carry their values, with no prewrite.
+    /// Unless this is `NONE` the locks are implicit prepares: a commit at or above it may carry their values, with no prewrite.
     pub floor: Timestamp,
     /// One for each key taken, but for shares and weak ones, in the order of the request.
     pub rows: Vec<GrantedRow>,
@@ -396,11 +396,11 @@ pub struct Prewrite {
 pub struct Commit {
     pub txn: Txn,
     pub start_ts: Timestamp,
-    /// The highest that the prewrites returned and the highest floor of the votes that it uses, and above the
+    /// The highest that the prewrites returned and the highest floor of the implicit prepares that it uses, and above the
     /// client's earlier commits.
     pub min_commit: Timestamp,
     pub writes: Vec<Mutation>,
-    /// The writes to other shards whose locks are votes, in the order of the shards.
+    /// The writes to other shards whose locks are implicit prepares, in the order of the shards.
     pub carried: Vec<(GroupId, Vec<Mutation>)>,
     /// How long the primary may wait for a recent timestamp, which keeps commits in order. Zero if it needs none: the
     /// start timestamp was taken for the commit, or it writes nothing.

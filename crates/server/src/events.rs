@@ -17,7 +17,7 @@ pub(crate) fn log(event: &Event) {
         },
         Event::Damaged { .. } => tracing::error!("{event}"),
         Event::Uninvited { .. } => tracing::warn!("{event}"),
-        Event::Disk(room) if *room > leasehold_proto::Room::Ample => tracing::warn!("{event}"),
+        Event::Disk(room) if *room > leasehold_proto::FreeSpace::Ample => tracing::warn!("{event}"),
         _ => tracing::info!("{event}"),
     }
 }

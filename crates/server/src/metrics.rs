@@ -6,7 +6,7 @@ use crate::resources::Resources;
 use crate::shared::Shared;
 use leasehold_flags::spelling::spell;
 use leasehold_net::Tls;
-use leasehold_proto::{ClusterMap, ConsumerInfo, META, NodeId, NodeStatus, ReplicaStatus, Role, Room};
+use leasehold_proto::{ClusterMap, ConsumerInfo, FreeSpace, META, NodeId, NodeStatus, ReplicaStatus, Role};
 use leasehold_service::http::{Page, StatusCode, Visitor};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
 use std::path::PathBuf;
@@ -209,7 +209,7 @@ const BY_GROUP: &[(&str, &str, Reading<ReplicaStatus>)] = &[
     ("leader", "1 if this replica leads", |replica| (replica.role == Role::Leader).into()),
     ("has_leader", "1 if this replica knows a leader", |replica| replica.leader.is_some().into()),
     ("recovering", "1 until this replica has caught up and may vote", |replica| replica.waiting.is_some().into()),
-    ("disk_full", "1 while this leader refuses new writes for lack of room", |it| (it.room >= Room::Full).into()),
+    ("disk_full", "1 while this leader refuses new writes for lack of room", |it| (it.room >= FreeSpace::Full).into()),
     ("damaged_ranges", "Ranges that this replica cannot read", |replica| replica.integrity.holes.into()),
     ("lost_ranges", "Those of them that no replica which answers can read", |replica| replica.integrity.lost.into()),
     ("mended_ranges_total", "Ranges mended from other replicas", |replica| replica.integrity.mended),

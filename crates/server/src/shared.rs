@@ -1,6 +1,6 @@
 //! What a node's reactors, and the threads that talk to them, have in common.
 
-use crate::callers::{OldClients, Room};
+use crate::callers::{ConnectionLimits, OldClients};
 use crate::clock::Clock;
 use crate::mailbox::Mailbox;
 use crate::polling::Work;
@@ -31,7 +31,7 @@ pub struct Shared {
     pub settings: Settings,
     pub clock: Clock,
     pub mailboxes: Vec<Mailbox>,
-    room: Mutex<Room>,
+    room: Mutex<ConnectionLimits>,
     pub old_clients: OldClients,
     pub histograms: Histograms,
     /// The operator has asked the node to stop.
@@ -56,7 +56,7 @@ impl Shared {
         let shared = Shared {
             clock: Clock,
             mailboxes: polls.iter().map(|poll| Mailbox::new(poll, MAILBOX)).collect::<io::Result<_>>()?,
-            room: Mutex::new(Room::new(settings.connections, settings.reactors)),
+            room: Mutex::new(ConnectionLimits::new(settings.connections, settings.reactors)),
             old_clients: OldClients::default(),
             histograms: Histograms::default(),
             stop: Arc::default(),
@@ -72,7 +72,7 @@ impl Shared {
         Ok((Arc::new(shared), polls))
     }
 
-    pub fn room(&self) -> MutexGuard<'_, Room> {
+    pub fn room(&self) -> MutexGuard<'_, ConnectionLimits> {
         self.room.lock().expect("nothing panics under this lock")
     }
 

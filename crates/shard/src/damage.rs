@@ -18,7 +18,7 @@ const MAX_WRITTEN: usize = 1_024;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WriteMark {
     records: u64,
-    /// A repair or an erased range moves this, and the change log has neither.
+    /// An unsafe recovery or an erased range moves this, and the change log has neither.
     since: Timestamp,
     keys: BTreeSet<Key>,
 }

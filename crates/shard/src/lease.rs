@@ -97,7 +97,8 @@ impl Leases {
     }
 
     fn inherit(leases: impl Iterator<Item = Lease>, now: LeaseTime, follows_outage: bool) -> Leases {
-        // No heartbeat saves a revoked one, and a repair waits for its rollback. A resumed hold may be long past its time.
+        // No heartbeat saves a revoked one, and an unsafe recovery waits for its rollback. A resumed hold may be long
+        // past its time.
         let first_end = leases
             .filter(|lease| !lease.is_revoked() && !lease.is_fixed())
             .map(|lease| lease.deadline)

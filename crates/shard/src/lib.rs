@@ -116,7 +116,7 @@ impl Shard {
         }
     }
 
-    /// In place of one whose rows and verdicts an operator has given up. A repair must follow.
+    /// In place of one whose rows and verdicts an operator has given up. An unsafe recovery must follow.
     pub fn abandoned(id: GroupId, tuning: TableTuning) -> Shard {
         let mut shard = Shard::new(id, tuning);
         shard.applied.verdicts_erased = Timestamp(u64::MAX);
@@ -144,9 +144,9 @@ impl Shard {
         self.applied.table.txns().end() as usize
     }
 
-    /// The term of that shard's last repair, or zero.
+    /// The term of that shard's last unsafe recovery, or zero.
     pub fn last_fence_for(&self, shard: GroupId) -> u64 {
-        self.applied.repairs.fences.get(&shard).copied().unwrap_or(0)
+        self.applied.unsafe_recoveries.fences.get(&shard).copied().unwrap_or(0)
     }
 
     /// For the simulator. An open stretch ends at the highest timestamp.

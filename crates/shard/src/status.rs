@@ -6,7 +6,7 @@
 //! until then names it in its heartbeats. So the primary is asked only
 //!
 //! - for the verdict, when the guest is in somebody's way, has been detached, or has not been named for most of a lease;
-//! - for a promise to commit above a read that has met the guest's intent or vote.
+//! - for a promise to commit above a read that has met the guest's intent or implicit prepare.
 //!
 //! The primary answers at once, with the time that the lease has left, and again when it has the verdict. A question is
 //! repeated only if it was not answered, if that time is nearly up, or if the primary has a new leader. Neither a name nor
@@ -342,7 +342,7 @@ impl Questions {
 
     /// Something waits until the holder cannot commit at or below `at` unseen.
     pub fn need_promise(&mut self, now: LeaseTime, holder: &TxnState, at: Timestamp) {
-        // An intent's verdict is about to come. A vote's may be a whole payment away.
+        // An intent's verdict is about to come. An implicit prepare's may be a whole payment away.
         let due = now + if holder.min_commit == Timestamp::NONE { 0 } else { READERS_PATIENCE_MS };
         self.edit(now, holder.txn, |Guest { promise: Promise { ask_at, above, overdue }, .. }| {
             if *above <= holder.commits_above {

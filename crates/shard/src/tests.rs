@@ -9,13 +9,13 @@ mod edges;
 mod feed;
 mod frozen;
 mod grace;
+mod implicit_prepares;
 mod large;
 mod lines;
 mod many_holds;
 mod splits;
 mod upkeep;
 mod version_1;
-mod votes;
 
 use super::*;
 use leasehold_machine::inquiry::Need;

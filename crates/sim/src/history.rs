@@ -47,7 +47,7 @@ pub struct History {
     pub extended_until: FxHashMap<TxnId, Micros>,
     pub aborts_arrived: FxHashSet<TxnId>,
     /// From an operator's command that may have given commits up, until all nodes were whole again.
-    pub repairs: Vec<(Micros, Micros)>,
+    pub unsafe_recoveries: Vec<(Micros, Micros)>,
     /// A replica whose store was beyond every log while the leader had holes, and a range that another had damaged then.
     pub stranded: Vec<(leasehold_proto::GroupId, leasehold_proto::NodeId, leasehold_machine::rows::Hole)>,
     /// Each range that was damaged, and whether all the shard's replicas were up and level then.
@@ -306,9 +306,9 @@ impl History {
         last.into_iter().filter(|(_, (_, has_ttl))| *has_ttl).map(|(key, _)| key.clone()).collect()
     }
 
-    /// Whether a repair may have ended what began then.
-    pub fn is_before_repair(&self, began: Micros, now: Micros) -> bool {
-        self.repairs.iter().any(|&(from, until)| from <= now && began < until)
+    /// Whether an unsafe recovery may have ended what began then.
+    pub fn is_before_unsafe_recovery(&self, began: Micros, now: Micros) -> bool {
+        self.unsafe_recoveries.iter().any(|&(from, until)| from <= now && began < until)
     }
 
     pub fn note_request(&mut self, now: Micros, group: GroupId, request: &Request) {

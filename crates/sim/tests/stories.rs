@@ -90,8 +90,8 @@ fn promises() {
 }
 
 #[test]
-fn repairs() {
-    tell_all("repairs");
+fn unsafe_recoveries() {
+    tell_all("unsafe_recoveries");
 }
 
 #[test]
@@ -105,8 +105,8 @@ fn upgrades() {
 }
 
 #[test]
-fn votes() {
-    tell_all("votes");
+fn implicit_prepares() {
+    tell_all("implicit_prepares");
 }
 
 #[test]

@@ -32,7 +32,7 @@ use bytes::Bytes;
 use leasehold_machine::disk::{ClockSetting, Disk, Entry, LogWrite, Opened, Position, Recovered, StoreId};
 use leasehold_machine::holes::LogScrub;
 use leasehold_machine::rows::StoreError;
-use leasehold_proto::{Format, GroupId, NodeId, Room};
+use leasehold_proto::{Format, FreeSpace, GroupId, NodeId};
 use report::Reporter;
 use space::DiskSpace;
 use std::path::{Path, PathBuf};
@@ -236,7 +236,7 @@ impl Disk for DataFolder {
         self.space.spare_bytes()
     }
 
-    fn room(&mut self) -> Room {
+    fn room(&mut self) -> FreeSpace {
         self.space.room(&mut self.level, || self.stores.usage())
     }
 

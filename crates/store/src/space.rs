@@ -2,7 +2,7 @@
 //!
 //! Invariant: what the node writes by itself never fills the disk. Work that lacks room waits for it.
 //!
-//! | Free, once the memtables are flushed | [`Room`] | What stops |
+//! | Free, once the memtables are flushed | [`FreeSpace`] | What stops |
 //! |---|---|---|
 //! | Under a tenth | `Low` | Nothing, but the WAL gives back what it can |
 //! | Under the reserve | `Full` | New writes, and snapshots |
@@ -14,7 +14,7 @@
 
 use crate::error::Result;
 use leasehold_machine::rows::StoreError;
-use leasehold_proto::Room;
+use leasehold_proto::FreeSpace;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -62,28 +62,29 @@ impl Figures {
     }
 
     /// It takes more to leave a level at once than to reach it, or each flush and compaction would bring it back.
-    fn room(self, before: Room) -> Room {
+    fn room(self, before: FreeSpace) -> FreeSpace {
         let (reserve, low) = (self.reserve(), self.low());
         let levels = [
-            (Room::Exhausted, reserve / 2, reserve / 2 + reserve / 16),
-            (Room::Full, reserve, low + low / 8),
-            (Room::Low, low, low + low / 8),
+            (FreeSpace::Exhausted, reserve / 2, reserve / 2 + reserve / 16),
+            (FreeSpace::Full, reserve, low + low / 8),
+            (FreeSpace::Low, low, low + low / 8),
         ];
-        let is_at = |&(room, reached, left): &(Room, u64, u64)| self.free < if before >= room { left } else { reached };
-        levels.into_iter().find(is_at).map_or(Room::Ample, |(room, ..)| room)
+        let is_at =
+            |&(room, reached, left): &(FreeSpace, u64, u64)| self.free < if before >= room { left } else { reached };
+        levels.into_iter().find(is_at).map_or(FreeSpace::Ample, |(room, ..)| room)
     }
 }
 
 #[derive(Default)]
 pub struct Level {
-    room: Room,
+    room: FreeSpace,
     /// Since when it has been at that level only because it was before.
     clear_since: Option<Instant>,
 }
 
 impl Level {
-    fn follow(&mut self, figures: Figures, now: Instant) -> Room {
-        let (held, afresh) = (figures.room(self.room), figures.room(Room::Ample));
+    fn follow(&mut self, figures: Figures, now: Instant) -> FreeSpace {
+        let (held, afresh) = (figures.room(self.room), figures.room(FreeSpace::Ample));
         self.clear_since = (afresh < held).then(|| self.clear_since.filter(|_| held == self.room).unwrap_or(now));
         self.room = if self.clear_since.take_if(|since| now >= *since + SETTLED).is_some() { afresh } else { held };
         self.room
@@ -164,7 +165,7 @@ impl DiskSpace {
     }
 
     /// `usage` gives the bytes in the stores' files, and in their memtables.
-    pub fn room(&self, level: &mut Level, usage: impl FnOnce() -> (u64, u64)) -> Room {
+    pub fn room(&self, level: &mut Level, usage: impl FnOnce() -> (u64, u64)) -> FreeSpace {
         let mut figures = self.figures();
         if figures.free < 4 * MOST_LOW_BYTES {
             let (stored, unflushed) = usage();
@@ -173,7 +174,7 @@ impl DiskSpace {
             self.unflushed.store(unflushed, Relaxed);
         }
         let room = level.follow(figures, Instant::now());
-        self.is_low.store(room >= Room::Low, Relaxed);
+        self.is_low.store(room >= FreeSpace::Low, Relaxed);
         room
     }
 
@@ -272,7 +273,7 @@ mod tests {
     }
 
     /// On a disk with a reserve of 100 MiB.
-    fn rooms<const N: usize>(step: Duration, free_mib: [u64; N]) -> [Room; N] {
+    fn rooms<const N: usize>(step: Duration, free_mib: [u64; N]) -> [FreeSpace; N] {
         let (mut level, mut now) = (Level::default(), Instant::now());
         free_mib.map(|free| {
             now += step;
@@ -282,14 +283,14 @@ mod tests {
 
     #[test]
     fn a_level_is_left_at_once_only_with_room_to_spare() {
-        use Room::*;
+        use FreeSpace::*;
         let rooms = rooms(Duration::ZERO, [900, 199, 220, 99, 149, 49, 55, 57, 220, 226]);
         assert_eq!(rooms, [Ample, Low, Low, Full, Full, Exhausted, Exhausted, Full, Full, Ample]);
     }
 
     #[test]
     fn a_disk_that_stays_clear_of_a_level_leaves_it() {
-        use Room::*;
+        use FreeSpace::*;
         assert_eq!(rooms(SETTLED / 2, [99, 101, 101, 99, 101, 101, 101]), [Full, Full, Full, Full, Full, Full, Low]);
         assert_eq!(rooms(SETTLED, [49, 51, 51]), [Exhausted, Exhausted, Full]);
     }

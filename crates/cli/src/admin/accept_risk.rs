@@ -33,7 +33,7 @@ pub fn run(dialler: &Dialler, address: &str, group: Option<GroupId>, intact: boo
     let command = Command::AcceptRisk(Risk { group, intact, unix_micros });
     match session.call(group.unwrap_or(META), Request::Command(Box::new(command)))? {
         Response::Done => {
-            let outcome = match await_repair(dialler, address, group, &groups)? {
+            let outcome = match await_unsafe_recovery(dialler, address, group, &groups)? {
                 true => ", and the repair has ended.",
                 false if groups.contains(&META) => {
                     ". The repair has not ended yet: see `leasehold status`, which also shows if it gives the cluster a new name."
@@ -59,12 +59,12 @@ fn new_name(name: ClusterName) -> String {
     )
 }
 
-/// A transaction that begins before a repair has ended fails, so whatever follows the command should not. Returns whether
+/// A transaction that begins before an unsafe recovery has ended fails, so whatever follows the command should not. Returns whether
 /// the groups serve. They may still need the command on another node.
 ///
 /// Fails if a replica that was `asked` for waits all the same. A restart ends the operator's consent, and so does news
 /// that its disk is old, or that the intact ones are too few.
-fn await_repair(dialler: &Dialler, address: &str, asked: Option<GroupId>, groups: &[GroupId]) -> Result<bool> {
+fn await_unsafe_recovery(dialler: &Dialler, address: &str, asked: Option<GroupId>, groups: &[GroupId]) -> Result<bool> {
     let mut dialler = dialler.clone();
     (dialler.endpoints, dialler.cluster) = (vec![address.into()], None);
     let deadline = Instant::now() + PATIENCE;

@@ -77,7 +77,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_name_that_a_repair_may_have_forgotten_is_not_said_to_be_behind() {
+    fn a_name_that_an_unsafe_recovery_may_have_forgotten_is_not_said_to_be_behind() {
         let (name, part) = ("new".into(), "1/1".into());
         let new = Consumer { name, part, lag_ms: 7_000, keep_ms: 60_000, silent_ms: 0, lost: true, needs_place: true };
         let Problem { what, advice } = new.problem().unwrap();

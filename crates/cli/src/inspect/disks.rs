@@ -3,27 +3,29 @@
 use super::health::{Node, Problem, names};
 use super::survey::Survey;
 use crate::output::size;
-use leasehold_proto::Room;
+use leasehold_proto::FreeSpace;
 
 const ADVICE: &str = "Enlarge the disk, add nodes or delete rows. Old versions and deleted rows free their space after the \
                       history window.";
 
 pub fn problems(survey: &Survey, nodes: &[Node]) -> Vec<Problem> {
-    let of_shards = [(Room::Full, "new writes"), (Room::Exhausted, "new writes, and perhaps locks and deletions")].map(
-        |(room, refused)| {
-            let shards = survey.map.born().filter(|&shard| survey.leader(shard).is_some_and(|(_, it)| it.room == room));
-            let shards = Some(Vec::from_iter(shards.map(Some))).filter(|shards| !shards.is_empty())?;
-            Some(Problem {
-                what: format!("{}: refusing {refused}, because disks are full.", names(shards)),
-                advice: "Writes resume by themselves once most replicas are up and have room.".into(),
-            })
-        },
-    );
+    let of_shards =
+        [(FreeSpace::Full, "new writes"), (FreeSpace::Exhausted, "new writes, and perhaps locks and deletions")].map(
+            |(room, refused)| {
+                let shards =
+                    survey.map.born().filter(|&shard| survey.leader(shard).is_some_and(|(_, it)| it.room == room));
+                let shards = Some(Vec::from_iter(shards.map(Some))).filter(|shards| !shards.is_empty())?;
+                Some(Problem {
+                    what: format!("{}: refusing {refused}, because disks are full.", names(shards)),
+                    advice: "Writes resume by themselves once most replicas are up and have room.".into(),
+                })
+            },
+        );
     let of_node = |node: &Node| {
         let state = match node.room? {
-            Room::Ample | Room::Low => return None,
-            Room::Full => "but for its reserve",
-            Room::Exhausted => "and its reserve is used up",
+            FreeSpace::Ample | FreeSpace::Low => return None,
+            FreeSpace::Full => "but for its reserve",
+            FreeSpace::Exhausted => "and its reserve is used up",
         };
         let what = format!("The disk of {} is full, {state}: {} is free.", node.address, size(node.free_bytes?));
         Some(Problem { what, advice: ADVICE.into() })

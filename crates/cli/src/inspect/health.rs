@@ -7,7 +7,7 @@ use crate::damage::Lost;
 use crate::output::count;
 use crate::spelling::spell;
 use leasehold_proto::wire::Refusal;
-use leasehold_proto::{Build, Format, GroupId, META, Move, NodeId, NodeInfo, Role, Room};
+use leasehold_proto::{Build, Format, FreeSpace, GroupId, META, Move, NodeId, NodeInfo, Role};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -94,7 +94,7 @@ pub struct Node {
     /// Of the shards that it leads.
     pub calls_per_sec: u64,
     pub free_bytes: Option<u64>,
-    pub room: Option<Room>,
+    pub room: Option<FreeSpace>,
 }
 
 #[derive(Default, Serialize)]
@@ -379,11 +379,11 @@ fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) ->
     let [down, behind, cut_off] = [State::Down, State::CatchingUp, State::CutOff].map(addresses);
     // The other replicas wait only because there is no leader.
     let is_cause = |it: &Replica| group.leader.is_none() && it.waiting.as_deref().is_some_and(needs_consent);
-    // An operator who vouches for a rebooted machine's disk spares the cluster a repair.
+    // An operator who vouches for a rebooted machine's disk spares the cluster an unsafe recovery.
     let can_vouch = |it: &Replica| is_cause(it) && group.may_be_intact(it);
     let recovering = group.having(State::Recovering).min_by_key(|it| (!is_cause(it), !can_vouch(it), &it.address));
     let mut reasons = group.replicas.iter().filter_map(|replica| replica.waiting.as_deref());
-    let repair = reasons.find(|why| why.starts_with("after accept-risk"));
+    let unsafe_recovery = reasons.find(|why| why.starts_with("after accept-risk"));
     let why = |replica: &Replica| {
         format!("{} is recovering ({})", replica.address, replica.waiting.as_deref().unwrap_or("it is being rebuilt"))
     };
@@ -443,7 +443,7 @@ fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) ->
         (Some(_), None) => {
             (format!("serving, while {behind} catches up."), "Wait before you stop another node.".into())
         }
-        (None, _) if let Some(why) = repair => {
+        (None, _) if let Some(why) = unsafe_recovery => {
             (format!("not serving yet: {why}."), "If this lasts, see to the group that it waits for.".into())
         }
         (None, _) if let Some(replica) = saying("far later timestamps") => (

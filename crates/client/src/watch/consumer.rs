@@ -152,7 +152,7 @@ impl Consumer {
         }
     }
 
-    /// The first call is ignored if the name has been opened since this consumer last heard of it. After a repair all
+    /// The first call is ignored if the name has been opened since this consumer last heard of it. After an unsafe recovery all
     /// are, until the name's latest watch has said where it is.
     pub(super) async fn report_until(&self, is_done: impl Fn(&Subscription) -> bool) -> Result<()> {
         let (began, mut calls) = (BootInstant::now(), 0);

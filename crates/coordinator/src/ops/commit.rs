@@ -1,4 +1,4 @@
-//! Commits: prewrites on the other shards whose locks are not votes, then one request to the primary.
+//! Commits: prewrites on the other shards whose locks are not implicit prepares, then one request to the primary.
 //!
 //! Invariant: once a commit request has been sent, only the primary's verdict ends the transaction.
 //! Whatever goes wrong after that, a copy of the request may still commit it, so the coordinator asks

@@ -25,7 +25,7 @@ pub(super) struct Prewrites {
     blocked: Vec<Chunk>,
     /// The writes of the commit request.
     pub last: Vec<Mutation>,
-    /// The writes that it carries for other shards, whose locks are votes.
+    /// The writes that it carries for other shards, whose locks are implicit prepares.
     pub carried: Vec<Chunk>,
     pub min_commit: Timestamp,
     /// The shards that are written, but for the primary.
@@ -68,7 +68,7 @@ impl Prewrites {
         let others = shards.iter().map(|&(shard, _)| shard).filter(|&shard| shard != primary).collect();
         let is_carried = |(shard, writes): &mut Chunk| {
             // A key that was granted and given back is not held.
-            let floor = txn.identity().votes.floor(*shard);
+            let floor = txn.identity().implicit_prepares.floor(*shard);
             let floor = floor.filter(|_| writes.iter().all(|write| write.delta.is_none() && is_held(txn, write)));
             let left = room.checked_sub(writes.iter().map(Mutation::bytes).sum());
             floor.zip(left).map(|(floor, left)| (min_commit, room) = (min_commit.max(floor), left)).is_some()
@@ -99,8 +99,8 @@ impl Prewrites {
     /// Sorts what has not been acknowledged by its keys' new shards. If `locks_first`, keys that are not held, and now take
     /// several requests, count as blocked, so that they are locked in order.
     ///
-    /// A vote moves with its key, so what was carried still is. To prewrite it would be wrong while a copy of an earlier
-    /// request can commit.
+    /// An implicit prepare moves with its key, so what was carried still is. To prewrite it would be wrong while a copy
+    /// of an earlier request can commit.
     pub fn replan(&mut self, txn: &mut Transaction, world: &World, splits: &Splits, locks_first: bool) {
         let divide = |(_, writes): Chunk| by_shard(world, writes.into_iter(), |write| &write.key);
         let primary = txn.identity().txn.primary;
@@ -124,7 +124,7 @@ impl Prewrites {
         (self.waiting, self.layout) = (chunks.into(), world.router.map.layout);
     }
 
-    /// Only once the primary has refused the votes for good, so that no copy of a request that carries them can commit.
+    /// Only once the primary has refused the implicit prepares for good, so that no copy of a request that carries them can commit.
     pub fn demoted(&mut self) {
         self.waiting.extend(self.carried.drain(..));
     }

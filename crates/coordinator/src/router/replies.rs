@@ -12,7 +12,7 @@ impl Router {
         if !self.has_group(reply.group) {
             return None;
         }
-        // Disks that a repair has given up may have come back, and what they commit will be lost.
+        // Disks that an unsafe recovery has given up may have come back, and what they commit will be lost.
         if reply.term != 0 && is_leap(reply.term, self.route(reply.group).term) {
             return None;
         }

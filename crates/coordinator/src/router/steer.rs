@@ -20,7 +20,7 @@ impl Router {
 
     /// Begins a move to the way that the leader asks for, or failing that to the leader.
     fn steer(&mut self, group: GroupId, ways: Ways) {
-        let (now, wanted) = (self.now, ways.of(self.lot(group)));
+        let (now, wanted) = (self.now, ways.of(self.bucket(group)));
         let Route { via, state, doubted, .. } = *self.route(group);
         if wanted == via || state != State::Open || doubted.is_some() {
             return;
@@ -30,7 +30,7 @@ impl Router {
         }
         let echo_at = self.peers.get(&wanted).and_then(|peer| peer.echo_at);
         // Hundreds may have left it at one moment, and their echoes would fill a link that is nearly full.
-        let stagger = ways.window.map_or(0, |_| 10 * LONG * u64::from(self.lot(group)) / u64::from(LOTS));
+        let stagger = ways.window.map_or(0, |_| 10 * LONG * u64::from(self.bucket(group)) / u64::from(ROUTING_BUCKETS));
         if echo_at.is_some_and(|at| at + stagger <= now) && self.route(group).budget.spend_spare(now, 1) {
             self.echo(group, wanted);
         }
@@ -52,8 +52,8 @@ impl Router {
     }
 
     /// Drawn anew for each group, so that a coordinator relays for the same share of them as any other.
-    pub(super) fn lot(&self, group: GroupId) -> u8 {
+    pub(super) fn bucket(&self, group: GroupId) -> u8 {
         let drawn = self.seed.wrapping_add(u64::from(group) << 20).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        ((drawn * u64::from(LOTS)) >> 32) as u8
+        ((drawn * u64::from(ROUTING_BUCKETS)) >> 32) as u8
     }
 }

@@ -24,7 +24,7 @@ impl Router {
     pub fn expect_successor(&mut self, group: GroupId, node: NodeId, in_ms: u16) {
         let (now, time) = (self.now, Micros::from(in_ms) * MS);
         if self.map.replicas(group).contains(&node) && now < self.route(group).heard_at + IDLE {
-            let dial_at = Some(now + time * 2 / 3 * Micros::from(self.lot(group)) / Micros::from(LOTS));
+            let dial_at = Some(now + time * 2 / 3 * Micros::from(self.bucket(group)) / Micros::from(ROUTING_BUCKETS));
             self.route(group).successor = Some(Successor { node, dial_at, expected_until: now + time + LONG });
             self.keep_ticking();
         }

@@ -239,7 +239,7 @@ fn a_relay_that_has_lost_its_replica_is_given_up() {
 #[test]
 fn a_coordinator_goes_where_the_leader_sends_it_and_no_call_overtakes_another() {
     let mut rig = Rig::with_calls(1);
-    rig.followers = [(3, LOTS), (2, 0)];
+    rig.followers = [(3, ROUTING_BUCKETS), (2, 0)];
     rig.run(1);
     rig.router.tell(SHARD, Request::Activity);
     rig.open(get(2));
@@ -254,7 +254,7 @@ fn a_coordinator_goes_where_the_leader_sends_it_and_no_call_overtakes_another() 
 #[test]
 fn a_coordinator_stays_with_its_follower_through_an_election_and_needs_no_search() {
     let mut rig = Rig::with_calls(0);
-    rig.followers = [(3, LOTS), (2, 0)];
+    rig.followers = [(3, ROUTING_BUCKETS), (2, 0)];
     rig.flow(2_000);
     (rig.silent, rig.sent) = (vec![1], Vec::new());
     rig.open(get(1));
@@ -269,7 +269,7 @@ fn a_coordinator_stays_with_its_follower_through_an_election_and_needs_no_search
 #[test]
 fn a_follower_that_the_coordinator_cannot_reach_costs_it_one_delay() {
     let mut rig = Rig::with_calls(0);
-    (rig.followers, rig.silent) = ([(3, LOTS), (2, 0)], vec![3]);
+    (rig.followers, rig.silent) = ([(3, ROUTING_BUCKETS), (2, 0)], vec![3]);
     assert!(rig.flow(2_000) < 400 * MS);
     assert!(rig.flow(10_000) < 10 * MS && rig.answered_by == 1);
 }
@@ -277,7 +277,7 @@ fn a_follower_that_the_coordinator_cannot_reach_costs_it_one_delay() {
 #[test]
 fn a_coordinator_that_is_cut_from_its_follower_and_the_leader_is_delayed_once_even_after_a_slow_call() {
     let mut rig = Rig::with_calls(0);
-    rig.followers = [(3, LOTS), (2, 0)];
+    rig.followers = [(3, ROUTING_BUCKETS), (2, 0)];
     rig.flow(2_000);
     rig.open(get(1));
     rig.router.now += 4_000 * MS;
@@ -494,7 +494,7 @@ fn a_new_leader_is_obeyed_at_once_although_the_search_for_it_has_spent_the_budge
     let mut rig = Rig::with_calls(1);
     rig.silent = vec![1];
     rig.run(600);
-    (rig.leader, rig.term, rig.followers) = (2, 3, [(3, LOTS), (1, 0)]);
+    (rig.leader, rig.term, rig.followers) = (2, 3, [(3, ROUTING_BUCKETS), (1, 0)]);
     rig.router.hint(2, SHARD, 3, Some(2));
     rig.run(5);
     assert_eq!(rig.router.route(SHARD).via, 3);
@@ -503,7 +503,7 @@ fn a_new_leader_is_obeyed_at_once_although_the_search_for_it_has_spent_the_budge
 #[test]
 fn a_follower_that_was_there_for_the_election_goes_on_relaying() {
     let mut rig = Rig::with_calls(1);
-    rig.followers = [(3, LOTS), (2, 0)];
+    rig.followers = [(3, ROUTING_BUCKETS), (2, 0)];
     rig.run(5);
     rig.silent = vec![1];
     rig.open(get(1));
@@ -518,7 +518,7 @@ fn a_child_that_its_parents_relay_leads_is_reached_through_its_parents_leader() 
     let mut map = ClusterMap::clone(&router(3, 1).map);
     map.plan_split(SHARD, [0]);
     let mut rig = Rig::new(Router::new(Arc::new(map), 0, 10_000 * MS));
-    rig.followers = [(2, LOTS), (3, 0)];
+    rig.followers = [(2, ROUTING_BUCKETS), (3, 0)];
     rig.open(get(1));
     rig.run(5);
     assert_eq!(rig.router.route(SHARD).via, 2);
@@ -568,14 +568,14 @@ fn ticks_pass_over_waiters_who_are_still_checked_and_repeated() {
     assert_eq!(repeats_after(|rig| _ = rig.parked.as_mut().unwrap().remove(6)), [(1, get(7))], "a lost grant");
     assert_eq!(repeats_after(|rig| rig.router.disconnected(1, Lane::Work)), all_to(1));
     assert_eq!(repeats_after(|rig| (rig.leader, rig.term) = (2, 3)), all_to(2));
-    assert_eq!(repeats_after(|rig| rig.followers = [(3, LOTS), (1, 0)]), all_to(3));
+    assert_eq!(repeats_after(|rig| rig.followers = [(3, ROUTING_BUCKETS), (1, 0)]), all_to(3));
     waiters.into_iter().for_each(|id| rig.router.close(id));
     rig.run(100);
     assert_eq!(rig.router.next_tick(), None);
 }
 
 #[test]
-fn no_answer_counts_from_before_a_repair_that_it_has_seen() {
+fn no_answer_counts_from_before_an_unsafe_recovery_that_it_has_seen() {
     let mut rig = Rig::with_calls(1);
     for (term, unanswered) in [(LEAP, 0), (2, 1), (LEAP + 1, 0)] {
         rig.term = term;

@@ -6,7 +6,7 @@
 //! An identity is opened with one reading and never again with a newer one. Until the application has
 //! seen a grant or a token it can be rolled back and replaced, unseen.
 
-use super::votes::Votes;
+use super::implicit_prepares::ImplicitPrepares;
 use super::{Phase, Transaction};
 use crate::heartbeats;
 use crate::router::{Owner, Target};
@@ -33,7 +33,7 @@ pub(crate) struct Identity {
     pub secondaries: Shards,
     /// Those that have not said that somebody waits.
     pub patient: Shards,
-    pub votes: Votes,
+    pub implicit_prepares: ImplicitPrepares,
     /// What the last commit request carried for them.
     pub carried: Vec<(GroupId, Vec<Mutation>)>,
     /// Unacknowledged releases. Nothing else is sent to their shards meanwhile.
@@ -205,9 +205,9 @@ impl Transaction {
         if let Some(identity) = &mut self.identity {
             identity.releases.retain(|&(id, _)| id != reply.id);
             match &reply.response {
-                // A resumer writes its hold's rows too, which are not its own votes.
+                // A resumer writes its hold's rows too, which are not its own implicit prepares.
                 Response::Granted(granted) if reply.group != identity.txn.primary && identity.resumes.is_none() => {
-                    identity.votes.granted(reply.group, granted);
+                    identity.implicit_prepares.granted(reply.group, granted);
                 }
                 _ if reply.group != identity.txn.primary || identity.opened => {}
                 Response::Granted(_) | Response::Queued { .. } => (identity.opened, identity.opened_at) = (true, now),
@@ -264,7 +264,7 @@ impl Transaction {
             seq: 0,
             secondaries: Shards::new(),
             patient: Shards::new(),
-            votes: Votes::default(),
+            implicit_prepares: ImplicitPrepares::default(),
             carried: Vec::new(),
             releases: Vec::new(),
             commit_sent: false,

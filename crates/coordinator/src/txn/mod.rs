@@ -3,6 +3,7 @@
 mod counters;
 mod footprint;
 mod identity;
+mod implicit_prepares;
 mod packed;
 mod prelocks;
 mod read_set;
@@ -11,7 +12,6 @@ mod saved;
 mod ttls;
 mod unheard;
 mod unlocked;
-mod votes;
 
 use crate::router::{Owner, Target};
 use crate::world::World;

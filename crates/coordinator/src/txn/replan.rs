@@ -30,7 +30,7 @@ impl Identity {
         }
         let heirs = splits.heirs_of(|parent| parent == primary || self.secondaries.contains(&parent));
         self.secondaries.extend_from_slice(&heirs);
-        heirs.iter().for_each(|&heir| self.votes.has_plain_locks(heir));
+        heirs.iter().for_each(|&heir| self.implicit_prepares.has_plain_locks(heir));
         let carried = std::mem::take(&mut self.carried).into_iter().flat_map(|(_, writes)| writes);
         self.carried = by_shard(world, carried, |write| &write.key);
         heirs

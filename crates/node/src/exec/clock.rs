@@ -143,7 +143,7 @@ mod tests {
     }
 
     #[test]
-    fn eras_follow_each_other_in_the_high_terms_after_a_repair() {
+    fn eras_follow_each_other_in_the_high_terms_after_an_unsafe_recovery() {
         let mut logged = 0;
         for term in (1 << 49..).take(3) {
             let mut clock = LeaseClock::default();

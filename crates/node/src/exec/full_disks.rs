@@ -47,7 +47,8 @@ fn scrub_lasts(bytes: u64) -> u64 {
 pub enum Message {
     /// To the leader, with the bytes that a new store could have in place of its own, and whether it is exhausted but can still
     /// store deletions.
-    Room(Room, u64, Since<7, bool>),
+    #[serde(rename = "Room")]
+    FreeSpace(FreeSpace, u64, Since<7, bool>),
     /// From the leader, with what it has applied.
     Excused { retention: Retention, layout: Layout },
     /// From the leader: the store is to go, so that a snapshot fits.
@@ -91,10 +92,10 @@ pub(super) struct FullDisks {
 
 impl FullDisks {
     pub fn takes_entries(&self, raft: &Consensus, follower: &Follower) -> bool {
-        self.room_of(follower.id) < if raft.needs_snapshot(follower) { Room::Full } else { Room::Exhausted }
+        self.room_of(follower.id) < if raft.needs_snapshot(follower) { FreeSpace::Full } else { FreeSpace::Exhausted }
     }
 
-    fn room_of(&self, follower: NodeId) -> Room {
+    fn room_of(&self, follower: NodeId) -> FreeSpace {
         self.disk_of(follower).room
     }
 
@@ -105,15 +106,15 @@ impl FullDisks {
     /// For a leader whose store has this many bytes.
     fn find_stuck(&self, io: &Io, raft: &Consensus, bytes: u64) -> Option<NodeId> {
         let is_whole =
-            |it: &Follower| it.is_live(io.now) && !raft.needs_snapshot(it) && self.room_of(it.id) < Room::Full;
+            |it: &Follower| it.is_live(io.now) && !raft.needs_snapshot(it) && self.room_of(it.id) < FreeSpace::Full;
         let gains = |report: &&Report| match raft.voting_followers().find(|it| it.id == report.from) {
             Some(follower) if raft.needs_snapshot(follower) => bytes < report.replaceable_bytes,
             // The log would do, were there room. Less of a difference may be only garbage.
-            Some(_) => report.disk.room == Room::Exhausted && bytes + bytes / 4 < report.replaceable_bytes,
+            Some(_) => report.disk.room == FreeSpace::Exhausted && bytes + bytes / 4 < report.replaceable_bytes,
             None => false,
         };
         let report = self.followers.iter().filter(gains).min_by_key(|it| it.from)?;
-        (io.room < Room::Full && raft.has_majority(is_whole)).then_some(report.from)
+        (io.room < FreeSpace::Full && raft.has_majority(is_whole)).then_some(report.from)
     }
 
     /// A leader that has lost its majority can commit nothing, and so has nothing to refuse. A follower counts until it has
@@ -130,36 +131,37 @@ impl Executor {
     /// Called with each of Raft's heartbeats. The meta group is too small to matter, and all reads need it.
     pub fn watch_disks(&mut self, io: &Io, raft: &mut Consensus) {
         let leftover_bytes = match io.room {
-            Room::Ample | Room::Low => 0,
+            FreeSpace::Ample | FreeSpace::Low => 0,
             // Their size is not known, and they serve nobody.
             _ if self.has_leftovers(raft) => u64::MAX,
             _ => io.consents.lock().unwrap().awaited(io.now, raft.group),
         };
         let disks = &mut self.disks;
         disks.followers.retain(|it| io.now < it.until);
-        let is_tight = raft.group != META && (io.room >= Room::Full || !disks.followers.is_empty());
-        let still_deletes = io.room == Room::Exhausted && io.disk.can_store_deletions();
-        let own = Fullness { room: io.room, is_spent: io.room == Room::Exhausted && !still_deletes };
+        let is_tight = raft.group != META && (io.room >= FreeSpace::Full || !disks.followers.is_empty());
+        let still_deletes = io.room == FreeSpace::Exhausted && io.disk.can_store_deletions();
+        let own = Fullness { room: io.room, is_spent: io.room == FreeSpace::Exhausted && !still_deletes };
         let of_group = |silence| (is_tight && raft.is_leader()).then(|| disks.room_of_group(io, raft, own, silence));
         let [Fullness { room, .. }, lasting] = [ELECTION_TIMEOUT, DOWN].map(|it| of_group(it).unwrap_or_default());
         disks.fullness = lasting;
         let has_excuse = disks.excuse.0 == raft.term() && io.now < disks.excuse.1;
-        let excuses = is_tight && raft.is_leader() && room < Room::Exhausted;
-        disks.is_excused = io.room == Room::Exhausted && (excuses || has_excuse);
+        let excuses = is_tight && raft.is_leader() && room < FreeSpace::Exhausted;
+        disks.is_excused = io.room == FreeSpace::Exhausted && (excuses || has_excuse);
         let free = if raft.is_behind() { io.disk.free_bytes() } else { 0 };
         disks.most_free = if raft.is_behind() { disks.most_free.max(free) } else { 0 };
-        if let Some(leader) = raft.leader().filter(|&leader| is_tight && leader != io.id && io.room >= Room::Full) {
+        if let Some(leader) = raft.leader().filter(|&leader| is_tight && leader != io.id && io.room >= FreeSpace::Full)
+        {
             let bytes = self
                 .state
                 .as_ref()
                 .map_or(leftover_bytes, |it| it.store.scrub().total_bytes + (disks.most_free - free));
-            let report = Message::Room(io.room, bytes, Since(still_deletes));
+            let report = Message::FreeSpace(io.room, bytes, Since(still_deletes));
             raft.send(leader, Body::FullDisk(Box::new(report)));
         }
         let stuck = disks.stuck.take();
         let (true, Ok(state)) = (excuses, &mut self.state) else { return };
         let layout = state.machine.shard().map_or(0, |shard| shard.layout());
-        for follower in disks.followers.iter().filter(|it| it.disk.room == Room::Exhausted) {
+        for follower in disks.followers.iter().filter(|it| it.disk.room == FreeSpace::Exhausted) {
             let retention = state.machine.retention().cloned().unwrap_or_default();
             raft.send(follower.from, Body::FullDisk(Box::new(Message::Excused { retention, layout })));
         }
@@ -183,15 +185,15 @@ impl Executor {
 
     pub fn hear_of_disk(&mut self, io: &mut Io, raft: &mut Consensus, (from, term): (NodeId, u64), message: Message) {
         match message {
-            Message::Room(room, replaceable_bytes, Since(still_deletes)) => {
-                let disk = Fullness { room, is_spent: room == Room::Exhausted && !still_deletes };
+            Message::FreeSpace(room, replaceable_bytes, Since(still_deletes)) => {
+                let disk = Fullness { room, is_spent: room == FreeSpace::Exhausted && !still_deletes };
                 self.disks.followers.retain(|it| it.from != from);
                 self.disks.followers.push(Report { from, disk, replaceable_bytes, until: io.now + ELECTION_TIMEOUT });
             }
             _ if (Some(from), term) != (raft.leader(), raft.term()) => {}
             Message::MakeRoom { layout } => {
                 io.consents.lock().unwrap().give(raft.group);
-                if io.room >= Room::Full && self.may_make_room(io, raft, layout) {
+                if io.room >= FreeSpace::Full && self.may_make_room(io, raft, layout) {
                     io.tell(
                         raft.group,
                         "deletes its store, which is out of date, to make room for a snapshot".to_string(),
@@ -224,7 +226,7 @@ impl Executor {
 
     /// At the word of a leader that speaks for the group's rows under `layout`.
     fn may_make_room(&mut self, io: &Io, raft: &Consensus, layout: Layout) -> bool {
-        let (is_stuck, has_leftovers) = (io.room == Room::Exhausted || raft.is_behind(), self.has_leftovers(raft));
+        let (is_stuck, has_leftovers) = (io.room == FreeSpace::Exhausted || raft.is_behind(), self.has_leftovers(raft));
         let (own, bytes, lasts) = match &mut self.state {
             Ok(state) if is_stuck && state.ties.barrier().is_none() => {
                 let bytes = state.store.scrub().total_bytes;
@@ -248,7 +250,7 @@ impl Executor {
     pub fn lacks_room_for(&self, io: &Io, raft: &Consensus, term: u64, body: &Body) -> bool {
         match body {
             Body::Append { .. } => self.disks.is_excused && term == self.disks.excuse.0,
-            Body::Chunk { .. } => io.room >= Room::Full && raft.group != META,
+            Body::Chunk { .. } => io.room >= FreeSpace::Full && raft.group != META,
             _ => false,
         }
     }
@@ -259,7 +261,7 @@ impl Executor {
     }
 
     /// Of the group, if this replica leads it.
-    pub fn disk_room(&self) -> Room {
+    pub fn disk_room(&self) -> FreeSpace {
         self.disks.fullness.room
     }
 }

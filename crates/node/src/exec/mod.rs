@@ -8,12 +8,12 @@
 
 mod answers;
 mod clock;
+mod flow_control;
 mod forwarded;
-mod front;
 pub(super) mod full_disks;
+mod lock_memory;
 mod notes;
 mod queue;
-mod room;
 mod serve;
 mod split;
 mod state;
@@ -49,14 +49,14 @@ const LOG_SHARE: u64 = 16;
 fn kept_for_absent(io: &Io, state: &State) -> u64 {
     let least = io.tuning.retained_bytes;
     match io.room {
-        Room::Ample => {
+        FreeSpace::Ample => {
             let shards = io.stored.lock().unwrap().iter().filter(|&&group| group != META).count().max(1) as u64;
             let worth = state.store.scrub().total_bytes.saturating_mul(io.tuning.log_for_store);
             let room = least.saturating_mul(CATCH_UP_FACTOR).min(2 * (io.disk.free_bytes() / LOG_SHARE)) / shards;
             let indexed = state.checkpoint_before(state.applied().saturating_sub(io.tuning.retained_entries / shards));
             state.behind_by(worth.min(room)).max(indexed).min(state.behind_by(least))
         }
-        Room::Low if least <= io.disk.free_bytes() / LOG_SHARE => state.behind_by(least),
+        FreeSpace::Low if least <= io.disk.free_bytes() / LOG_SHARE => state.behind_by(least),
         _ => state.checkpointed(),
     }
 }
@@ -69,8 +69,8 @@ pub(super) struct Executor {
     retired: Vec<(u64, StoreId)>,
     clock: LeaseClock,
     forwarded: Forwarded,
-    pub front: front::Front,
-    pub room: room::PeersRoom,
+    pub flow_control: flow_control::FlowControl,
+    pub room: lock_memory::PeersLockMemory,
     disks: full_disks::FullDisks,
     /// Present while Raft leads.
     leader: Option<Leader>,
@@ -84,7 +84,7 @@ impl Executor {
             retired: Vec::new(),
             clock: LeaseClock::resume(io.disk.lease_clock((io.map.cluster, io.id), raft.group)),
             forwarded: Forwarded::default(),
-            front: Default::default(),
+            flow_control: Default::default(),
             room: Default::default(),
             disks: Default::default(),
             leader: None,
@@ -248,7 +248,7 @@ impl Executor {
     }
 
     /// Entries that a majority has are applied even before they are durable here. The store keeps their rows in memory
-    /// until they are: after a crash, a repair may give up whatever this log lacks.
+    /// until they are: after a crash, an unsafe recovery may give up whatever this log lacks.
     pub fn apply(&mut self, io: &mut Io, raft: &mut Consensus) {
         if let Err(error) = self.try_apply(io, raft) {
             self.fail(io, raft, error);
@@ -310,7 +310,7 @@ impl Executor {
         let base = raft.log().base().index;
         let Some(state) = self.opened().filter(|state| state.checkpointed() > base) else { return base };
         let live = raft.followers().iter().filter(|follower| follower.is_live(io.now));
-        let live = live.filter(|follower| io.room == Room::Ample || self.disks.takes_entries(raft, follower));
+        let live = live.filter(|follower| io.room == FreeSpace::Ample || self.disks.takes_entries(raft, follower));
         let needed = live.map(|follower| raft.matched(follower.id).max(base)).min().unwrap_or(u64::MAX);
         let retained = io.tuning.retained_bytes;
         // Only whole checkpoints, or every heartbeat would bring a write.

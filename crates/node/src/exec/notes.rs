@@ -17,9 +17,9 @@ use std::collections::{BTreeMap, VecDeque};
 const KEEP: u64 = 3_000 * MS;
 
 /// Notes may take this much, and more for each transaction of the shard. Beyond that the oldest go.
-const ROOM: usize = 8 << 20;
+const BUDGET: usize = 8 << 20;
 /// Two heartbeats to each of three replicas take three quarters of this. It is half of what the lock table charges.
-const ROOM_FOR_TXN: usize = 256;
+const BUDGET_FOR_TXN: usize = 256;
 
 /// A replica that has stood still reads a coordinator's repeats this close together. They count as one heartbeat.
 const AT_ONCE: u64 = 10 * MS;
@@ -97,7 +97,7 @@ impl Notes {
 
     /// For more than one note, since this takes a pass over all.
     fn make_room(&mut self) {
-        let room = ROOM + self.transactions * ROOM_FOR_TXN;
+        let room = BUDGET + self.transactions * BUDGET_FOR_TXN;
         if self.bytes > room {
             let mut by_age = Vec::from_iter(self.notes.iter().map(|(&id, note)| (note.noted_at, id)));
             by_age.sort_unstable_by(|a, b| b.cmp(a));
@@ -227,7 +227,7 @@ mod tests {
                 let beat = Heartbeat { coordinator: 1, numbers: vec![1; transactions], ..Heartbeat::default() };
                 notes.add(id * 1_000 * MS, call(1, id), beat, None);
                 notes.expire(id * 1_000 * MS, 0, 0);
-                assert!(notes.unsent.len() <= 6 && notes.bytes <= ROOM);
+                assert!(notes.unsent.len() <= 6 && notes.bytes <= BUDGET);
             }
             assert_eq!(calls(&mut notes), [0, 598, 599]);
         }
@@ -250,7 +250,7 @@ mod tests {
 
     #[test]
     fn heartbeats_of_transactions_that_the_shard_lacks_take_little_memory() {
-        assert!(crowd(0).bytes <= ROOM);
+        assert!(crowd(0).bytes <= BUDGET);
     }
 
     #[test]

@@ -235,7 +235,7 @@ impl Executor {
     }
 
     pub fn take_office(&mut self, now: u64, first_entry: u64) {
-        self.front.take_office(now);
+        self.flow_control.take_office(now);
         let (tick_due, answers, queued, newcomers, readers, begun, rations_until) = Default::default();
         let phase = Phase::Starting(first_entry);
         self.leader = Some(Leader { phase, tick_due, answers, queued, newcomers, readers, begun, rations_until });
@@ -266,7 +266,7 @@ impl Executor {
                     raft.test_links(io);
                 }
                 let header = (raft.group, self.term_and_clock(io, raft));
-                let Some(request) = self.front.take(io, from, request, header) else { return };
+                let Some(request) = self.flow_control.take(io, from, request, header) else { return };
                 Work::Call(from, request, layout)
             }
             work => work,
@@ -356,7 +356,7 @@ impl Executor {
 
     fn turn_away(&mut self, io: &mut Io, raft: &Consensus, work: Work) {
         if let Work::Call(from, ..) = work {
-            self.front.turned_away(from);
+            self.flow_control.turned_away(from);
             let leader = raft.leader().filter(|&leader| leader != io.id);
             let response = Response::NotLeader { leader, epoch: io.map.epoch };
             io.reply(from, raft.group, self.term_and_clock(io, raft), response);
@@ -364,7 +364,7 @@ impl Executor {
     }
 
     pub fn disconnected(&mut self, io: &mut Io, raft: &mut Consensus, caller: Caller) {
-        self.front.disconnected(caller);
+        self.flow_control.disconnected(caller);
         self.leader.iter_mut().flat_map(Leader::lines).for_each(|line| line.forget(caller));
         self.with_machine(io, raft, |machine, cx| machine.disconnected(cx, caller));
     }
@@ -376,16 +376,16 @@ impl Executor {
     /// A leader's part of a round, after its input.
     pub fn serve(&mut self, io: &mut Io, raft: &mut Consensus) {
         self.start_serving(io, raft);
-        self.front.serve(io, raft);
+        self.flow_control.serve(io, raft);
         self.take_up_queued(io, raft, |leader| &mut leader.queued, QUEUED_IN_ROUND);
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.phase == Phase::Serving) {
             let (newcomers, readers) = (leader.newcomers.outlook(io.now), leader.readers.outlook(io.now));
             io.admission.lines_waited(newcomers, readers);
-            self.front.line_waited(io.now, newcomers.max(readers));
+            self.flow_control.line_waited(io.now, newcomers.max(readers));
             let (reads, is_idle) = (leader.reads_in_round(io), leader.lines().iter().all(|line| line.is_empty()));
             self.take_up_queued(io, raft, |leader| &mut leader.newcomers, QUEUED_IN_ROUND);
             self.take_up_queued(io, raft, |leader| &mut leader.readers, reads);
-            self.front.refuses(io.now, self.shed(io, raft), is_idle && !io.admission.is_pressed());
+            self.flow_control.refuses(io.now, self.shed(io, raft), is_idle && !io.admission.is_pressed());
         }
         if self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.tick_due)) {
             self.with_machine(io, raft, |machine, cx| machine.tick(cx));
@@ -471,10 +471,10 @@ impl Executor {
                     {
                         io.issued.raise(io.map.cluster, at);
                     }
-                    self.front.reply(io, to, (group, term_and_clock), response)
+                    self.flow_control.reply(io, to, (group, term_and_clock), response)
                 }
                 Output::Witnessed(to, answer) => io.send_for(answer.group, to, Part::Witnessed(answer)),
-                Output::Dropped(call) => self.front.turned_away(call),
+                Output::Dropped(call) => self.flow_control.turned_away(call),
                 Output::Notice(caller, notice) => io.notify(group, caller, notice),
                 Output::Group(to, route, message) => io.send_to_group(sender, to, route, message),
                 Output::Ended { txn, name, lease_ms, reason } => {

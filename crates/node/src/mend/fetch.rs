@@ -162,7 +162,8 @@ impl Fetch {
             }
             match piece.mark.take() {
                 _ if self.since.is_some() || piece.number > 0 => self.take(io.now, piece, wanted),
-                // After a repair the entries of an earlier term may have been given up. And this store may be older still.
+                // After an unsafe recovery the entries of an earlier term may have been given up. And this store may be
+                // older still.
                 Some(mark) if piece.at.term >= raft.risked() && piece.at.index <= state.applied() => {
                     self.stage = Stage::Proving(piece, mark)
                 }

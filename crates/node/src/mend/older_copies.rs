@@ -16,7 +16,7 @@ use leasehold_machine::disk::{Store, StoreId};
 use leasehold_machine::holes::{Batch, Batches};
 use leasehold_machine::range_set::RangeSet;
 use leasehold_machine::rows::{Part, Put, StoreError};
-use leasehold_proto::{GroupId, Room};
+use leasehold_proto::{FreeSpace, GroupId};
 use std::task::{Poll, ready};
 
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl OlderCopies {
             return awaiting.into_iter().for_each(|id| io.stores.release(io, id, group));
         }
         self.kept.retain(|(_, then)| holes != *lost || then.without(&holes).is_empty());
-        if io.room >= Room::Full {
+        if io.room >= FreeSpace::Full {
             return;
         }
         for id in awaiting.into_iter().filter(|id| self.kept.iter().all(|(kept, _)| kept != id)) {

@@ -33,7 +33,7 @@ const LOG_BYTES: usize = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Trailer {
-    /// The group's. A later repair may give up entries that it has applied.
+    /// The group's. A later unsafe recovery may give up entries that it has applied.
     risked: u64,
     entries: VecDeque<Entry>,
 }

@@ -9,7 +9,7 @@ use crate::exec::State;
 use crate::io::Io;
 use crate::raft::Consensus;
 use leasehold_machine::disk::StoreId;
-use leasehold_proto::Room;
+use leasehold_proto::FreeSpace;
 
 #[derive(Default)]
 pub struct Saving {
@@ -22,7 +22,7 @@ impl Saving {
     /// Whether `old` must stay for now. `has_holes`: the store that is to replace it has.
     pub fn holds_up(&mut self, io: &mut Io, raft: &Consensus, old: &mut State, has_holes: bool) -> bool {
         let is_needed = has_holes || raft.store_id().is_some_and(|id| io.stores.has_damaged_heir(io, id));
-        if !is_needed || io.room >= Room::Full {
+        if !is_needed || io.room >= FreeSpace::Full {
             return false;
         }
         let mut begun = Ok(());

@@ -1,9 +1,9 @@
 //! What Raft passes from a parent to the [child](crate::split) of a split.
 //!
-//! A repair may go on from a disk that has missed a whole split. The parent then splits again, and the child is *reborn*. That
-//! log begins in the first term, so it loses to any log of the first birth, and serves only where none is left.
+//! An unsafe recovery may go on from a disk that has missed a whole split. The parent then splits again, and the child
+//! is *reborn*. That log begins in the first term, so it loses to any log of the first birth, and serves only where none is left.
 //!
-//! If the child has moved off that disk's node, it is reborn there as a learner, the *reserve*. In a repair a learner's log can win.
+//! If the child has moved off that disk's node, it is reborn there as a learner, the *reserve*. In one a learner's log can win.
 
 use super::{Consensus, Recovery};
 use crate::io::Io;
@@ -59,7 +59,8 @@ impl Consensus {
         self.recovery.state().max(self.incarnations.disk_since(&founders.incarnations))
     }
 
-    /// For a replica that has just been born. The disks that a repair gave up may remember an earlier child of this number.
+    /// For a replica that has just been born. The disks that an unsafe recovery gave up may remember an earlier child
+    /// of this number.
     pub fn pass_earlier_births(&mut self, io: &mut Io) {
         self.incarnations.pass(self.risked(), &io.wal, &mut io.rng);
         self.stable.changed = true;
@@ -94,10 +95,10 @@ impl Consensus {
     }
 
     /// Before it stands. A reborn child has lost commits, even if none of its disks has shown that.
-    pub(super) fn repair_if_reborn(&mut self, io: &mut Io) {
+    pub(super) fn recover_if_reborn(&mut self, io: &mut Io) {
         let LogEnd { term, index } = self.log_end();
         if term == LogEnd::FOUNDING.term && index > LogEnd::FOUNDING.index && self.risked() == 0 {
-            // That index is past the term of the parent's repair.
+            // That index is past the term of the parent's unsafe recovery.
             self.begin_anew(io, index.max(self.term()));
         }
     }

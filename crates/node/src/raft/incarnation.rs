@@ -65,8 +65,8 @@ impl Incarnations {
         (self.recorded_in, self.accepted) = (wal.next_write(), false);
     }
 
-    /// After the repair that began the term `risked`, passes all that the disks which it gave up can remember of this replica.
-    /// The next WAL write must record that.
+    /// After the unsafe recovery that began the term `risked`, passes all that the disks which it gave up can remember
+    /// of this replica. The next WAL write must record that.
     pub fn pass(&mut self, risked: u64, wal: &Wal, rng: &mut SmallRng) {
         let Incarnation { recovery, start } = self.own;
         if recovery.count < risked {

@@ -16,7 +16,7 @@ pub(super) struct Lag {
 impl Lag {
     pub fn hear(&mut self, now: u64, committed: u64, applied: u64) {
         self.reached = self.current_at(applied);
-        // A repair may have given up the entry that it waits for.
+        // An unsafe recovery may have given up the entry that it waits for.
         if self.awaited.is_none_or(|(index, _)| index <= applied || index > committed) {
             self.awaited = Some((committed, now));
         }
@@ -36,7 +36,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_does_not_wait_for_an_entry_that_a_repair_has_given_up() {
+    fn it_does_not_wait_for_an_entry_that_an_unsafe_recovery_has_given_up() {
         let mut lag = Lag::default();
         lag.hear(0, 100, 10);
         lag.hear(MS, 20, 10);

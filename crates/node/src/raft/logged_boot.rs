@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LoggedBoot {
-    /// Of the replica's map before it first asked. A later repair of the meta group may have lost the boot.
+    /// Of the replica's map before it first asked. A later unsafe recovery of the meta group may have lost the boot.
     epoch: u64,
     /// The answer. Empty while it is awaited.
     pub(super) starts: Known,

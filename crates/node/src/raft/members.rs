@@ -86,8 +86,9 @@ impl Consensus {
         }
     }
 
-    /// A repair's best log may be so old that most of its voters have left the group. No change could ever commit, so the
-    /// replicas of the map take their place. The first leader after a repair logs its members again, so that all agree on them.
+    /// An unsafe recovery's best log may be so old that most of its voters have left the group. No change could ever commit, so the
+    /// replicas of the map take their place. The first leader after an unsafe recovery logs its members again, so that
+    /// all agree on them.
     pub(super) fn replace_departed_voters(&mut self, io: &mut Io) {
         let (old, listed) = (self.members(), io.map.replicas(self.group));
         let remaining = old.voters.iter().filter(|id| listed.contains(id)).count();
@@ -135,7 +136,7 @@ impl Consensus {
         !voters.contains(&io.id) || self.current_move(io).is_some_and(|it| it.from == io.id && voters.contains(&it.to))
     }
 
-    /// A member that the map does not list. A repair can give up the entry that removed it, or the map that added it.
+    /// A member that the map does not list. An unsafe recovery can give up the entry that removed it, or the map that added it.
     fn unlisted(&self, io: &Io) -> Option<NodeId> {
         self.members().all().find(|id| !io.map.replicas(self.group).contains(id))
     }
@@ -159,13 +160,13 @@ impl Consensus {
             && next.map_or(self.unlisted(io).is_none(), |id| id == under_way.to)
     }
 
-    fn has_members_from_before_repair(&self) -> bool {
+    fn has_members_from_before_unsafe_recovery(&self) -> bool {
         self.members().term < self.risked().min(self.term())
     }
 
     pub fn differs_from_map(&self, io: &Io) -> bool {
         let differs = self.missing_voter(io, None).or(self.unlisted(io)).is_some();
-        differs || self.current_move(io).is_some() || self.has_members_from_before_repair()
+        differs || self.current_move(io).is_some() || self.has_members_from_before_unsafe_recovery()
     }
 
     /// Takes the next step towards the map. A node's map may be old, so the members carry the epoch
@@ -197,7 +198,7 @@ impl Consensus {
                 if old.voters.contains(&held.from) {
                     new.voters.retain(|&id| id != held.from);
                     new.learners.push(held.from);
-                } else if !self.has_members_from_before_repair() {
+                } else if !self.has_members_from_before_unsafe_recovery() {
                     let arrived = (self.group, META, Work::Arrived(format::New(held)));
                     return io.unrouted.extend(io.map.has(8).then_some(arrived));
                 }
@@ -217,7 +218,7 @@ impl Consensus {
             {
                 return io.unrouted.push((self.group, META, Work::Moved(done)));
             }
-            (None, _) if self.has_members_from_before_repair() => {}
+            (None, _) if self.has_members_from_before_unsafe_recovery() => {}
             (None, _) => return,
         }
         // A leader transfers the group rather than remove itself, and makes no change that would cost it its majority.

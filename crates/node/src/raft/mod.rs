@@ -144,7 +144,7 @@ pub(super) struct Consensus {
     resigned: (u64, NodeId),
     /// Until then it does not stand without a store.
     aside_until: u64,
-    /// Of a repair that has made it [outdated].
+    /// Of an unsafe recovery that has made it [outdated].
     later_term: u64,
     listed: Listed,
     machines: Machines,
@@ -429,7 +429,8 @@ impl Consensus {
         self.stable.changed = true;
     }
 
-    /// Whether its own store and log already take it to `at`. A commit of that index may be one that a repair has given up.
+    /// Whether its own store and log already take it to `at`. A commit of that index may be one that an unsafe recovery
+    /// has given up.
     pub fn reaches(&self, at: LogEnd) -> bool {
         let base = self.log().base();
         let has_trimmed = at.index < base.index && at.term <= base.term;

@@ -1,12 +1,15 @@
-//! Stops a leader whose history a repair has given up, on the word of somebody outside its group.
+//! Stops a leader whose history an unsafe recovery has given up, on the word of somebody outside its group.
 //!
-//! Invariant: a replica that knows of a later repair does not lead until its own term has leapt too.
+//! Invariant: a replica that knows of a later unsafe recovery does not lead until its own term has leapt too.
 //!
-//! Two disks that were given up are a majority, and cannot tell the repair from a cut. The map [tells them](super::listed), unless the
-//! repair was made before format 8. Then other nodes remember its term, and clients its timestamps. Each of the two hears that as soon as it leads, and then waits for the replica that has the repair.
+//! Two disks that were given up are a majority, and cannot tell the unsafe recovery from a cut. The map [tells
+//! them](super::listed), unless the unsafe recovery was made before format 8. Then other nodes remember its term, and
+//! clients its timestamps. Each of the two hears that as soon as it leads, and then waits for the replica that has the
+//! unsafe recovery.
 //!
-//! A later repair looks the same if a wrong clock has given it the lower term. So an operator can end the wait, with a repair
-//! that leaps past the other. It must not leap by itself: it may be the earlier one, and would then undo the later.
+//! A later unsafe recovery looks the same if a wrong clock has given it the lower term. So an operator can end the
+//! wait, with an unsafe recovery that leaps past the other. It must not leap by itself: it may be the earlier one, and
+//! would then undo the later.
 
 use super::{Consensus, recovery};
 use crate::io::Io;
@@ -29,7 +32,7 @@ impl Consensus {
     }
 
     /// An operator has chosen this history after all.
-    pub(super) fn overrule_later_repair(&mut self, io: &mut Io, unix_micros: u64) {
+    pub(super) fn overrule_later_unsafe_recovery(&mut self, io: &mut Io, unix_micros: u64) {
         io.tell(self.group, "an operator has given up the recovery that went on from another disk");
         let term = recovery::leap(self.term().max(self.last_recovery()), unix_micros, &mut io.rng);
         self.listed.checked.is_foreign = false;

@@ -180,8 +180,8 @@ impl Consensus {
         let same_voters = self.receipts.voters_since(self.members())..=self.members().index;
         let is_unchanged =
             same_voters.contains(&receipt.members) && receipt.holder == self.incarnations.of(self.raft.id);
-        let is_repaired = receipt.log.term < self.risked() || is_leap(receipt.term, self.term());
-        let is_void = receipt.bond.is_some_and(|bond| is_repaired || self.receipts.is_cancelled(giver, bond));
+        let is_given_up = receipt.log.term < self.risked() || is_leap(receipt.term, self.term());
+        let is_void = receipt.bond.is_some_and(|bond| is_given_up || self.receipts.is_cancelled(giver, bond));
         let members = self.members.proposed.last().unwrap_or(self.members()).index;
         (is_unchanged && !is_void && self.has_fixed_voters(giver)).then_some(Receipt { members, ..*receipt })
     }

@@ -22,10 +22,10 @@
 //! An old copy must not count its way past the start that has replaced it. So a replica that restarts before it has caught up
 //! first asks under the incarnation that it had. It begins a new one, and asks again, only once no voter has refused that.
 //!
-//! An operator can end a wait, which begins a *repair*: the group goes on from the best log that answers, a learner's too.
-//! It leaps past every term that the missing disks can have used. So if one comes back, its log loses every election, and
-//! none of its entries passes for one of the new history. The group's machine then makes up for what may be lost, unless
-//! a majority of the disks are there, none of those is known to be bad, and the operator vouches for them.
+//! An operator can end a wait, which begins an *unsafe recovery*: the group goes on from the best log that answers, a
+//! learner's too. It leaps past every term that the missing disks can have used. So if one comes back, its log loses
+//! every election, and none of its entries passes for one of the new history. The group's machine then makes up for
+//! what may be lost, unless a majority of the disks are there, none of those is known to be bad, and the operator vouches for them.
 
 use super::bond::Bonds;
 use super::copied::{self, Folder};
@@ -51,7 +51,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// In a repair, those who can answer get this long to do so.
+/// In an unsafe recovery, those who can answer get this long to do so.
 const LAST_CALL: u64 = 500 * MS;
 
 /// An operator's word gives up no replica that has answered within so many questions, which take 10 s. It may only have stalled.
@@ -60,11 +60,11 @@ const MISSING_AFTER: u64 = 10_000 * MS / HEARTBEAT;
 /// 2026 began then, in microseconds since 1970.
 const EPOCH: u64 = 1_767_225_600_000_000;
 
-/// A repair's term is also at least the microseconds from [`EPOCH`] to the operator's command, up to this. Nothing else
-/// orders two repairs that went on from different disks.
+/// An unsafe recovery's term is also at least the microseconds from [`EPOCH`] to the operator's command, up to this. Nothing else
+/// orders two unsafe recoveries that went on from different disks.
 const LATEST: u64 = 1 << 49;
 
-/// The first term of a repair that an operator has asked for at that time.
+/// The first term of an unsafe recovery that an operator has asked for at that time.
 pub(super) fn leap(term: u64, unix_micros: u64, rng: &mut SmallRng) -> u64 {
     (term + rng.random_range(LEAP..2 * LEAP)).max(unix_micros.saturating_sub(EPOCH).min(LATEST))
 }
@@ -96,7 +96,7 @@ pub(super) struct Recovery {
     consent: Option<Risk>,
     /// When it goes on with the reports that it has.
     give_up_at: Option<u64>,
-    /// It has done so, and begun a repair.
+    /// It has done so, and begun an unsafe recovery.
     gave_up: bool,
     /// The group is the child of a split that has not ended.
     is_splitting: bool,
@@ -209,7 +209,7 @@ impl Recovery {
         self.reports.values().map(|report| report.term).fold(own, u64::max)
     }
 
-    /// What each replica knows of the members, itself too, but for those whose history an earlier repair gave up.
+    /// What each replica knows of the members, itself too, but for those whose history an earlier unsafe recovery gave up.
     fn memberships<'a>(&'a self, own: &Own<'a>) -> impl Iterator<Item = (&'a Members, &'a Vec<Members>)> + use<'a> {
         let best = self.reports.values().map(|report| report.log.term).fold(own.log.term, u64::max);
         let reported = self.reports.values().map(|report| (report.log, &report.members, &report.proposed));
@@ -230,8 +230,8 @@ impl Recovery {
             Some(_) => {
                 let is_reached = receipt.log <= own.log.max(report.log) && receipt.term <= own.term.max(report.term);
                 let mut known = self.memberships(own).flat_map(|(members, proposed)| proposed.iter().chain([members]));
-                let is_repaired = receipt.log.term < self.risked || is_leap(receipt.term, self.highest_term(own.term));
-                is_reached && !is_repaired && known.all(|members| members.index <= receipt.members)
+                let is_given_up = receipt.log.term < self.risked || is_leap(receipt.term, self.highest_term(own.term));
+                is_reached && !is_given_up && known.all(|members| members.index <= receipt.members)
             }
         };
         let receipt = self.reports.values().find_map(|report| report.receipt.filter(|it| fits(it, report)));
@@ -327,7 +327,8 @@ impl Recovery {
     }
 
     fn may_be_intact(&self, disk: RecoveryState, log: LogEnd) -> bool {
-        // Its split has ended without its node, so it has never had a log. Only a repair leaves a replica in the same state.
+        // Its split has ended without its node, so it has never had a log. Only an unsafe recovery leaves a replica in
+        // the same state.
         let is_unborn = disk == RecoveryState::Unproven && self.risked == 0;
         disk != RecoveryState::Bad && (log != LogEnd::default() || is_unborn)
     }
@@ -363,8 +364,8 @@ impl Recovery {
         self.needed_for_a_majority(own).filter(|_| self.is_splitting)
     }
 
-    /// Who says "intact" means to lose nothing, so that word begins no repair. Once every replica has answered, it may join one
-    /// that has begun.
+    /// Who says "intact" means to lose nothing, so that word begins no unsafe recovery. Once every replica has
+    /// answered, it may join one that has begun.
     fn lacks_consent_to_lose(&self, own: &Own, has_begun: bool) -> bool {
         let is_short = self.consent.is_some_and(|risk| risk.intact) && !self.has_most_disks(own);
         is_short && !has_begun || self.needed_for_a_majority(own).is_some()
@@ -379,13 +380,13 @@ impl Recovery {
         let mut best = best_of(&members.voters).unwrap_or_default();
         let is_intact = self.consent.is_some_and(|risk| risk.intact) && self.has_most_disks(own);
         let has_begun = best.max(own.log).term < self.risked;
-        let is_repair = weighed.is_err() && !is_intact || has_begun;
-        if is_repair {
+        let is_unsafe_recovery = weighed.is_err() && !is_intact || has_begun;
+        if is_unsafe_recovery {
             best = best.max(best_of(&members.learners).unwrap_or_default());
         }
         // With several disks lost, the members that it has heard of may be old. Any listed replica may have the best log.
         let all_heard = own.listed.iter().all(|id| *id == own.id || self.reports.contains_key(id));
-        let is_sure = weighed.is_ok() && (all_heard || !is_repair && self.consent.is_none());
+        let is_sure = weighed.is_ok() && (all_heard || !is_unsafe_recovery && self.consent.is_none());
         if let Some(floor) = &mut self.floor {
             *floor = if is_sure { best.min(*floor) } else { *floor };
             return None;
@@ -412,7 +413,7 @@ impl Recovery {
         Some(term)
     }
 
-    /// It forgets the replicas that have gone missing, and begins a repair only if the others' answers are not enough.
+    /// It forgets the replicas that have gone missing, and begins an unsafe recovery only if the others' answers are not enough.
     fn accept_risk(&mut self, risk: Risk) {
         self.reports.retain(|id, _| self.unanswered[id] < MISSING_AFTER);
         (self.consent, self.floor, self.give_up_at, self.gave_up) = (Some(risk), None, None, false);
@@ -528,8 +529,8 @@ impl Consensus {
         self.recovery.risked
     }
 
-    /// Whether a repair has begun, and this log has nothing from after it.
-    pub(super) fn is_before_repair(&self) -> bool {
+    /// Whether an unsafe recovery has begun, and this log has nothing from after it.
+    pub(super) fn is_before_unsafe_recovery(&self) -> bool {
         self.log_end().term < self.risked()
     }
 
@@ -577,7 +578,7 @@ impl Consensus {
 
     /// It goes on asking until there is a leader, since the best log that it heard of may be lost meanwhile.
     pub(super) fn tick_recovery(&mut self, io: &mut Io) {
-        if self.is_before_repair() && self.election.silence(io.now) >= LAST_CALL {
+        if self.is_before_unsafe_recovery() && self.election.silence(io.now) >= LAST_CALL {
             self.replace_departed_voters(io);
         }
         // A report must show that its sender has recorded this incarnation.
@@ -672,14 +673,14 @@ impl Consensus {
     /// Returns whether the replica lacked proof. One that follows a leader needs no help.
     pub fn accept_risk(&mut self, io: &mut Io, risk: Risk) -> bool {
         if self.is_reserve() && !io.map.replicas(self.group).contains(&io.id) {
-            // The voters may only be away. It follows once one of them has begun a repair.
+            // The voters may only be away. It follows once one of them has begun an unsafe recovery.
             return false;
         } else if self.is_foreign() && risk.intact {
             return false;
         }
         let overrules = (self.is_outdated() || self.is_foreign()) && !risk.intact;
         if overrules {
-            self.overrule_later_repair(io, risk.unix_micros);
+            self.overrule_later_unsafe_recovery(io, risk.unix_micros);
         }
         if !self.recovery.is_proven() && self.leader().is_none() {
             io.tell(self.group, "an operator has accepted that commits may be lost");
@@ -784,7 +785,7 @@ mod tests {
         }
     }
 
-    /// For a rebooted replica whose third peer is empty. If `risked`, the second has begun that repair.
+    /// For a rebooted replica whose third peer is empty. If `risked`, the second has begun that unsafe recovery.
     fn goes_on_as_intact(second: (RecoveryState, LogEnd), risked: u64) -> bool {
         let members = Members { index: 1, term: 1, voters: vec![1, 2, 3], ..Members::default() };
         let known = Membership { current: members.clone(), proposed: Vec::new(), recorded_in: 0 };
@@ -820,22 +821,22 @@ mod tests {
 
     /// `status` cannot tell that the peer's empty disk is no intact one, and advises that word.
     #[test]
-    fn a_word_for_intact_disks_joins_a_repair_that_has_begun() {
+    fn a_word_for_intact_disks_joins_an_unsafe_recovery_that_has_begun() {
         assert!(!goes_on_as_intact((RecoveryState::Bad, LogEnd::default()), 0));
         assert!(goes_on_as_intact((RecoveryState::Unproven, LogEnd::default()), LEAP));
     }
 
     #[test]
-    fn a_word_for_intact_disks_begins_no_repair_beside_a_disk_that_is_known_to_be_old() {
+    fn a_word_for_intact_disks_begins_no_unsafe_recovery_beside_a_disk_that_is_known_to_be_old() {
         assert!(!goes_on_as_intact((RecoveryState::Bad, LogEnd { term: 1, index: 5 }), 0), "a repair has begun");
     }
 
     #[test]
     fn the_members_of_a_disk_that_was_given_up_count_for_nothing() {
         let members = |index, voters: &[NodeId]| Members { index, voters: voters.into(), ..Members::default() };
-        let repaired = Membership { current: members(1, &[1, 2, 3]), proposed: Vec::new(), recorded_in: 0 };
+        let recovered = Membership { current: members(1, &[1, 2, 3]), proposed: Vec::new(), recorded_in: 0 };
         let log = LogEnd { term: LEAP, index: 10 };
-        let own = Own { id: 1, term: LEAP, log, members: &repaired, listed: &[1, 2, 3], recovered: Listed::default() };
+        let own = Own { id: 1, term: LEAP, log, members: &recovered, listed: &[1, 2, 3], recovered: Listed::default() };
         let mut recovery = Recovery::new(RecoveryState::Unproven, LEAP, &mut SmallRng::seed_from_u64(1));
         let (log, members) = (LogEnd { term: 5, index: 90 }, members(80, &[3]));
         recovery.hear(

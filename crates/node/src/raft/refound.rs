@@ -30,7 +30,7 @@ impl Consensus {
         (LogEnd { term, index }, Members { index, term, epoch: io.map.epoch, voters, learners: Vec::new() })
     }
 
-    /// Begins the repair of this term. The new log must be installed in the same round.
+    /// Begins the unsafe recovery of this term. The new log must be installed in the same round.
     pub fn begin_anew(&mut self, io: &mut Io, term: u64) {
         self.recovery.raise_risked(term);
         self.incarnations.pass(term, &io.wal, &mut io.rng);

@@ -76,7 +76,7 @@ impl Consensus {
             return;
         }
         if self.may_lead(io) && self.persisted() == self.log_end().index && io.wal.is_synced(self.stable.last_write()) {
-            self.repair_if_reborn(io);
+            self.recover_if_reborn(io);
             let pre = self.election.campaign(io.now, &mut io.rng);
             self.raft.campaign(if pre { CAMPAIGN_PRE_ELECTION } else { CAMPAIGN_ELECTION });
             self.note_role(io);
@@ -198,7 +198,7 @@ impl Consensus {
         if self.is_leader() {
             // Raft would otherwise send every commit index in a message of its own.
             self.raft.pending_conf_index = 0;
-            // After a repair, its log may never reach an earlier leader's.
+            // After an unsafe recovery, its log may never reach an earlier leader's.
             self.leaders_base = 0;
             self.track_members(io);
             self.send_heartbeats(io.now);
@@ -260,9 +260,9 @@ impl Consensus {
         }
         let is_able = self.execution.applied.is_some() && !self.complaints.has_just_yielded(io.now);
         let needed = is_able || self.election.silence(io.now) >= LAST_RESORT && io.now >= self.aside_until;
-        // In a repair a learner's log may be the best. It wins by the voters' votes alone, and then transfers the group.
+        // In one a learner's log may be the best. It wins by the voters' votes alone, and then transfers the group.
         let Members { voters, learners, .. } = self.members();
-        let is_eligible = voters.contains(&io.id) || learners.contains(&io.id) && self.is_before_repair();
+        let is_eligible = voters.contains(&io.id) || learners.contains(&io.id) && self.is_before_unsafe_recovery();
         self.recovery.is_proven() && needed && !io.leaving && is_eligible
     }
 }

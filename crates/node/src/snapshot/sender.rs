@@ -2,7 +2,7 @@
 //!
 //! Invariant: the rows sent hold every write up to the checkpoint sent with them.
 //!
-//! The store reads its rows out as they were at the checkpoint, while writes go on. A repair could give up
+//! The store reads its rows out as they were at the checkpoint, while writes go on. An unsafe recovery could give up
 //! the entries of later ones before the receiver had them. A [`Window`] of
 //! chunks is in flight, and all of a node's snapshots share one throttle. A snapshot that its leader
 //! needs for a majority waits neither for that nor for its turn, since the shard is down meanwhile.

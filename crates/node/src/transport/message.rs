@@ -34,13 +34,14 @@ pub struct PeerMessage {
     pub(super) stamps: Stamps,
     pub(crate) issued: Issued,
     /// Present if the parts are on their way round a link that is down.
-    pub(super) relay: Option<Envelope>,
+    pub(super) relay: Option<RelayHeader>,
     pub(crate) parts: Vec<Part>,
 }
 
 /// The two ends of a message that a helper relays.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Envelope {
+#[serde(rename = "Envelope")]
+pub(super) struct RelayHeader {
     pub from: NodeId,
     pub to: NodeId,
     /// The sender doubts the link, and is not just answering the way it was asked. Only then does the receiver answer this

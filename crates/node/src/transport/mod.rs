@@ -3,7 +3,7 @@
 //!
 //! Invariant: relaying only adds copies. Everything also goes the direct way, so a wrong guess loses nothing.
 //!
-//! There is one way to relay. While [`Links`] has a peer down, what is sent to it also goes in an [`Envelope`] to a few
+//! There is one way to relay. While [`Links`] has a peer down, what is sent to it also goes in an [`RelayHeader`] to a few
 //! helpers, which pass it straight on. The peer answers through the same helper. The helpers are the other replicas of
 //! the group that the message is sent for, so a leader never keeps its majority by nodes outside its group.
 //!
@@ -29,7 +29,7 @@ use leasehold_machine::timing::LINK_TIMEOUT;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Bytes, ClusterMap, Issued, NodeId};
 use links::{Links, Stamps};
-use message::{Body, Envelope, Part, PeerMessage};
+use message::{Body, Part, PeerMessage, RelayHeader};
 use meter::Meter;
 use std::collections::BTreeMap;
 use trials::Trials;
@@ -219,10 +219,10 @@ struct Detour {
 struct Channel {
     reactor: u8,
     links: Links,
-    /// By the next node and the lane, and by what goes on the envelope if it is for another.
+    /// By the next node and the lane, and by what goes on the relay header if it is for another.
     outbox: BTreeMap<(NodeId, Lane, Option<Detour>), Vec<Part>>,
     /// What this node passes on as a helper.
-    passing: Vec<(Lane, Envelope, Vec<Part>)>,
+    passing: Vec<(Lane, RelayHeader, Vec<Part>)>,
     /// Large appends, for the peers that have had or sent any.
     outgoing: BTreeMap<NodeId, pieces::Outgoing>,
     incoming: BTreeMap<NodeId, pieces::Incoming>,
@@ -255,19 +255,19 @@ impl Channel {
         let PeerMessage { from, to, epoch, stamps, relay, mut parts, .. } = message;
         let lane = parts.first().map_or(Lane::Pulse, Part::lane);
         self.links.received(now, from, lane, stamps, parts.iter().any(Part::wants_echo));
-        let Some(envelope) = relay else {
+        let Some(relay_header) = relay else {
             parts.iter_mut().for_each(|part| self.take_piece(now, from, part));
             parts.retain(|part| epoch <= map.epoch || !super::split::outruns_map(part, map));
             return Some(Delivery { from, stamps: Some(stamps), helper: None, parts });
         };
-        if envelope.to == to && envelope.from != to && map.node(envelope.from).is_some() {
-            let helper = envelope.doubted.then_some(from);
+        if relay_header.to == to && relay_header.from != to && map.node(relay_header.from).is_some() {
+            let helper = relay_header.doubted.then_some(from);
             // The epoch is only the helper's.
             parts.retain(|part| !super::split::outruns_map(part, map));
-            return Some(Delivery { from: envelope.from, stamps: Some(envelope.stamps), helper, parts });
+            return Some(Delivery { from: relay_header.from, stamps: Some(relay_header.stamps), helper, parts });
         }
-        if envelope.from == from && map.node(envelope.to).is_some() {
-            self.passing.push((lane, envelope, parts));
+        if relay_header.from == from && map.node(relay_header.to).is_some() {
+            self.passing.push((lane, relay_header, parts));
         }
         None
     }
@@ -328,15 +328,19 @@ impl Channel {
             ));
         };
         while let Some(((next, lane, last), mut parts)) = self.outbox.pop_first() {
-            let relay =
-                last.map(|Detour { to, doubted }| Envelope { from, to, doubted, stamps: self.links.stamps(now, to) });
+            let relay = last.map(|Detour { to, doubted }| RelayHeader {
+                from,
+                to,
+                doubted,
+                stamps: self.links.stamps(now, to),
+            });
             while let Some(rest) = split(&mut parts) {
                 emit(&mut self.links, next, lane, relay, std::mem::replace(&mut parts, rest));
             }
             emit(&mut self.links, next, lane, relay, parts);
         }
-        for (lane, envelope, parts) in self.passing.drain(..) {
-            emit(&mut self.links, envelope.to, lane, Some(envelope), parts);
+        for (lane, relay_header, parts) in self.passing.drain(..) {
+            emit(&mut self.links, relay_header.to, lane, Some(relay_header), parts);
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Messages are drawn through their `Deserialize`, so a new kind or field is covered as soon as it exists.
 
 use super::links::Stamps;
-use super::message::{Envelope, Part, PeerMessage, Work};
+use super::message::{Part, PeerMessage, RelayHeader, Work};
 use leasehold_machine::contract::{Caller, ReplyTo};
 use leasehold_proto::frames::{self, Size};
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_ITEMS, MAX_KEY_BYTES};
@@ -143,7 +143,7 @@ fn assert_taken<T: Serialize + DeserializeOwned + PartialEq>(seed: u64, message:
 
 fn between_nodes(part: Part) -> PeerMessage {
     let (from, to, stamps) = (u64::MAX, u64::MAX, largest::<Stamps>(0));
-    let relay = Some(Envelope { from, to, doubted: true, stamps });
+    let relay = Some(RelayHeader { from, to, doubted: true, stamps });
     let empty = PeerMessage::with_map(from, to, &ClusterMap::default());
     PeerMessage { cluster: u64::MAX, epoch: u64::MAX, stamps, issued: largest(0), relay, parts: vec![part], ..empty }
 }

@@ -4,8 +4,8 @@
 //! a client's call only if its certificate allows it.
 
 use super::PAUSE_BYTES;
-use super::envelopes::{Opened, Opener};
 use super::pairs::Pairs;
+use super::sealed_messages::{Opened, Opener};
 use crate::frames::Limit;
 use crate::intake::Intake;
 use crate::link::Link;
@@ -122,12 +122,12 @@ impl Connection {
                     // It may be made up. The node asks the oracle instead.
                     call.issued = Default::default();
                 }
-                let refusal = match self.open_envelope(id, &call, now, intake, pairs) {
+                let refusal = match self.open_sealed(id, &call, now, intake, pairs) {
                     Some(Opened::Request(request, issued)) => {
                         (call.request, call.issued) = (*request, issued.max(call.issued));
                         None
                     }
-                    Some(Opened::Onward(envelope)) => Some(Response::Errand(envelope.errand(call.group))),
+                    Some(Opened::Onward(sealed_message)) => Some(Response::Errand(sealed_message.errand(call.group))),
                     None => self.link.access().admit(&mut call.request).err().map(|why| Response::Forbidden(New(why))),
                 };
                 if let Some(response) = refusal {
@@ -143,7 +143,7 @@ impl Connection {
         Ok(true)
     }
 
-    fn open_envelope(&self, caller: u64, call: &Call, now: u64, intake: &Intake, pairs: &mut Pairs) -> Option<Opened> {
+    fn open_sealed(&self, caller: u64, call: &Call, now: u64, intake: &Intake, pairs: &mut Pairs) -> Option<Opened> {
         let Request::Sealed(bytes) = &call.request else { return None };
         let (tls, cluster) = (self.link.sealer()?, intake.node.map().map_or(0, |map| map.cluster));
         Opener { tls, pairs, caller, cluster, issued: self.issued, now }.open(call.group, bytes)

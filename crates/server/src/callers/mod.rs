@@ -7,12 +7,12 @@
 //! connections that hold the most are closed.
 
 mod connection;
-mod envelopes;
+mod connection_limits;
 mod greeting;
 mod old_clients;
 mod pairs;
 mod peer_links;
-mod room;
+mod sealed_messages;
 
 use crate::clock::Clock;
 use crate::frames::invalid;
@@ -40,8 +40,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use connection::Connection;
+pub use connection_limits::ConnectionLimits;
 pub use old_clients::OldClients;
-pub use room::Room;
 
 /// Accepted connections have the tokens from this one up, each used once. A token modulo the number of reactors
 /// is the reactor that has the connection.
@@ -216,7 +216,7 @@ impl Callers {
         }
         if let Some(tls) = connection.link.sealer() {
             let cluster = node.map().map_or(0, |map| map.cluster);
-            envelopes::seal(tls, &mut self.pairs, id, cluster, connection.issued, &mut notice);
+            sealed_messages::seal(tls, &mut self.pairs, id, cluster, connection.issued, &mut notice);
         }
         connection.link.push(&notice);
         connection.mark_dirty(id, &mut self.dirty);

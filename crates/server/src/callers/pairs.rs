@@ -21,7 +21,7 @@ const PURPOSE: &[u8] = b"leasehold card";
 const PAUSE_MICROS: u64 = 100_000;
 /// As much as a handshake allows for certificates.
 const MAX_CARD_BYTES: usize = 64 << 10;
-/// A reactor sends back one envelope in this time, on average, and so many at once. Each costs two more calls with a card.
+/// A reactor sends back one sealed message in this time, on average, and so many at once. Each costs two more calls with a card.
 const SEND_BACK_MICROS: u64 = 200;
 const SEND_BACK_AT_ONCE: u64 = 2_048;
 
@@ -88,7 +88,7 @@ impl Pairs {
         Some((*carried.or(self.of_group.get(&group))?, &self.own.as_ref()?.card))
     }
 
-    /// Counts one more envelope as sent back, unless there have been too many. A shard repeats what stays unanswered.
+    /// Counts one more sealed message as sent back, unless there have been too many. A shard repeats what stays unanswered.
     pub fn may_send_back(&mut self, now: u64) -> bool {
         let until = self.sent_back_until.max(now) + SEND_BACK_MICROS;
         let has_room = until <= now + SEND_BACK_AT_ONCE * SEND_BACK_MICROS;

@@ -209,7 +209,7 @@ impl Night {
                 for shard in others {
                     self.open.entry((txn.id.coordinator, shard)).or_default().remove(&id);
                     let carried = match (verdict, locked.get(&shard)) {
-                        (Verdict::Committed(_), votes) => votes.cloned().unwrap_or_default(),
+                        (Verdict::Committed(_), implicit_prepares) => implicit_prepares.cloned().unwrap_or_default(),
                         (_, Some(_)) => Vec::new(),
                         (_, None) => continue,
                     };

@@ -35,7 +35,7 @@ pub(super) fn of_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
 
 /// Tells a restore where rows may be missing.
 pub(super) fn lost(s: &Snapshot) -> Act {
-    let mut lost = s.state.missing.lost(s.state.repairs.ended);
+    let mut lost = s.state.missing.lost(s.state.unsafe_recoveries.ended);
     // One that has given up only verdicts must not pass for one in which any row may be missing.
     if lost.loss == Loss::NONE && s.state.verdicts_erased != Timestamp::NONE {
         lost.loss.ranges = 1;

@@ -29,7 +29,7 @@ pub fn commit<'a>(
         TxnStatus::Open { .. } => {}
         TxnStatus::Overdue => return Err(Until::GraceEnds.into()),
         TxnStatus::Unknown if is_told_by_verdict(s, commit) => {
-            if start_ts < s.state.header.retention.safe_point || s.state.repairs.outdate(start_ts) {
+            if start_ts < s.state.header.retention.safe_point || s.state.unsafe_recoveries.outdate(start_ts) {
                 // The verdict lets its coordinator be sure.
                 verdict::roll_back(s, txn, AbortReason::Requested, start_ts, fx);
                 return Ok(Response::TooOld.into());

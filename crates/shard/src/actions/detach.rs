@@ -52,7 +52,7 @@ pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: 
     counter::keep(s, txn.id, &deltas, fx);
     fx.change(txn.id, Change::Prepare(Prepared { bytes: reserved(txn) + more, ttl_ms }));
     if txn.primary != s.shard {
-        // Its resumers prewrite, so readers need not ask about its votes.
+        // Its resumers prewrite, so readers need not ask about its implicit prepares.
         fx.change(txn.id, Change::Demote);
     }
     Ok(Response::Done.into())

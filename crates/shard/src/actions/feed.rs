@@ -3,8 +3,8 @@
 //! Invariant: an answer leaves out no commit and no write that it speaks for, under this leader or any later one.
 //!
 //! A consumer first asks each primary for its commits. That is a read at a new timestamp: it raises `max_read_ts`, so the
-//! primary's later commits are above it, and no open lock or vote anywhere has a say. It then asks the shards that those
-//! commits wrote for the values. Each first resolves any of them that is still locked there, as for a reader.
+//! primary's later commits are above it, and no open lock or implicit prepare anywhere has a say. It then asks the
+//! shards that those commits wrote for the values. Each first resolves any of them that is still locked there, as for a reader.
 
 use super::layout::shards_under;
 use super::read::await_writers;
@@ -21,11 +21,11 @@ use rustc_hash::FxHashMap;
 const FAR_BEHIND_MICROS: u64 = 500_000;
 
 /// What is left of one reply. Each does something, however small its page.
-struct Room(usize);
+struct ReplyBudget(usize);
 
-impl Room {
-    fn new(asked: u32) -> Room {
-        Room((asked as usize).clamp(1, CHUNK_BYTES))
+impl ReplyBudget {
+    fn new(asked: u32) -> ReplyBudget {
+        ReplyBudget((asked as usize).clamp(1, CHUNK_BYTES))
     }
 
     fn spend(&mut self, cost: usize) {
@@ -115,14 +115,14 @@ pub struct CommitsPage {
     /// The records before that have every commit up to this.
     complete: Timestamp,
     commits: Vec<(Timestamp, TxnId, Vec<GroupId>)>,
-    room: Room,
+    room: ReplyBudget,
 }
 
 impl CommitsPage {
     fn begin(s: &Snapshot, list: &ListCommits, log: ChangeLog, through: Timestamp) -> Act<CommitsPage> {
         // Its parent lists the commits from before its birth.
         let next = seek(s, list.prefetched.as_deref(), log, list.after, s.state.lineage.first_record)?;
-        let room = Room::new(list.page);
+        let room = ReplyBudget::new(list.page);
         Ok(CommitsPage { log, through, next, complete: list.after, commits: Vec::new(), room })
     }
 
@@ -182,7 +182,7 @@ pub struct WritesPage {
     ttls: Vec<(u32, Ttl)>,
     /// Of their keys and values.
     bytes: usize,
-    room: Room,
+    room: ReplyBudget,
 }
 
 impl WritesPage {
@@ -209,7 +209,7 @@ impl WritesPage {
             writes: Vec::new(),
             ttls: Vec::new(),
             bytes: 0,
-            room: Room::new(list.page),
+            room: ReplyBudget::new(list.page),
         })
     }
 

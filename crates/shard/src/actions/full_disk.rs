@@ -4,8 +4,8 @@
 //!
 //! Reads, deletions and resumed holds go on. So do locks, which a deletion may need, unless they are on a row that is
 //! expected absent or on a counter. Those lead only to a write, and a buyer should hear of it before she pays. A lock is no
-//! [vote](super::vote) meanwhile, so no value arrives unasked. Once half the reserve has gone, new resumers cannot write
-//! either. Deletions stop only when the disks could not store them.
+//! [implicit prepare](super::implicit_prepare) meanwhile, so no value arrives unasked. Once half the reserve has gone,
+//! new resumers cannot write either. Deletions stop only when the disks could not store them.
 
 use super::{Snapshot, holder};
 use crate::oracle::Oracle;
@@ -13,7 +13,7 @@ use crate::table::Slot;
 use leasehold_machine::contract::Context;
 use leasehold_proto::*;
 
-/// When the disks became [`Room::Full`], and when [`Room::Exhausted`], as far as this leader knows.
+/// When the disks became [`FreeSpace::Full`], and when [`FreeSpace::Exhausted`], as far as this leader knows.
 #[derive(Default)]
 pub struct Filled([Option<Moment>; 2]);
 
@@ -27,7 +27,7 @@ struct Moment {
 
 impl Filled {
     pub fn tick(&mut self, cx: &Context, oracle: &mut Oracle) {
-        for (moment, level) in self.0.iter_mut().zip([Room::Full, Room::Exhausted]) {
+        for (moment, level) in self.0.iter_mut().zip([FreeSpace::Full, FreeSpace::Exhausted]) {
             let now = || Moment { ticket: Some(oracle.ask()), at: Timestamp(u64::MAX) };
             *moment = (cx.fullness.room >= level).then(|| moment.unwrap_or_else(now));
             // Only this shard may be cut off, while transactions still begin.
@@ -44,7 +44,7 @@ impl Filled {
 }
 
 pub(super) fn refuses(s: &Snapshot, request: &Request, slot: Option<&Slot>) -> bool {
-    if s.cx.fullness.room < Room::Full {
+    if s.cx.fullness.room < FreeSpace::Full {
         return false;
     }
     let holder = holder(slot);
@@ -62,7 +62,7 @@ pub(super) fn refuses(s: &Snapshot, request: &Request, slot: Option<&Slot>) -> b
             let loads = it.packed.iter().flat_map(|packed| packed.rows.iter()).any(|row| row.value.is_some());
             (it.start_ts, loads || adds(&it.writes), s.state.holds.hold_of(it.txn.id).is_some())
         }
-        Request::Prepare(it) => return it.terms.resumes.is_none() || s.cx.fullness.room == Room::Exhausted,
+        Request::Prepare(it) => return it.terms.resumes.is_none() || s.cx.fullness.room == FreeSpace::Exhausted,
         _ => return false,
     };
     // A later lock may have moved its start timestamp up.

@@ -195,7 +195,7 @@ pub fn activity(
         waiters: graph.queues.waiting() as u64,
         hottest: queues.into_iter().take(ROWS_SHOWN).filter_map(|(_, key)| lock_info(graph, key)).collect(),
         handoffs: handoffs.0.iter().map(aged).collect(),
-        loss: leasehold_proto::format::Since(graph.state.missing.loss(graph.state.repairs.ended)),
+        loss: leasehold_proto::format::Since(graph.state.missing.loss(graph.state.unsafe_recoveries.ended)),
         is_replaying: leasehold_proto::format::Since(graph.state.missing.superseded.is_replaying()),
         ..Activity::default()
     }

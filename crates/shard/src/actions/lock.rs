@@ -18,7 +18,8 @@ use super::counter::{self, Claim};
 use super::detach::detaching_resumer;
 use super::verdict::{self, TxnStatus};
 use super::{
-    Act, Effects, Given, NO_MEMORY, OVERLOADED, Outcome, Snapshot, holder, invalid, prelock, read, validate, vote,
+    Act, Effects, Given, NO_MEMORY, OVERLOADED, Outcome, Snapshot, holder, implicit_prepare, invalid, prelock, read,
+    validate,
 };
 use crate::mvcc::versions::Row;
 use crate::table::counters::Share;
@@ -205,7 +206,7 @@ fn begin(
         TxnStatus::Unknown => {
             let open = lock.open.as_ref().ok_or(Response::TooOld)?;
             if verdict::is_too_late_to_open(s, txn.lease_ms, open.reading)
-                || open.reading < s.state.repairs.fenced_at
+                || open.reading < s.state.unsafe_recoveries.fenced_at
                 || s.withdrawn.may_have_refused(txn.id, open.reading, s.cx.now)
             {
                 return Err(Response::Stale.into());
@@ -448,7 +449,7 @@ fn grant<'a>(
     let oldest = opened.or(holder.map(|it| it.oldest)).unwrap_or_else(|| fx.enter(s, txn, since));
     let keys = rows.iter().map(|(index, _)| &lock.keys[*index].0);
     if txn.primary != s.shard {
-        granted.floor = vote::floor(s, holder, granted.start_ts, keys.clone());
+        granted.floor = implicit_prepare::floor(s, holder, granted.start_ts, keys.clone());
     }
     fx.change(txn.id, Change::Grant { seq, start_ts: granted.start_ts, floor: granted.floor, rows: targets });
     let prelocked = fx.prelocks.into_iter().flat_map(Lock::weak_keys);

@@ -13,6 +13,7 @@ mod counter;
 mod detach;
 mod feed;
 pub mod full_disk;
+mod implicit_prepare;
 pub mod inspect;
 pub mod layout;
 pub mod lock;
@@ -26,7 +27,6 @@ pub mod resolve;
 pub mod validate;
 pub mod verdict;
 mod verify;
-mod vote;
 
 use super::mvcc::overlay::View;
 use super::oracle::Oracle;
@@ -256,7 +256,7 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
     }
     if let Request::Lock(Lock { txn, start_ts, open: Some(_), .. }) | Request::Commit(Commit { txn, start_ts, .. }) =
         request
-        && s.state.repairs.outdate(*start_ts)
+        && s.state.unsafe_recoveries.outdate(*start_ts)
         && !matches!(request, Request::Commit(commit) if commit::is_told_by_verdict(s, commit))
         && matches!(verdict::status_of(s, txn.id, slot)?, verdict::TxnStatus::Unknown)
     {

@@ -3,8 +3,8 @@
 //! Invariant: what a read returns at a timestamp stays true.
 //!
 //! The read raises `max_read_ts`, so whatever is prewritten here later commits above it. A value that was
-//! prewritten earlier, or a vote, may still commit below it. If this shard is its primary, the raised `max_read_ts` settles
-//! that too. Otherwise the reader waits for the verdict or
+//! prewritten earlier, or an implicit prepare, may still commit below it. If this shard is its primary, the raised
+//! `max_read_ts` settles that too. Otherwise the reader waits for the verdict or
 //! for the primary's promise to commit above the read. No reader waits out a lease, and none aborts a writer.
 //!
 //! Under the [read ceiling](crate::timestamps) the answer needs no Raft round. It waits only for entries that

@@ -8,7 +8,7 @@
 
 use super::detach::detaching_resumer;
 use super::verdict::is_stand_in;
-use super::{Act, Effects, Snapshot, validate, vote};
+use super::{Act, Effects, Snapshot, implicit_prepare, validate};
 use crate::Result;
 use crate::table::TxnState;
 use crate::table::effect::{Change, List, Target, Values, Write};
@@ -37,7 +37,7 @@ fn release_unlocked(s: &Snapshot, resumer: TxnId, verdict: Verdict, fx: &mut Eff
     }
 }
 
-/// From a coordinator. Without the values of the transaction's votes, the shard must ask the primary.
+/// From a coordinator. Without the values of the transaction's implicit prepares, the shard must ask the primary.
 pub(super) fn request<'a>(
     s: &Snapshot,
     txn: TxnId,
@@ -68,9 +68,9 @@ pub fn brought<'a>(s: &Snapshot, txn: TxnId, fate: &'a Fate, fx: &mut Effects<'a
 /// Whether this verdict is taken from the primary alone, and from no coordinator.
 fn is_doubtful(s: &Snapshot, txn: TxnId, verdict: Verdict) -> bool {
     let Some(holder) = s.state.table.get(txn) else { return false };
-    // The coordinator may have stood still while a repair took the commit back.
-    let may_be_lost = s.state.repairs.fences.contains_key(&holder.txn.primary)
-        && matches!(verdict, Verdict::Committed(at) if s.state.repairs.outdate(at));
+    // The coordinator may have stood still while an unsafe recovery took the commit back.
+    let may_be_lost = s.state.unsafe_recoveries.fences.contains_key(&holder.txn.primary)
+        && matches!(verdict, Verdict::Committed(at) if s.state.unsafe_recoveries.outdate(at));
     // A limited certificate may speak for its hold, but not for a resumer that has none of its limits.
     let ended_with = s.state.holds.decided_with(txn, verdict).or_else(|| detaching_resumer(s, txn));
     let ends_stranger = ended_with.is_some_and(|kin| !txn.speaks_for(kin));
@@ -88,7 +88,7 @@ pub fn from_primary<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a
 
 /// Whether the verdict alone may not say what becomes of the transaction's rows here.
 fn may_lack_values(holder: Option<&TxnState>, verdict: Verdict) -> bool {
-    matches!(verdict, Verdict::Committed(_)) && holder.is_some_and(TxnState::has_votes)
+    matches!(verdict, Verdict::Committed(_)) && holder.is_some_and(TxnState::has_implicit_prepares)
 }
 
 /// Carries out another primary's verdict.
@@ -106,8 +106,9 @@ pub fn resolve<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a [Mut
         let stand_in = Verdict::RolledBack { reason: AbortReason::NeverOpened, floor };
         fx.change(unheard, finish(s, table.get(unheard), stand_in, false, Values::default()));
     }
-    let writes = holder.map(|holder| vote::voted(s, holder, verdict, carried)).unwrap_or_default();
-    // The vote and the verdict are durable, so a reader need not wait for this entry.
+    let writes =
+        holder.map(|holder| implicit_prepare::prepared_writes(s, holder, verdict, carried)).unwrap_or_default();
+    // The implicit prepare and the verdict are durable, so a reader need not wait for this entry.
     fx.certain = if writes.len() == carried.len() { carried } else { &[] };
     fx.change(txn, finish(s, holder, verdict, false, Values { writes, ..Values::default() }));
     release_unlocked(s, txn, verdict, fx);
@@ -118,9 +119,9 @@ pub fn resolve<'a>(s: &Snapshot, txn: TxnId, verdict: Verdict, carried: &'a [Mut
     }
 }
 
-/// In a repair, writes those of a commit's carried values that the rows have not seen. Returns false if earlier locks are
+/// In an unsafe recovery, writes those of a commit's carried values that the rows have not seen. Returns false if earlier locks are
 /// in the way. Their transactions are decided, or about to be, and their writes come first.
-pub fn without_votes<'a>(
+pub fn without_implicit_prepares<'a>(
     s: &Snapshot,
     primary: GroupId,
     txn: TxnId,

@@ -33,16 +33,17 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
         require(start_ts != Timestamp::NONE, "a write needs a start timestamp")?;
         rows(shard, writes)
     };
-    let votes = |shard: GroupId, carried: &[Mutation]| {
-        let are_votes = carried.iter().all(|write| write.held && write.delta.is_none() && !has_tag(&write.key));
-        require(are_votes, "only the values of votes can be carried")?;
-        at_most("votes on a shard", carried.len(), MAX_VOTES)?;
+    let implicit_prepares = |shard: GroupId, carried: &[Mutation]| {
+        let are_implicit_prepares =
+            carried.iter().all(|write| write.held && write.delta.is_none() && !has_tag(&write.key));
+        require(are_implicit_prepares, "only the values of votes can be carried")?;
+        at_most("votes on a shard", carried.len(), MAX_IMPLICIT_PREPARES)?;
         at_most("bytes carried", carried.iter().map(Mutation::bytes).sum(), MAX_CARRIED_BYTES)?;
         rows(shard, carried)
     };
     let brought = |verdict: Verdict, carried: &[Mutation]| {
         require(carried.is_empty() || matches!(verdict, Verdict::Committed(_)), "a rollback carries no values")?;
-        votes(shard, carried)
+        implicit_prepares(shard, carried)
     };
     let is_other = |&other: &GroupId| other != shard && (other as usize) < map.shards.len();
     if let Some(txn) = txn_of(request) {
@@ -81,7 +82,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
             // Their own shards cannot refuse them after the verdict.
             for (other, carried) in &commit.carried {
                 require(is_other(other) && !commit.one_shot, "only the values of votes can be carried")?;
-                votes(*other, carried)?;
+                implicit_prepares(*other, carried)?;
             }
             require(commit.carried.is_sorted_by(|a, b| a.0 < b.0), "carried values must be in the order of shards")?;
             let carried = commit.carried.iter().flat_map(|(_, writes)| writes);

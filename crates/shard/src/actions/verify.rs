@@ -18,7 +18,7 @@ use leasehold_proto::*;
 pub fn verify(s: &Snapshot, call: &Call, verify: &Verify, fx: &mut Effects) -> Act {
     let at = Some(verify.at).filter(|&at| at != Timestamp::NONE).or(call.fresh).ok_or(Until::Timestamp)?;
     // A deletion since then may have been collected.
-    if verify.start_ts < s.state.header.retention.oldest || s.state.repairs.outdate(verify.start_ts) {
+    if verify.start_ts < s.state.header.retention.oldest || s.state.unsafe_recoveries.outdate(verify.start_ts) {
         return Err(Response::TooOld.into());
     }
     fx.read_at = at;

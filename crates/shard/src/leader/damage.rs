@@ -135,7 +135,7 @@ impl Leader {
     }
 
     pub(super) fn reopen(&mut self, cx: &Context, call: &Call, Reopen { loss, at }: Reopen) -> Result {
-        let own = self.state.missing.loss(self.state.repairs.ended);
+        let own = self.state.missing.loss(self.state.unsafe_recoveries.ended);
         if own == Some(loss) {
             self.emit(Effect::Reopen(New(at)));
         }

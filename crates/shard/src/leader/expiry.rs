@@ -143,7 +143,7 @@ impl Leader {
         // No snapshot from before a row was due may miss it.
         let at = self.timestamps.lowest_commit(Timestamp::NONE).filter(|_| self.oracle.is_recent(sweep.began));
         let is_ready = self.state.table.is_indexed() && !self.out.is_behind() && !cx.fullness.is_spent;
-        let Some(at) = at.filter(|_| is_ready && !self.is_under_repair(cx)) else { return Ok(()) };
+        let Some(at) = at.filter(|_| is_ready && !self.is_in_unsafe_recovery(cx)) else { return Ok(()) };
         let (mut step, mut sweep) = (Step::default(), self.expiry.sweep.take().expect("there is one"));
         let read = step.read(&self.snapshot(cx), &sweep);
         let after_last = Position { number: step.last.number + 1, ..step.last };

@@ -13,9 +13,9 @@ mod intake;
 mod next_format;
 mod packed;
 mod prelocks;
-mod repair;
 mod split;
 mod status;
+mod unsafe_recovery;
 
 use super::Result;
 use super::actions::full_disk::Filled;
@@ -84,7 +84,7 @@ pub struct Leader {
     answers: Answers,
     reports: Reports,
     expiry: expiry::Expiry,
-    repair: Option<repair::Repair>,
+    unsafe_recovery: Option<unsafe_recovery::UnsafeRecovery>,
     splitting: split::Splitting,
     handoffs: Handoffs,
     counters: Counters,
@@ -129,7 +129,7 @@ impl Leader {
             answers: Answers::default(),
             reports: Reports::default(),
             expiry: Default::default(),
-            repair: None,
+            unsafe_recovery: None,
             splitting: Default::default(),
             handoffs: Handoffs::default(),
             counters,
@@ -138,7 +138,7 @@ impl Leader {
             damage: Default::default(),
         };
         leader.advance_oracle();
-        leader.tick_repair(cx);
+        leader.tick_unsafe_recovery(cx);
         leader
     }
 
@@ -196,7 +196,7 @@ impl Leader {
             Request::Heartbeat(ref mut beat) => self.heartbeat(cx, from, std::mem::take(beat), cx.now)?,
             Request::Activity => self.out.reply(from, Response::Activity(Box::new(self.activity(cx.now)))),
             // An operator may need to know whose locks it has.
-            _ if self.is_under_repair(cx) && !matches!(call.request, Request::Locks { .. }) => {
+            _ if self.is_in_unsafe_recovery(cx) && !matches!(call.request, Request::Locks { .. }) => {
                 self.out.send_now([Output::Dropped(from)])
             }
             Request::Reopen(reopen) => self.reopen(cx, call, reopen.0)?,
@@ -503,7 +503,7 @@ impl Leader {
     }
 
     pub fn heartbeat(&mut self, cx: &Context, from: ReplyTo, beat: Heartbeat, arrived: LeaseTime) -> Result {
-        if self.is_under_repair(cx) {
+        if self.is_in_unsafe_recovery(cx) {
             return Ok(());
         }
         self.counters.heartbeats += 1;
@@ -582,19 +582,19 @@ impl Leader {
                     self.break_cycle(remedy);
                 }
             }
-            GroupMessage::AskHighest { repair } => {
+            GroupMessage::AskHighest { unsafe_recovery } => {
                 let at = self.timestamps.max_read_ts().max(self.state.header.read_ceiling).max(cx.issued);
                 let highest = GroupMessage::Highest {
                     from: self.id,
-                    repair,
+                    unsafe_recovery,
                     at,
                     epoch: cx.map.epoch,
                     layout: self.state.lineage.layout,
                 };
                 self.out.send(Output::Group(META, Route::Leader, highest));
             }
-            GroupMessage::Fence { from, repair, at } => self.fence(cx, from, repair, at)?,
-            GroupMessage::Fenced { from, repair, layout } => self.fenced(from, repair, layout),
+            GroupMessage::Fence { from, unsafe_recovery, at } => self.fence(cx, from, unsafe_recovery, at)?,
+            GroupMessage::Fenced { from, unsafe_recovery, layout } => self.fenced(from, unsafe_recovery, layout),
             GroupMessage::Highest { .. }
             | GroupMessage::Pins { .. }
             | GroupMessage::AdvanceOracle(_)
@@ -611,7 +611,7 @@ impl Leader {
         } else if ticket >= self.dating_ticket {
             self.log_undated(self.state.header.undated.0.closed_at(at));
         }
-        self.repair.iter_mut().for_each(|repair| repair.oracle_answered(ticket, at));
+        self.unsafe_recovery.iter_mut().for_each(|unsafe_recovery| unsafe_recovery.oracle_answered(ticket, at));
         self.filled.oracle_answered(ticket, at);
         self.questions.errands.oracle_answered(cx.now, courier);
         self.parked.wake_all(Event::Ticket(0)..=Event::Ticket(self.oracle.answer(ticket, courier.is_some())), Some(at));
@@ -656,7 +656,7 @@ impl Leader {
         if !self.leases.in_grace(cx.now) {
             self.parked.wake(Event::GraceEnds);
         }
-        self.tick_repair(cx);
+        self.tick_unsafe_recovery(cx);
         self.questions.follow_map(cx);
         self.withdrawn.tick();
         self.review_prelocks(cx);

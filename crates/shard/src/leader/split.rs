@@ -37,7 +37,7 @@ impl Leader {
         }
         let is_small = self.state.table.totals().memory.total() < QUICK_BYTES;
         // The child commits nothing until the oracle has answered it.
-        let is_quick = is_small && self.oracle.is_prompt(cx.micros) || self.is_under_repair(cx);
+        let is_quick = is_small && self.oracle.is_prompt(cx.micros) || self.is_in_unsafe_recovery(cx);
         if is_quick || cx.micros >= *self.splitting.told_at.get_or_insert(cx.micros) + PATIENCE {
             self.log_split(cx, child, Some(founders));
         }
@@ -64,8 +64,9 @@ impl Leader {
         cx.map.children(self.id, self.state.lineage.layout..layout).next()
     }
 
-    /// A repair may have lost the entries of splits that have ended. Their children are reborn, in case they have no disk left.
-    /// Those of a shard that was abandoned are not, nor is its planned child born, since it has no rows for them.
+    /// An unsafe recovery may have lost the entries of splits that have ended. Their children are reborn, in case they
+    /// have no disk left. Those of a shard that was abandoned are not, nor is its planned child born, since it has no
+    /// rows for them.
     pub(super) fn repeat_lost_splits(&mut self, cx: &Context) {
         let is_abandoned = self.state.verdicts_erased == Timestamp(u64::MAX);
         let layout = if is_abandoned { cx.map.shards.len() as Layout } else { cx.map.layout };

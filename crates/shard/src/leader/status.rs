@@ -39,8 +39,8 @@ impl Leader {
                 self.state.table.prefetch(txns[index..].iter().map(|&(txn, _)| txn));
             }
             let status = match need {
-                Need::Delivery if self.is_under_repair(cx) => continue,
-                // A vote is durable before its commit, so a transaction that is not here has had its verdict.
+                Need::Delivery if self.is_in_unsafe_recovery(cx) => continue,
+                // An implicit prepare is durable before its commit, so a transaction that is not here has had its verdict.
                 Need::Delivery if self.state.table.get(txn).is_some_and(|holder| holder.awaits_verdict()) => {
                     self.suspect(txn, cx.now, None);
                     continue;
@@ -88,8 +88,8 @@ impl Leader {
         has_none
     }
 
-    /// One that has no record commits above `max_read_ts`, if ever. Its votes cannot be demoted, since its opening request
-    /// may be on its way.
+    /// One that has no record commits above `max_read_ts`, if ever. Its implicit prepares cannot be demoted, since its
+    /// opening request may be on its way.
     fn promise(&mut self, cx: &Context, txn: TxnId, at: Timestamp, demote: bool) -> Result<Status> {
         self.timestamps.raise(at);
         Ok(match self.check_txn_status(cx, txn)? {
@@ -121,7 +121,7 @@ impl Leader {
                 Status::Decided(verdict, carried) => {
                     self.act(cx, |s, effects| resolve::from_primary(s, txn, verdict, &carried, effects));
                     if let Verdict::Committed(at) = verdict
-                        && self.is_under_repair(cx)
+                        && self.is_in_unsafe_recovery(cx)
                     {
                         self.salvage(cx, from, txn, at, &carried)?;
                     }

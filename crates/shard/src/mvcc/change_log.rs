@@ -24,7 +24,7 @@ pub struct ChangeLog {
     pub records: u64,
     /// The highest commit timestamp in them.
     pub high: Timestamp,
-    /// Commits up to this are from before a repair, or were applied by a release that kept no change log.
+    /// Commits up to this are from before an unsafe recovery, or were applied by a release that kept no change log.
     pub since: Timestamp,
 }
 

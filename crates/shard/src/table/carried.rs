@@ -1,4 +1,4 @@
-//! The values that commits have carried to their primary for other shards' votes.
+//! The values that commits have carried to their primary for other shards' implicit prepares.
 //!
 //! Invariant: they are kept until their shard has said that its log has the verdict, and go with the verdict until then.
 //!

@@ -1,5 +1,5 @@
 //! A shard's state as bytes: the format, the header, the counters, each transaction followed by its locks,
-//! carried values, the holds that have been resumed, repairs, and the keys that commits held and did not write.
+//! carried values, the holds that have been resumed, unsafe recoveries, and the keys that commits held and did not write.
 //!
 //! Invariant: a checkpoint is of the moment at which it was begun, however much later its pieces are asked for.
 
@@ -7,7 +7,7 @@ use super::effect::Prepared;
 use super::holds::Hold;
 use super::lineage::Lineage;
 use super::missing::Missing;
-use super::state::{Repairs, State};
+use super::state::{State, UnsafeRecoveries};
 use super::unwritten::Unwritten;
 use super::{Lease, RowLock, START, TxnState};
 use crate::Result;
@@ -25,7 +25,8 @@ enum Item<'a, T, L> {
     Carried(GroupId, TxnId, #[serde(with = "serde_bytes")] &'a [u8]),
     Prepared(Prepared),
     Hold(TxnId, Hold),
-    Repairs(Repairs),
+    #[serde(rename = "Repairs")]
+    UnsafeRecoveries(UnsafeRecoveries),
     /// Only in the checkpoints of release 0.3.0, and without effect.
     RepeatsV2(TxnId, u32),
     Unwritten(Unwritten),
@@ -89,7 +90,7 @@ fn pieces(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
     });
     let holds = state.holds.clone().into_items().map(|(txn, hold)| Item::<(), ()>::Hold(txn, hold));
     let last = [
-        Item::Repairs(state.repairs.clone()),
+        Item::UnsafeRecoveries(state.unsafe_recoveries.clone()),
         Item::Unwritten(state.unwritten.clone()),
         Item::VerdictsErased(state.verdicts_erased),
         Item::Lineage(state.lineage.clone().into()),
@@ -145,7 +146,7 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             }
             Item::Hold(txn, hold) => state.holds.insert(txn, hold),
             Item::RepeatsV2(..) => {}
-            Item::Repairs(repairs) => state.repairs = repairs,
+            Item::UnsafeRecoveries(unsafe_recoveries) => state.unsafe_recoveries = unsafe_recoveries,
             Item::Unwritten(unwritten) => state.unwritten = unwritten,
             Item::VerdictsErased(at) => state.verdicts_erased = at,
             Item::Lineage(lineage) => state.lineage = *lineage,

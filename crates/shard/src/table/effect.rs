@@ -48,15 +48,17 @@ pub enum Effect<'a> {
         shard: GroupId,
         txns: Vec<TxnId>,
     },
-    /// For that shard's repair: revokes every lease, and refuses the cursors and start timestamps before `since`.
+    /// For that shard's unsafe recovery: revokes every lease, and refuses the cursors and start timestamps before `since`.
     Fence {
         shard: GroupId,
-        repair: u64,
+        #[serde(rename = "repair")]
+        unsafe_recovery: u64,
         clock: LeaseTime,
         since: Timestamp,
     },
-    /// This shard's repair of that term has ended.
-    Repaired(u64),
+    /// This shard's unsafe recovery of that term has ended.
+    #[serde(rename = "Repaired")]
+    UnsafelyRecovered(u64),
     /// An operator has given up what is lost of this range. It now has only these keys and stored values. At most one in an entry.
     Erase {
         range: Hole,
@@ -111,7 +113,7 @@ pub enum Change<'a> {
     Grant {
         seq: u32,
         start_ts: Timestamp,
-        /// `NONE` unless the locks are votes.
+        /// `NONE` unless the locks are implicit prepares.
         floor: Timestamp,
         #[serde(borrow)]
         rows: List<Target<'a>>,
@@ -135,7 +137,7 @@ pub enum Change<'a> {
         values: Values<'a>,
         keep: u32,
     },
-    /// No commit may use the transaction's votes.
+    /// No commit may use the transaction's implicit prepares.
     Demote,
     /// Adds a part of the coordinator's state to the record. Part zero replaces an earlier detach.
     Save {

@@ -26,7 +26,7 @@ pub struct Held<'a> {
 
 impl Held<'_> {
     pub fn is_in_doubt(&self) -> bool {
-        self.lock.has_intent() || self.lock.is_vote() && !self.holder.demoted
+        self.lock.has_intent() || self.lock.is_implicit_prepare() && !self.holder.demoted
     }
 }
 

@@ -24,7 +24,7 @@ pub struct RowLock {
     pub seq: u32,
     /// The row's commit timestamp, or `NONE` if nothing is stored.
     pub version: Timestamp,
-    /// Unless this is `NONE` the lock is a vote, which a commit at or above it may use.
+    /// Unless this is `NONE` the lock is an implicit prepare, which a commit at or above it may use.
     pub floor: Timestamp,
     pub kind: Kind,
     /// Of its intent.
@@ -64,13 +64,13 @@ impl RowLock {
         self.intent().is_some()
     }
 
-    pub fn is_vote(&self) -> bool {
+    pub fn is_implicit_prepare(&self) -> bool {
         self.floor != Timestamp::NONE
     }
 
     /// Its holder can commit a new value without this shard hearing first.
     pub fn is_in_doubt(&self) -> bool {
-        self.has_intent() || self.is_vote()
+        self.has_intent() || self.is_implicit_prepare()
     }
 
     #[inline]

@@ -50,15 +50,18 @@ impl Missing {
         }
     }
 
-    /// `None` if no row is missing. `repair` is the shard's last.
-    pub fn loss(&self, repair: u64) -> Option<Loss> {
-        (!self.ranges.is_empty()).then_some(Loss { repair, ranges: self.added })
+    /// `None` if no row is missing. `unsafe_recovery` is the shard's last.
+    pub fn loss(&self, unsafe_recovery: u64) -> Option<Loss> {
+        (!self.ranges.is_empty()).then_some(Loss { unsafe_recovery, ranges: self.added })
     }
 
     /// The same, for a restore.
-    pub fn lost(&self, repair: u64) -> Lost {
+    pub fn lost(&self, unsafe_recovery: u64) -> Lost {
         let range = |Hole { part, start, end }| LostRange { is_tagged: part == Part::Tagged, start, end };
-        Lost { loss: Loss { repair, ranges: self.added }, ranges: self.ranges.iter().cloned().map(range).collect() }
+        Lost {
+            loss: Loss { unsafe_recovery, ranges: self.added },
+            ranges: self.ranges.iter().cloned().map(range).collect(),
+        }
     }
 
     pub fn ranges(&self) -> &RangeSet {

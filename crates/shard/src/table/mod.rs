@@ -157,7 +157,7 @@ impl LockTable {
         self.slot_mut(txn)?.lease.as_mut()
     }
 
-    /// This and the next go through the whole table at once. Only a repair needs them.
+    /// This and the next go through the whole table at once. Only an unsafe recovery needs them.
     pub fn revoke_leases(&mut self) {
         for at in 0..self.txns.end() {
             self.txns.get_mut(at).iter_mut().flat_map(|slot| &mut slot.lease).for_each(Lease::revoke);

@@ -11,7 +11,7 @@ use std::ops::Bound;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Keys {
-    /// For scans within one tag, whose keys do not vote.
+    /// For scans within one tag, whose keys are no implicit prepares.
     TaggedIntents,
     /// For other scans: those whose holder may commit a value that the store does not show yet.
     InDoubt,

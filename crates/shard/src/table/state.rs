@@ -50,9 +50,10 @@ pub struct Header {
     pub undated: leasehold_proto::format::Since<8, Stretches>,
 }
 
-/// What has been done about repairs. Each goes by its first term.
+/// What has been done about unsafe recoveries. Each goes by its first term.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Repairs {
+#[serde(rename = "Repairs")]
+pub struct UnsafeRecoveries {
     /// This shard's last that has ended.
     pub ended: u64,
     /// For each shard, the last that has been fenced here.
@@ -63,7 +64,7 @@ pub struct Repairs {
     pub since: Timestamp,
 }
 
-impl Repairs {
+impl UnsafeRecoveries {
     /// Whether a transaction that reads there may no longer begin to lock or write.
     pub fn outdate(&self, start_ts: Timestamp) -> bool {
         start_ts != Timestamp::NONE && start_ts < self.since
@@ -72,7 +73,7 @@ impl Repairs {
 
 pub struct State {
     pub header: Header,
-    pub repairs: Repairs,
+    pub unsafe_recoveries: UnsafeRecoveries,
     /// An operator has given up some verdicts below this.
     pub verdicts_erased: Timestamp,
     /// The floors of stand-in verdicts that are not in the store, where they could hide a lost commit's.
@@ -100,7 +101,7 @@ impl State {
     pub fn new(step_bytes: usize) -> State {
         State {
             header: Header::default(),
-            repairs: Repairs::default(),
+            unsafe_recoveries: UnsafeRecoveries::default(),
             verdicts_erased: Timestamp::NONE,
             barred: Default::default(),
             missing: Missing::default(),
@@ -129,7 +130,7 @@ impl State {
     pub(super) fn with_table(&self, table: LockTable) -> State {
         State {
             header: self.header.clone(),
-            repairs: self.repairs.clone(),
+            unsafe_recoveries: self.unsafe_recoveries.clone(),
             verdicts_erased: self.verdicts_erased,
             barred: self.barred.clone(),
             missing: self.missing.clone(),
@@ -224,14 +225,15 @@ impl State {
             }
             Effect::Delivered { shard, ref txns } => self.carried.remove(shard, txns),
             Effect::ReadCeiling(ceiling) => header.read_ceiling = header.read_ceiling.max(ceiling),
-            Effect::Fence { shard, repair, clock, since } => {
+            Effect::Fence { shard, unsafe_recovery, clock, since } => {
                 header.change_log.since = header.change_log.since.max(since);
-                self.repairs.fences.insert(shard, repair);
-                (self.repairs.fenced_at, self.repairs.since) = (clock, self.repairs.since.max(since));
+                self.unsafe_recoveries.fences.insert(shard, unsafe_recovery);
+                (self.unsafe_recoveries.fenced_at, self.unsafe_recoveries.since) =
+                    (clock, self.unsafe_recoveries.since.max(since));
                 self.table.revoke_leases();
             }
-            Effect::Repaired(repair) => {
-                self.repairs.ended = repair;
+            Effect::UnsafelyRecovered(unsafe_recovery) => {
+                self.unsafe_recoveries.ended = unsafe_recovery;
                 // A shard that was abandoned has every verdict from now on.
                 self.verdicts_erased =
                     self.verdicts_erased.min(header.change_log.since.max(header.retention.safe_point));
@@ -352,15 +354,15 @@ impl State {
             Change::Grant { seq, start_ts, floor, ref rows } => table.edit(id, |edit| {
                 *high = start_ts.max(*high);
                 edit.txn.seq = edit.txn.seq.max(seq);
-                if edit.txn.lowest_vote == Timestamp::NONE {
-                    edit.txn.lowest_vote = floor;
+                if edit.txn.lowest_implicit_prepare == Timestamp::NONE {
+                    edit.txn.lowest_implicit_prepare = floor;
                 }
                 edit.txn.locks.reserve(rows.len());
                 for &row in rows {
                     match row {
                         Target::Held(number) => edit.update(number, |lock| {
                             lock.seq = lock.seq.max(seq);
-                            lock.floor = if lock.is_vote() { lock.floor } else { floor };
+                            lock.floor = if lock.is_implicit_prepare() { lock.floor } else { floor };
                         }),
                         Target::Free(key, version) => {
                             edit.push(RowLock { seq, floor, ..RowLock::new(key, version, Kind::Locked) });

@@ -35,7 +35,7 @@ pub struct Lease {
 }
 
 impl Lease {
-    /// For good, by a repair's fence.
+    /// For good, by an unsafe recovery's fence.
     pub fn revoke(&mut self) {
         (self.deadline, self.limit) = (0, 0);
     }
@@ -71,8 +71,9 @@ pub struct TxnState {
     pub seq: u32,
     /// From its first prewrite: a floor that the coordinator is sure to have heard of.
     pub min_commit: Timestamp,
-    /// The floor of its first vote, or `NONE`.
-    pub lowest_vote: Timestamp,
+    /// The floor of its first implicit prepare, or `NONE`.
+    #[serde(rename = "lowest_vote")]
+    pub lowest_implicit_prepare: Timestamp,
     /// It cannot commit with carried values. The primary logs this, and another shard's leader only remembers it.
     pub demoted: bool,
     /// Only a transaction that takes several steps to clear is still here with its verdict.
@@ -138,7 +139,7 @@ impl TxnState {
             oldest,
             seq: 0,
             min_commit: Timestamp::NONE,
-            lowest_vote: Timestamp::NONE,
+            lowest_implicit_prepare: Timestamp::NONE,
             demoted: false,
             verdict: None,
             counters: CounterKeys::default(),
@@ -187,7 +188,7 @@ impl TxnState {
 
     /// A demotion costs the commit two more rounds, and saves each later reader one. Short transactions are spared it.
     pub fn deserves_demotion(&self, now: LeaseTime) -> bool {
-        self.has_votes() && self.commits_above != Timestamp::NONE && now >= self.since + DEMOTE_AFTER_MS
+        self.has_implicit_prepares() && self.commits_above != Timestamp::NONE && now >= self.since + DEMOTE_AFTER_MS
     }
 
     pub fn detached(&self) -> Option<&Detached> {
@@ -214,8 +215,8 @@ impl TxnState {
     }
 
     /// On a shard other than its primary.
-    pub fn has_votes(&self) -> bool {
-        self.lowest_vote != Timestamp::NONE && !self.demoted
+    pub fn has_implicit_prepares(&self) -> bool {
+        self.lowest_implicit_prepare != Timestamp::NONE && !self.demoted
     }
 
     /// It is undecided, and another shard is its primary.
@@ -229,8 +230,8 @@ impl TxnState {
             Some(Verdict::Committed(committed)) => committed <= at,
             _ => {
                 let by_prewrite = self.min_commit != Timestamp::NONE && self.min_commit <= at;
-                let by_vote = self.has_votes() && self.lowest_vote <= at;
-                self.awaits_verdict() && (by_prewrite || by_vote) && self.commits_above < at
+                let by_implicit_prepare = self.has_implicit_prepares() && self.lowest_implicit_prepare <= at;
+                self.awaits_verdict() && (by_prewrite || by_implicit_prepare) && self.commits_above < at
             }
         }
     }

@@ -56,7 +56,7 @@ impl Rig {
 #[test]
 fn values_that_no_commit_could_have_carried_are_refused() {
     for way in WAYS {
-        let (ann, too_many) = (txn(1, 1), (0..=MAX_VOTES).map(|number| write(format!("seat{number}"), 1)));
+        let (ann, too_many) = (txn(1, 1), (0..=MAX_IMPLICIT_PREPARES).map(|number| write(format!("seat{number}"), 1)));
         let mut rig = Rig::with_holder(ann);
         rig.map.slots[slot(b"elsewhere")] = 1;
         let commit = Verdict::Committed(rig.timestamp());
@@ -131,13 +131,13 @@ fn a_late_copy_of_a_verdict_changes_nothing() {
 }
 
 #[test]
-fn a_commit_from_before_its_primarys_repair_is_taken_only_from_the_primary() {
+fn a_commit_from_before_its_primarys_unsafe_recovery_is_taken_only_from_the_primary() {
     for way in WAYS {
         let ann = txn(1, 1);
         let mut rig = Rig::with_holder(ann);
         let lost = Verdict::Committed(rig.timestamp());
         rig.advance(10);
-        let fence = GroupMessage::Fence { from: 1, repair: 7, at: rig.timestamp() };
+        let fence = GroupMessage::Fence { from: 1, unsafe_recovery: 7, at: rig.timestamp() };
         rig.with(|shard, cx| shard.message(cx, fence)).unwrap();
         rig.send(0, way(ann.id, lost, vec![write(SEAT, 1)]));
         assert_eq!(asked(&rig.advance(100)), [(Route::Leader, ann.id, Need::Verdict)]);

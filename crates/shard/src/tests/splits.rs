@@ -128,7 +128,7 @@ fn a_primary_keeps_each_carried_value_until_the_owner_of_its_key_has_had_it() {
 }
 
 #[test]
-fn a_repair_that_has_lost_a_split_logs_it_again_with_a_birth_that_loses_to_the_first() {
+fn an_unsafe_recovery_that_has_lost_a_split_logs_it_again_with_a_birth_that_loses_to_the_first() {
     let mut rig = Rig::new();
     rig.lock(txn(1, 1), Expect::Any);
     rig.settle();

@@ -31,7 +31,8 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
     let committers = history.txns.iter().filter(|txn| history.committed_at(txn).is_some());
     let committers = committers.filter_map(|txn| Some((txn.family()?, txn))).collect();
     let judge = Judge { history, versions, txns, committers };
-    for denial in history.claims.denials.iter().filter(|it| history.repairs.iter().all(|&(from, _)| it.answered < from))
+    for denial in
+        history.claims.denials.iter().filter(|it| history.unsafe_recoveries.iter().all(|&(from, _)| it.answered < from))
     {
         let txn = &history.txns[denial.txn];
         let (kind, has_cause) = match &denial.what {

@@ -22,7 +22,7 @@ pub fn check(history: &History, findings: &mut Findings) {
             if !holder.writes.contains_key(key) {
                 findings.tally.count("judged: grants after a holder that did not write");
             }
-            if *start_ts < at && !history.is_before_repair(txn.began, *heard) {
+            if *start_ts < at && !history.is_before_unsafe_recovery(txn.began, *heard) {
                 let (reader, holder) = (name(txn), name(holder));
                 let evidence = format!("{reader} was granted {key:?} at {start_ts}, after {holder} committed at {at}");
                 findings.broken(Promise::Snapshots, evidence);

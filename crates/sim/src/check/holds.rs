@@ -214,7 +214,7 @@ impl Hold<'_> {
         }
     }
 
-    /// Only an operator aborts, by name or by a repair, and `max_hold` ends a hold neither sooner nor later than it says.
+    /// Only an operator aborts, by name or by an unsafe recovery, and `max_hold` ends a hold neither sooner nor later than it says.
     fn ends_as_asked(&self, findings: &mut Findings) {
         let Some((verdict, decided)) = self.history.verdict(self.txn) else { return };
         let (id, began, limit) = (self.id, self.txn.began, self.txn.max_hold);
@@ -223,7 +223,7 @@ impl Hold<'_> {
                 findings.tally.count("judged: aborts");
                 let resumers = self.history.resumes_arrived.get(&id).into_iter().flatten().map(|it| it.0);
                 !resumers.chain([id]).any(|id| self.history.aborts_arrived.contains(&id))
-                    && !self.history.is_before_repair(began, decided)
+                    && !self.history.is_before_unsafe_recovery(began, decided)
             }
             Verdict::RolledBack { reason: AbortReason::MaxHold, .. } if self.txn.resumed.is_none() => {
                 findings.tally.count("judged: holds past their limit");

@@ -59,8 +59,9 @@ impl Run<'_> {
         let mut silences = self.timeline.spells(Trouble::Silent(txn.app)).iter();
         // A resumer that never had its answer has owned it from `NEVER`.
         let lapsed = silences.any(|it| it.from.max(owned).saturating_add(lease(txn)) < it.until.min(decided));
-        // A repair that may lose commits ends every transaction. Its shard takes no heartbeats, so one may expire before its fence.
-        let is_doomed = self.history.is_before_repair(txn.began, decided);
+        // An unsafe recovery that may lose commits ends every transaction. Its shard takes no heartbeats, so one may
+        // expire before its fence.
+        let is_doomed = self.history.is_before_unsafe_recovery(txn.began, decided);
         if abandoned || !reached || (expired && (lapsed || is_doomed)) {
             return;
         }

@@ -14,7 +14,7 @@ use crate::time::{Micros, NEVER};
 use leasehold_machine::disk::*;
 use leasehold_machine::holes::LogScrub;
 use leasehold_machine::rows::{Hole, Put, Space, StoreError};
-use leasehold_proto::{Bytes, Format, GroupId, NodeId, Room, format};
+use leasehold_proto::{Bytes, Format, FreeSpace, GroupId, NodeId, format};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -55,7 +55,7 @@ pub struct Medium {
     pub spent: usize,
     pub free_bytes: u64,
     /// One for each fault that has filled it.
-    pub filled: Vec<Room>,
+    pub filled: Vec<FreeSpace>,
     /// What [`Disk::stop`] was given, until the process has gone.
     pub stopped: Option<String>,
     /// Entries that have been read for [`Disk::entries_later`], and when they are handed over.
@@ -373,10 +373,10 @@ impl Disk for MemoryDisk {
         LogScrub { doomed_through, purged_through, ..LogScrub::default() }
     }
 
-    fn room(&mut self) -> Room {
+    fn room(&mut self) -> FreeSpace {
         let medium = self.medium();
-        let filled = medium.filled.iter().copied().chain((medium.spent > 0).then_some(Room::Exhausted));
-        filled.max().unwrap_or(if medium.is_nearly_full { Room::Low } else { Room::Ample })
+        let filled = medium.filled.iter().copied().chain((medium.spent > 0).then_some(FreeSpace::Exhausted));
+        filled.max().unwrap_or(if medium.is_nearly_full { FreeSpace::Low } else { FreeSpace::Ample })
     }
 
     fn can_store_deletions(&self) -> bool {

@@ -43,7 +43,7 @@ use crate::time::MS;
 use crate::world::{Damage, Fault, Filter, Message, Packet, Sickness, Way};
 use leasehold_machine::rows::{Hole, Part, Space};
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Counters, GroupId, Key, NodeId, NodeStatus, Role, Room};
+use leasehold_proto::{Counters, FreeSpace, GroupId, Key, NodeId, NodeStatus, Role};
 use std::collections::BTreeMap;
 
 pub(super) type Counts = BTreeMap<(GroupId, String), u64>;
@@ -109,8 +109,8 @@ impl Story {
                 self.hosts(who).into_iter().for_each(|it| self.world.let_calls_wait(node(it), 1_500 * MS))
             }
             ["overload", who] => self.strike(who, |host| Fault::Overload(node(host))),
-            ["fill", "up", who] => self.strike(who, |host| Fault::FullDisk(node(host), Room::Full)),
-            ["exhaust", who] => self.strike(who, |host| Fault::FullDisk(node(host), Room::Exhausted)),
+            ["fill", "up", who] => self.strike(who, |host| Fault::FullDisk(node(host), FreeSpace::Full)),
+            ["exhaust", who] => self.strike(who, |host| Fault::FullDisk(node(host), FreeSpace::Exhausted)),
             ["use", "up", who] => self.strike(who, |host| Fault::SpentDisk(node(host))),
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
             ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),

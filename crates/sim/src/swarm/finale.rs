@@ -8,7 +8,7 @@ use crate::history::History;
 use crate::time::{MS, Micros, NEVER, SECOND};
 use crate::world::{Damage, Fault};
 use leasehold_coordinator::{Answer, Op, Options};
-use leasehold_proto::{Command, Expect, GroupId, Key, LockInfo, NodeId, ReplicaStatus, Request, Room, Value};
+use leasehold_proto::{Command, Expect, FreeSpace, GroupId, Key, LockInfo, NodeId, ReplicaStatus, Request, Value};
 use std::collections::BTreeMap;
 
 pub(super) type Step<T = ()> = Result<T, String>;
@@ -102,8 +102,8 @@ impl Run {
     fn give_up_lost_ranges(&mut self, before: Audit) -> Step {
         if !self.lost_ranges().is_empty() {
             self.world.findings.tally.count("runs that lost a range to an old store");
-            // As after a repair, a consumer may now be too old.
-            self.world.history.repairs.push((self.world.now, NEVER));
+            // As after an unsafe recovery, a consumer may now be too old.
+            self.world.history.unsafe_recoveries.push((self.world.now, NEVER));
             self.await_that("the lost ranges are given up, and all others mended", 15 * SECOND, |run| {
                 for (shard, range) in run.lost_ranges() {
                     let leader = run.world.leader(shard).expect("it has listed the range");
@@ -197,7 +197,7 @@ impl Run {
                     .nodes()
                     .filter_map(|node| world.status(node))
                     .flat_map(|it| it.replicas)
-                    .all(|it| it.room < Room::Full)
+                    .all(|it| it.room < FreeSpace::Full)
                 && world.newest_map().groups().all(|it| world.leader(it).is_some())
         };
         self.await_that("every replica is a full member", 15 * SECOND, whole).map_err(|evidence| {

@@ -1,7 +1,7 @@
 //! Drives consumers of the change feed as the client library does, and records what they are given.
 //!
 //! `TooOld` is excused only for a consumer without a name, whose cursor is older than the history window, and whom the
-//! meta group has not heard for a whole window. A repair excuses it for those that began before.
+//! meta group has not heard for a whole window. An unsafe recovery excuses it for those that began before.
 
 use super::{Event, Happening, World};
 use crate::check::Promise;
@@ -113,7 +113,7 @@ impl World {
     pub fn mistake_names(&mut self) {
         let has_commit = self.history.txns.iter().any(|txn| self.history.committed_at(txn).is_some());
         let is_owned = |it: &&Consumer| {
-            let is_known = it.kept_until > 0 && !self.history.is_before_repair(it.subscribed, self.now);
+            let is_known = it.kept_until > 0 && !self.history.is_before_unsafe_recovery(it.subscribed, self.now);
             is_known && !it.who.program.0.is_empty() && has_commit && self.leader(META).is_some()
         };
         for name in Vec::from_iter(self.consumers.iter().filter(is_owned).map(|it| it.who.name.clone())) {
@@ -295,7 +295,9 @@ impl World {
             Err(error) => {
                 assert_eq!(error, Error::TooOld);
                 consumer.stage = Stage::Refused(self.history.feeds[consumer.record].through);
-                if self.now < consumer.kept_until && !self.history.is_before_repair(consumer.subscribed, self.now) {
+                if self.now < consumer.kept_until
+                    && !self.history.is_before_unsafe_recovery(consumer.subscribed, self.now)
+                {
                     self.findings.broken(Promise::Feed, format!("{} lost history that was kept", consumer.who.name));
                 }
             }
@@ -325,7 +327,7 @@ impl World {
             (Task::Keep, Stage::Following(following), response) => following.1.answer(response)?,
             (Task::Read, &mut Stage::Refused(at), Response::Timestamp(now)) => {
                 if now.tick() - at.tick() < self.map.history_ms * MS
-                    && !self.history.is_before_repair(*subscribed, self.now)
+                    && !self.history.is_before_unsafe_recovery(*subscribed, self.now)
                 {
                     self.findings.broken(Promise::Feed, format!("{at} was too old for {} before {now}", who.name));
                 }

@@ -5,7 +5,7 @@ use super::{Damage, Sickness, World};
 use crate::net::{Cut, Host, Noise};
 use crate::time::Micros;
 use crate::trouble::{RECOVERY, Spell, Trouble};
-use leasehold_proto::{NodeId, Room, wire::Lane};
+use leasehold_proto::{FreeSpace, NodeId, wire::Lane};
 
 /// Lasts from [`World::inflict`] to [`World::relieve`].
 #[derive(Clone, Debug)]
@@ -34,7 +34,7 @@ pub enum Fault {
     Sick(NodeId, Sickness),
     /// The node refuses new work, which excuses no promise.
     Overload(NodeId),
-    FullDisk(NodeId, Room),
+    FullDisk(NodeId, FreeSpace),
     /// It is exhausted, and has no room even for deletions.
     SpentDisk(NodeId),
     Noise(Noise),
@@ -124,7 +124,7 @@ impl Fault {
             }
             Fault::Overload(_) => vec![Trouble::Overload],
             // It takes no entries, as if it were down.
-            Fault::FullDisk(node, Room::Exhausted) | Fault::SpentDisk(node) => {
+            Fault::FullDisk(node, FreeSpace::Exhausted) | Fault::SpentDisk(node) => {
                 vec![Trouble::FullDisk(node), Trouble::Node(node)]
             }
             Fault::FullDisk(node, _) => vec![Trouble::FullDisk(node)],

@@ -168,7 +168,7 @@ impl World {
 
     pub fn accept_risk(&mut self, node: NodeId, group: Option<GroupId>, intact: bool) {
         let may_lose = !intact || self.is_bad(node);
-        self.history.repairs.extend(may_lose.then_some((self.now, NEVER)));
+        self.history.unsafe_recoveries.extend(may_lose.then_some((self.now, NEVER)));
         self.give_consent(node, group, intact);
     }
 

@@ -420,7 +420,7 @@ impl World {
                 self.timeline.end(Trouble::Node(node), self.now - NEWS + RECOVERY);
             }
             if self.nodes().all(|node| self.is_whole(node)) {
-                self.history.repairs.iter_mut().for_each(|(_, until)| *until = self.now.min(*until));
+                self.history.unsafe_recoveries.iter_mut().for_each(|(_, until)| *until = self.now.min(*until));
             }
         }
     }

@@ -27,7 +27,7 @@ fn restart_without_store(cluster: &mut Cluster, id: NodeId, shard: GroupId) {
     cluster.start(id);
 }
 
-/// After a repair, a commit needs a new timestamp.
+/// After an unsafe recovery, a commit needs a new timestamp.
 fn sell(cluster: &mut Cluster, key: &str) {
     cluster.wait_for(5_000, |cluster| cluster.leader(SHARD).and(cluster.leader(META)).is_some());
     let Some(Response::Timestamp(start_ts)) = cluster.call(1, META, Request::Timestamp) else { panic!() };

@@ -1,7 +1,7 @@
 //! Nodes start on copies of their files, which they tell from the originals.
 
 use crate::cluster::{Cluster, SHARD};
-use crate::repairs::{power_off, sell};
+use crate::unsafe_recoveries::{power_off, sell};
 use leasehold_proto::*;
 use leasehold_sim::disk::Folder;
 use rand::Rng;

@@ -1,7 +1,7 @@
 //! The change feed, when each replica is damaged in another place.
 
 use crate::cluster::{Cluster, SHARD};
-use crate::repairs::sell;
+use crate::unsafe_recoveries::sell;
 use leasehold_coordinator::{Cursor, Feed};
 use leasehold_machine::rows::Space;
 use leasehold_proto::*;

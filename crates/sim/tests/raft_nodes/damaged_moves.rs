@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use crate::last_store::{ask, await_removal, drain, has_copy, is_sound, key, key_on, reads, reads_key};
-use crate::repairs::sell;
+use crate::unsafe_recoveries::sell;
 use leasehold_proto::*;
 
 /// Row 1 is sound only on the node `sound`, and row 2 only on the others. A fourth node has been added.

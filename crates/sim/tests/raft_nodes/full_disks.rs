@@ -8,7 +8,7 @@ use leasehold_proto::*;
 fn it_takes_no_entries_but_collects_its_history_and_later_catches_up() {
     let mut cluster = Cluster::with_history(1, 3, 1, 5_000);
     assert!((0..20).all(|row| cluster.put(1, &format!("row/{row}"))));
-    cluster.host(3).disk.medium().filled.push(Room::Exhausted);
+    cluster.host(3).disk.medium().filled.push(FreeSpace::Exhausted);
     cluster.pass(300);
     let last_index = |cluster: &Cluster, node| cluster.replica(node, SHARD).unwrap().last_index;
     let stopped_at = last_index(&cluster, 3);
@@ -48,7 +48,7 @@ fn write(cluster: &mut Cluster, key: &str, value: Option<Value>) {
 }
 
 fn delete_unseen(cluster: &mut Cluster, keys: Vec<String>, damaged: Option<&str>) {
-    cluster.host(3).disk.medium().filled.push(Room::Exhausted);
+    cluster.host(3).disk.medium().filled.push(FreeSpace::Exhausted);
     cluster.pass(1_000);
     keys.iter().for_each(|key| write(cluster, key, None));
     damaged.inspect(|key| (1..=2).for_each(|id| cluster.host(id).disk.medium().damage_row(SHARD, key)));
@@ -119,8 +119,8 @@ fn a_scrub_before_an_earlier_deletion_does_not_count_for_the_next() {
 #[test]
 fn a_leader_on_a_low_disk_keeps_no_log_for_one_that_has_no_room_for_its_snapshot() {
     let mut cluster = Cluster::new(1);
-    cluster.host(1).disk.medium().filled.push(Room::Low);
-    cluster.host(3).disk.medium().filled.push(Room::Full);
+    cluster.host(1).disk.medium().filled.push(FreeSpace::Low);
+    cluster.host(3).disk.medium().filled.push(FreeSpace::Full);
     cluster.kill(3);
     let first_kept = |cluster: &mut Cluster, name| {
         cluster.pass(1_000);
@@ -141,7 +141,7 @@ fn a_low_disk_keeps_the_log_for_an_absent_follower_while_that_is_little_of_what_
         cluster.tuning.retained_bytes = 128 << 20;
         for id in 1..=3 {
             cluster.kill(id);
-            cluster.host(id).disk.medium().filled.push(Room::Low);
+            cluster.host(id).disk.medium().filled.push(FreeSpace::Low);
             cluster.host(id).disk.medium().free_bytes = free_mib << 20;
             cluster.start(id);
         }
@@ -159,11 +159,11 @@ fn a_low_disk_keeps_the_log_for_an_absent_follower_while_that_is_little_of_what_
 #[test]
 fn it_stands_in_for_a_silent_follower_a_while_before_writes_are_refused() {
     let mut cluster = Cluster::new(1);
-    cluster.host(3).disk.medium().filled.push(Room::Exhausted);
+    cluster.host(3).disk.medium().filled.push(FreeSpace::Exhausted);
     cluster.pass(500);
     cluster.kill(2);
     cluster.pass(1_500);
-    assert_eq!(cluster.replica(1, SHARD).unwrap().room, Room::Ample);
+    assert_eq!(cluster.replica(1, SHARD).unwrap().room, FreeSpace::Ample);
     assert!(cluster.put(1, "seat"));
-    cluster.wait_for(2_000, |cluster| cluster.replica(1, SHARD).unwrap().room == Room::Exhausted);
+    cluster.wait_for(2_000, |cluster| cluster.replica(1, SHARD).unwrap().room == FreeSpace::Exhausted);
 }

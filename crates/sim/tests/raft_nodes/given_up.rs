@@ -1,7 +1,7 @@
-//! Those who have seen a repair stop the disks that it gave up, even where these are a majority.
+//! Those who have seen an unsafe recovery stop the disks that it gave up, even where these are a majority.
 
 use crate::cluster::{Cluster, SHARD};
-use crate::repairs::{RIGHT, accept_risk, await_agreement, count, repaired, return_as_a_stranger, sell};
+use crate::unsafe_recoveries::{RIGHT, accept_risk, await_agreement, count, recovered, return_as_a_stranger, sell};
 use leasehold_proto::*;
 
 /// Before `finalize`, and after it.
@@ -108,7 +108,7 @@ fn nodes_that_start_after_two_given_up_disks_stop_them_at_once() {
     assert_sells_nothing(&mut cluster, &lost);
 }
 
-/// Only the shard's log, on nodes 1 to 3, still shows that the meta group was repaired.
+/// Only the shard's log, on nodes 1 to 3, still shows that the meta group was recovered.
 fn bring_back_two_meta_disks(format: Format) -> (Cluster, [NodeId; 3]) {
     let mut cluster = in_format(format, 6, 6, 1);
     cluster.tuning.dead_after_ms = 300_000;
@@ -129,7 +129,7 @@ fn assert_issues_nothing(cluster: &mut Cluster, via: &[NodeId]) {
 }
 
 #[test]
-fn a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_repair() {
+fn a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_unsafe_recovery() {
     for (format, has_good_disk) in FORMATS.into_iter().flat_map(|format| [(format, true), (format, false)]) {
         let (mut cluster, [good, lost @ ..]) = bring_back_two_meta_disks(format);
         cluster.pass(3_000);
@@ -152,7 +152,7 @@ fn two_given_up_disks_of_the_meta_group_issue_nothing_before_a_shard_has_told_th
 }
 
 #[test]
-fn a_client_that_has_seen_the_repair_stops_two_disks_that_no_other_node_can() {
+fn a_client_that_has_seen_the_unsafe_recovery_stops_two_disks_that_no_other_node_can() {
     for format in FORMATS {
         let mut cluster = in_format(format, 2, 3, 1);
         let [good, lost @ ..] = bring_back_two_disks(&mut cluster, META, &[]);
@@ -162,8 +162,8 @@ fn a_client_that_has_seen_the_repair_stops_two_disks_that_no_other_node_can() {
 }
 
 #[test]
-fn no_repair_begins_by_a_clock_that_the_nodes_own_contradicts() {
-    let mut cluster = repaired(3, 0, 1, RIGHT);
+fn no_unsafe_recovery_begins_by_a_clock_that_the_nodes_own_contradicts() {
+    let mut cluster = recovered(3, 0, 1, RIGHT);
     sell(&mut cluster, "between 0");
     cluster.pass(5_000);
     cluster.tuning.wall_clock = Some(|micros| RIGHT.unwrap_or(0) + micros);
@@ -180,7 +180,7 @@ fn no_repair_begins_by_a_clock_that_the_nodes_own_contradicts() {
             assert!(matches!(&answer, Some(Response::Invalid(why)) if why.contains("clock")), "{answer:?}");
         }
     }
-    // This one is 9 s slow, and so before the first repair.
+    // This one is 9 s slow, and so before the first unsafe recovery.
     accept_risk(&mut cluster, 2, RIGHT.map(|right| right - 9_000_000));
     sell(&mut cluster, "sold 0");
     return_as_a_stranger(&mut cluster, 1);
@@ -188,7 +188,7 @@ fn no_repair_begins_by_a_clock_that_the_nodes_own_contradicts() {
 }
 
 #[test]
-fn a_later_repair_that_wrong_clocks_put_first_serves_nothing_until_it_has_passed_the_other() {
+fn a_later_unsafe_recovery_that_wrong_clocks_put_first_serves_nothing_until_it_has_passed_the_other() {
     for format in FORMATS {
         let mut cluster = in_format(format, 4, 6, 1);
         cluster.tuning.dead_after_ms = 300_000;
@@ -219,8 +219,8 @@ fn a_later_repair_that_wrong_clocks_put_first_serves_nothing_until_it_has_passed
 }
 
 #[test]
-fn the_later_repair_stands_although_both_clocks_are_wrong_and_nobody_saw_the_first() {
-    let mut cluster = repaired(5, 0, 1, RIGHT);
+fn the_later_unsafe_recovery_stands_although_both_clocks_are_wrong_and_nobody_saw_the_first() {
+    let mut cluster = recovered(5, 0, 1, RIGHT);
     sell(&mut cluster, "between 0");
     [1, 2].into_iter().for_each(|id| cluster.kill(id));
     cluster.pass(10);

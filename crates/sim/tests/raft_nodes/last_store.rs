@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use crate::lost_ranges::now;
-use crate::repairs::sell;
+use crate::unsafe_recoveries::sell;
 use leasehold_machine::rows::{Space, verdict_key};
 use leasehold_node::Tuning;
 use leasehold_proto::*;
@@ -13,12 +13,12 @@ pub fn key(row: usize) -> String {
 }
 
 /// The damage is where only a snapshot reads.
-fn repaired(seed: u64) -> Cluster {
-    repaired_with(seed, |disk| disk.damage_row(SHARD, "unread"))
+fn recovered(seed: u64) -> Cluster {
+    recovered_with(seed, |disk| disk.damage_row(SHARD, "unread"))
 }
 
-/// Node 1 has the store, with 100 rows, and the repair has ended.
-fn repaired_with(seed: u64, damage: impl FnOnce(&mut Medium)) -> Cluster {
+/// Node 1 has the store, with 100 rows, and the unsafe recovery has ended.
+fn recovered_with(seed: u64, damage: impl FnOnce(&mut Medium)) -> Cluster {
     let mut cluster = Cluster::new(seed);
     (0..100).for_each(|row| sell(&mut cluster, &key(row)));
     cluster.pass(100);
@@ -31,8 +31,8 @@ fn repaired_with(seed: u64, damage: impl FnOnce(&mut Medium)) -> Cluster {
 }
 
 #[test]
-fn a_repair_ends_and_the_shard_serves_through_restarts() {
-    let mut cluster = repaired(1);
+fn an_unsafe_recovery_ends_and_the_shard_serves_through_restarts() {
+    let mut cluster = recovered(1);
     for (round, id) in (1..).zip([1, 2, 3, 1]) {
         (100 * round..100 * (round + 1)).for_each(|row| sell(&mut cluster, &key(row)));
         cluster.kill(id);
@@ -47,7 +47,7 @@ fn a_repair_ends_and_the_shard_serves_through_restarts() {
 
 #[test]
 fn a_commit_that_only_the_rebuilt_replicas_have_synced_is_kept() {
-    let mut cluster = repaired(2);
+    let mut cluster = recovered(2);
     sell(&mut cluster, "first");
     cluster.host(1).log_stalled = true;
     sell(&mut cluster, "seat");
@@ -62,7 +62,7 @@ fn a_commit_that_only_the_rebuilt_replicas_have_synced_is_kept() {
 
 #[test]
 fn the_damage_is_still_named_after_an_election() {
-    let mut cluster = repaired(6);
+    let mut cluster = recovered(6);
     let term = cluster.replica(1, SHARD).unwrap().term;
     cluster.cuts.extend([(2, 1), (3, 1)]);
     cluster.pass(500);
@@ -74,7 +74,7 @@ fn the_damage_is_still_named_after_an_election() {
 
 #[test]
 fn the_others_are_mended_once_the_damage_has_gone() {
-    let mut cluster = repaired_with(3, |disk| disk.damage_row(SHARD, &key(0)));
+    let mut cluster = recovered_with(3, |disk| disk.damage_row(SHARD, &key(0)));
     sell(&mut cluster, "seat");
     cluster.host(1).disk.medium().heal(SHARD);
     cluster.wait_for(1_000, |cluster| (1..=3).all(|id| cluster.replica(id, SHARD).unwrap().damage.is_none()));
@@ -100,7 +100,7 @@ fn a_sound_store_that_is_away_is_waited_for() {
 
 #[test]
 fn the_sound_rows_of_a_damaged_last_store_are_copied_to_the_other_replicas() {
-    let mut cluster = repaired_with(5, |disk| disk.damage_row(SHARD, &key(7)));
+    let mut cluster = recovered_with(5, |disk| disk.damage_row(SHARD, &key(7)));
     await_copies(&mut cluster);
     sell(&mut cluster, "seat");
     cluster.kill(1);
@@ -110,7 +110,7 @@ fn the_sound_rows_of_a_damaged_last_store_are_copied_to_the_other_replicas() {
 
 #[test]
 fn copied_damage_is_still_named_after_restarts() {
-    let mut cluster = repaired_with(22, |disk| disk.damage_row(SHARD, &key(7)));
+    let mut cluster = recovered_with(22, |disk| disk.damage_row(SHARD, &key(7)));
     await_copies(&mut cluster);
     cluster.pass(1_000);
     (1..=3).for_each(|id| cluster.kill(id));
@@ -136,11 +136,11 @@ fn a_replica_takes_no_damaged_copy_in_place_of_its_own_sound_row() {
     sell(&mut cluster, "seat");
 }
 
-/// Straight after the repair, and once the others have their copies.
+/// Straight after the unsafe recovery, and once the others have their copies.
 #[test]
 fn calls_that_reach_damage_do_not_stop_the_shard() {
-    let last = repaired_with(8, |disk| disk.damage_row(SHARD, &key(7)));
-    let mut copied = repaired_with(9, |disk| disk.damage_row(SHARD, &key(7)));
+    let last = recovered_with(8, |disk| disk.damage_row(SHARD, &key(7)));
+    let mut copied = recovered_with(9, |disk| disk.damage_row(SHARD, &key(7)));
     await_copies(&mut copied);
     for mut cluster in [last, copied] {
         cluster.pass(1_000);
@@ -220,7 +220,7 @@ fn damage_anns_verdict(disk: &mut Medium) {
 #[test]
 fn a_heartbeat_that_reaches_a_damaged_verdict_does_not_stop_the_shard() {
     let answers = |number| {
-        let mut cluster = repaired_with(12, damage_anns_verdict);
+        let mut cluster = recovered_with(12, damage_anns_verdict);
         cluster.pass(1_000);
         cluster.replies.clear();
         let beat = Request::Heartbeat(Heartbeat { coordinator: 9, numbers: vec![number], ..Heartbeat::default() });
@@ -463,7 +463,7 @@ fn lose_two_disks(cluster: &mut Cluster) {
 }
 
 #[test]
-fn a_repair_ends_though_its_fence_reaches_a_damaged_verdict() {
+fn an_unsafe_recovery_ends_though_its_fence_reaches_a_damaged_verdict() {
     let mut cluster = two_shards(17);
     let seat = die_in_commit(&mut cluster, true, damage_anns_verdict_everywhere);
     force_checkpoint(&mut cluster, SHARD);
@@ -472,7 +472,7 @@ fn a_repair_ends_though_its_fence_reaches_a_damaged_verdict() {
 }
 
 #[test]
-fn a_repair_ends_though_a_carried_value_is_for_a_damaged_row() {
+fn an_unsafe_recovery_ends_though_a_carried_value_is_for_a_damaged_row() {
     let mut cluster = two_shards(18);
     let free = key_on(&mut cluster, OTHER, "free");
     let seat = die_in_commit(&mut cluster, true, |_| {});

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, SHARD};
 use crate::given_up::{assert_goes_on_from, assert_sells_nothing, bring_back_two_disks, in_format};
-use crate::repairs::{RIGHT, accept_risk, await_agreement, count, power_off, sell};
+use crate::unsafe_recoveries::{RIGHT, accept_risk, await_agreement, count, power_off, sell};
 use leasehold_proto::*;
 
 /// The shard is on nodes 1 to 3, and the meta group on 4 to 6.

@@ -1,7 +1,7 @@
 //! Folders and clusters that a node cannot tell from the right ones by itself.
 
 use crate::cluster::{Cluster, SHARD};
-use crate::repairs::{power_off, sell};
+use crate::unsafe_recoveries::{power_off, sell};
 use leasehold_node::{Event, Expected};
 use leasehold_proto::{ClusterName, Command, Founding, Response, format::New};
 

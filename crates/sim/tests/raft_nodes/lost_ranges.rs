@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, SHARD};
 use crate::last_store::{ask, is_sound, key, reads};
 use crate::missing_rows::reopen;
-use crate::repairs::{power_off, repaired, sell};
+use crate::unsafe_recoveries::{power_off, recovered, sell};
 use leasehold_machine::disk::StoreId;
 use leasehold_machine::rows::{Hole, Part, Space, verdict_key};
 use leasehold_proto::*;
@@ -404,8 +404,8 @@ fn a_row_whose_last_write_is_lost_with_the_log_is_damaged_and_its_older_copy_is_
 
 #[test]
 fn exhausted_disks_cost_no_row_that_an_absent_replica_can_mend() {
-    assert!(is_mended_after(|cluster, id| cluster.host(id).disk.medium().filled.push(Room::Full)));
-    let exhaust = |cluster: &mut Cluster, id| cluster.host(id).disk.medium().filled.push(Room::Exhausted);
+    assert!(is_mended_after(|cluster, id| cluster.host(id).disk.medium().filled.push(FreeSpace::Full)));
+    let exhaust = |cluster: &mut Cluster, id| cluster.host(id).disk.medium().filled.push(FreeSpace::Exhausted);
     assert!(is_mended_after(exhaust), "the sound copy is lost");
 }
 
@@ -774,7 +774,7 @@ fn a_replica_that_is_too_old_does_not_wait_for_the_log_of_one_that_has_moved_awa
 
 #[test]
 fn a_replica_whose_commits_were_given_up_rejoins_beside_lost_verdicts() {
-    let mut cluster = repaired(19, 0, 500, None);
+    let mut cluster = recovered(19, 0, 500, None);
     (0..200).for_each(|row| sell(&mut cluster, &key(row)));
     damage_verdicts(&mut cluster, &[1, 2], 7);
     (200..600).for_each(|row| sell(&mut cluster, &key(row)));
@@ -846,7 +846,7 @@ fn no_call_waits_for_a_replica_that_has_left_the_group_while_its_move_cannot_end
 }
 
 #[test]
-fn a_repair_keeps_a_store_that_was_never_flushed_and_whose_log_has_the_last_copy() {
+fn an_unsafe_recovery_keeps_a_store_that_was_never_flushed_and_whose_log_has_the_last_copy() {
     let mut cluster = selling(23, 2);
     let leader = cluster.leader(SHARD).unwrap();
     let [other, empty] = [leader % 3 + 1, (leader + 1) % 3 + 1];

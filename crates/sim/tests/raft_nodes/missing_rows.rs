@@ -4,7 +4,7 @@ use crate::abandon::{abandon, with_logs_alone};
 use crate::cluster::{Cluster, SHARD};
 use crate::last_store::{ask, key};
 use crate::lost_ranges::{get, give_up, now, overwrite, selling};
-use crate::repairs::sell;
+use crate::unsafe_recoveries::sell;
 use leasehold_proto::format::New;
 use leasehold_proto::*;
 

@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, SHARD};
 use crate::last_store::{key, reads};
 use crate::lost_ranges::overwrite;
-use crate::repairs::sell;
+use crate::unsafe_recoveries::sell;
 use leasehold_machine::rows::{Hole, Part, Space};
 use leasehold_proto::*;
 use leasehold_sim::disk::Rot;

@@ -57,12 +57,12 @@ fn a_node_hears_as_little_in_a_large_cluster_as_in_a_small_one() {
 
         // Its shard elects a leader, and its replicas are rebuilt elsewhere, which takes several maps.
         cluster.kill(1);
-        let repair = usual(&listen(&mut cluster, nodes, 9_000));
+        let unsafe_recovery = usual(&listen(&mut cluster, nodes, 9_000));
         let map = cluster.node(2).map().unwrap().clone();
         assert!(map.groups().all(|group| !map.replicas(group).contains(&1)));
         assert!((3..=nodes).all(|node| cluster.node(node).map().unwrap().epoch + 1 >= map.epoch));
-        println!("{nodes} nodes, bytes and senders: {idle:?} in 3 s at rest, {repair:?} in 9 s of a repair");
-        [idle, repair]
+        println!("{nodes} nodes, bytes and senders: {idle:?} in 3 s at rest, {unsafe_recovery:?} in 9 s of a repair");
+        [idle, unsafe_recovery]
     });
     // Two others for each of its three groups, the meta group, a node that it asks for timestamps, and a move.
     for ((small_bytes, _), (large_bytes, large_senders)) in small.into_iter().zip(large) {

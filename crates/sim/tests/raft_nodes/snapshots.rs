@@ -1,7 +1,7 @@
 //! How a snapshot travels.
 
 use crate::cluster::{Cluster, SHARD};
-use crate::repairs::sell;
+use crate::unsafe_recoveries::sell;
 use leasehold_proto::{Command, Response, Risk};
 
 /// Each fills a chunk, and so does its verdict with a few others.

@@ -2,7 +2,7 @@
 
 mod damage;
 mod full_disks;
-mod repairs;
+mod unsafe_recoveries;
 
 use crate::cluster::{Cluster, SHARD};
 use leasehold_proto::*;
@@ -337,7 +337,7 @@ fn a_child_that_is_born_again_on_an_old_disk_is_not_trusted() {
 
 #[test]
 fn the_meta_leader_says_for_how_long_a_split_has_been_under_way() {
-    let mut cluster = repairs::patient(5);
+    let mut cluster = unsafe_recoveries::patient(5);
     let splitting_ms = |cluster: &mut Cluster| {
         let leader = cluster.leader(META).unwrap();
         cluster.replica(leader, META).unwrap().activity.splitting_ms.0

@@ -1,4 +1,4 @@
-//! The oracle across repairs and outages, and timestamps that it never issued.
+//! The oracle across unsafe recoveries and outages, and timestamps that it never issued.
 
 use super::cluster::{Cluster, SHARD};
 use leasehold_proto::*;
@@ -26,12 +26,12 @@ fn apart() -> Cluster {
 }
 
 #[test]
-fn a_repaired_oracle_waits_for_every_shard_and_goes_on_above_them() {
+fn a_recovered_oracle_waits_for_every_shard_and_goes_on_above_them() {
     let mut cluster = apart();
-    for repair in ["first", "second"] {
+    for unsafe_recovery in ["first", "second"] {
         cluster.kill(6);
         cluster.pass(5_000);
-        let sold = commit(&mut cluster, 1, repair);
+        let sold = commit(&mut cluster, 1, unsafe_recovery);
         let unused = timestamp(&mut cluster, 1).unwrap();
         cluster.cuts = (1..=3).flat_map(|shard| (4..=6).map(move |meta| (shard, meta))).collect();
         cluster.wipe(4);
@@ -57,7 +57,7 @@ fn a_repaired_oracle_waits_for_every_shard_and_goes_on_above_them() {
 }
 
 #[test]
-fn a_repaired_meta_group_goes_on_from_the_newest_map() {
+fn a_recovered_meta_group_goes_on_from_the_newest_map() {
     let mut cluster = apart();
     cluster.kill(6);
     cluster.pass(1_000);

@@ -5,7 +5,7 @@ use crate::harness::*;
 use leasehold_machine::disk::{Change, Disk, Entry, StoreId};
 use leasehold_machine::retention::Retention;
 use leasehold_machine::rows::{NEWEST, Put, Space};
-use leasehold_proto::{Room, Timestamp};
+use leasehold_proto::{FreeSpace, Timestamp};
 use leasehold_store::Options;
 use std::path::{Path, PathBuf};
 
@@ -48,7 +48,7 @@ fn collects_every_other_row(root: &Path, stores: u32, prefix: &str, value_bytes:
         checkpoint(&mut **store, 7);
     }
     std::fs::write(root.join("ballast"), vec![1; (node.disk.free_bytes() - 12 * MIB) as usize]).unwrap();
-    assert_eq!(node.disk.room(), Room::Exhausted);
+    assert_eq!(node.disk.room(), FreeSpace::Exhausted);
 
     eventually("the deleted rows have gone", || {
         stores.iter_mut().for_each(|store| store.set_retention(&Retention::at(Timestamp(3))));
@@ -66,7 +66,7 @@ fn deletions_are_taken_for_as_long_as_they_can_be_flushed() {
     let mut node = Node::try_open_with(&root, "data", options).unwrap();
     let (mut store, _) = node.open_store().unwrap();
     std::fs::write(root.join("ballast"), vec![1; (node.disk.free_bytes() - 18 * MIB) as usize]).unwrap();
-    assert_eq!((node.disk.room(), node.disk.can_store_deletions()), (Room::Exhausted, true));
+    assert_eq!((node.disk.room(), node.disk.can_store_deletions()), (FreeSpace::Exhausted, true));
     store.write(1, vec![Put { space: Space::Rows, key: "row".into(), value: value(true, 2, &[]) }]);
     checkpoint(&mut *store, 1);
     std::fs::write(root.join("more"), vec![1; 4 * MIB as usize]).unwrap();
@@ -83,7 +83,7 @@ fn a_scrub_ends_on_a_disk_that_has_no_room_at_all() {
     store.write(1, vec![Put { space: Space::Rows, key: "row".into(), value: value(false, 2, b"sold") }]);
     checkpoint(&mut *store, 1);
     std::fs::write(root.join("ballast"), vec![1; (node.disk.free_bytes() - MIB) as usize]).unwrap();
-    assert_eq!(node.disk.room(), Room::Exhausted);
+    assert_eq!(node.disk.room(), FreeSpace::Exhausted);
     store.scrub_now();
     eventually("the pass has ended", || !store.scrub().is_hurried);
 }
@@ -111,7 +111,7 @@ fn the_log_shrinks_although_nothing_more_is_written() {
     }
     let segments = || bytes_in(&root.join("data/log")) / (8 * MIB);
     eventually("it has its spares", || segments() == 6);
-    assert!(node.disk.room() >= Room::Low && store.wants_checkpoint());
+    assert!(node.disk.room() >= FreeSpace::Low && store.wants_checkpoint());
 
     node.write(vec![Change::Trim(STORE.group, 18)]);
     eventually("it has one segment in use, three spares and one to reuse", || segments() == 5);

@@ -114,7 +114,7 @@ fn find_rows(s: &Snapshot, refill: &Progress, found: &mut Vec<(Ttl, Timestamp, B
 impl Leader {
     pub(super) fn chore_step(&mut self, cx: &Context) -> Result {
         let Chores { not_before, entry, .. } = self.expiry.chores;
-        let may_log = cx.fullness.room < Room::Exhausted && !self.is_under_repair(cx);
+        let may_log = cx.fullness.room < FreeSpace::Exhausted && !self.is_in_unsafe_recovery(cx);
         if !may_log || cx.now < not_before || !self.shows_queue_after(entry) || self.out.is_behind() {
             return Ok(());
         }

@@ -1,6 +1,6 @@
 //! Stores lose ranges while their shard splits.
 
-use super::repairs::{patient, sell};
+use super::unsafe_recoveries::{patient, sell};
 use super::*;
 use leasehold_machine::rows::{Hole, Part, Space};
 use leasehold_sim::disk::Rot;

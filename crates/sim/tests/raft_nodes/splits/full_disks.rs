@@ -21,7 +21,7 @@ fn missing_deletions(shards: u32, damaged: Option<GroupId>, has_entry: bool) -> 
     }
     cluster.kill(3);
     await_end(&mut cluster, 1, shards);
-    cluster.host(3).disk.medium().filled.push(Room::Exhausted);
+    cluster.host(3).disk.medium().filled.push(FreeSpace::Exhausted);
     cluster.start(3);
     cluster.pass(2_000);
     let map = map(&mut cluster, 1);

@@ -97,7 +97,7 @@ fn hold_elections(cluster: &mut Cluster, count: usize) {
 }
 
 /// Node 1 has missed some elections and rows. Node 2 is empty, and node 3 is down with all of them.
-pub fn repaired(seed: u64, elections: usize, given_up: usize, clock: Option<u64>) -> Cluster {
+pub fn recovered(seed: u64, elections: usize, given_up: usize, clock: Option<u64>) -> Cluster {
     let mut cluster = Cluster::new(seed);
     sell(&mut cluster, "first 0");
     cluster.pass(100);
@@ -115,7 +115,7 @@ pub fn repaired(seed: u64, elections: usize, given_up: usize, clock: Option<u64>
 
 #[test]
 fn a_disk_that_was_given_up_wins_no_election() {
-    let mut cluster = repaired(1, 6, 1, None);
+    let mut cluster = recovered(1, 6, 1, None);
     sell_many(&mut cluster, "sold", 5);
     power_off(&mut cluster, 1);
     [1, 3].into_iter().for_each(|id| cluster.start(id));
@@ -126,7 +126,7 @@ fn a_disk_that_was_given_up_wins_no_election() {
 #[test]
 fn a_disk_that_was_given_up_is_rebuilt_however_long_the_two_logs_are() {
     for (given_up, sold) in [(3, 10), (10, 3), (3, 300), (300, 3), (300, 200)] {
-        let mut cluster = repaired(2, 0, given_up, None);
+        let mut cluster = recovered(2, 0, given_up, None);
         sell_many(&mut cluster, "sold", sold);
         cluster.start(3);
         await_agreement(&mut cluster, &[1, 2, 3]);
@@ -135,9 +135,9 @@ fn a_disk_that_was_given_up_is_rebuilt_however_long_the_two_logs_are() {
 }
 
 #[test]
-fn the_later_of_two_repairs_from_different_disks_stands() {
+fn the_later_of_two_unsafe_recoveries_from_different_disks_stands() {
     for seed in 0..8 {
-        let mut cluster = repaired(seed, 0, 1, RIGHT);
+        let mut cluster = recovered(seed, 0, 1, RIGHT);
         sell(&mut cluster, "between 0");
         cluster.pass(5_000);
         cluster.kill(1);
@@ -171,7 +171,7 @@ fn what_a_returning_disk_remembers_of_the_emptied_node_stops_nothing() {
 }
 
 #[test]
-fn a_replica_that_needs_no_help_begins_no_repair() {
+fn a_replica_that_needs_no_help_begins_no_unsafe_recovery() {
     let mut cluster = Cluster::new(4);
     sell_many(&mut cluster, "sold", 300);
     cluster.wipe(3);
@@ -231,7 +231,7 @@ fn a_store_keeps_no_rows_that_its_log_never_had() {
 }
 
 #[test]
-fn a_learners_snapshot_has_no_rows_that_a_repair_gives_up() {
+fn a_learners_snapshot_has_no_rows_that_an_unsafe_recovery_gives_up() {
     let cut_off = |id| Vec::from_iter((1..=4).flat_map(|other| [(id, other), (other, id)]));
     // The two logs end alike, so the one that is not cut off wins.
     for loser in [2, 4] {
@@ -261,7 +261,7 @@ fn a_learners_snapshot_has_no_rows_that_a_repair_gives_up() {
 }
 
 #[test]
-fn a_copy_from_a_leader_that_has_yet_to_replay_has_no_rows_that_a_second_repair_gives_up() {
+fn a_copy_from_a_leader_that_has_yet_to_replay_has_no_rows_that_a_second_unsafe_recovery_gives_up() {
     // A restart keeps the rows since the last checkpoint only now and then.
     for seed in 0..16 {
         let mut cluster = Cluster::new(seed);
@@ -289,7 +289,7 @@ fn a_copy_from_a_leader_that_has_yet_to_replay_has_no_rows_that_a_second_repair_
 }
 
 /// Node 3 is down while these are replaced, or has logged the first step and not heard that it committed. The group's other two disks are then lost.
-fn repair_after_missing_the_removal_of(retired: &[NodeId], logs_first_step: bool) {
+fn unsafe_recovery_after_missing_the_removal_of(retired: &[NodeId], logs_first_step: bool) {
     let mut cluster = Cluster::with_nodes(6, 8, 1);
     sell(&mut cluster, "sold 0");
     cluster.pass(100);
@@ -325,13 +325,13 @@ fn repair_after_missing_the_removal_of(retired: &[NodeId], logs_first_step: bool
 
 #[test]
 fn a_voter_whose_removal_was_given_up_is_removed_again() {
-    repair_after_missing_the_removal_of(&[1], false);
+    unsafe_recovery_after_missing_the_removal_of(&[1], false);
 }
 
 #[test]
 fn a_good_disk_whose_fellow_voters_have_all_been_replaced_goes_on() {
-    repair_after_missing_the_removal_of(&[1, 2], false);
-    repair_after_missing_the_removal_of(&[1, 2], true);
+    unsafe_recovery_after_missing_the_removal_of(&[1, 2], false);
+    unsafe_recovery_after_missing_the_removal_of(&[1, 2], true);
 }
 
 #[test]
@@ -506,7 +506,7 @@ fn two_disks_that_were_given_up_are_no_majority_together() {
         cluster.start(id);
     }
     cluster.pass(3_000);
-    // Nobody who has seen the repair is there to tell of it.
+    // Nobody who has seen the unsafe recovery is there to tell of it.
     cluster.issued = Issued::default();
     // But every client has been given the new name, so it takes no map of theirs, and they take no call under its own.
     assert_eq!(told.check_name(None), Err(WrongName::Renamed(told.name())));
@@ -622,7 +622,7 @@ fn vouching_for_a_meta_disk_that_is_known_to_be_old_spares_no_name_and_turns_no_
 
 /// Or `status` would advise a word for intact disks on its peer, which refuses that.
 #[test]
-fn an_empty_disk_is_still_called_so_once_it_has_begun_a_repair() {
+fn an_empty_disk_is_still_called_so_once_it_has_begun_an_unsafe_recovery() {
     let mut cluster = Cluster::with_nodes(17, 6, 1);
     cluster.pass(1_000);
     cluster.kill(4);
@@ -638,7 +638,7 @@ fn an_empty_disk_is_still_called_so_once_it_has_begun_a_repair() {
 }
 
 #[test]
-fn an_old_disk_stays_old_after_a_repair_that_gave_nothing_up() {
+fn an_old_disk_stays_old_after_an_unsafe_recovery_that_gave_nothing_up() {
     // Only node 4 and the true disk of node 5 have the name.
     let mut cluster = Cluster::with_nodes(17, 6, 1);
     cluster.pass(1_000);
@@ -709,8 +709,8 @@ fn a_leader_that_boots_while_it_refills_a_replica_needs_no_operator() {
     assert_eq!(count(&mut cluster, "sold"), 60);
 }
 
-/// Each round loses two disks, repairs, sells, and brings one of the two back.
-fn draw_repairs(seed: u64) {
+/// Each round loses two disks, recovers, sells, and brings one of the two back.
+fn draw_unsafe_recoveries(seed: u64) {
     let mut cluster = Cluster::new(seed);
     let mut nodes = [1, 2, 3];
     for round in 0..3 {
@@ -765,15 +765,15 @@ fn draw_repairs(seed: u64) {
 }
 
 #[test]
-fn nothing_that_is_acknowledged_after_a_drawn_repair_is_lost() {
+fn nothing_that_is_acknowledged_after_a_drawn_unsafe_recovery_is_lost() {
     for seed in 0..40 {
         println!("seed {seed}");
-        draw_repairs(seed);
+        draw_unsafe_recoveries(seed);
     }
 }
 
 #[test]
-fn a_snapshot_that_a_repair_has_ended_is_not_listed_as_kept() {
+fn a_snapshot_that_an_unsafe_recovery_has_ended_is_not_listed_as_kept() {
     let mut cluster = Cluster::new(16);
     sell(&mut cluster, "seat");
     let at = now(&mut cluster);

@@ -4,7 +4,7 @@
 //!
 //! Until every shard's leader has answered, the oracle issues nothing and the map does not change. The leader then has the
 //! highest timestamp and the newest map that survive. Those may be as old as its own disk, so it leaps far past them.
-//! The repair's term grows with the microseconds of the calendar, and so makes up for a disk of any age.
+//! The unsafe recovery's term grows with the microseconds of the calendar, and so makes up for a disk of any age.
 
 use leasehold_machine::contract::{Context, GroupMessage, Output};
 use leasehold_machine::roll_call::RollCall;
@@ -15,14 +15,14 @@ const LEAP_MICROS: u64 = 7 * 86_400_000_000;
 const LEAP_EPOCHS: u64 = 1 << 20;
 const LEAP_NODES: u64 = 1 << 12;
 
-pub struct Repair {
+pub struct UnsafeRecovery {
     shards: RollCall,
     highest: Timestamp,
 }
 
-impl Repair {
-    pub fn new(term: u64, layout: Layout) -> Repair {
-        Repair { shards: RollCall::new(term, layout), highest: Timestamp::NONE }
+impl UnsafeRecovery {
+    pub fn new(term: u64, layout: Layout) -> UnsafeRecovery {
+        UnsafeRecovery { shards: RollCall::new(term, layout), highest: Timestamp::NONE }
     }
 
     pub fn term(&self) -> u64 {
@@ -30,7 +30,7 @@ impl Repair {
     }
 
     pub fn ask(&mut self, micros: u64) -> Vec<Output> {
-        self.shards.ask(micros, GroupMessage::AskHighest { repair: self.term() })
+        self.shards.ask(micros, GroupMessage::AskHighest { unsafe_recovery: self.term() })
     }
 
     /// After the last answer, returns the timestamp to go on above.
@@ -48,14 +48,14 @@ impl Repair {
     }
 }
 
-/// Whether only a repair explains that the cluster has `issued` a timestamp so far beyond the oracle's own.
+/// Whether only an unsafe recovery explains that the cluster has `issued` a timestamp so far beyond the oracle's own.
 pub fn has_leapt(own: Timestamp, issued: Timestamp) -> bool {
     issued.tick().saturating_sub(own.tick()) >= LEAP_MICROS / 2
 }
 
-/// Of the recovery under way. `repaired` is the term of the last that has ended.
-pub fn kind(cx: &Context, repaired: u64) -> RecoveryKind {
-    match cx.risked > repaired {
+/// Of the recovery under way. `recovered` is the term of the last that has ended.
+pub fn kind(cx: &Context, recovered: u64) -> RecoveryKind {
+    match cx.risked > recovered {
         true if cx.may_have_rivals => RecoveryKind::Renaming,
         true => RecoveryKind::Unsafe,
         false => RecoveryKind::Intact,
@@ -70,7 +70,7 @@ pub fn list(map: &mut ClusterMap, recovered: Recovered, last: u64) {
     }
 }
 
-/// Once the repair of this term has ended. Any sooner, an old map would beat the survivors' newer one.
+/// Once the unsafe recovery of this term has ended. Any sooner, an old map would beat the survivors' newer one.
 pub fn leap(map: &mut ClusterMap, term: u64, kind: RecoveryKind) {
     if map.has(8) {
         map.recoveries.0.push(Recovered { group: META, term, kind });

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// Of a node's disk. A shard's is that of the best majority of its replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Room {
+#[serde(rename = "Room", rename_all = "snake_case")]
+pub enum FreeSpace {
     #[default]
     Ample,
     /// Log that is kept only for an absent peer is given up.

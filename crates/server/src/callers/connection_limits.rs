@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 /// The connections that one reactor dials to another node: one for each lane.
 const LANES: usize = 4;
 
-pub struct Room {
+pub struct ConnectionLimits {
     limit: usize,
     per_peer: usize,
     clients: usize,
@@ -20,9 +20,9 @@ pub struct Room {
     strangers: BTreeSet<u64>,
 }
 
-impl Room {
-    pub fn new(limit: usize, reactors: usize) -> Room {
-        Room { limit, per_peer: LANES * reactors, clients: 0, peers: 0, strangers: BTreeSet::new() }
+impl ConnectionLimits {
+    pub fn new(limit: usize, reactors: usize) -> ConnectionLimits {
+        ConnectionLimits { limit, per_peer: LANES * reactors, clients: 0, peers: 0, strangers: BTreeSet::new() }
     }
 
     /// Counts a new connection. Returns the one that must close to make way for it.
@@ -71,8 +71,8 @@ mod tests {
 
     #[test]
     fn each_kind_has_room_that_the_kinds_before_it_cannot_fill() {
-        let (mut room, mut ids) = (Room::new(128, 1), 0..);
-        let mut fill = |room: &mut Room, purpose| {
+        let (mut room, mut ids) = (ConnectionLimits::new(128, 1), 0..);
+        let mut fill = |room: &mut ConnectionLimits, purpose| {
             let seated = |&id: &u64| room.enter(id).is_none() && room.seat_client(id, purpose, 3);
             ids.by_ref().take_while(seated).count()
         };

@@ -8,9 +8,9 @@ const CURRENT: u64 = 2_000 * MS;
 
 /// Each with its bytes, and the time until which they count.
 #[derive(Default)]
-pub(crate) struct PeersRoom(Vec<(NodeId, usize, u64)>);
+pub(crate) struct PeersLockMemory(Vec<(NodeId, usize, u64)>);
 
-impl PeersRoom {
+impl PeersLockMemory {
     pub fn hear(&mut self, now: u64, from: NodeId, bytes: usize) {
         self.0.retain(|&(node, _, until)| node != from && now < until);
         self.0.push((from, bytes, now + CURRENT));

@@ -12,7 +12,7 @@
 //! Before all that the map must [list](Recoveries) the recovery, so that nobody who serves it works with the disks that it gave up.
 //!
 //! If a split is planned, it may have been among those entries, and all its child's log with it. So the shard splits before it
-//! asks anybody, and the child is born under the same repair.
+//! asks anybody, and the child is born in the same unsafe recovery.
 
 use super::Leader;
 use crate::Result;
@@ -29,42 +29,44 @@ use leasehold_proto::*;
 /// The commits whose values a primary hands over each time that it is asked.
 const HANDED_OVER: usize = 1_024;
 
-pub struct Repair {
+pub struct UnsafeRecovery {
     primaries: RollCall,
     /// For a timestamp above all that the lost entries had, and then that timestamp.
     ticket: u64,
     at: Option<Timestamp>,
 }
 
-impl Repair {
+impl UnsafeRecovery {
     pub fn oracle_answered(&mut self, ticket: u64, at: Timestamp) {
         self.at = self.at.or((ticket >= self.ticket).then_some(at));
     }
 }
 
 impl Leader {
-    pub(super) fn is_under_repair(&self, cx: &Context) -> bool {
-        cx.risked > self.state.repairs.ended
+    pub(super) fn is_in_unsafe_recovery(&self, cx: &Context) -> bool {
+        cx.risked > self.state.unsafe_recoveries.ended
     }
 
     /// For the operator.
     pub fn waiting(&self) -> Option<String> {
-        let Repair { primaries, at, .. } = self.repair.as_ref()?;
+        let UnsafeRecovery { primaries, at, .. } = self.unsafe_recovery.as_ref()?;
         let awaited = at.map_or("the meta group".into(), |_| primaries.awaited());
         Some(format!("after accept-risk it serves nothing until every shard has a leader; it waits for {awaited}"))
     }
 
-    pub(super) fn tick_repair(&mut self, cx: &Context) {
-        if self.is_under_repair(cx) {
+    pub(super) fn tick_unsafe_recovery(&mut self, cx: &Context) {
+        if self.is_in_unsafe_recovery(cx) {
             self.repeat_lost_splits(cx);
         }
-        if self.is_under_repair(cx) && self.repair.as_ref().is_none_or(|it| it.primaries.term != cx.risked) {
+        if self.is_in_unsafe_recovery(cx)
+            && self.unsafe_recovery.as_ref().is_none_or(|it| it.primaries.term != cx.risked)
+        {
             let primaries = RollCall::new(cx.risked, cx.map.layout);
-            self.repair = Some(Repair { primaries, ticket: self.oracle.ask(), at: None });
+            self.unsafe_recovery = Some(UnsafeRecovery { primaries, ticket: self.oracle.ask(), at: None });
         }
-        if self.repair.is_some()
+        if self.unsafe_recovery.is_some()
             && self.due_child(cx).is_none()
-            && let Some(Repair { primaries, at: Some(at), .. }) = &mut self.repair
+            && let Some(UnsafeRecovery { primaries, at: Some(at), .. }) = &mut self.unsafe_recovery
         {
             let last = cx.map.recoveries.0.last_term(self.id);
             if cx.map.has(8) && last < primaries.term {
@@ -72,16 +74,17 @@ impl Leader {
                 let request = Output::Group(META, Route::Leader, GroupMessage::Recovered(New((recovered, last))));
                 return self.out.send_now(vec![request]);
             }
-            let fence = GroupMessage::Fence { from: self.id, repair: primaries.term, at: *at };
+            let fence = GroupMessage::Fence { from: self.id, unsafe_recovery: primaries.term, at: *at };
             self.out.send_now(primaries.ask(cx.micros, fence));
         }
     }
 
-    /// At a primary. It logs one fence for each repair, however often it is asked, and answers once the verdicts are logged too.
-    pub(super) fn fence(&mut self, cx: &Context, shard: GroupId, repair: u64, at: Timestamp) -> Result {
-        if self.state.repairs.fences.get(&shard) != Some(&repair) {
+    /// At a primary. It logs one fence for each unsafe recovery, however often it is asked, and answers once the
+    /// verdicts are logged too.
+    pub(super) fn fence(&mut self, cx: &Context, shard: GroupId, unsafe_recovery: u64, at: Timestamp) -> Result {
+        if self.state.unsafe_recoveries.fences.get(&shard) != Some(&unsafe_recovery) {
             let since = at.max(Timestamp(self.timestamps.max_read_ts().0.saturating_add(1)));
-            self.emit(Effect::Fence { shard, repair, clock: cx.now, since });
+            self.emit(Effect::Fence { shard, unsafe_recovery, clock: cx.now, since });
             self.leases.expect(0);
         }
         // Its ancestors pass on what is kept for them, when they are next asked.
@@ -105,13 +108,13 @@ impl Leader {
             self.out.send(Output::Group(
                 shard,
                 Route::Leader,
-                GroupMessage::Fenced { from: self.id, repair, layout: self.state.lineage.layout },
+                GroupMessage::Fenced { from: self.id, unsafe_recovery, layout: self.state.lineage.layout },
             ));
         }
         Ok(())
     }
 
-    /// Writes the values that a commit has carried, although its votes here may be lost. Its primary then drops them.
+    /// Writes the values that a commit has carried, although its implicit prepares here may be lost. Its primary then drops them.
     ///
     /// It waits for the mend of a row that cannot be read. One that is lost stays so, since it may be newer.
     pub(super) fn salvage(
@@ -130,19 +133,19 @@ impl Leader {
             }
             readable.extend(self.unless_damaged(row)?);
         }
-        if self.act(cx, |s, effects| resolve::without_votes(s, from, txn, at, &readable, effects))? {
+        if self.act(cx, |s, effects| resolve::without_implicit_prepares(s, from, txn, at, &readable, effects))? {
             self.answers.tell(from, Route::Leader, txn, Status::Delivered(self.state.lineage.layout));
         }
         Ok(())
     }
 
-    pub(super) fn fenced(&mut self, primary: GroupId, repair: u64, layout: Layout) {
-        if self.repair.take_if(|it| it.primaries.answered(primary, repair, layout)).is_some() {
+    pub(super) fn fenced(&mut self, primary: GroupId, unsafe_recovery: u64, layout: Layout) {
+        if self.unsafe_recovery.take_if(|it| it.primaries.answered(primary, unsafe_recovery, layout)).is_some() {
             let (max_read_ts, kept) = (self.timestamps.max_read_ts(), &self.state.header.retention);
             // Other shards may have yet to hear its verdicts.
             let retention = Retention { verdicts: kept.verdicts, ..Retention::at(max_read_ts.max(kept.safe_point)) };
             self.emit(Effect::Retain { retention, max_read_ts });
-            self.emit(Effect::Repaired(repair));
+            self.emit(Effect::UnsafelyRecovered(unsafe_recovery));
             self.out.hurry();
         }
     }

@@ -1,17 +1,17 @@
-//! Which of an identity's locks are votes, so that their values need no prewrite.
+//! Which of an identity's locks are implicit prepares, so that their values need no prewrite.
 //!
-//! Invariant: a shard has a floor here only if every key that it has granted is a vote, none with a higher floor.
+//! Invariant: a shard has a floor here only if every key that it has granted is an implicit prepare, none with a higher floor.
 
 use leasehold_proto::*;
 use smallvec::SmallVec;
 
 #[derive(Default)]
-pub(crate) struct Votes {
+pub(crate) struct ImplicitPrepares {
     /// `None` once the shard has granted a plain lock.
     floors: SmallVec<[(GroupId, Option<Timestamp>); 2]>,
 }
 
-impl Votes {
+impl ImplicitPrepares {
     pub fn granted(&mut self, shard: GroupId, granted: &Granted) {
         let floor = Some(granted.floor).filter(|&floor| floor != Timestamp::NONE);
         match self.floors.iter_mut().find(|(known, _)| *known == shard) {

@@ -35,7 +35,7 @@ const CENSUS: u64 = 1_000 * MS;
 const SLEW: f64 = 0.002;
 
 #[derive(Default)]
-pub struct Front {
+pub struct FlowControl {
     spread: Spread,
     window: Window,
     open: OpenCalls,
@@ -49,16 +49,16 @@ pub struct Front {
     next_census: u64,
 }
 
-impl Front {
+impl FlowControl {
     /// It owes nothing from an earlier term, but has that term's load.
     pub fn take_office(&mut self, now: u64) {
-        let Front { spread, window, counted, .. } = std::mem::take(self);
-        *self = Front {
+        let FlowControl { spread, window, counted, .. } = std::mem::take(self);
+        *self = FlowControl {
             spread,
             window: Window::inherit(window.legacy()),
             counted,
             next_census: now + CENSUS,
-            ..Front::default()
+            ..FlowControl::default()
         };
     }
 
@@ -166,7 +166,7 @@ impl Front {
         let followers: Vec<_> = raft.voting_followers().map(|follower| follower.id).collect();
         self.spread.seat(io.id, &followers);
         if io.tuning.shuffles_coordinators && io.rng.random_ratio(1, 10) {
-            self.spread.ways.followers[io.rng.random_range(0..2)].1 = io.rng.random_range(0..=LOTS / 2);
+            self.spread.ways.followers[io.rng.random_range(0..2)].1 = io.rng.random_range(0..=ROUTING_BUCKETS / 2);
         }
         let is_crowded = self.coordinators() >= CROWD && !io.tuning.shuffles_coordinators;
         let may_gain = |node| !is_crowded || !machine_leads_another(&io.map, node, raft.group);

@@ -9,16 +9,16 @@
 use super::PERIOD;
 use crate::greetings::host_of;
 use leasehold_machine::timing::MS;
-use leasehold_proto::{ClusterMap, GroupId, LOTS, NodeId, Ways};
+use leasehold_proto::{ClusterMap, GroupId, NodeId, ROUTING_BUCKETS, Ways};
 
 /// A replica is busy while calls wait this long for it, and has room under half of that.
 const BUSY: u64 = 2 * MS;
 
-/// The lots that a follower gains or loses in a period, for each [`BUSY`] of waiting, and at most.
+/// The buckets that a follower gains or loses in a period, for each [`BUSY`] of waiting, and at most.
 const STEP: u64 = 3;
 const LONGEST_STEP: u64 = 15;
 
-/// The leader takes back one lot of each follower after this many periods with room.
+/// The leader takes back one bucket of each follower after this many periods with room.
 const CALM_PERIODS: u32 = 5;
 
 /// A sick machine looks well once it is idle, so it gets nobody for this long.
@@ -51,7 +51,7 @@ pub struct Spread {
     pub ways: Ways,
     followers: [Follower; 2],
     calm_periods: u32,
-    /// Lots that have lately fallen to the leader because their follower has gone.
+    /// Buckets that have lately fallen to the leader because their follower has gone.
     orphaned: u8,
 }
 
@@ -68,12 +68,12 @@ fn step(delay: u64) -> u8 {
 
 impl Spread {
     pub fn is_in_use(&self) -> bool {
-        self.ways.followers.iter().any(|&(_, lots)| lots > 0)
+        self.ways.followers.iter().any(|&(_, buckets)| buckets > 0)
     }
 
     /// Whether a good part of the calls go through this follower.
     pub fn relays(&self, follower: NodeId) -> bool {
-        self.ways.followers.iter().any(|&(node, lots)| node == follower && lots > LOTS / 4)
+        self.ways.followers.iter().any(|&(node, buckets)| node == follower && buckets > ROUTING_BUCKETS / 4)
     }
 
     pub fn hear(&mut self, now: u64, from: NodeId, delay: u64, round_trip: u64) {
@@ -81,7 +81,7 @@ impl Spread {
         place.into_iter().for_each(|place| self.followers[place].report = Some((delay, round_trip, now)));
     }
 
-    /// Gives each of these followers a place. One that had a place keeps it, with its lots. Those of one that has gone, as
+    /// Gives each of these followers a place. One that had a place keeps it, with its buckets. Those of one that has gone, as
     /// a new leader's own, are the first follower's that is fit to gain any.
     pub fn seat(&mut self, leader: NodeId, followers: &[NodeId]) {
         self.ways.leader = leader;
@@ -101,33 +101,37 @@ impl Spread {
         let reports = self.followers.map(|follower| follower.report.filter(|&(.., at)| now < at + 3 * PERIOD));
         let quickest = reports.iter().flatten().map(|&(_, round_trip, _)| round_trip).min().unwrap_or(0);
         self.calm_periods = if delay < BUSY / 2 || !is_crowded { self.calm_periods + 1 } else { 0 };
-        for (follower, (node, lots)) in self.followers.iter_mut().zip(&mut self.ways.followers) {
+        for (follower, (node, buckets)) in self.followers.iter_mut().zip(&mut self.ways.followers) {
             if condition(*node) == Condition::Sick {
                 follower.rests_until = now + REST;
             }
             if matches!(condition(*node), Condition::Away | Condition::Sick) {
-                self.orphaned = self.orphaned.saturating_add(std::mem::take(lots));
+                self.orphaned = self.orphaned.saturating_add(std::mem::take(buckets));
             }
         }
         for (place, follower) in self.followers.iter_mut().enumerate() {
-            let ((node, lots), (_, others)) = (self.ways.followers[place], self.ways.followers[1 - place]);
+            let ((node, buckets), (_, others)) = (self.ways.followers[place], self.ways.followers[1 - place]);
             // A queue on its link shows as a longer round trip than the other's. One round trip may be a little late by chance.
             let theirs = reports[place].map(|(delay, round_trip, _)| delay.max((round_trip - quickest) / 4));
             let is_starved = condition(node) == Condition::Starved;
             self.ways.followers[place].1 = match theirs {
                 _ if condition(node) == Condition::Away || now < follower.rests_until => 0,
-                _ if is_starved && delay < STARVED_HOP => lots.saturating_sub(1),
-                Some(theirs) if theirs > BUSY.max(2 * delay) => lots.saturating_sub(step(theirs - delay)),
+                _ if is_starved && delay < STARVED_HOP => buckets.saturating_sub(1),
+                Some(theirs) if theirs > BUSY.max(2 * delay) => buckets.saturating_sub(step(theirs - delay)),
                 // More than an even share would swamp it, and commits may be waiting for it too.
-                Some(theirs) if is_crowded && is_starved && delay > 2 * theirs => {
-                    lots.saturating_add(step(delay)).min(LOTS / 3).min(LOTS.saturating_sub(others))
-                }
+                Some(theirs) if is_crowded && is_starved && delay > 2 * theirs => buckets
+                    .saturating_add(step(delay))
+                    .min(ROUTING_BUCKETS / 3)
+                    .min(ROUTING_BUCKETS.saturating_sub(others)),
                 Some(theirs) if is_crowded && !is_starved && (self.orphaned > 0 || delay > BUSY.max(2 * theirs)) => {
-                    lots.saturating_add(step(delay).max(std::mem::take(&mut self.orphaned)))
-                        .min(LOTS.saturating_sub(others))
+                    buckets
+                        .saturating_add(step(delay).max(std::mem::take(&mut self.orphaned)))
+                        .min(ROUTING_BUCKETS.saturating_sub(others))
                 }
-                _ if self.calm_periods > 0 && self.calm_periods.is_multiple_of(CALM_PERIODS) => lots.saturating_sub(1),
-                _ => lots,
+                _ if self.calm_periods > 0 && self.calm_periods.is_multiple_of(CALM_PERIODS) => {
+                    buckets.saturating_sub(1)
+                }
+                _ => buckets,
             };
         }
         self.orphaned = self.orphaned.saturating_sub(STEP as u8);
@@ -138,7 +142,7 @@ impl Spread {
 mod tests {
     use super::*;
 
-    /// A leader with followers 2 and 3. Gives their lots after so many periods.
+    /// A leader with followers 2 and 3. Gives their buckets after so many periods.
     fn after(spread: &mut Spread, now: &mut u64, periods: u32, delays: [u64; 3], sick: NodeId) -> [u8; 2] {
         spread.seat(1, &[2, 3]);
         for _ in 0..periods {
@@ -146,7 +150,7 @@ mod tests {
             [2, 3].into_iter().for_each(|node| spread.hear(*now, node, delays[node as usize - 1], MS));
             spread.adjust(*now, delays[0], 400, |node| if node == sick { Condition::Sick } else { Condition::Well });
         }
-        spread.ways.followers.map(|(_, lots)| lots)
+        spread.ways.followers.map(|(_, buckets)| buckets)
     }
 
     #[test]
@@ -154,7 +158,7 @@ mod tests {
         let (spread, now) = (&mut Spread::default(), &mut 0);
         assert_eq!(after(spread, now, 100, [BUSY, 0, 0], 0), [0, 0]);
         assert_eq!(after(spread, now, 100, [9 * BUSY; 3], 0), [0, 0], "they are as busy");
-        assert_eq!(after(spread, now, 4, [9 * BUSY, 0, 0], 0), [LOTS / 2; 2]);
+        assert_eq!(after(spread, now, 4, [9 * BUSY, 0, 0], 0), [ROUTING_BUCKETS / 2; 2]);
         assert_eq!(after(spread, now, 1_000, [0; 3], 0), [0, 0]);
     }
 
@@ -162,22 +166,22 @@ mod tests {
     fn a_sick_follower_gets_nobody_although_it_looks_well_when_idle() {
         let (spread, now, busy) = (&mut Spread::default(), &mut 0, [9 * BUSY, 0, 0]);
         after(spread, now, 4, busy, 0);
-        assert_eq!(after(spread, now, 1, [0; 3], 2), [0, LOTS], "the leader does not wait until it is busy");
-        assert_eq!(after(spread, now, 100, busy, 0), [0, LOTS]);
+        assert_eq!(after(spread, now, 1, [0; 3], 2), [0, ROUTING_BUCKETS], "the leader does not wait until it is busy");
+        assert_eq!(after(spread, now, 100, busy, 0), [0, ROUTING_BUCKETS]);
     }
 
     #[test]
     fn a_starved_follower_relays_only_for_a_leader_that_is_far_behind() {
         let mut spread = Spread::default();
         spread.seat(1, &[2, 3]);
-        let lots = [2 * BUSY, 2 * STARVED_HOP, 2 * BUSY].map(|delay| {
-            for _ in 0..LOTS {
+        let buckets = [2 * BUSY, 2 * STARVED_HOP, 2 * BUSY].map(|delay| {
+            for _ in 0..ROUTING_BUCKETS {
                 spread.hear(0, 2, 0, MS);
                 spread.adjust(0, delay, 400, |_| Condition::Starved);
             }
             spread.ways.followers[0].1
         });
-        assert_eq!(lots, [0, LOTS / 3, 0]);
+        assert_eq!(buckets, [0, ROUTING_BUCKETS / 3, 0]);
     }
 
     #[test]

@@ -4,10 +4,10 @@
 //!
 //! It can repeat or delay them, as any coordinator can. Shards take that into account.
 //!
-//! A node seals with a key that all nodes with its certificate have. One with another certificate sends the envelope back
+//! A node seals with a key that all nodes with its certificate have. One with another certificate sends the sealed message back
 //! with its [card](super::pairs), and the first seals it again, with the key that the two have in common. Both remember that
-//! key for the other's group, and their later envelopes have a copy under it. So only the first takes three trips, and a wrong
-//! guess costs no more than none.
+//! key for the other's group, and their later sealed messages have a copy under it. So only the first takes three
+//! trips, and a wrong guess costs no more than none.
 
 use super::pairs::{Key, Pairs};
 use leasehold_net::Tls;
@@ -35,12 +35,12 @@ struct ForPair<'a> {
 type Letter = (GroupId, Box<Request>);
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Envelope {
+pub struct SealedMessage {
     to: GroupId,
     bytes: Vec<u8>,
 }
 
-impl Envelope {
+impl SealedMessage {
     pub fn errand(self, from: GroupId) -> Errand {
         Errand::new(from, self.to, Request::Sealed(self.bytes.into()))
     }
@@ -51,10 +51,10 @@ pub enum Opened {
     /// With what the node that sealed it knew to be issued, if this one may not know that node's seal.
     Request(Box<Request>, Issued),
     /// The caller is to carry this in its place.
-    Onward(Envelope),
+    Onward(SealedMessage),
 }
 
-/// A node, as it opens the envelopes of one connection.
+/// A node, as it opens the sealed messages of one connection.
 pub struct Opener<'a> {
     pub tls: &'a Tls,
     pub pairs: &'a mut Pairs,
@@ -114,8 +114,8 @@ impl Opener<'_> {
 }
 
 impl Contents<'_> {
-    fn addressed(&self, to: GroupId) -> Envelope {
-        Envelope { to, bytes: encode(self) }
+    fn addressed(&self, to: GroupId) -> SealedMessage {
+        SealedMessage { to, bytes: encode(self) }
     }
 }
 
@@ -192,11 +192,11 @@ mod tests {
         }
 
         /// From shard 0 to shard 1.
-        fn seal(&mut self) -> Envelope {
+        fn seal(&mut self) -> SealedMessage {
             self.seal_between(0, 1)
         }
 
-        fn seal_between(&mut self, from: GroupId, to: GroupId) -> Envelope {
+        fn seal_between(&mut self, from: GroupId, to: GroupId) -> SealedMessage {
             let response = Response::Errand(Errand::new(from, to, Request::Answer(answer())));
             let mut notice = Notice::Reply(Reply {
                 id: 1,
@@ -210,33 +210,33 @@ mod tests {
             });
             seal(&self.tls, &mut self.pairs, self.caller, self.cluster, ISSUED, &mut notice);
             let Some((to, Request::Sealed(bytes))) = notice.errand() else { panic!("{notice:?}") };
-            Envelope { to, bytes: bytes.into() }
+            SealedMessage { to, bytes: bytes.into() }
         }
 
-        fn open(&mut self, Envelope { to, bytes }: &Envelope) -> Option<Opened> {
+        fn open(&mut self, SealedMessage { to, bytes }: &SealedMessage) -> Option<Opened> {
             assert!(!bytes.windows(SECRET.len()).any(|part| part == SECRET));
             let Node { tls, pairs, caller, cluster, now } = self;
             Opener { tls, pairs, caller: *caller, cluster: *cluster, issued: ISSUED, now: *now }.open(*to, bytes)
         }
 
-        fn pass_on(&mut self, envelope: &Envelope) -> Option<Envelope> {
-            if let Opened::Onward(next) = self.open(envelope)? { Some(next) } else { None }
+        fn pass_on(&mut self, sealed_message: &SealedMessage) -> Option<SealedMessage> {
+            if let Opened::Onward(next) = self.open(sealed_message)? { Some(next) } else { None }
         }
 
-        fn takes(&mut self, envelope: &Envelope) -> bool {
-            matches!(self.open(envelope), Some(Opened::Request(..)))
+        fn takes(&mut self, sealed_message: &SealedMessage) -> bool {
+            matches!(self.open(sealed_message), Some(Opened::Request(..)))
         }
 
-        fn seal_for(&mut self, other: &mut Node) -> Option<Envelope> {
-            let envelope = self.seal();
-            match other.open(&envelope)? {
+        fn seal_for(&mut self, other: &mut Node) -> Option<SealedMessage> {
+            let sealed_message = self.seal();
+            match other.open(&sealed_message)? {
                 Opened::Onward(back) => self.pass_on(&back),
-                Opened::Request(..) => Some(envelope),
+                Opened::Request(..) => Some(sealed_message),
             }
         }
 
         /// Whatever it makes of the other's card.
-        fn forge_for(&mut self, other: &mut Node) -> Envelope {
+        fn forge_for(&mut self, other: &mut Node) -> SealedMessage {
             let card = self.pairs.card(&self.tls).unwrap().to_vec();
             let key = self.pairs.agree(*other.pairs.card(&other.tls).unwrap().first_chunk().unwrap()).unwrap();
             let letter = [encode(&ISSUED), format::encode(&(0u32, Request::Answer(answer())))].concat();
@@ -246,11 +246,11 @@ mod tests {
     }
 
     /// Each of these bytes, changed or cut off.
-    fn damaged(envelope: &Envelope, range: std::ops::Range<usize>) -> impl Iterator<Item = Envelope> {
+    fn damaged(sealed_message: &SealedMessage, range: std::ops::Range<usize>) -> impl Iterator<Item = SealedMessage> {
         range.flat_map(|at| {
-            let mut changed = envelope.bytes.to_vec();
+            let mut changed = sealed_message.bytes.to_vec();
             changed[at] ^= 1;
-            [changed, envelope.bytes[..at].to_vec()].map(|bytes| Envelope { bytes, ..*envelope })
+            [changed, sealed_message.bytes[..at].to_vec()].map(|bytes| SealedMessage { bytes, ..*sealed_message })
         })
     }
 
@@ -258,11 +258,14 @@ mod tests {
     fn an_envelope_hides_its_request_and_opens_only_unchanged_at_its_shard() {
         let dir = tempfile::tempdir().unwrap();
         let mut node = Node::new(dir.path(), "node", "node");
-        let envelope = node.seal();
-        assert_eq!(node.open(&envelope), Some(Opened::Request(Request::Answer(answer()).into(), Issued::default())));
-        assert!(!node.takes(&Envelope { to: 2, ..envelope.clone() }));
+        let sealed_message = node.seal();
+        assert_eq!(
+            node.open(&sealed_message),
+            Some(Opened::Request(Request::Answer(answer()).into(), Issued::default()))
+        );
+        assert!(!node.takes(&SealedMessage { to: 2, ..sealed_message.clone() }));
         // The first two bytes say only where to send it back.
-        assert!(!damaged(&envelope, 2..envelope.bytes.len()).any(|it| node.takes(&it)));
+        assert!(!damaged(&sealed_message, 2..sealed_message.bytes.len()).any(|it| node.takes(&it)));
     }
 
     #[test]
@@ -270,9 +273,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let [mut ours, mut renewed] = ["node", "renewed"].map(|name| Node::new(dir.path(), "node", name));
         let mut theirs = Node { tls: ours.tls.clone(), pairs: Pairs::default(), caller: 1, cluster: 2, now: 0 };
-        let envelope = ours.seal();
-        assert!(ours.takes(&envelope) && !theirs.takes(&envelope));
-        let back = renewed.pass_on(&envelope).unwrap();
+        let sealed_message = ours.seal();
+        assert!(ours.takes(&sealed_message) && !theirs.takes(&sealed_message));
+        let back = renewed.pass_on(&sealed_message).unwrap();
         assert!(ours.pass_on(&back).is_some() && theirs.pass_on(&back).is_none());
     }
 
@@ -284,11 +287,11 @@ mod tests {
         let again = old.pass_on(&back).unwrap();
         assert_eq!((back.to, again.to, third.open(&back), third.open(&again)), (0, 1, None, None));
         assert_eq!(new.open(&again), Some(Opened::Request(Request::Answer(answer()).into(), ISSUED)));
-        assert!(!new.takes(&Envelope { to: 2, ..again.clone() }));
+        assert!(!new.takes(&SealedMessage { to: 2, ..again.clone() }));
 
-        for envelope in damaged(&again, 0..again.bytes.len()) {
+        for sealed_message in damaged(&again, 0..again.bytes.len()) {
             (new.pairs, new.now) = (Pairs::default(), 0);
-            assert!(!new.takes(&envelope));
+            assert!(!new.takes(&sealed_message));
         }
         (new.pairs, new.cluster) = (Pairs::default(), 2);
         assert!(!new.takes(&again));
@@ -369,16 +372,16 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let [mut node, mut other] = ["node", "other"].map(|name| Node::new(dir.path(), "node", name));
         node.seal_for(&mut other).unwrap();
-        let (envelope, true_one) = (node.seal(), Opened::Request(Request::Answer(answer()).into(), ISSUED));
-        assert_eq!(other.open(&envelope).as_ref(), Some(&true_one));
-        let Ok(Contents::First { copy: Some(copy), .. }) = postcard::from_bytes(&envelope.bytes) else {
+        let (sealed_message, true_one) = (node.seal(), Opened::Request(Request::Answer(answer()).into(), ISSUED));
+        assert_eq!(other.open(&sealed_message).as_ref(), Some(&true_one));
+        let Ok(Contents::First { copy: Some(copy), .. }) = postcard::from_bytes(&sealed_message.bytes) else {
             panic!("it has no copy")
         };
-        let start = copy.sealed.as_ptr().addr() - envelope.bytes.as_ptr().addr();
-        assert!(!damaged(&envelope, start..start + copy.sealed.len()).any(|it| other.takes(&it)));
-        assert!(!other.takes(&Envelope { to: 2, ..envelope.clone() }));
+        let start = copy.sealed.as_ptr().addr() - sealed_message.bytes.as_ptr().addr();
+        assert!(!damaged(&sealed_message, start..start + copy.sealed.len()).any(|it| other.takes(&it)));
+        assert!(!other.takes(&SealedMessage { to: 2, ..sealed_message.clone() }));
         other.cluster = 2;
-        assert!(!other.takes(&envelope));
+        assert!(!other.takes(&sealed_message));
     }
 
     #[test]

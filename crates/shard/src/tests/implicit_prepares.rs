@@ -20,7 +20,7 @@ fn carry(rig: &mut Rig, number: u64, carried: Vec<Mutation>) -> Response {
 
 #[test]
 fn the_primary_refuses_what_the_other_shard_would_have() {
-    let too_many = (0..=MAX_VOTES).map(|number| write(format!("account{number}"), 1)).collect();
+    let too_many = (0..=MAX_IMPLICIT_PREPARES).map(|number| write(format!("account{number}"), 1)).collect();
     for carried in [
         vec![write("", 1)],
         vec![write(SEAT, 1)],
@@ -61,7 +61,7 @@ fn one_question_and_one_entry_drop_all_the_values_that_a_shard_has_had() {
 }
 
 #[test]
-fn a_prewrite_keeps_the_lower_floor_of_its_vote() {
+fn a_prewrite_keeps_the_lower_floor_of_its_implicit_prepare() {
     let (mut rig, ann) = (Rig::new(), txn(1, 1));
     rig.lock(ann, Expect::Any);
     rig.advance(10);
@@ -74,7 +74,7 @@ fn a_prewrite_keeps_the_lower_floor_of_its_vote() {
 }
 
 #[test]
-fn a_commits_verdict_without_its_values_clears_no_vote() {
+fn a_commits_verdict_without_its_values_clears_no_implicit_prepare() {
     let (mut rig, ann) = (Rig::new(), txn(1, 1));
     rig.lock(ann, Expect::Any);
     rig.advance(10);

@@ -1,4 +1,4 @@
-//! An operator repairs or abandons a shard while it splits.
+//! An operator recovers or abandons a shard while it splits.
 
 use super::*;
 use crate::missing_rows::reopen;
@@ -79,7 +79,7 @@ fn the_loss_of_two_disks_at_any_step_costs_no_row_of_the_third() {
 }
 
 #[test]
-fn a_child_that_a_repair_gave_up_brings_nothing_back_and_stops_nobody() {
+fn a_child_that_an_unsafe_recovery_gave_up_brings_nothing_back_and_stops_nobody() {
     for seed in 0..4 {
         let mut cluster = patient(seed);
         plan(&mut cluster, 2);
@@ -187,8 +187,9 @@ fn a_child_that_loses_every_store_before_the_split_has_ended_can_be_abandoned() 
     assert_eq!(keys(&mut cluster, CHILD), [sold]);
 }
 
-/// Node 3 misses the whole split, and the child then moves to three new nodes. Those are down while the parent is repaired from node 3.
-fn repair_the_parent_of_a_child_that_has_moved(seed: u64) -> (Cluster, Vec<NodeId>) {
+/// Node 3 misses the whole split, and the child then moves to three new nodes. Those are down while the parent is
+/// recovered from node 3.
+fn unsafe_recovery_the_parent_of_a_child_that_has_moved(seed: u64) -> (Cluster, Vec<NodeId>) {
     let mut cluster = loaded(seed);
     plan(&mut cluster, 2);
     cluster.pass(100);
@@ -234,9 +235,9 @@ fn await_end_of_reserves(cluster: &mut Cluster) {
 }
 
 #[test]
-fn a_repair_keeps_the_rows_of_a_child_that_had_moved_away_and_lost_every_disk() {
+fn an_unsafe_recovery_keeps_the_rows_of_a_child_that_had_moved_away_and_lost_every_disk() {
     for seed in 20..26 {
-        let (mut cluster, homes) = repair_the_parent_of_a_child_that_has_moved(seed);
+        let (mut cluster, homes) = unsafe_recovery_the_parent_of_a_child_that_has_moved(seed);
         homes.into_iter().for_each(|id| cluster.wipe(id));
         accept_risk(&mut cluster, &Vec::from_iter(1..=8), &[SHARD, CHILD, META]);
         assert_whole(&mut cluster, 1);
@@ -248,7 +249,7 @@ fn a_repair_keeps_the_rows_of_a_child_that_had_moved_away_and_lost_every_disk() 
 #[test]
 fn a_childs_reserve_gives_way_to_any_disk_of_its_own() {
     for (seed, lost) in (26..).zip([0, 1, 2, 2]) {
-        let (mut cluster, homes) = repair_the_parent_of_a_child_that_has_moved(seed);
+        let (mut cluster, homes) = unsafe_recovery_the_parent_of_a_child_that_has_moved(seed);
         homes[..lost].iter().for_each(|&id| cluster.wipe(id));
         accept_risk(&mut cluster, &Vec::from_iter(1..=8), &[SHARD, CHILD, META]);
         assert_eq!(keys(&mut cluster, CHILD).len(), first_rows(&mut cluster, CHILD).len() + 1);
@@ -257,7 +258,7 @@ fn a_childs_reserve_gives_way_to_any_disk_of_its_own() {
 }
 
 #[test]
-fn a_repair_ends_although_its_disk_was_sent_a_splits_entry_and_not_its_map() {
+fn an_unsafe_recovery_ends_although_its_disk_was_sent_a_splits_entry_and_not_its_map() {
     assert!(serves_from_one_disk(false, |_| ()));
     assert!(serves_from_one_disk(true, |_| ()), "the repair never ends");
 }
@@ -265,7 +266,7 @@ fn a_repair_ends_although_its_disk_was_sent_a_splits_entry_and_not_its_map() {
 /// An open bug: journal/bugs/recovery-loses-a-split.md. A node that sees no newer map's epoch takes the entry, as 0.4.0 did.
 #[test]
 #[should_panic(expected = "the repair never ends")]
-fn a_repair_ends_although_an_earlier_release_has_left_its_disk_a_splits_entry_and_no_map() {
+fn an_unsafe_recovery_ends_although_an_earlier_release_has_left_its_disk_a_splits_entry_and_no_map() {
     let hide_epoch = |message: &mut leasehold_node::PeerMessage| {
         let bytes = format::encode(message);
         let head = (message.cluster, message.from, message.to, message.reactor, message.format);
