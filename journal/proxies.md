@@ -18,7 +18,7 @@ nginx counts all that a stream ever sends. This was the hard one, since a transa
 | A `Multiplex` goes on in a new stream before 1 MiB | Chosen. A transaction of any size then passes, which a plain `Transact` does not. |
 
 A move costs two round trips for each 900 KiB, and nothing for a checkout. A balancer may give the new stream to another gateway, so it is tried up to 32 times. With random choices that fails once in 10,000 moves among four gateways, and once in 70 among eight.
-The stream then goes on as it is, which only a proxy with the limit minds. The manual's configuration turns the limit off.
+The stream then goes on as it is, which only a proxy with the limit [minds](bugs/move-misses-its-gateway.md). The manual's configuration turns the limit off.
 
 What failed:
 

@@ -4,6 +4,7 @@ import signal
 import time
 
 from harness.balancers import start_balancer
+from harness.proxy import Proxy
 from harness.remote import Transaction, fails
 from harness.servers import eventually
 from harness.world import LONG_MS, World, case, later
@@ -148,6 +149,28 @@ def an_event_loop_that_is_only_busy_keeps_its_locks(w: World, behind_nginx: bool
             txn.put(key, "ann")
         late.leave()
     assert w.db.get(w.key) == w.db.get(w.key + "late") == "ann"
+
+
+@case(slow=True, kind=["haproxy-http", "nginx-with-its-size-limit"])
+def a_busy_event_loop_that_writes_much_keeps_its_locks(w: World, kind: str) -> None:
+    """The last request takes many rounds, and its stream must move meanwhile. No new connection can renew a lease."""
+    w.needs("event_loop")
+    app = w.client(way := Proxy(start_balancer(w, kind)), lease_ms=5000, timeout_ms=60_000)
+    writer, neighbour = app.transaction(), app.transaction()
+    rows = [(w.key + "a", "a" * 750_000), (w.key + "b", "b" * 400_000), (w.key + "c", "bob")]
+    for locking in [later(writer.lock, [rows[0][0]]), later(neighbour.lock, [rows[2][0]])]:
+        locking.result()
+    way.refuses = True
+    writer.put(*rows[0])
+    writer.lock([rows[1][0]])
+    writer.put(*rows[1])
+    neighbour.put(*rows[2])
+    busy = later(w.driver.call, None, "busy", for_ms=20_000, round_ms=800)
+    time.sleep(1)
+    assert writer.commit()
+    busy.result()
+    assert neighbour.commit()
+    assert w.db.run(lambda txn: txn.scan(prefix=w.key)) == rows
 
 
 @case(slow=True)

@@ -3,10 +3,10 @@
 import time
 
 from cases.tls import HOSTS, Secured, certs
-from harness.balancers import KINDS, start_balancer
+from harness.balancers import KINDS, start_balancer, two_gateways
 from harness.proxy import Proxy
 from harness.remote import Client, Transaction, fails
-from harness.servers import eventually
+from harness.servers import BINARY, address_of, eventually, reserved_address
 from harness.world import LONG_MS, World, case, later
 
 
@@ -59,6 +59,31 @@ def a_large_transaction_arrives_whole(w: World, kind: str) -> None:
         txn.put_all(rows)
         assert txn.scan(prefix=w.key) == rows
     assert app.run(lambda txn: txn.scan(prefix=w.key)) == rows
+
+
+@case(slow=True)
+def a_large_commit_ends_no_lease_at_a_gateway_that_is_stopping(w: World) -> None:
+    """That takes no new stream to go on in, and HAProxy is slow to say so."""
+    app = w.client(start_balancer(w, "haproxy-http", gateways := two_gateways(w)), lease_ms=3000, timeout_ms=60_000)
+    writer, neighbour = (holding.result() for holding in [later(hold, app, w.key + name) for name in "ab"])
+    writer.put_all(rows := [(f"{w.key}c{number}", str(number) * 700_000) for number in range(4)])
+    for gateway in gateways:
+        gateway.process.terminate()
+    assert writer.commit()
+    assert neighbour.commit()
+    assert w.db.run(lambda txn: txn.scan(prefix=w.key)) == [(w.key + "a", "ann"), (w.key + "b", "ann"), *rows]
+
+
+@case()
+def nginx_uses_a_gateway_as_soon_as_that_is_back(w: World) -> None:
+    """As in a rolling restart."""
+    first, second = two_gateways(w)
+    with reserved_address() as first.address:
+        balancer = start_balancer(w, "nginx", [first, second])
+        w.client(balancer).put(w.key, "ann")
+        address_of(w.spawn(BINARY, "gateway", "--listen", first.address, "--endpoints", w.cluster.endpoints))
+    second.kill()
+    assert w.client(balancer).get(w.key) == "ann"
 
 
 @case(slow=True)

@@ -24,9 +24,13 @@ http {{ access_log off; {temporary} {site} }}
 KINDS = ["haproxy-tcp", "haproxy-http", "nginx", "nginx-with-its-size-limit"]
 
 
-def start_balancer(w: World, kind: str) -> str:
-    """In front of two new gateways. Gives its address."""
-    gateways = [MeteredGateway(w.spawn, w.cluster.endpoints, "--threads", "2") for _ in range(2)]
+def two_gateways(w: World) -> list[MeteredGateway]:
+    return [MeteredGateway(w.spawn, w.cluster.endpoints, "--threads", "2") for _ in range(2)]
+
+
+def start_balancer(w: World, kind: str, gateways: list[MeteredGateway] | None = None) -> str:
+    """In front of two gateways, by default new ones. Gives its address."""
+    gateways = gateways or two_gateways(w)
     blocks = re.findall(r"```(?:haproxy|nginx)\n(.*?)```", _MANUAL.read_text(), re.DOTALL)
     text = dict(zip(KINDS, [*blocks, blocks[-1].replace("client_max_body_size 0;", "")], strict=True))[kind]
     for number, gateway in enumerate(gateways, 1):

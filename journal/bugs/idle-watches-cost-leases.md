@@ -28,9 +28,9 @@
 With 0.4.1 and no watch there were 246 elections, and with one watch 1,231, in one run each and with no hold lost. So 256 watches now cost about what one did.
 Without the ranges' change, one run with development nodes lost no hold, but had up to 16 in doubt and 191 MiB. The other parts were not measured apart.
 
-**Left.** One watch still polls every shard, and that can tip nodes over that barely keep up without it. With development nodes on the same starved cores, the new gateway's 256 watches cost 19 holds in one run of two.
+**Open.** One watch still polls every shard, and that can tip nodes over that barely keep up without it. With development nodes on the same starved cores, the new gateway's 256 watches cost 19 holds in one run of two.
 Two runs with no watch lost none, although one had all 20 in doubt. The tester's script, with development nodes and no pinning, lost 18 holds once, while the whole machine was very slow, and none in three later runs. That run had no control, and I did not trace it.
-The cure is for a node to answer for all its idle shards at once, which needs a new message.
+The cure is for a node to answer for all its idle shards at once, which needs a new message. No test is expected to fail, since no run fails reliably.
 
 **Tests.** `watches_that_open_together_share_their_rounds_and_each_begins_where_it_asked`, `idle_watches_wait_together_for_slow_shards_and_each_tells_of_that`, the suite's `watches.watches_that_open_together_share_their_calls_and_cost_no_lease`, and a unit test for each of the rest. They count calls, since CI cannot starve cores reliably.
 

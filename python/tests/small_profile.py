@@ -19,6 +19,7 @@ class Transact:
     def __init__(self, channel: Channel, member: int, lease_ms: int) -> None:
         self.channel, self.loop = channel, asyncio.get_running_loop()
         self.stream = Stream(self, 0, member, lease_ms)  # type: ignore[arg-type]
+        self._pong = 0
         self._call = channel.converse("Transact", pb.Response)
         self._call.on_taken, self._call.on_written = self._note_taken, self._allow_write
         self._call.listen(self._receive)
@@ -26,16 +27,18 @@ class Transact:
         self.reader = asyncio.create_task(self._read())
         self.reader.add_done_callback(lambda _: self.stream.end(channel.closed()))
 
-    def give_turn(self, stream: Stream, is_urgent: bool = False) -> None:
-        if is_urgent:
-            # grpcio drops what it has not read once a write fails, so an `ended` behind this ping is read first.
-            self.loop.call_later(0.1, self.give_turn, stream)
-        elif self._may_write and (stream._pong or stream._outbox):
-            request = pb.Request(pong=stream._pong) if stream._pong else pb.Request.FromString(stream._outbox.popleft())
+    def echo(self, stream: Stream, ping: int) -> None:
+        self._pong = ping
+        # grpcio drops what it has not read once a write fails, so an `ended` behind this ping is read first.
+        self.loop.call_later(0.1, self.give_turn, stream)
+
+    def give_turn(self, stream: Stream) -> None:
+        if self._may_write and (self._pong or stream._outbox):
+            request = pb.Request(pong=self._pong) if self._pong else pb.Request.FromString(stream._outbox.popleft())
             if request.HasField("options"):
                 request.options.ClearField("member")
-            self._may_write, stream._pong = False, 0
-            stream._departures.append(now())
+            self._may_write, self._pong = False, 0
+            stream.note_departure()
             self._call.write(request)
 
     def remove(self, stream: Stream) -> None:

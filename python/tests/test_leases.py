@@ -7,25 +7,38 @@ import threading
 import time
 import unittest.mock
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import grpc
 import pytest
+from harness.balancers import start_balancer
 from harness.proxy import Proxy
-from harness.servers import Cluster, eventually
+from harness.servers import Cluster, MeteredGateway, Spawn, eventually
 
 import leasehold
-from leasehold._stream import Stream
+from leasehold._multiplex import Multiplex
 from leasehold.v1 import gateway_pb2 as pb
 
 
-def test_an_echo_goes_ahead_of_a_large_commit() -> None:
-    stream, message = Stream(unittest.mock.Mock(), 1, 1, 5000), pb.Fragments()
-    stream._outbox += [pb.Request(writes=[pb.Write()]).SerializeToString()] * 3
-    stream.fill(message)
-    stream.receive(pb.Response(ping=pb.Ping(number=7)))
-    assert [stream.fill(message)[1] for _ in range(3)] == [True, True, False]
-    assert [pb.Request.FromString(fragment.data).pong for fragment in message.fragments] == [0, 7, 0, 0]
+async def _written_around_a_ping() -> list[pb.Fragments]:
+    channel = unittest.mock.MagicMock()
+    call = channel.converse.return_value
+    call.ended = asyncio.Event().wait
+    stream = (multiplex := Multiplex(channel)).open(1, 5000)
+    stream._outbox += [pb.Request(writes=[pb.Write(value=bytes(60_000))]).SerializeToString(), b"next", b"last"]
+    multiplex.give_turn(stream)
+    await asyncio.sleep(0)
+    multiplex._receive(pb.Responses(responses=[pb.Response(stream=1, ping=pb.Ping(number=7))]))
+    call.on_written()
+    call.on_written()
+    return [written.args[0] for written in call.write.call_args_list]
+
+
+def test_an_echo_goes_ahead_of_a_large_commit_and_of_the_rest_of_a_request() -> None:
+    first, echo, rest = asyncio.run(_written_around_a_ping())
+    assert echo == pb.Fragments(pongs={1: 7})
+    assert [[part.more for part in message.fragments] for message in (first, rest)] == [[True] * 2, [False] * 3]
 
 
 @pytest.mark.parametrize("only_requests", [False, True])
@@ -95,3 +108,24 @@ def test_the_lease_is_lost_as_soon_as_a_call_is_interrupted(
     assert was_lost
     with pytest.raises(leasehold.RolledBack):
         txn.commit()
+
+
+@pytest.mark.parametrize(
+    "misses", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=leasehold.Unavailable))]
+)
+def test_a_large_transaction_passes_nginxs_size_limit_although_new_streams_reach_another_gateway(
+    cluster: Cluster, spawn: Spawn, tmp_path: Path, key: str, misses: bool
+) -> None:
+    """A known issue: journal/bugs/move-misses-its-gateway.md. nginx dials for each stream, here through `way`."""
+    gateway = MeteredGateway(spawn, cluster.endpoints)
+    with Proxy(gateway.address) as way:
+        gateway.address = way.address
+        world = unittest.mock.Mock(spawn=spawn, folder=tmp_path)
+        balancer = start_balancer(world, "nginx-with-its-size-limit", [gateway, gateway])
+        with leasehold.Client(balancer, lease=60, timeout=60) as app, app.transaction() as txn:
+            txn.lock([key])
+            if misses:
+                way.targets = [cluster.gateway]
+            for name in "ab":
+                txn.put(key + name, bytes(700_000))
+            assert txn.lock([key + "a"]) == [bytes(700_000)]

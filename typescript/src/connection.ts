@@ -22,6 +22,8 @@ const OPTIONS: grpc.ChannelOptions = {
   "grpc.enable_http_proxy": 0,
   "grpc.service_config_disable_resolution": 1,
   "grpc.enable_retries": 0,
+  // A write that fits in this buffer counts as done at once, even without retries. Echoes would wait behind all of it.
+  "grpc.per_rpc_retry_buffer_size": 16 << 10,
   "grpc.enable_channelz": 0,
   "grpc-node.flow_control_window": 4 << 20,
 };

@@ -3,6 +3,8 @@
  *
  * Invariant: a stream carries under 1 MiB, which is all that a proxy may allow, for as long as another can be had at its
  * gateway to go on in.
+ *
+ * Invariant: an echo leaves with the next message. It waits for no request's end, and for no search for such a stream.
  */
 
 import { type ClientDuplexStream, Metadata, status, type StatusObject } from "@grpc/grpc-js";
@@ -37,13 +39,15 @@ export class Multiplex {
   isSealed = false;
   #leg: Leg;
   /** It is not written before the gateway has ended the other: data that waits unread can block a proxy. */
-  #next: Leg | undefined;
+  #next: { leg: Leg; name: string } | undefined;
   readonly #name: Promise<string | undefined>;
   #carried = 0;
   readonly #streams = new Map<number, Stream>();
   #opened = 0;
   readonly #turns = new Set<Stream>();
+  readonly #echoes = new Map<Stream, bigint>();
   #isWriting = false;
+  #isSearching = false;
 
   constructor(readonly connection: Connection) {
     this.#leg = this.#openLeg();
@@ -60,6 +64,7 @@ export class Multiplex {
 
   remove(stream: Stream): void {
     this.#streams.delete(stream.number);
+    this.#echoes.delete(stream);
     this.connection.session.leave(stream.member);
     if (this.isSealed) this.seal();
   }
@@ -71,8 +76,12 @@ export class Multiplex {
 
   giveTurn(stream: Stream): void {
     this.#turns.add(stream);
-    if (!this.#isWriting) setImmediate(() => this.#write());
-    this.#isWriting = true;
+    this.#writeSoon();
+  }
+
+  echo(stream: Stream, ping: bigint): void {
+    this.#echoes.set(stream, ping);
+    this.#writeSoon();
   }
 
   get #isOver(): boolean {
@@ -81,7 +90,7 @@ export class Multiplex {
 
   #cancel(): void {
     this.#leg.call.cancel();
-    this.#next?.call.cancel();
+    this.#next?.leg.call.cancel();
   }
 
   #openLeg(headers?: Metadata): Leg {
@@ -96,38 +105,48 @@ export class Multiplex {
     return leg;
   }
 
+  #writeSoon(): void {
+    if (!this.#isWriting) setImmediate(() => this.#write());
+    this.#isWriting = true;
+  }
+
   #write(): void {
-    this.#isWriting = this.#turns.size > 0 && !this.#isOver;
+    if (this.#carried > MOVE_BYTES && !this.#isSearching) void this.#search();
+    const hasData = this.#turns.size > 0 && !this.#isSearching;
+    this.#isWriting = (hasData || this.#echoes.size > 0 || this.#next !== undefined) && !this.#isOver;
     if (!this.#isWriting) return;
-    if (this.#carried > MOVE_BYTES) {
-      this.#carried = 0;
-      void this.#move();
-      return;
-    }
-    const fragments = [];
+    const message: pb.Fragments = { fragments: [], pongs: {}, next: this.#next?.name ?? "" };
     let total = 0;
+    for (const [stream, ping] of this.#echoes) {
+      if ((total += FRAMING_BYTES) >= MESSAGE_BYTES) break;
+      this.#echoes.delete(stream);
+      stream.noteDeparture();
+      message.pongs[stream.number] = ping;
+    }
     // A stream that has more goes to the back, and so comes again.
-    for (const stream of this.#turns) {
+    for (const stream of hasData ? this.#turns : []) {
+      if (total >= MESSAGE_BYTES) break;
       this.#turns.delete(stream);
       const fragment = stream.nextFragment();
-      fragments.push(fragment);
+      message.fragments.push(fragment);
       total += fragment.data.length + FRAMING_BYTES;
-      if (total >= MESSAGE_BYTES) break;
     }
-    this.#leg.call.write({ fragments, next: "" }, () => this.#write());
+    if (this.#next) this.#leg.call.end(message);
+    else this.#leg.call.write(message, () => this.#write());
     if ((this.#carried += total) > SEAL_BYTES) this.seal();
   }
 
-  /** Goes on in a new gRPC stream, or else in the one that it has. */
-  async #move(): Promise<void> {
+  /** For a new gRPC stream to go on in. Without one, it stays in the one that it has for good. */
+  async #search(): Promise<void> {
+    this.#isSearching = true;
     const [name, headers, tries] = [await this.#name, new Metadata(), new Map<Leg, Promise<void>>()];
     headers.set(NAME_HEADER, name ?? "");
-    let found: { leg: Leg; next: string } | undefined;
+    let found: { leg: Leg; name: string } | undefined;
     for (let tried = 0; name && tried < MOVE_TRIES && !found && !this.#isOver; tried++) {
       const leg = this.#openLeg(headers);
       const judge = (next?: string): void => {
         tries.delete(leg);
-        if (next && !found) found = { leg, next };
+        if (next && !found) found = { leg, name: next };
         else leg.call.cancel();
       };
       tries.set(leg, leg.name.then(judge));
@@ -135,12 +154,12 @@ export class Multiplex {
     }
     for (const { call } of tries.keys()) call.cancel();
     if (found && !this.#isOver) {
-      this.#next = found.leg;
-      this.#leg.call.end({ fragments: [], next: found.next });
+      this.#next = found;
     } else {
       found?.leg.call.cancel();
-      this.#write();
+      [this.#carried, this.#isSearching] = [-Infinity, false];
     }
+    if (!this.#isWriting) this.#write();
   }
 
   async #read(): Promise<void> {
@@ -148,14 +167,16 @@ export class Multiplex {
       this.connection.hear();
       for (const response of responses) this.#streams.get(response.stream)?.receive(response);
     });
+    const drained = new Promise((resolve) => this.#leg.call.on("end", resolve));
     const end = await this.#leg.ended;
     this.isSealed = true;
     // The status can overtake the last messages, which are then still to be emitted.
-    await new Promise(setImmediate);
+    await (end.code === status.OK ? drained : new Promise(setImmediate));
     if (end.code === status.OK && this.#next) {
-      [this.#leg, this.#next] = [this.#next, undefined];
+      [this.#leg, this.#next, this.#carried, this.#isSearching] = [this.#next.leg, undefined, 0, false];
       void this.#read();
-      this.#write();
+      this.#isWriting = false;
+      this.#writeSoon();
       return;
     }
     this.#cancel();

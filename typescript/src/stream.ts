@@ -64,7 +64,6 @@ export class Stream {
   readonly #outbox: Buffer[] = [];
   /** Of the request that has begun to leave. */
   #unsent: Buffer = NOTHING;
-  #pong = 0n;
   #reader: Reader | undefined;
   #rows: pb.Row[][] = [];
   /** The answer to every further call. */
@@ -130,27 +129,27 @@ export class Stream {
     });
   }
 
-  /** An echo passes all that waits. */
   nextFragment(): pb.Fragment {
     if (this.#end) return { stream: this.number, data: NOTHING, more: false, cancel: true };
-    if (this.#unsent.length === 0) {
-      this.#departures.note();
-      this.#unsent = this.#pong ? encode({ pong: this.#pong }) : (this.#outbox.shift() ?? NOTHING);
-      this.#pong = 0n;
-    }
+    if (this.#unsent.length === 0) this.#unsent = this.#outbox.shift() ?? NOTHING;
     const more = this.#unsent.length > FRAGMENT_BYTES;
     const data = more ? this.#unsent.subarray(0, FRAGMENT_BYTES) : this.#unsent;
     this.#unsent = more ? this.#unsent.subarray(FRAGMENT_BYTES) : NOTHING;
-    if (more || this.#pong || this.#outbox.length > 0) this.multiplex.giveTurn(this);
+    if (!more) this.noteDeparture();
+    if (more || this.#outbox.length > 0) this.multiplex.giveTurn(this);
     return { stream: this.number, data, more, cancel: false };
+  }
+
+  /** Of an echo, or of the end of a request. */
+  noteDeparture(): void {
+    this.#departures.note();
   }
 
   receive(response: pb.Response): void {
     this.hear(response.lease);
     if (response.resumed) this.leaseMs = response.resumed.leaseMs;
     if (response.ping) {
-      this.#pong = response.ping.number;
-      this.multiplex.giveTurn(this);
+      this.multiplex.echo(this, response.ping.number);
     } else if (response.rows?.more) {
       this.#rows.push(response.rows.rows);
     } else if (response.ended ?? response.committed ?? response.handle) {

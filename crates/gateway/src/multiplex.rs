@@ -50,8 +50,13 @@ pub async fn multiplex(
         if message.len() > MESSAGE_BYTES {
             return Err(Status::invalid_argument(format!("a message of fragments may have {MESSAGE_BYTES} bytes")));
         }
-        let Fragments { fragments, next } =
+        let Fragments { fragments, next, pongs } =
             Fragments::decode(message).map_err(|error| Status::internal(error.to_string()))?;
+        for (stream, pong) in pongs {
+            if let Some(lane) = lanes.get(&stream) {
+                _ = lane.requests.send(Ok(Request { pong, ..Request::default() })).await;
+            }
+        }
         for Fragment { stream, data, more, cancel } in fragments {
             if stream > highest {
                 highest = stream;

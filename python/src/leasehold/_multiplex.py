@@ -2,11 +2,13 @@
 
 Invariant: a stream carries under 1 MiB, which is all that a proxy may allow, for as long as another can be had at its
 gateway to go on in.
+
+Invariant: an echo leaves in the round of the event loop that brought its ping. It waits for no request and no move.
 """
 
 import asyncio
 import collections
-import contextlib
+import functools
 import itertools
 import math
 from typing import TYPE_CHECKING
@@ -14,6 +16,7 @@ from typing import TYPE_CHECKING
 from leasehold import errors
 from leasehold._mailbox import Mailbox
 from leasehold._stream import Stream, Stuck, now
+from leasehold._successor import NAME_HEADER, Search
 from leasehold._wire import Call
 from leasehold.v1 import gateway_pb2 as pb
 
@@ -26,9 +29,6 @@ _FRAMING_BYTES = 20
 _DIAL_SECONDS = 2.0
 """A dial that fails later than this was not refused. gRPC gives one up after 20 s, whatever the client's timeout."""
 _SEAL_BYTES, _MOVE_BYTES = 256 << 10, 900 << 10
-_MOVE_TRIES, _TRY_SECONDS = 32, 0.25
-"""A balancer may give a new stream to any gateway, even a dead one. So a try that is slow gets another beside it."""
-_NAME_HEADER = "leasehold-multiplex"
 
 
 class Multiplex:
@@ -39,13 +39,16 @@ class Multiplex:
         self._streams: dict[int, Stream] = {}
         self._numbers = itertools.count(1)
         self._turns = collections.OrderedDict[Stream, None]()
+        self._echoes: dict[Stream, int] = {}
         self._call: Call[pb.Responses] | None = None
         self._next: Call[pb.Responses] | None = None
         """It is not written before the gateway has ended the other: data that waits unread can block a proxy."""
-        self._name = ""
-        self._carried = 0
-        self._may_write = self._is_due = self._was_answered = False
-        self._moving: asyncio.Task[None] | None = None
+        self._name: str | None = None
+        self._carried, self._unwritten = 0.0, 0
+        self._is_due = self._was_answered = False
+        self._waits = True
+        """For the gateway to take it."""
+        self._search: Search | None = None
         self.reader = asyncio.create_task(self._read())
         self.reader.add_done_callback(self._break)
 
@@ -56,6 +59,7 @@ class Multiplex:
 
     def remove(self, stream: Stream) -> None:
         del self._streams[stream.number], self.channel.session.members[stream.member]
+        self._echoes.pop(stream, None)
         if self.is_sealed:
             self.seal()
 
@@ -64,18 +68,19 @@ class Multiplex:
         if not self._streams:
             self.reader.cancel()
 
-    def give_turn(self, stream: Stream, is_urgent: bool = False) -> None:
+    def give_turn(self, stream: Stream) -> None:
         self._turns[stream] = None
-        if is_urgent:
-            self._turns.move_to_end(stream, last=False)
-        elif self._may_write and not self._is_due:
+        if not (self._unwritten or self._is_due):
             self._is_due = True
             self.loop.call_soon(self._write)
 
+    def echo(self, stream: Stream, ping: int) -> None:
+        self._echoes[stream] = ping
+
     def _break(self, reader: asyncio.Task[errors.Error | None]) -> None:
         self.is_sealed, reason = True, (not reader.cancelled() and reader.result()) or self.channel.closed()
-        if self._moving:
-            self._moving.cancel()
+        if self._search:
+            self._search.cancel()
         for call in filter(None, (self._call, self._next)):
             call.cancel()
         self._call = self._next = None
@@ -83,52 +88,60 @@ class Multiplex:
             stream.end(reason)
         self._turns.clear()
 
-    def _allow_write(self) -> None:
-        self._may_write = True
+    def _use(self, call: Call[pb.Responses]) -> None:
+        self._call, self._next, self._unwritten = call, None, 0
+        call.on_written, call.on_ended = self._note_written, self._go_on
+        call.listen(self._receive)
+        self._mailbox.afterwards(self._write)
+
+    def _note_written(self) -> None:
+        self._unwritten -= 1
         self._mailbox.afterwards(self._write)
 
     def _write(self) -> None:
         self._is_due = False
-        if not (self._may_write and self._turns and self._call):
+        if self._call is None or self._next or self._waits:
             return
-        self._may_write = False
-        if self._carried > _MOVE_BYTES:
-            self._carried, self._moving = 0, asyncio.create_task(self._move(self._call))
-            return
-        message, total = pb.Fragments(), 0
-        while self._turns and total < _MESSAGE_BYTES:
-            stream, _ = self._turns.popitem(last=False)
-            size, has_more = stream.fill(message)
-            total += size + _FRAMING_BYTES
-            if has_more:
-                self._turns[stream] = None
-        self._call.write(message)
-        self._carried += total
+        if self._carried > _MOVE_BYTES and self._name is not None and not self._search:
+            self._search = Search(self.channel, self._name, self._end_search)
+        while self._echoes or self._has_data():
+            message, total, has_data = pb.Fragments(), 0, self._has_data()
+            while self._echoes and total < _MESSAGE_BYTES:
+                stream, ping = self._echoes.popitem()
+                stream.note_departure()
+                message.pongs[stream.number] = ping
+                total += _FRAMING_BYTES
+            while has_data and self._turns and total < _MESSAGE_BYTES:
+                stream, _ = self._turns.popitem(last=False)
+                size, has_more = stream.fill(message)
+                total += size + _FRAMING_BYTES
+                if has_more:
+                    self._turns[stream] = None
+            self._call.write(message)
+            self._unwritten += 1
+            self._carried += total
         if self._carried > _SEAL_BYTES:
             self.seal()
 
-    async def _move(self, call: Call[pb.Responses]) -> None:
-        """Goes on in a new gRPC stream, or else in this one."""
-        tries: set[asyncio.Task[Call[pb.Responses] | None]] = set()
-        await call.taken()
-        try:
-            for _ in range(_MOVE_TRIES if self._name else 0):
-                tries.add(asyncio.create_task(self._try_successor()))
-                done, tries = await asyncio.wait(tries, timeout=_TRY_SECONDS, return_when=asyncio.FIRST_COMPLETED)
-                if successor := next(filter(None, (one.result() for one in done)), None):
-                    self._next, call.on_written = successor, None
-                    return call.write(pb.Fragments(next=successor.headers[_NAME_HEADER]), is_last=True)
-        finally:
-            for one in tries:
-                one.cancel()
-        self._allow_write()
+    def _has_data(self) -> bool:
+        """That may leave now. Only one message of it is ever in front of an echo."""
+        return bool(self._turns) and not self._unwritten and self._carried <= _MOVE_BYTES
 
-    async def _try_successor(self) -> Call[pb.Responses] | None:
-        with contextlib.suppress(errors.Unavailable):
-            call = self.channel.converse("Multiplex", pb.Responses, {_NAME_HEADER: self._name})
-            if await call.taken() and _NAME_HEADER in call.headers:
-                return call
-        return None
+    def _end_search(self, found: Call[pb.Responses] | None) -> None:
+        self._mailbox.afterwards(functools.partial(self._move, found))
+
+    def _move(self, successor: Call[pb.Responses] | None) -> None:
+        """Without one, it stays in the stream that it has for good."""
+        self._write()
+        if successor and self._call:
+            successor.read_ahead()
+            self._call.write(pb.Fragments(next=successor.headers[NAME_HEADER]), is_last=True)
+        self._next, self._search, self._carried = successor, None, 0 if successor else -math.inf
+        self._write()
+
+    def _go_on(self) -> None:
+        if self._call and self._call.is_whole and self._next:
+            self._use(self._next)
 
     def _receive(self, batch: pb.Responses) -> None:
         self._was_answered = True
@@ -141,11 +154,11 @@ class Multiplex:
 
     async def _read(self) -> errors.Error | None:
         def note_taken() -> None:
-            self.channel.asked_at, self._name = None, first.headers.get(_NAME_HEADER, "")
+            self.channel.asked_at, self._name = None, first.headers.get(NAME_HEADER, "")
             for taken in self._streams.values():
                 taken.heard_at = now()
-            if waits:
-                self._allow_write()
+            self._waits = False
+            self._mailbox.afterwards(self._write)
 
         try:
             first = call = self.channel.converse("Multiplex", pb.Responses)
@@ -153,16 +166,11 @@ class Multiplex:
             return revoked_meanwhile
         first.on_taken, began = note_taken, now()
         # If a refusal crossed a write, gRPC would report an internal error instead.
-        waits = not self.channel.heard_at
-        while True:
-            self._call, self._next, call.on_written = call, None, self._allow_write
-            call.listen(self._receive)
-            if call is not first or not waits:
-                self._allow_write()
-            await call.ended()
-            if not (call.is_whole and self._next):
-                break
-            call = self._next
+        waits = self._waits = not self.channel.heard_at
+        self._use(first)
+        await first.ended()
+        while self._call and self._call is not call:
+            await (call := self._call).ended()
         if call.error is None:
             return None
         self.is_sealed = True

@@ -58,7 +58,7 @@ class Stream:
         """When the latest message left that is known to have reached the gateway on this connection."""
         self._lease, self._serial, self._departures = lease_ms / 1000, 0, Departures()
         self._outbox: collections.deque[bytes] = collections.deque()
-        self._pong, self._sent_bytes = 0, 0
+        self._sent_bytes = 0
         self._parts: list[pb.Response] = []
         self._answered: asyncio.Future[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -107,22 +107,22 @@ class Stream:
         return [self._end]
 
     def fill(self, message: pb.Fragments) -> tuple[int, bool]:
-        """Adds its next fragment. Gives its size, and whether there is another. An echo passes all that waits."""
+        """Adds its next fragment. Gives its size, and whether there is another."""
         if self._end is not None:
             message.fragments.add(stream=self.number, cancel=True)
             return 0, False
-        if not self._sent_bytes:
-            self._departures.append(now())
-            if self._pong:
-                self._outbox.appendleft(pb.Request(pong=self._pong).SerializeToString())
-                self._pong = 0
         data = self._outbox[0][self._sent_bytes : self._sent_bytes + _FRAGMENT_BYTES]
         self._sent_bytes += len(data)
         if self._sent_bytes == len(self._outbox[0]):
             self._outbox.popleft()
             self._sent_bytes = 0
+            self.note_departure()
         message.fragments.add(stream=self.number, data=data, more=self._sent_bytes > 0)
-        return len(data), bool(self._outbox or self._pong)
+        return len(data), bool(self._outbox)
+
+    def note_departure(self) -> None:
+        """Of an echo, or of the end of a request."""
+        self._departures.append(now())
 
     def receive(self, response: pb.Response) -> None:
         if (kind := response.WhichOneof("kind")) in ("committed", "handle", "ended"):
@@ -131,8 +131,7 @@ class Stream:
         if response.HasField("lease"):
             self.note_lease(lease := response.lease, self._departures.of(lease))
         if kind == "ping":
-            self._pong = response.ping.number
-            return self._multiplex.give_turn(self, is_urgent=True)
+            return self._multiplex.echo(self, response.ping.number)
         if kind == "resumed":
             self._lease = response.resumed.lease_ms / 1000
         if kind is not None:

@@ -121,6 +121,7 @@ class Call(Generic[Answer]):
         """It has ended well, and all its messages have been given."""
         self.on_taken: Callable[[], None] | None = None
         self.on_written: Callable[[], None] | None = None
+        self.on_ended: Callable[[], None] | None = None
         self._on_message: Callable[[Answer], None] | None = None
         self._unread: collections.deque[Answer] = collections.deque()
         self._news, self._is_done = asyncio.Event(), False
@@ -135,9 +136,13 @@ class Call(Generic[Answer]):
         """Gives it every message from now on, as soon as that comes."""
         if not self._is_done:
             self._on_message = on_message
-            self._wire.post(self._carrier.allow, self, math.inf)
+            self.read_ahead()
         while self._unread:
             on_message(self._unread.popleft())
+
+    def read_ahead(self) -> None:
+        """Takes in every message, and keeps those that come before `listen`."""
+        self._wire.post(self._carrier.allow, self, math.inf)
 
     async def read(self) -> Answer | None:
         """Gives nothing at its end, or once it has been cancelled. A read that is cancelled cancels the call."""
@@ -191,8 +196,11 @@ class Call(Generic[Answer]):
 
     def _end(self, is_whole: bool, error: grpc.aio.AioRpcError | None) -> None:
         self._is_done, self.is_whole, self.error = True, is_whole, error
-        self.on_taken = self.on_written = self._on_message = None
+        on_ended = self.on_ended
+        self.on_taken = self.on_written = self.on_ended = self._on_message = None
         self._news.set()
+        if on_ended:
+            on_ended()
 
 
 class _Carrier:

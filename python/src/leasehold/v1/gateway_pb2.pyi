@@ -57,12 +57,21 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Fragments(_message.Message):
-    __slots__ = ("fragments", "next")
+    __slots__ = ("fragments", "next", "pongs")
+    class PongsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     FRAGMENTS_FIELD_NUMBER: _ClassVar[int]
     NEXT_FIELD_NUMBER: _ClassVar[int]
+    PONGS_FIELD_NUMBER: _ClassVar[int]
     fragments: _containers.RepeatedCompositeFieldContainer[Fragment]
     next: str
-    def __init__(self, fragments: _Optional[_Iterable[_Union[Fragment, _Mapping]]] = ..., next: _Optional[str] = ...) -> None: ...
+    pongs: _containers.ScalarMap[int, int]
+    def __init__(self, fragments: _Optional[_Iterable[_Union[Fragment, _Mapping]]] = ..., next: _Optional[str] = ..., pongs: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class Fragment(_message.Message):
     __slots__ = ("stream", "data", "more", "cancel")

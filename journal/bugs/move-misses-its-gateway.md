@@ -1,0 +1,10 @@
+# Behind nginx with its size limit, a move can miss its gateway (open)
+
+**How it shows.** Transactions that share a stream which has sent 1 MiB all lose their locks, and fail with an error. Nothing is committed wrongly. It needs `client_max_body_size` left on, which [the manual's configuration](../../docs/proxies.md#nginx) turns off.
+
+**Cause.** A `Multiplex` [goes on in a new stream](../proxies.md) before the limit, which must reach the same gateway. nginx picks the gateway, and the client tries 32 times.
+If other traffic makes the picks random, all miss in 1 move of 10,000 among four gateways, and 1 of 70 among eight. Those figures are computed, not measured. All also miss if the gateway is stopping.
+
+**Why it is open.** More tries only make it rarer. The cure is for gateways to pass such a stream to each other, and they know nothing of each other today.
+
+**Test.** `test_a_large_transaction_passes_nginxs_size_limit_although_new_streams_reach_another_gateway` is expected to fail.
