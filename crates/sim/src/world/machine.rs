@@ -125,11 +125,13 @@ impl World {
         self.server(node).copies.is_given_up = true;
     }
 
-    /// Until it hears of the recovery, such a node goes on with a history of its own. No client may be told of that.
+    /// Until it hears of a recovery that has renamed the cluster, such a node goes on with a history of its own. No client may be told of that.
     pub(super) fn is_in_a_given_up_history(&self, node: NodeId) -> bool {
         let server = &self.servers[node as usize - 1];
         let map = server.node.as_ref().and_then(|node| node.map());
-        server.copies.is_given_up && map.is_some_and(|map| map.digest() == Default::default())
+        server.copies.is_given_up
+            && map.is_some_and(|map| map.digest() == Default::default())
+            && self.newest_map().name().recovery != 0
     }
 
     pub fn has_moved(&self, node: NodeId) -> bool {
@@ -195,10 +197,10 @@ impl World {
     }
 
     /// Whether the group may rightly wait for an operator: one of its own disks is bad, and a second has no proof. Or two
-    /// are copies.
+    /// are copies, and the third is not.
     pub fn may_need_operator(&self, group: GroupId) -> bool {
         let copies = || self.timeline.hosts(group).map(|node| &self.servers[node as usize - 1].copies);
         copies().any(|it| it.bad) && copies().filter(|it| it.doubted).count() >= 2
-            || copies().filter(|it| it.copied).count() >= 2
+            || copies().filter(|it| it.copied).count() >= 2 && !copies().all(|it| it.copied)
     }
 }
