@@ -113,8 +113,9 @@ fn a_restore_of_a_shard_is_not_repeated_unasked_once_its_snapshot_is_given_up() 
 
     let folder = format!("/proc/{}/root{}", site.cluster.node(0).pid, site.cluster.node(0).dir.display());
     eventually("it has its spare segments", || Path::new(&folder).join("log/0000000003.segment").exists());
-    let ballast = Path::new(&folder).join("ballast");
-    std::fs::write(&ballast, vec![1; DISK_MIB << 20]).unwrap_err();
+    // The node flushes its stores as the disk fills, and may exit if it finds the last byte taken in the middle of that.
+    let (ballast, disk) = (Path::new(&folder).join("ballast"), rustix::fs::statvfs(&folder).unwrap());
+    std::fs::write(&ballast, vec![1; (disk.f_bavail * disk.f_frsize) as usize - (1 << 20)]).unwrap();
     let list = cli_support::eventually(|| site.run(&["snapshots"]), |ran| ran.out.contains("lost")).out;
     std::fs::remove_file(ballast).unwrap();
     eventually("the disk has room", || !status(&site.cluster).contains("its reserve is used up"));
