@@ -21,6 +21,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [reverse-scans](reverse-scans.md): Forward and reverse scans share one piece of code.
 - [old-snapshots](old-snapshots.md): An old snapshot keeps only the versions that it can see.
 - [snapshots-of-the-past](snapshots-of-the-past.md): Snapshots at a time of day, and by name.
+- [undated-commits](undated-commits.md): A time of day is refused if it would show a commit that was made without the oracle.
 
 ## Locks and leases
 
@@ -44,6 +45,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [resumer-snapshot](resumer-snapshot.md): A resumer reads a new snapshot.
 - [extending-a-hold](extending-a-hold.md): Extending a hold moves its end forward, under the same handle.
 - [a-million-holds](a-million-holds.md): What a million idle holds may cost.
+- [sealed-reads](sealed-reads.md): A hold's reads are encrypted under its handle.
 
 ## Replication and elections
 
@@ -79,6 +81,10 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [operating-damage](operating-damage.md): What an operator sees of damage, and can do about it.
 - [last-store-does-not-open](last-store-does-not-open.md): A shard with no store left can be abandoned.
 - [full-disks](full-disks.md): A full shard refuses new writes, and lets open work finish.
+- [listed-recoveries](listed-recoveries.md): The map lists every recovery, and whoever has missed one is a stranger.
+- [older-copies](older-copies.md): Every old store ends in one place, which first saves what it has of lost rows.
+- [copied-folders](copied-folders.md): A node tells a copy of its folder from the original.
+- [told-cluster](told-cluster.md): An empty node joins only a cluster that it is told of.
 
 ## Storage
 
@@ -107,6 +113,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [node-loop](node-loop.md): Replaced by reactors: one loop with worker threads.
 - [background-apply](background-apply.md): Replaced by reactors: followers apply on another thread.
 - [shifts](shifts.md): Replaced by reactors: the loop lends shards to workers.
+- [crates-and-words](crates-and-words.md): The core becomes four crates, and the words that misled are renamed.
 
 ## Overload
 
@@ -135,6 +142,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [backup-parts](backup-parts.md): Files, folders and buckets hold the same parts and journals.
 - [bulk-loads](bulk-loads.md): A bulk load commits packed rows, with no lookups.
 - [restoring-in-parallel](restoring-in-parallel.md): A restore runs on all nodes, and keeps its progress in a row.
+- [restore-record](restore-record.md): A restore is one record in the meta group.
 
 ## Clients and the gateway
 
@@ -152,6 +160,9 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [typescript-client](typescript-client.md): The choices in the TypeScript client.
 - [conformance-suite](conformance-suite.md): One suite tests every client, through a driver.
 - [command-line](command-line.md): The choices in the command line.
+- [busy-event-loops](busy-event-loops.md): Pings reach a busy asyncio loop, and a hung one still loses its locks.
+- [proxies](proxies.md): Clients stay within proxies' limits on idle time, size and streams.
+- [small-profile](small-profile.md): What a client needs, and what `Multiplex` gains.
 
 ## Connections and certificates
 
