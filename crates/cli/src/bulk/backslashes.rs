@@ -41,10 +41,9 @@ impl Reader {
 
     fn scanned(&mut self, text: &str) -> Result<Bytes> {
         let is_json = |bytes: &[u8]| serde_json::from_slice::<IgnoredAny>(bytes).is_ok();
-        match spelling::parse(text).ok().filter(|bytes| spelling::spell(bytes) == text) {
-            Some(bytes) if text.split(r"\\").any(|piece| piece.contains(r"\x")) => Ok(bytes),
-            // Text has only \\, \n, \r and \t, and so has a Windows path or a JSON document.
-            Some(bytes) if self.begins_as_scanned && (is_json(&bytes) || !is_json(text.as_bytes())) => {
+        match spelling::parse(text).ok().filter(|bytes| self.begins_as_scanned && spelling::spell(bytes) == text) {
+            // A Windows path, a regular expression and a JSON document have the same escapes.
+            Some(bytes) if is_json(&bytes) || !is_json(text.as_bytes()) => {
                 self.has_doubted = true;
                 Ok(bytes)
             }
@@ -68,7 +67,9 @@ mod tests {
         let documents = [r#"{"show":"The \"Ring\""}"#, r#"{"note":"two\nlines"}"#, r#"["caf\u00e9"]"#];
         let others = [r"it\'s", r"C:\dir", r"\x4869", "a\\\\b\nc"];
         let cases = documents.into_iter().chain(others).map(|text| (COMPACT, text));
-        for (line, text) in cases.chain([(SPACED, r"C:\temp\new"), (SPACED, r#"{"path":"C:\\dir"}"#)]) {
+        for (line, text) in
+            cases.chain([(SPACED, r"C:\temp\new"), (SPACED, r"[\x00-\x1f]"), (SPACED, r#"{"path":"C:\\dir"}"#)])
+        {
             assert!(Reader::new(None, line).bytes(text).is_err(), "{text}");
             assert_eq!(Reader::new(Some(Backslashes::Literal), line).bytes(text).unwrap(), text);
         }
