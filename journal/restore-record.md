@@ -10,10 +10,10 @@ The meta group keeps `Restores`: the last restore into the empty cluster, and th
 
 | Into | Phases |
 |---|---|
-| An empty cluster | Closing, Loading with its progress, Loaded, Ended |
+| An empty cluster | Closing or Reclosing, Loading with its progress, Loaded, Ended |
 | A shard | Unfinished with its start and ranges, Ended with the loss that it made good |
 
-Two things stay outside it, and neither has any state of the protocol:
+Two things stay outside it, beside [what a shard must know](#what-the-record-alone-could-not-do):
 
 - **The shards' flag,** so that no half-restored row is served after the meta group has gone back.
 - **One marker row,** written once. A backup has only rows, and a continuous one must know of each moment whether its cluster was half restored. It also names the backup, so a restore can begin again after the record is lost.
@@ -52,4 +52,8 @@ A restore that meets a shard which has been open, and has rows, needs `--overwri
 
 That includes a shard that was abandoned, since it loses its flag and takes blind writes. I first exempted it, so that the repeat would need no flag, and that replaced such a write.
 
-A run that is still going when an operator opens one of its shards goes on writing there until its last check. The manual says to stop it first. Closing that gap would take a mark on each batch, for the shard to refuse.
+A run that is still going when an operator opens one of its shards [fails at its next batch there](bugs/running-restore-replaces-a-sale.md).
+
+## What the record alone could not do
+
+Testers found that a shard must know two things itself, since an operator can change it or the meta group without the other: which run has closed it, and [that a restore of its loss has begun](bugs/shard-restore-loses-its-record.md). They also found that a closed shard [is not yet a checked one](bugs/restore-repeat-trusts-an-unchecked-shard.md), which took the phase Reclosing.

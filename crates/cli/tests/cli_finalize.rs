@@ -12,6 +12,9 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
+const OLD_MARKER: &str =
+    r#"{"backup":7,"base":"1","until":"1","owner":"1","deadline":"1","base_lanes":2,"stage":0,"done":[]}"#;
+
 /// It is named `night`.
 fn with_a_backup() -> Site {
     let site = Site::start(1, 1);
@@ -51,13 +54,23 @@ fn a_restore_from_before_finalize_calls_no_row_absent() {
     assert_eq!(target.report(&["get", "gate"])["kind"], "damaged");
 }
 
+/// The marker is all that 0.4.0 left of one.
+#[test]
+#[should_panic(expected = "a row that the restore has yet to write is called absent")]
+fn nor_does_one_that_0_4_0_left_unfinished() {
+    let target = unfinalized();
+    import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER }).to_string());
+    assert!(target.run(&["status"]).out.contains("is unfinished"));
+    let read = target.report(&["get", "seat"]);
+    assert!(read["kind"] == "damaged", "a row that the restore has yet to write is called absent: {read}");
+}
+
 /// Each sign of one is put there by hand. 0.4.0 left only the marker, and 0.4.1's `--shard` only a name.
 #[test]
 fn no_cluster_is_finalized_with_a_restore_of_an_earlier_release_which_this_one_does_not_go_on_with() {
     let (source, target) = (with_a_backup(), unfinalized());
     let (night, finalize) = (&local(&source, "night"), &["finalize", "--ignore-silent-clients"]);
-    let row = r#"{"backup":7,"base":"1","until":"1","owner":"1","deadline":"1","base_lanes":2,"stage":0,"done":[]}"#;
-    import(&target, &serde_json::json!({ "key": MARKER, "value": row }).to_string());
+    import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER }).to_string());
     assert!(target.refused(finalize).contains("Finish it with the `leasehold restore` of 0.4.1"));
     assert!(target.refused(&["restore", night, "--overwrite"]).contains("`leasehold finalize`"));
     assert!(target.run(&["status"]).out.contains("is unfinished"));

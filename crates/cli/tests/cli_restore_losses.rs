@@ -191,6 +191,32 @@ fn so_does_one_among_other_rows_although_the_shard_is_reopened() {
 }
 
 #[test]
+fn a_running_restore_replaces_no_sale_in_a_shard_that_is_reopened_or_given_up() {
+    let source = Site::start(1, 1);
+    source.ok(&["put", "gate", "ann"]);
+    let backups = [local(&source, "night"), backup_support::shared(&source, "bucket")];
+    backups.iter().for_each(|backup| _ = source.ok(&["backup", backup]));
+    for (backup, is_given_up) in [(&backups[0], false), (&backups[1], false), (&backups[0], true)] {
+        let mut target = Site::start(1, 1);
+        let (mut restore, [mut gate]) = start_held(&target, &["restore", backup], ["gate"]);
+        wait_for_a_waiter(&target);
+        if is_given_up {
+            restore.process.pause();
+            gate.commit();
+            give_up(&mut target, "0");
+            target.ok(&["reopen", "--shard=0", "--yes"]);
+            target.ok(&["put", "gate", "bob"]);
+            restore.process.resume();
+        } else {
+            target.ok(&["reopen", "--shard=0", "--yes"]);
+            gate.txn.put("gate", "bob");
+            gate.commit();
+        }
+        assert_eq!((exit_code(restore), &*target.ok(&["get", "gate"])), (1, "bob\n"), "{backup}");
+    }
+}
+
+#[test]
 fn an_unfinished_restore_begins_again_after_a_range_is_given_up_and_reopened() {
     use damage_support::{LARGE, ROWS, key, value};
     let (source, mut target) = (Site::start(1, 1), Site::without_orders());

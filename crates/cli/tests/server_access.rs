@@ -829,7 +829,7 @@ async fn only_an_operator_loads_packed_rows_and_only_sound_ones() {
         [["{s}1", "{s}2"], ["{s}2", "{s}1"], ["{s}1"; 2]].map(|it| PackedRows::from_iter(it.map(row)));
     for bad in [PackedRows(sorted.0.slice(..sorted.0.len() - 1)), unsorted, twice, [row("")].into_iter().collect()] {
         assert!(matches!(
-            db.commit_packed(PackedWrites { rows: bad, deadline: None }, PATIENCE).await,
+            db.commit_packed(PackedWrites { rows: bad, ..Default::default() }, PATIENCE).await,
             Err(Error::Invalid(_))
         ));
     }

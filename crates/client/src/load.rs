@@ -8,8 +8,9 @@
 use crate::session::{Session, ask};
 use crate::{Client, Error, Outcome, Result};
 use leasehold_coordinator::{Op, Options};
+use leasehold_proto::format::Since;
 use leasehold_proto::limits::{MAX_KEY_BYTES, MAX_ROW_TTL_DAYS, MAX_VALUE_BYTES};
-use leasehold_proto::{ClusterMap, PackedRow, PackedRows, PackedWrites, Timestamp};
+use leasehold_proto::{AbortReason, ClusterMap, PackedRow, PackedRows, PackedWrites, Timestamp};
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -44,6 +45,7 @@ pub struct Loader {
     /// Bytes a second, and when the next batch may go.
     limit: Option<(u64, Instant)>,
     deadline: Option<Timestamp>,
+    closed_by: Option<Timestamp>,
     failure: Option<Error>,
 }
 
@@ -58,7 +60,7 @@ impl Client {
     /// With TLS it needs an operator's certificate.
     pub fn loader(&self) -> Loader {
         let (db, map, (writing, writing_bytes, limit, failure)) = (self.clone(), self.map(), Default::default());
-        Loader { db, shards: lanes(&map), map, writing, writing_bytes, limit, deadline: None, failure }
+        Loader { db, shards: lanes(&map), map, writing, writing_bytes, limit, deadline: None, closed_by: None, failure }
     }
 
     /// Commits these rows as one transaction, and fails as [`Transaction::commit`](crate::Transaction::commit) does.
@@ -93,6 +95,12 @@ impl Loader {
     #[doc(hidden)]
     pub fn deadline(self, at: Timestamp) -> Loader {
         Loader { deadline: Some(at), ..self }
+    }
+
+    /// With an owner, it fails at any shard that this restore has not closed, or that has been open since.
+    #[doc(hidden)]
+    pub fn closed_by(self, owner: Option<Timestamp>) -> Loader {
+        Loader { closed_by: owner, ..self }
     }
 
     pub async fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
@@ -182,7 +190,8 @@ impl Loader {
             *next = now.max(*next) + Duration::from_secs_f64(cost as f64 / *bytes as f64);
             *next
         });
-        let (db, writes) = (self.db.clone(), PackedWrites { rows, deadline: self.deadline });
+        let (db, writes) =
+            (self.db.clone(), PackedWrites { rows, deadline: self.deadline, closed_by: Since(self.closed_by) });
         self.writing.spawn(async move {
             if let Some(turn) = turn {
                 sleep_until(turn).await;
@@ -238,8 +247,15 @@ fn share_a_key(one: &[u8], other: &[u8]) -> bool {
 async fn commit(db: &Client, batch: &PackedWrites) -> Result<()> {
     let mut left = VecDeque::from([(batch.rows.clone(), Duration::ZERO)]);
     while let Some((rows, lock_wait)) = left.pop_front() {
-        let writes = PackedWrites { rows, deadline: batch.deadline };
-        match commit_whole(db, &writes, lock_wait).await {
+        let writes = PackedWrites { rows, ..*batch };
+        let outcome = match commit_whole(db, &writes, lock_wait).await {
+            Err(error) if stays_packed(&writes, &error) => {
+                let batches = make_way(db, &writes.rows, lock_wait).await;
+                batches.map(|batches| batches.into_iter().for_each(|rows| left.push_front((rows, lock_wait))))
+            }
+            outcome => outcome,
+        };
+        match outcome {
             Err(Error::Locked { key, .. }) if lock_wait.is_zero() => {
                 let (locked, others): (Vec<_>, Vec<_>) = writes.rows.iter().partition(|row| row.key == key);
                 for half in others.chunks(others.len().div_ceil(2).max(1)) {
@@ -253,6 +269,30 @@ async fn commit(db: &Client, batch: &PackedWrites) -> Result<()> {
     Ok(())
 }
 
+/// Whether a lock or a split is in their way, and they may not become ordinary writes.
+fn stays_packed(writes: &PackedWrites, error: &Error) -> bool {
+    writes.closed_by.0.is_some() && *error == Error::RolledBack(AbortReason::Blocked)
+}
+
+/// Waits for their holders, and gives each shard's rows.
+async fn make_way(db: &Client, rows: &PackedRows, lock_wait: Duration) -> Result<Vec<PackedRows>> {
+    let wait = async {
+        let mut txn = db.begin().await?;
+        txn.lock(Vec::from_iter(rows.keys().map(<[u8]>::to_vec))).wait(lock_wait).await?;
+        txn.rollback().await
+    };
+    match wait.await {
+        Err(error @ (Error::Locked { .. } | Error::LockTimeout { .. })) => return Err(error),
+        Err(error) if !error.is_transient() => return Err(error),
+        _ => sleep(PAUSES.start).await,
+    }
+    db.pool().gather_maps();
+    let (map, mut rows) = (db.map(), Vec::from_iter(rows.iter()));
+    rows.sort_by_key(|row| map.shard_of(row.key));
+    let shards = rows.chunk_by(|one, next| map.shard_of(one.key) == map.shard_of(next.key));
+    Ok(shards.map(|rows| rows.iter().copied().collect()).collect())
+}
+
 async fn commit_whole(db: &Client, rows: &PackedWrites, lock_wait: Duration) -> Result<()> {
     let (give_up_at, mut pause) = (Instant::now() + PATIENCE, PAUSES.start);
     // A commit that is left undecided could land after a later write.
@@ -264,7 +304,7 @@ async fn commit_whole(db: &Client, rows: &PackedWrites, lock_wait: Duration) -> 
         };
         match outcome {
             Ok(Outcome::Committed(_)) => return Ok(()),
-            Err(error) if Instant::now() >= give_up_at => return Err(error),
+            Err(error) if Instant::now() >= give_up_at || stays_packed(rows, &error) => return Err(error),
             // With its verdict collected, no copy of it can commit any more.
             Err(Error::TooOld) if undecided.is_some() => undecided = None,
             Ok(_) => undecided = None,

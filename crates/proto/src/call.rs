@@ -159,8 +159,8 @@ pub enum Request {
     Undated(format::New<8, Timestamp>),
     /// To [`META`]: [`Response::Restores`]. Or, given their next state with the present version, [`Response::Done`].
     Restores(format::New<8, Option<Box<crate::restore::Restores>>>),
-    /// To a shard: [`Response::Lost`].
-    Lost(format::New<8>),
+    /// To a shard: [`Response::Lost`]. Given its present loss, it notes for good that a restore of that has begun.
+    Lost(format::New<8, Option<crate::Loss>>),
     /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
     #[cfg(feature = "next-format")]
     Mark(format::New<{ format::NEXT }, u64>),

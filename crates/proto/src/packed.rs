@@ -3,6 +3,7 @@
 //! The same bytes go from the loader through the log to every replica, so a row costs no allocation on the way.
 //! Each is two little-endian `u32`s, the key's length and the value's, then its ttl if it has one, its key and its value.
 
+use crate::format::Since;
 use crate::{Bytes, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU32;
@@ -84,11 +85,14 @@ impl<'a> FromIterator<PackedRow<'a>> for PackedRows {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PackedWrites {
     pub rows: PackedRows,
     /// They are to replace no version above this. So a loader that was paused cannot undo its successor's work.
     pub deadline: Option<Timestamp>,
+    /// Only a shard that is still closed by this [owner](crate::Replay::owner) takes them. In any other they might replace an
+    /// application's write.
+    pub closed_by: Since<8, Option<Timestamp>>,
 }
 
 #[cfg(test)]

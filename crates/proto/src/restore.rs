@@ -46,6 +46,8 @@ pub struct ClusterRestore {
 pub enum Phase {
     /// No row has been written, and any that is there is an application's.
     Closing,
+    /// It begins again. Any row that is there may be an application's or its own, even in a closed shard.
+    Reclosing,
     Loading(Progress),
     /// The shards may have opened, so nothing may be written again.
     Loaded,
@@ -103,6 +105,8 @@ pub struct Lost {
     pub loss: Loss,
     /// Those that it has given up since it was last reopened. They are in order, and none overlaps another.
     pub ranges: Vec<LostRange>,
+    /// A restore may have written its rows. The shard knows that even if the meta group has lost the record.
+    pub has_begun: bool,
 }
 
 /// A store keeps such rows apart from the others, so a range that it loses has only one kind.

@@ -1,7 +1,7 @@
 //! A restore into an empty cluster.
 //!
 //! Invariant: rows are written only by the record's owner, while it says [`Phase::Loading`], into shards that were closed before
-//! any application had a row or a lock there. Only `--overwrite` waives the last.
+//! any application had a row or a lock there. Only `--overwrite` waives the last. A shard that has been open since refuses them.
 //!
 //! An unsafe recovery can take the record or a shard back. The shards' own flags and the marker row then still show that the
 //! restore is unfinished, and it begins again under the same rule.
@@ -50,16 +50,19 @@ pub fn unfinished(moment: Moment) -> String {
 
 /// An unsafe recovery may have taken the record back to before the first row. That restore's start is then not known.
 async fn earlier(cluster: &impl Cluster, record: &Restores) -> Result<Option<ClusterRestore>> {
-    let unknown = |moment| {
-        let (began, owner, phase) = (Timestamp::NONE, Timestamp::NONE, Phase::Loading(Progress::default()));
-        ClusterRestore { moment, began, owner, phase }
-    };
-    let Some(restore) = record.unfinished() else { return Ok(cluster.marker().await?.map(unknown)) };
-    let may_have_rows = restore.phase == Phase::Closing
-        && (cluster.marker().await?.is_some()
-            || snapshot(cluster, RESTORE_SNAPSHOT, restore.began, &cluster.map().portions()).await?
-                == Snapshot::Unreadable);
-    Ok(Some(if may_have_rows { unknown(restore.moment) } else { restore.clone() }))
+    let unknown = |moment, phase| ClusterRestore { moment, began: Timestamp::NONE, owner: Timestamp::NONE, phase };
+    let loading = |moment| unknown(moment, Phase::Loading(Progress::default()));
+    let Some(restore) = record.unfinished() else { return Ok(cluster.marker().await?.map(loading)) };
+    if restore.phase != Phase::Closing {
+        return Ok(Some(restore.clone()));
+    } else if cluster.marker().await?.is_some() {
+        return Ok(Some(loading(restore.moment)));
+    }
+    // Either the marker was lost, or the closed shards were never checked for rows.
+    Ok(Some(match snapshot(cluster, RESTORE_SNAPSHOT, restore.began, &cluster.map().portions()).await? {
+        Snapshot::Unreadable => unknown(restore.moment, Phase::Reclosing),
+        _ => restore.clone(),
+    }))
 }
 
 /// What one run is asked to do.
@@ -78,7 +81,8 @@ pub struct Fill {
 /// The right to write the record, until another run takes it.
 #[derive(Clone, Copy)]
 pub struct Claim {
-    owner: Timestamp,
+    /// Each batch of rows [names it](PackedWrites::closed_by).
+    pub owner: Timestamp,
     /// That of the first run whose rows still count.
     pub began: Timestamp,
 }
@@ -116,7 +120,7 @@ impl Fill {
         if let Some(why) = obstacle.take_if(|_| earlier.is_none() || !is_first) {
             bail!(refuse(why));
         }
-        let (claim, phase) = self.claim(cluster, &found, earlier.as_ref(), goes_on).await?;
+        let (claim, phase) = self.claim(cluster, &found, earlier.as_ref(), goes_on, &exposed).await?;
         if phase == Phase::Loaded {
             return Ok((claim, None));
         }
@@ -143,6 +147,8 @@ impl Fill {
         ensure!(earlier.moment == self.moment, "{}", unfinished(earlier.moment));
         if earlier.phase == Phase::Closing {
             return Ok((false, all));
+        } else if earlier.phase == Phase::Reclosing {
+            return Ok((false, if self.overwrite { Vec::new() } else { all }));
         }
         let (closed, is_loaded) = (Losses::find(cluster, &all).await?.closed, earlier.phase == Phase::Loaded);
         let is_whole = snapshot(cluster, RESTORE_SNAPSHOT, earlier.began, &all).await? == Snapshot::Readable;
@@ -171,6 +177,7 @@ impl Fill {
         found: &Restores,
         earlier: Option<&ClusterRestore>,
         goes_on: bool,
+        exposed: &[Portion],
     ) -> Result<(Claim, Phase)> {
         let began = earlier.filter(|_| goes_on).map_or(self.began, |it| it.began);
         let claim = Claim { owner: timestamp(cluster).await?, began };
@@ -183,6 +190,7 @@ impl Fill {
             let phase = match record.unfinished().map(|it| it.phase.clone()) {
                 _ if earlier.is_none_or(|it| it.phase == Phase::Closing) => Phase::Closing,
                 Some(phase) if goes_on => phase,
+                _ if !exposed.is_empty() => Phase::Reclosing,
                 // Its last tasks may still be running.
                 Some(Phase::Loading(Progress { deadline, .. })) => {
                     Phase::Loading(Progress { deadline, ..Default::default() })
@@ -263,7 +271,9 @@ pub(super) async fn open(cluster: &impl Cluster, portions: &[Portion], owner: Ti
 
 /// Before an operator opens a shard. The marker's own shard may have lost it.
 pub(super) async fn mark_if_half_loaded(cluster: &impl Cluster, restore: &ClusterRestore) -> Result<()> {
-    let &ClusterRestore { moment, began, owner, phase: Phase::Loading(_) } = restore else { return Ok(()) };
+    let &ClusterRestore { moment, began, owner, phase: Phase::Loading(_) | Phase::Reclosing } = restore else {
+        return Ok(());
+    };
     cluster.see_missing_rows_as_absent();
     cluster.set_marker(Some(moment), async || Claim { owner, began }.expect_held(cluster).await).await
 }

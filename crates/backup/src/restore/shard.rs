@@ -4,6 +4,8 @@
 //!
 //! Shard 0's restore is interrupted, and shard 1 is split off. A restore of either is then a repeat. Each takes its keys out of
 //! the record as it ends, and the snapshot goes with the last.
+//!
+//! An unsafe recovery of the meta group can lose the record. So the shard is told before the first row, and a repeat is refused.
 
 use super::{Cluster, Snapshot, record, reopen_all, snapshot, update};
 use anyhow::{Result, bail, ensure};
@@ -70,6 +72,9 @@ impl Refill {
             }
         };
         let Missing { since: began, ranges } = missing.clone();
+        if loss != Loss::NONE {
+            lost(cluster, self.portion, Some(loss)).await?;
+        }
         load(missing).await?;
         let last = if reopen_all(cluster, &[self.portion], began, self.lacks_rows).await? {
             ShardRestore { phase: ShardPhase::Unfinished { began, ranges, is_incomplete: true }, ..next }
@@ -84,11 +89,7 @@ impl Refill {
     /// `None` if it has ended.
     async fn plan(self, cluster: &impl Cluster) -> Result<Option<Plan>> {
         let (Refill { portion, until, .. }, shard) = (self, self.portion.shard);
-        let Lost { loss, ranges } =
-            match cluster.call_portions(&[portion], Request::Lost(New(()))).await?.swap_remove(0) {
-                Response::Lost(lost) => lost.0,
-                refusal => bail!(Error::from(refusal)),
-            };
+        let Lost { loss, ranges, has_begun } = lost(cluster, portion, None).await?;
         // Read second, since another run may reopen the shard and end in between.
         let found = of_shard(&record(cluster).await?, &cluster.map(), portion).cloned();
         let name = format!("{RESTORE_SNAPSHOT}-shard-{shard}-from-{}", self.began);
@@ -113,7 +114,12 @@ impl Refill {
                     missing.ranges.clone_from(ranges);
                 }
             }
-            _ => {}
+            _ => ensure!(
+                !has_begun,
+                "shard {shard} has lost nothing since a restore of it began, and the cluster no longer has that one's record. \
+                 So rows that have been deleted since would come back. {ROW_BY_ROW}. Then `leasehold reopen` the shard, if \
+                 `status` says that it awaits rows"
+            ),
         }
         ensure!(
             loss.ranges == 0 || !missing.ranges.is_empty(),
@@ -148,6 +154,16 @@ impl Refill {
             Snapshot::Readable => Ok(true),
         }
     }
+}
+
+/// The shard and its heirs note the loss whose restore has `begun`.
+async fn lost(cluster: &impl Cluster, portion: Portion, begun: Option<Loss>) -> Result<Lost> {
+    let answers = cluster.call_portions(&[portion], Request::Lost(New(begun))).await?;
+    let lost = answers.into_iter().map(|answer| match answer {
+        Response::Lost(lost) => Ok(lost.0),
+        refusal => Err(Error::from(refusal)),
+    });
+    Ok(lost.collect::<Result<Vec<_>, _>>()?.swap_remove(0))
 }
 
 /// Once a restore with `--overwrite` has brought back all their rows.

@@ -28,7 +28,7 @@ fn restore(run: &Run, overwrite: bool) -> Result<()> {
                 if stage % 2 == 0 || attempt > 0 {
                     claim.save(run, &Progress { deadline, stage, ..Progress::default() }).await?;
                 }
-                if run.step(|| world.load(seat, "ann", deadline))? {
+                if run.step(|| world.load(seat, "ann", deadline, claim.owner))? {
                     break;
                 }
                 ensure!(attempt < 2, "the shard does not take {seat}");
@@ -213,6 +213,58 @@ fn a_repeat_undoes_no_sale_in_a_shard_that_an_operator_has_opened() {
         }
     }
     assert!(refused > 0);
+}
+
+#[test]
+fn nor_does_a_run_that_is_still_going() {
+    let mut stopped = 0;
+    for step in all_steps(world()) {
+        let (world, sold) = (&world(), RefCell::new(Vec::new()));
+        let reopen = |at| {
+            if at == step {
+                let (run, portion) = (&Run::new(world), world.map().portions()[step % 2]);
+                block_on(async { serve_as_it_is(run, portion, &Losses::find(run, &[portion]).await?).await }).unwrap();
+                sold.replace(SEATS.into_iter().filter(|seat| world.put(seat, Some("bob"))).collect());
+            }
+            true
+        };
+        let outcome = restore(&Run::meddling(world, reopen), false);
+        stopped += usize::from(outcome.is_err_and(|error| error.to_string().contains("does not take")));
+        assert!(!sold.borrow().is_empty());
+        for seat in sold.take() {
+            assert_eq!(world.read(seat.as_bytes(), true).flatten().unwrap(), b"bob"[..], "step {step}: {seat}");
+        }
+    }
+    assert!(stopped > 0);
+}
+
+/// Bob buys a seat just before its shard is closed, and the run stops before it has seen that.
+#[test]
+fn a_repeat_takes_no_sale_for_its_own_row_although_the_shard_is_closed() {
+    for is_first in [true, false] {
+        for step in 0.. {
+            let world = &world();
+            let seat = SEATS.into_iter().find(|seat| world.map().shard_of(seat.as_bytes()) == 1).unwrap();
+            if !is_first {
+                let stop = |_| world.read(RESTORE_MARKER, true) == Some(None);
+                restore(&Run::meddling(world, stop), false).unwrap_err();
+                let (run, portion) = (&Run::new(world), world.map().portions()[1]);
+                block_on(async { serve_as_it_is(run, portion, &Losses::find(run, &[portion]).await?).await }).unwrap();
+            }
+            let is_closed = || !world.put(seat, Some("bob"));
+            let buy = |at| at < step || !is_closed();
+            if restore(&Run::meddling(world, buy), false).unwrap_err().to_string() == STOPPED {
+                assert_eq!(world.read(seat.as_bytes(), true).flatten().unwrap(), b"bob"[..], "step {step}");
+                if is_first {
+                    world.give_up("x", "y");
+                }
+                restore(&Run::new(world), false).unwrap_err();
+                assert_eq!(world.read(seat.as_bytes(), true).flatten().unwrap(), b"bob"[..], "step {step}");
+                assert_exact(world, &restore(&Run::new(world), true), &[], step);
+                break;
+            }
+        }
+    }
 }
 
 /// One node misses all from some step on, and two others are then lost. Each group but one has both of those.

@@ -146,6 +146,30 @@ fn a_shard_that_was_reopened_gets_its_lost_rows_or_none() {
     }
 }
 
+/// The swap does to the record what an unsafe recovery of the meta group can.
+#[test]
+fn a_repeat_undoes_no_refund_although_the_record_is_lost() {
+    let mut refunds = 0;
+    for step in all_steps() {
+        let world = &interrupted_at(step);
+        let (refunded, mut record) = (refund(world), block_on(record(&Run::new(world))).unwrap());
+        record.shards.clear();
+        assert_eq!(world.ask_group(META, &Request::Restores(format::New(Some(record.into())))), Response::Done);
+        if step % 2 == 0 {
+            world.crash();
+        } else {
+            world.split();
+        }
+        let outcomes = Vec::from_iter((0..world.map().layout).map(|shard| restore(&Run::new(world), shard)));
+        if let Some(row) = refunded {
+            refunds += 1;
+            assert_eq!(world.read(row.as_bytes(), true), Some(None), "step {step}");
+            assert!(outcomes.into_iter().all(|it| it.unwrap_err().to_string().contains("no longer has that")));
+        }
+    }
+    assert!(refunds > 0);
+}
+
 #[test]
 fn a_shard_that_has_given_up_only_verdicts_gets_no_deleted_row_back() {
     let world = &World::new(3, 1, 600_000);

@@ -84,9 +84,10 @@ impl World {
     }
 
     /// As a restore's task writes it.
-    pub fn load(&self, key: &str, value: &str, deadline: Timestamp) -> bool {
+    pub fn load(&self, key: &str, value: &str, deadline: Timestamp, owner: Timestamp) -> bool {
         let rows = PackedRows::from_iter([PackedRow::new(key.as_bytes(), Some(value.as_bytes()))]);
-        let (start_ts, packed) = (self.now(), Some(PackedWrites { rows, deadline: Some(deadline) }.into()));
+        let writes = PackedWrites { rows, deadline: Some(deadline), closed_by: format::Since(Some(owner)) };
+        let (start_ts, packed) = (self.now(), Some(writes.into()));
         self.commit(key.as_bytes(), |commit| Commit { start_ts, writes: Vec::new(), packed, ..commit })
     }
 

@@ -171,7 +171,7 @@ impl Session {
         }
         self.recorder.record(&Event::Commit { t: now(), txn: txn.clone(), token: None })?;
         let rows = keys.iter().map(|key| PackedRow::new(key.as_bytes(), Some(txn.as_bytes()))).collect();
-        let result = self.db.commit_packed(PackedWrites { rows, deadline: None }, lock_wait).await;
+        let result = self.db.commit_packed(PackedWrites { rows, ..Default::default() }, lock_wait).await;
         self.told(&txn, result.clone())?;
         if let Err(Error::Unknown { token }) = result { self.settle(&txn, token, true).await } else { Ok(()) }
     }

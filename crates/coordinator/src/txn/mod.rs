@@ -78,6 +78,7 @@ pub(crate) struct Transaction {
     pub packed: Option<Box<PackedRows>>,
     /// That of its packed rows, even once they are unpacked.
     pub deadline: Option<Timestamp>,
+    pub closed_by: Option<Timestamp>,
     pub ttls: BTreeMap<Key, Ttl>,
     write_bytes: usize,
     /// Keys that are written and not held.
@@ -131,6 +132,7 @@ impl Transaction {
             writes: BTreeMap::new(),
             packed: None,
             deadline: None,
+            closed_by: None,
             ttls: BTreeMap::new(),
             write_bytes: 0,
             unheld_writes: 0,

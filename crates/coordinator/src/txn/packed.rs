@@ -3,7 +3,8 @@
 //! Invariant: it has its rows in one form at a time.
 //!
 //! They go to their shard as they are, in one request. If they have no one shard, or one of them is locked, they
-//! become ordinary writes.
+//! become ordinary writes. Those for a [closed](PackedWrites::closed_by) shard fail as blocked instead, since it checks only
+//! packed rows.
 
 use super::Transaction;
 use crate::Error;
@@ -11,12 +12,12 @@ use crate::world::World;
 use leasehold_proto::*;
 
 impl Transaction {
-    pub fn pack(&mut self, PackedWrites { rows, deadline }: PackedWrites) -> Result<(), Error> {
+    pub fn pack(&mut self, PackedWrites { rows, deadline, closed_by }: PackedWrites) -> Result<(), Error> {
         self.check_usable()?;
         if self.options.permissions().is_limited() {
             return Err(Error::Forbidden("this needs an operator's certificate".into()));
         }
-        (self.packed, self.deadline) = (Some(Box::new(rows)), deadline);
+        (self.packed, self.deadline, self.closed_by) = (Some(Box::new(rows)), deadline, closed_by.0);
         let is_blind = self.start_ts == Timestamp::NONE && self.identity.is_none() && self.written().next().is_none();
         if is_blind { Ok(()) } else { self.unpack() }
     }
@@ -28,7 +29,8 @@ impl Transaction {
     }
 
     pub fn packed_writes(&self) -> Option<Box<PackedWrites>> {
-        Some(Box::new(PackedWrites { rows: self.packed.as_deref()?.clone(), deadline: self.deadline }))
+        let rows = self.packed.as_deref()?.clone();
+        Some(Box::new(PackedWrites { rows, deadline: self.deadline, closed_by: format::Since(self.closed_by) }))
     }
 
     /// An ordinary write replaces no version above its start timestamp.
@@ -38,6 +40,9 @@ impl Transaction {
 
     pub fn unpack(&mut self) -> Result<(), Error> {
         let Some(rows) = self.packed.take() else { return Ok(()) };
+        if self.closed_by.is_some() {
+            return Err(Error::RolledBack(AbortReason::Blocked));
+        }
         let owned = |bytes| rows.0.slice_ref(bytes);
         rows.iter().try_for_each(|row| {
             let key = owned(row.key);

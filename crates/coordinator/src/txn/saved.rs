@@ -92,6 +92,7 @@ impl Transaction {
             unanswered_resume: _,
             packed: _,
             deadline: _,
+            closed_by: _,
             says_it_is_blind: _,
         } = self;
         // Nothing reads the stored value of a row that is written.

@@ -1,6 +1,6 @@
 //! Refuses to say that a row is absent where it may only be [missing](crate::table::missing).
 
-use super::{Act, Snapshot, invalid};
+use super::{Act, Effects, Snapshot, invalid};
 use leasehold_machine::range_set::RangeSet;
 use leasehold_machine::rows::{NEWEST, Part, Space};
 use leasehold_proto::*;
@@ -34,8 +34,9 @@ pub(super) fn of_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
 }
 
 /// Tells a restore where rows may be missing.
-pub(super) fn lost(s: &Snapshot) -> Act {
+pub(super) fn lost(s: &Snapshot, begun: Option<Loss>, fx: &mut Effects) -> Act {
     let mut lost = s.state.missing.lost(s.state.unsafe_recoveries.ended);
+    fx.restoring = begun.filter(|&begun| begun == lost.loss);
     // One that has given up only verdicts must not pass for one in which any row may be missing.
     if lost.loss == Loss::NONE && s.state.verdicts_erased != Timestamp::NONE {
         lost.loss.ranges = 1;

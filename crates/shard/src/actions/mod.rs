@@ -96,6 +96,7 @@ pub struct Effects<'a> {
     /// The oracle has answered this ticket.
     pub stamped: Option<(u64, Timestamp)>,
     pub replay: Option<Replay>,
+    pub restoring: Option<Loss>,
     /// It commits here, without a recent timestamp.
     pub undated: Option<Timestamp>,
 }
@@ -198,7 +199,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
             fx.replay = Some(replay.0);
             Ok(Response::Done.into())
         }
-        Request::Lost(_) => absence::lost(s),
+        Request::Lost(begun) => absence::lost(s, begun.0, fx),
         &Request::Stamped(ticket, at) => {
             fx.stamped = s.oracle.awaits(ticket).then_some((ticket.number, at));
             Ok(Outcome::Advice(Response::Done))

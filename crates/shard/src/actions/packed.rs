@@ -31,13 +31,17 @@ pub(super) fn validate(commit: &Commit, rows: &PackedRows, key: impl Fn(&[u8]) -
 pub(super) fn commit<'a>(
     s: &Snapshot,
     commit: &Commit,
-    PackedWrites { rows, deadline }: &'a PackedWrites,
+    PackedWrites { rows, deadline, closed_by }: &'a PackedWrites,
     at: Timestamp,
     fx: &mut Effects<'a>,
 ) -> Act {
     let (txn, table) = (commit.txn.id, &s.state.table);
     if table.get(txn).is_some() {
         return Err(invalid("a transaction that has a record cannot commit packed rows"));
+    }
+    if closed_by.0.is_some_and(|owner| !s.state.missing.superseded.is_closed_by(owner)) {
+        let why = "it has been reopened or has lost rows, or another restore has taken over";
+        return Err(Response::Invalid(format!("shard {} is no longer closed for this restore: {why}", s.shard)).into());
     }
     if deadline.is_some_and(|deadline| at > deadline) {
         verdict::roll_back(s, txn, AbortReason::Requested, commit.start_ts, fx);

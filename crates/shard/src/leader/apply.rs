@@ -27,6 +27,7 @@ impl Leader {
         }
         effects.promised.into_iter().for_each(|(txn, at)| self.take_promise(cx, txn, at, false));
         effects.replay.into_iter().for_each(|replay| self.emit(Effect::Replay(format::New(replay))));
+        effects.restoring.into_iter().for_each(|loss| self.emit(Effect::Restoring(format::New(loss))));
         if let Some((ticket, at)) = effects.stamped {
             self.oracle_answered(cx, ticket, at, caller);
         }

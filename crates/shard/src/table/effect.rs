@@ -92,6 +92,8 @@ pub enum Effect<'a> {
     UnknownHolder(New<7, Timestamp>),
     /// Opens or closes a stretch of [commits without the oracle](crate::undated).
     Undated(New<8, Undated>),
+    /// A restore of this loss has begun.
+    Restoring(New<8, leasehold_proto::Loss>),
     #[cfg(feature = "next-format")]
     Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }

@@ -9,6 +9,7 @@
 use super::superseded::Superseded;
 use leasehold_machine::range_set::RangeSet;
 use leasehold_machine::rows::{Hole, Part};
+use leasehold_proto::format::Since;
 use leasehold_proto::limits::MAX_BOUND_BYTES;
 use leasehold_proto::restore::{Lost, LostRange};
 use leasehold_proto::{Key, Loss, Timestamp};
@@ -24,6 +25,8 @@ pub struct Missing {
     reopened_at: Timestamp,
     /// Where a row may lack only its later versions.
     pub superseded: Superseded,
+    /// The last loss of which a restore has begun.
+    pub restoring: Since<8, Option<Loss>>,
 }
 
 impl Missing {
@@ -58,9 +61,13 @@ impl Missing {
     /// The same, for a restore.
     pub fn lost(&self, unsafe_recovery: u64) -> Lost {
         let range = |Hole { part, start, end }| LostRange { is_tagged: part == Part::Tagged, start, end };
+        let loss = Loss { unsafe_recovery, ranges: self.added };
+        // An unsafe recovery in between makes no new loss of ranges that are still missing.
+        let is_same = |begun: Loss| begun == loss || begun.ranges == loss.ranges && !self.ranges.is_empty();
         Lost {
-            loss: Loss { unsafe_recovery, ranges: self.added },
+            loss,
             ranges: self.ranges.iter().cloned().map(range).collect(),
+            has_begun: self.restoring.0.is_some_and(is_same),
         }
     }
 

@@ -247,6 +247,7 @@ impl State {
                 puts.erase(range, kept);
             }
             Effect::Missing(ref range) => self.missing.add(&range.0),
+            Effect::Restoring(New(loss)) => self.missing.restoring.0 = Some(loss),
             Effect::Replay(replay) => self.missing.superseded.apply(replay.0),
             Effect::Bar(New((txn, floor))) => {
                 self.barred.insert(txn, floor);

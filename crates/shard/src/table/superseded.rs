@@ -37,6 +37,10 @@ impl Superseded {
         self.last.is_some_and(|last| last.ended_at.is_none())
     }
 
+    pub fn is_closed_by(&self, owner: Timestamp) -> bool {
+        self.last.is_some_and(|last| (last.owner, last.ended_at) == (owner, None))
+    }
+
     /// Whether rows may be missing.
     pub fn affects(&self, at: Timestamp) -> bool {
         self.around(at).next().is_some()

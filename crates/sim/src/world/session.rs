@@ -71,7 +71,7 @@ impl World {
         let packed = rows.iter().map(|(key, value)| leasehold_proto::PackedRow::new(key, value.as_deref())).collect();
         if self
             .coordinate(app, |coordinator, _| {
-                coordinator.pack(handle, leasehold_proto::PackedWrites { rows: packed, deadline })
+                coordinator.pack(handle, leasehold_proto::PackedWrites { rows: packed, deadline, ..Default::default() })
             })
             .is_ok()
         {

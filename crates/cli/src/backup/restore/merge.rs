@@ -11,7 +11,7 @@ use crate::backup::Progress;
 use anyhow::{Context, Result, bail};
 use futures_util::TryStreamExt;
 use leasehold::Client;
-use leasehold_proto::PackedRow;
+use leasehold_proto::{PackedRow, Timestamp};
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_128;
@@ -21,8 +21,14 @@ const KEYS_PER_PASS: usize = 29_000_000;
 /// Rows that are read from the cluster at once.
 const ROWS_PER_READ: usize = 256;
 
-pub async fn restore(db: &Client, source: &Source, wanted: &Wanted, rate: Option<u64>) -> Result<()> {
-    let mut loader = db.loader().rate_limit(rate);
+pub async fn restore(
+    db: &Client,
+    source: &Source,
+    wanted: &Wanted,
+    closed_by: Option<Timestamp>,
+    rate: Option<u64>,
+) -> Result<()> {
+    let mut loader = db.loader().rate_limit(rate).closed_by(closed_by);
     each_row(source, wanted, async |row| Ok(loader.write(row).await?)).await?;
     Ok(loader.flush().await?)
 }

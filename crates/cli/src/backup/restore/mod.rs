@@ -311,7 +311,7 @@ impl Args {
             start.go_back_to(claim.began).await?;
             match source.plan() {
                 Some(_) => parallel::restore(live.db, source, Some((claim, progress)), rate).await,
-                None => merge::restore(live.db, source, all, rate).await,
+                None => merge::restore(live.db, source, all, Some(claim.owner), rate).await,
             }
         };
         fill.run(live, load).await
@@ -336,7 +336,7 @@ impl Args {
                 (Scope::Cluster, Some((_, plan))) if plan.changes.is_empty() => {
                     parallel::restore(live.db, source, None, rate).await?
                 }
-                _ => merge::restore(live.db, source, all, rate).await?,
+                _ => merge::restore(live.db, source, all, None, rate).await?,
             }
             Ok(Outcome::Whole)
         };

@@ -16,6 +16,7 @@ use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use leasehold::{Client, Error, Timestamp};
 use leasehold_backup::restore::empty::Claim;
 use leasehold_backup::{Archive, Part};
+use leasehold_proto::format::Since;
 use leasehold_proto::{NodeId, Reply, Request, Response, restore};
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -138,7 +139,8 @@ impl Restore<'_> {
         let grant = if is_shared { Some(self.archive.grant().await?) } else { None };
         let deadline = self.deadline_in(time.get() + Duration::from_secs_f64(2.0 * paced)).await?;
         let parts = steps.iter().map(|step| step.part.clone()).collect();
-        let task = Task { form, parts, slots: lane.slots.clone(), deadline, bytes_per_sec };
+        let closed_by = Since(self.claim.map(|claim| claim.owner));
+        let task = Task { form, parts, slots: lane.slots.clone(), deadline, bytes_per_sec, closed_by };
         let loaded = match grant {
             Some(grant) => jobs::run_on(self.db, node, &Job::Load { grant, task }).await,
             None => {

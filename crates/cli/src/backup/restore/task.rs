@@ -9,6 +9,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use leasehold::{Bytes, Client};
 use leasehold_backup::{Archive, Part, Plan, is_damage};
+use leasehold_proto::format::Since;
 use leasehold_proto::{PackedRow, PackedRows, SLOTS, Timestamp, slot};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -74,12 +75,13 @@ pub struct Task {
     pub slots: Range<usize>,
     pub deadline: Timestamp,
     pub bytes_per_sec: Option<u64>,
+    pub closed_by: Since<8, Option<Timestamp>>,
 }
 
 impl Task {
     /// Past its deadline it fails with [`leasehold::Error::TooOld`].
     pub async fn run(self, db: &Client, archive: &Archive) -> Result<()> {
-        let Task { form, parts, slots, deadline, bytes_per_sec } = self;
+        let Task { form, parts, slots, deadline, bytes_per_sec, closed_by } = self;
         let read = |part: Part| async move { anyhow::Ok(Chunk::of_part(form, archive.read(&part).await?)) };
         let chunks: Vec<_> = stream::iter(parts).map(read).buffered(READ_AT_ONCE).try_collect().await?;
         let mut rows = Vec::new();
@@ -92,7 +94,7 @@ impl Task {
             rows.sort_by_key(|row| row.key);
             rows.dedup_by_key(|row| row.key);
         }
-        let mut loader = db.loader().rate_limit(bytes_per_sec).deadline(deadline);
+        let mut loader = db.loader().rate_limit(bytes_per_sec).deadline(deadline).closed_by(closed_by.0);
         for row in rows {
             loader.write(row).await?;
         }
