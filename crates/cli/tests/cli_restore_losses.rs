@@ -154,12 +154,7 @@ fn a_restore_fails_if_a_shard_is_given_up_while_it_runs() {
         restore.process.resume();
         assert_eq!(exit_code(restore), 1, "shard {shard}");
 
-        // It may have written to that shard since, which cannot be told from an application's writes.
-        let repeat = target.run(&["restore", live]);
-        if repeat.code != 0 {
-            assert!(repeat.err.contains("applications may have written"), "{repeat:?}");
-            target.ok(&["restore", live, "--overwrite"]);
-        }
+        target.ok(&["restore", live]);
         assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
     }
 }
@@ -495,10 +490,12 @@ fn accept_that_deleted_rows_return(site: &Site, restore: &[&str]) {
 #[test]
 fn a_repeat_undoes_no_deletion_unasked_although_its_shard_has_lost_rows_again() {
     use damage_support::{LARGE, ROWS, key, value};
-    let mut site = with_tickets(Site::without_orders(), |site| _ = site.ok(&["delete", "gate"]));
+    let mut site = Site::without_orders();
     site.write((0..ROWS).map(|row| (key(row), value(row))));
+    site = with_tickets(site, |site| _ = site.ok(&["delete", "gate"]));
     interrupt(&site, "night", &["--shard=0"]);
     site.ok(&["delete", "ticket/7"]);
+    let expected = site.ok(&["scan", "a", "z"]);
     site.flush();
     site.damage(&[(); 3].map(|()| vec![LARGE]));
     assert_eq!(site.report(&["scrub"])["ok"], false);
@@ -507,7 +504,7 @@ fn a_repeat_undoes_no_deletion_unasked_although_its_shard_has_lost_rows_again() 
     accept_that_deleted_rows_return(&site, restore);
     assert_eq!(site.run(&["get", "ticket/7"]).code, 3);
     site.ok(restore);
-    assert_eq!(site.run(&["get", "ticket/7"]).code, 3, "it lies outside the lost range");
+    assert!(site.ok(&["scan", "a", "z"]) == expected, "a lost row is not back, or one outside the lost range is");
     assert!(!site.ok(&["snapshots"]).contains("leasehold-restore"), "a name is left");
 }
 
