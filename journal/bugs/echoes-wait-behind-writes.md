@@ -22,4 +22,6 @@ Counting any fragment as a sign of life would have needed no new field. But the 
 **Tests.** The suite's `leases.a_busy_event_loop_that_writes_much_keeps_its_locks` and `proxies.a_large_commit_ends_no_lease_at_a_gateway_that_is_stopping`. Both failed in both clients.
 The first at first passed without the fix in Python, because a keep-alive stream on a new connection happened to reach the right gateway. It now refuses new connections.
 
+**Cost.** None that showed. Node made 3,035, 2,758 and 3,035 checkouts a second before, and 3,460, 2,933 and 3,799 after, in turns on a shared machine. Python was not timed.
+
 **Left.** The other requests of a `Multiplex` still wait for the search, so such a commit at a stopping gateway takes 4 s. And a busy loop writes slowly: about 35 KB a second with rounds of 0.8 s in Python.
