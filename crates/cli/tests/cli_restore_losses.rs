@@ -212,6 +212,30 @@ fn a_running_restore_replaces_no_sale_in_a_shard_that_is_reopened_or_given_up() 
 }
 
 #[test]
+fn a_restores_batch_lands_whole_although_its_shard_has_split() {
+    use leasehold::proto::{PackedRow, PackedWrites, Replay, Request, format};
+    let (site, keys) = (Site::start(1, 1), Vec::from_iter((0..100).map(|row| format!("seat/{row}"))));
+    let (runtime, db) = connect(&site);
+    runtime.block_on(async {
+        let owner = db.timestamp().await.unwrap();
+        let close = Replay { owner, ended_at: None, writes_once: true };
+        db.call_portions(db.portions(), Request::Replay(format::New(close))).await.unwrap();
+        db.see_missing_rows_as_absent();
+        let mut loader = db.loader().closed_by(Some(owner));
+        for key in &keys {
+            loader.put(key, "ann").await.unwrap();
+        }
+        site.ok(&["split", "--to", "3"]);
+        loader.flush().await.unwrap();
+        assert_eq!(db.snapshot().await.unwrap().scan(.., usize::MAX).await.unwrap().len(), keys.len());
+
+        let rows = keys.iter().map(|key| PackedRow::new(key.as_bytes(), None)).collect();
+        let of_all_shards = PackedWrites { rows, deadline: None, closed_by: format::Since(Some(owner)) };
+        db.commit_packed(of_all_shards, Duration::ZERO).await.expect_err("no shard would check them");
+    });
+}
+
+#[test]
 fn an_unfinished_restore_begins_again_after_a_range_is_given_up_and_reopened() {
     use damage_support::{LARGE, ROWS, key, value};
     let (source, mut target) = (Site::start(1, 1), Site::without_orders());

@@ -39,10 +39,10 @@ impl Transaction {
     }
 
     pub fn unpack(&mut self) -> Result<(), Error> {
-        let Some(rows) = self.packed.take() else { return Ok(()) };
         if self.closed_by.is_some() {
             return Err(Error::RolledBack(AbortReason::Blocked));
         }
+        let Some(rows) = self.packed.take() else { return Ok(()) };
         let owned = |bytes| rows.0.slice_ref(bytes);
         rows.iter().try_for_each(|row| {
             let key = owned(row.key);
