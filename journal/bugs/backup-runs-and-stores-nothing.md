@@ -4,7 +4,7 @@
 
 **Cause.** Only 401, 403 and 404 counted as refusals, and all else as an outage. A refusal of a node reached the command as an outage too, so a first base could be tried for ever while the commits kept the consumer current.
 
-**Fix.** The list is turned round. An outage is a request without a whole answer, a status that says to try again (408, 409, 429, and 499 or above but for 501 and 507), or one of five such error codes. Anything else is a refusal, an untrusted certificate too.
+**Fix.** The list is turned round. An outage is a request without a whole answer, a status that says to try again (408, 429, and 499 or above but for 501 and 507), or one of five such error codes. Anything else is a refusal, an untrusted certificate too. So is a conflict: one with another request passes within the minute that a refusal is given, and a tester found that a lasting 409, or 412 for an object that is not there, was waited out for ever.
 
 | When | A refusal | An outage |
 |---|---|---|

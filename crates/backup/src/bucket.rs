@@ -184,7 +184,7 @@ impl Bucket {
     pub async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         match self.objects.put_opts(&name.into(), bytes.clone().into(), PutMode::Create.into()).await {
             Err(object_store::Error::AlreadyExists { .. }) => {
-                let busy = || Unreachable(format!("{name}: another request is writing it"));
+                let busy = || Refused(format!("{name}: another request is writing it, or the service refuses it"));
                 Ok(self.get(name, None).await?.ok_or_else(busy)? == bytes)
             }
             put => self.written(put).await.map(|()| true),

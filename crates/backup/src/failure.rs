@@ -56,11 +56,16 @@ fn says_try_again(status: u16, body: &str) -> bool {
     match status {
         // Not implemented, and out of space.
         501 | 507 => false,
-        408 | 409 | 429 | 499.. => true,
+        408 | 429 | 499.. => true,
         _ => codes.iter().any(|code| body.contains(&format!("<Code>{code}</Code>"))),
     }
 }
 
 pub(crate) fn has_http_error(error: &Error, kind: HttpErrorKind) -> bool {
     error.chain().filter_map(|it| it.downcast_ref::<HttpError>()).any(|it| it.kind() == kind)
+}
+
+#[test]
+fn a_conflict_is_no_outage_since_it_may_last() {
+    assert!(!says_try_again(409, "<Code>InvalidBucketState</Code>") && says_try_again(503, ""));
 }
