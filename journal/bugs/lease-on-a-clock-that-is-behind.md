@@ -44,3 +44,5 @@ A detach at such a leader lost the pause too: a hold of 20 s had 17 s left when 
 **Tests.** `a_detachs_ttl_survives_a_hidden_pause_of_its_leader`, the story `p5_a_detach_whose_answer_is_late_starts_its_ttl_again`, and the planted bugs `late_detach_keeps_its_ttl` and `restart_is_an_extension`.
 
 **Cost.** A round trip and a log entry, only after a late answer.
+
+An answer that is late only on its way back [needed more](late-detach.md).

@@ -120,6 +120,31 @@ async fn another_clusters_handle_and_token_send_a_webhook_to_the_rows() {
 }
 
 #[tokio::test]
+async fn a_detach_that_is_finished_late_starts_its_ttl_again_or_fails() {
+    let (site, _process, mut gateway) = sold_out().await;
+    let db = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap();
+    let (long, short, mut unheard) = (Duration::from_secs(600), Duration::from_millis(1), Vec::new());
+    for (key, ttl) in [("kept", long), ("sold", long), ("gone", short)] {
+        let mut txn = db.resume(large_hold(&site, key, 1, 60, 600).await.parse().unwrap()).await.unwrap();
+        let (token, next) = (txn.token().await.unwrap().to_string(), txn.next_handle().unwrap());
+        assert!(txn.detach(ttl).await.is_ok() || ttl == short);
+        let resumed = Some(api::Resumed { next_handle: next.to_string(), ..Default::default() });
+        let call = Some(api::finish_request::Call::Detach(Empty {}));
+        unheard.push((api::FinishRequest { token, call, resumed }, next));
+    }
+    db.resume(unheard[1].1).await.unwrap().commit().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    let mut finish = async |index: usize| gateway.finish(unheard[index].0.clone()).await.unwrap().into_inner().kind;
+    let asked = std::time::Instant::now();
+    assert_eq!(finish(0).await, Some(Kind::Handle(unheard[0].1.to_string())));
+    let ttl = db.extend(unheard[0].1, short).await.unwrap() + asked.elapsed();
+    assert!(ttl > long - Duration::from_millis(200), "the hold has {ttl:?}");
+    assert_eq!(finish(1).await, Some(Kind::Handle(unheard[1].1.to_string())));
+    assert!(matches!(finish(2).await, Some(Kind::Error(error)) if error.kind == "expired"));
+}
+
+#[tokio::test]
 async fn an_application_that_sends_ahead_outlasts_a_wait_for_its_first_lease() {
     let mut site = Site::start(1, 2);
     let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));

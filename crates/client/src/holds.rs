@@ -21,6 +21,13 @@ impl Client {
         ask!(self.session()?, Op::Extend { handle, ttl: micros(ttl) }, Extended).map(Duration::from_micros)
     }
 
+    /// Starts the ttl of the hold's last detach again, for a caller that has only now heard of that detach.
+    #[doc(hidden)]
+    pub async fn restart_ttl(&self, handle: HoldHandle) -> Result<()> {
+        self.before_refusing(Some(handle.cluster)).await?;
+        ask!(self.session()?, Op::Restart(handle), Extended).map(drop)
+    }
+
     /// The first `limit` keys of the range that are locked, in key order. A range inside one `{tag}` costs one round trip.
     ///
     /// This is advice, and not part of any snapshot. For a seat map, ask this first and scan afterwards: a seat that is sold

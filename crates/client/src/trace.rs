@@ -112,7 +112,7 @@ impl Trace {
             Op::Detach { .. } => "detach",
             Op::Resume(_) => "resume",
             Op::Settle(_) => "settle",
-            Op::Extend { .. } | Op::Outcome(_) | Op::Raw { .. } => "call",
+            Op::Extend { .. } | Op::Restart(_) | Op::Outcome(_) | Op::Raw { .. } => "call",
         });
         self.waited = None;
         if let Some(log) = &mut self.log {

@@ -154,6 +154,8 @@ pub enum Op {
     Resume(HoldHandle),
     /// Keeps any hold for at least `ttl` from now, or until its `max_hold`: [`Answer::Extended`].
     Extend { handle: HoldHandle, ttl: Micros },
+    /// Starts the ttl of any hold's last detach again, for a caller that has only now heard of it: [`Answer::Extended`].
+    Restart(HoldHandle),
     /// Asks about any transaction: [`Answer::Outcome`].
     Outcome(Token),
     /// Rolls any transaction back unless it has a verdict: [`Answer::Outcome`], never undecided.

@@ -523,7 +523,7 @@ impl Coordinator {
         let world = &mut self.world;
         let Some(entry) = self.entries.get_mut(&handle) else { return };
         let txn = &mut entry.txn;
-        let (mut timer, mut result) = (None, None);
+        let (mut timer, mut result, was_detached) = (None, None, txn.phase == Phase::Detached);
         if !txn.frozen {
             if let Some(op) = entry.deferred.take_if(|op| !admit::holds_back(op, txn, world)) {
                 match Running::start(op, txn, world) {
@@ -562,7 +562,10 @@ impl Coordinator {
                 if let (Some(error), Some(_)) = (&entry.refused_write, entry.txn.committed_at()) {
                     result = Err(Error::clone(error));
                 }
-                result = result.map_err(|error| entry.txn.commit_error().unwrap_or(entry.txn.of_hold(error)));
+                // A resumer's detach can take effect and then fail, when its hold has run out.
+                if was_detached || entry.txn.phase != Phase::Detached {
+                    result = result.map_err(|error| entry.txn.commit_error().unwrap_or(entry.txn.of_hold(error)));
+                }
                 if let (Err(Error::Unknown { token }), Some(cause)) = (&mut result, &self.shut_out) {
                     token.doubt = Doubt::of(cause);
                 }

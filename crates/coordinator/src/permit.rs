@@ -20,7 +20,7 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
         Op::LockFirst(offers) => permissions.write(offers.keys()),
         Op::Unlock(keys) | Op::Prelock { keys, strength: _, wait: _ } => permissions.write(keys),
         Op::Take { key, amount: _, wait: _ } => permissions.write([key]),
-        Op::Resume(handle) | Op::Extend { handle, ttl: _ } => permissions.act(handle.txn, []),
+        Op::Resume(handle) | Op::Extend { handle, ttl: _ } | Op::Restart(handle) => permissions.act(handle.txn, []),
         Op::Token | Op::Detach { ttl: _, secret: _, wait: _ } => permissions.write([]),
         Op::Outcome(token) => token.txns().try_for_each(|txn| permissions.observe(txn)),
         Op::Settle(token) => token.txns().try_for_each(|txn| permissions.act(txn, [])),

@@ -33,7 +33,7 @@ pub async fn finish(db: &Client, token: Token, FinishRequest { call, resumed, ..
     };
     match (call, resumed.zip(token.hold)) {
         (Call::Detach(_), Some((resumed, _))) if reason == AbortReason::Detached => {
-            Ok(Kind::Handle(resumed.next_handle))
+            finish_detach(db, resumed.next_handle).await
         }
         _ if reason == AbortReason::Detached => refusal(Error::Detached),
         (Call::Rollback(_), Some((resumed, hold))) => {
@@ -42,6 +42,17 @@ pub async fn finish(db: &Client, token: Token, FinishRequest { call, resumed, ..
         (Call::Rollback(_) | Call::GiveBack(_), _) => Ok(Kind::Done(Empty {})),
         (_, Some(_)) if Error::RolledBack(reason).is_transient() => refusal(Error::given_back()),
         (Call::Commit(_) | Call::Detach(_), _) => refusal(Error::RolledBack(reason)),
+    }
+}
+
+/// Its ttl has been running for as long as the application waited for the first answer.
+async fn finish_detach(db: &Client, handle: String) -> Result<Kind> {
+    let unreadable = |_| Error::Invalid("`next_handle` is not a handle".into());
+    match db.restart_ttl(handle.parse().map_err(unreadable)?).await {
+        // The application had the handle beforehand, and may have used it.
+        Ok(()) | Err(Error::Committed { .. } | Error::HandleReplaced) => Ok(Kind::Handle(handle)),
+        Err(ended @ (Error::RolledBack(_) | Error::TooOld)) => Ok(Kind::Error(ended.into())),
+        Err(error) => Err(error),
     }
 }
 

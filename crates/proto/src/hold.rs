@@ -79,7 +79,7 @@ pub struct ExtendHold {
     pub ttl_ms: u32,
     /// The application's. A node puts those of its caller's certificate in their place, if that has any.
     pub prefixes: Vec<Key>,
-    /// It only starts the last detach's ttl again, so a later detach may still bring the end nearer.
+    /// It starts the last detach's ttl again, in place of `ttl_ms`. So a later detach may still bring the end nearer.
     pub restarts: crate::format::Since<8, bool>,
 }
 

@@ -77,6 +77,7 @@ fn shards_to_enter(op: &Op, txn: &Transaction, World { router, .. }: &World) -> 
         | Op::Detach { .. }
         | Op::Resume(_)
         | Op::Extend { .. }
+        | Op::Restart(_)
         | Op::Outcome(_)
         | Op::Settle(_)
         | Op::Raw { .. } => Vec::new(),

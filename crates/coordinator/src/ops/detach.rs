@@ -7,14 +7,14 @@
 //! identity. So an old owner has nothing left to send, and a detach that fails may roll back: nobody has its handle.
 //! What is prepared cannot be taken back, so all that could be refused as invalid is judged with the locks, which can.
 //!
-//! The ttl counts from when the leader takes the detach, by a clock that may have missed a pause. If the answer shows that much
-//! of it has gone, it is started again before anybody pays, or else the detach fails.
+//! The ttl counts from when the leader takes the detach, by a clock that may have missed a pause. If the answer is late, by
+//! that clock or by this coordinator's, the ttl is started again before anybody pays, or else the detach fails.
 //!
 //! A resumer is a transaction of its own. Rolling that back, as any failure or drop does, leaves the hold as it was.
 //! If it detaches, each shard gives the hold what it has prepared there, on hearing that verdict.
 
 use super::acquire::Acquire;
-use super::extend::Extending;
+use super::extend::{Extending, MOST_LOST_MS};
 use super::resume_queue::{Next, Queued};
 use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
 use crate::heartbeats;
@@ -29,9 +29,6 @@ use std::collections::BTreeMap;
 
 /// More than a lock adds to what is saved, beside its key. It may be the first on its shard.
 const SAVED_LOCK_BYTES: usize = 16;
-
-/// A ttl that has lost more than this when its answer comes is started again. An election takes less.
-const MOST_LOST_MS: u64 = 1_000;
 
 enum Stage {
     /// The keys that are written, and neither held nor just taken from.
@@ -53,6 +50,8 @@ pub(crate) struct Detaching {
     saved: Bytes,
     /// The last that was sent. The ttl counts from about then, or later.
     reading: LeaseTime,
+    /// When the last part was first sent.
+    sent_at: Micros,
     failure: Option<Error>,
     give_up_at: Micros,
 }
@@ -92,6 +91,7 @@ impl Detaching {
             must_prepare_again,
             saved,
             reading: 0,
+            sent_at: world.now(),
             failure: None,
             give_up_at: Micros::MAX,
         })
@@ -163,6 +163,9 @@ impl Detaching {
                 return Ok(progress);
             }
         };
+        if seq.is_none() {
+            self.sent_at = world.now();
+        }
         let seq = seq.unwrap_or_else(|| txn.identity().next_seq());
         (self.stage, self.reading) = (Stage::Saving(part, Some(seq)), world.router.reading(id.primary).clock);
         let detach = Detach {
@@ -204,14 +207,17 @@ impl Detaching {
         HoldHandle { cluster: world.router.map.cluster, txn: hold, primary, secret: self.secret }
     }
 
-    /// Only the shard's clock is looked at, so a coordinator whose own is wrong gains no time.
+    /// Only the shard's clock shows a pause that it had missed, and only this one an answer that was held up on its way.
+    /// The restart counts from a reading of the shard's, so a coordinator whose own is wrong gains no time.
     fn finish(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<HoldHandle> {
         let handle = self.handle(txn, world);
-        if world.router.reading(handle.primary).clock <= self.reading + MOST_LOST_MS || !world.router.map.has(8) {
+        let is_late = world.router.reading(handle.primary).clock > self.reading + MOST_LOST_MS;
+        let was_held_up = world.now() - self.sent_at > MOST_LOST_MS * MS;
+        if !(is_late || was_held_up) || !world.router.map.has(8) {
             return Ok(self.let_go(txn, world));
         }
         txn.close_calls(world);
-        self.stage = Stage::Restarting(Extending::restarting(world, handle, self.ttl_ms)?.into());
+        self.stage = Stage::Restarting(Extending::restarting(world, handle)?.into());
         self.advance(txn, world)
     }
 

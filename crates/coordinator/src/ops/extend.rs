@@ -10,6 +10,9 @@ use crate::world::World;
 use crate::*;
 use leasehold_proto::*;
 
+/// A ttl that has lost more than this when its answer comes is started again. An election takes less.
+pub(super) const MOST_LOST_MS: u64 = 1_000;
+
 pub(crate) struct Extending {
     handle: HoldHandle,
     ttl_ms: u32,
@@ -18,6 +21,7 @@ pub(crate) struct Extending {
     answer: Option<Response>,
     /// As of the last request.
     reading: Reading,
+    sent_at: Micros,
     give_up_at: Micros,
 }
 
@@ -30,12 +34,14 @@ impl Extending {
             restarts: false,
             answer: None,
             reading: Reading::default(),
+            sent_at: world.now(),
             give_up_at: world.give_up_at(),
         })
     }
 
-    pub fn restarting(world: &World, handle: HoldHandle, ttl_ms: u32) -> Result<Extending, Error> {
-        Ok(Extending { restarts: true, ..Extending::new(world, handle, Micros::from(ttl_ms) * MS)? })
+    /// The shard knows the last detach's ttl. Before `finalize` this only finds out whether the hold is still there.
+    pub fn restarting(world: &World, handle: HoldHandle) -> Result<Extending, Error> {
+        Ok(Extending { restarts: world.router.map.has(8), ..Extending::new(world, handle, MS)? })
     }
 
     pub fn reply(&mut self, response: Response) {
@@ -45,7 +51,7 @@ impl Extending {
     /// Ends with the time that the hold has left.
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Micros> {
         match self.answer.take() {
-            Some(Response::Extended { .. }) if self.is_cut_short(world) => {}
+            Some(Response::Extended { left_ms }) if self.is_cut_short(world) || self.was_held_up(world, left_ms) => {}
             Some(Response::Extended { left_ms }) => return Ok(Progress::Done(left_ms.saturating_mul(MS))),
             Some(Response::Decided(Verdict::RolledBack { reason, .. })) => return Err(Error::hold_ended(reason)),
             // The reply has brought a fresh reading.
@@ -56,7 +62,7 @@ impl Extending {
         if !txn.has_calls() {
             let (HoldHandle { txn: hold, primary, .. }, secret) = (self.handle, self.handle.proof());
             // The shard counts from no later than the request's arrival, so this clock can only spare it an old reading.
-            self.reading = world.router.reading(primary);
+            (self.reading, self.sent_at) = (world.router.reading(primary), world.now());
             let Reading { clock, heard_at, .. } = self.reading;
             let reading = if clock == 0 || self.restarts { clock } else { clock + (world.now() - heard_at) / MS };
             let prefixes = txn.options.permissions().prefixes().into();
@@ -71,6 +77,11 @@ impl Extending {
             txn.call(world, Target::Leader(primary), Request::ExtendHold(Box::new(extend)));
         }
         Ok(progress)
+    }
+
+    /// Whether most of the time that the answer promises may have gone. Less is accepted, or a slow link would get no answer.
+    fn was_held_up(&self, world: &World, left_ms: u64) -> bool {
+        (world.now() - self.sent_at) / MS > MOST_LOST_MS.max(left_ms / 2)
     }
 
     /// Whether the leader has counted on a [clock that was behind](heartbeats::clock_has_jumped).

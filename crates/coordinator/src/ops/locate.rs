@@ -22,7 +22,9 @@ pub(crate) struct Locating {
 impl Locating {
     pub fn is_needed(world: &World, op: &Op) -> bool {
         let (cluster, group) = match *op {
-            Op::Resume(handle) | Op::Extend { handle, .. } => (Some(handle.cluster), handle.primary),
+            Op::Resume(handle) | Op::Extend { handle, .. } | Op::Restart(handle) => {
+                (Some(handle.cluster), handle.primary)
+            }
             Op::Outcome(token) | Op::Settle(token) => (token.cluster, token.primary),
             Op::Raw { group, .. } => (None, group),
             _ => return false,

@@ -194,6 +194,7 @@ impl Running {
             Op::Detach { ttl, secret, wait } => Running::Detach(Detaching::new(txn, world, ttl, secret, wait)?.into()),
             Op::Resume(handle) => Running::Resume(Resuming::new(txn, world, handle)?.into()),
             Op::Extend { handle, ttl } => Running::Extend(Extending::new(world, handle, ttl)?.into()),
+            Op::Restart(handle) => Running::Extend(Extending::restarting(world, handle)?.into()),
             Op::Rollback if let Some(turn) = txn.turn() => Running::Ask(Ask::end_hold(txn, world, turn)),
             Op::Rollback | Op::GiveBack => Running::Ask(Ask::rollback(txn, world)),
             Op::Outcome(token) => {

@@ -122,6 +122,7 @@ pub fn extend(s: &Snapshot, extend: &ExtendHold, fx: &mut Effects) -> Act {
     if is_stale(lease_ms, reading, s.cx.now) {
         return Err(Response::Stale.into());
     }
+    let ttl_ms = holder.prepared.filter(|_| restarts.0).map_or(ttl_ms, |prepared| prepared.ttl_ms);
     let asked = record.lease(lease_ms, counts_from(lease_ms, reading, s.cx.now) + u64::from(ttl_ms)).deadline;
     let end = s.state.table.slot(hold).and_then(|slot| slot.lease).expect("it is open").deadline;
     if restarts.0 {
