@@ -41,6 +41,11 @@ fn only_clients_with_the_new_name_are_served_and_never_by_the_lost_disks() {
     let mut site = Site::start(3, 1);
     let mut running = site.shell(&[]);
     running.ok(&["get seat"]);
+    // As two threads of a gateway.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let [busy, idle] =
+        [(); 2].map(|()| runtime.block_on(leasehold::Client::connect(site.cluster.endpoints())).unwrap());
+    let is_told = |db: &leasehold::Client, step: &str| matches!(runtime.block_on(db.timestamp()), Err(leasehold::Error::Incompatible(why)) if why.contains(step));
     sell_without_node_2(&mut site);
     let lost = replace(&mut site, [1, 2]);
     let name = recover(&site);
@@ -52,6 +57,7 @@ fn only_clients_with_the_new_name_are_served_and_never_by_the_lost_disks() {
         eventually(|| site.refused(command), |why| why.contains(&step));
     }
     assert!(running.ask("get seat").to_string().contains(&step));
+    eventually(|| is_told(&busy, &step), |&is_told| is_told);
     assert!(site.refused(&["get", "seat", "--cluster", "prod"]).contains("leasehold status"));
     assert!(site.refused(&["get", "seat", "--cluster", "0123456789abcdef"]).contains(&name));
     assert!(site.run(&["status"]).out.contains(&name));
@@ -72,8 +78,9 @@ fn only_clients_with_the_new_name_are_served_and_never_by_the_lost_disks() {
     eventually(|| site.report(&["status"]), |status| status["serving"] == true);
     assert!(site.refused(&[&["status"][..], &named].concat()).contains("missed the recovery"));
     let client = leasehold::Client::builder().cluster(&name).timeout(Duration::from_secs(2));
-    let connected = tokio::runtime::Runtime::new().unwrap().block_on(client.connect(site.cluster.endpoints()));
+    let connected = runtime.block_on(client.connect(site.cluster.endpoints()));
     assert!(matches!(connected, Err(leasehold::Error::Unavailable(_))), "the lost disks were accepted");
+    assert!(is_told(&idle, &step), "a process that had heard of the new name has used the lost disks");
 
     site.cluster.restart(0).unwrap();
     recover(&site);

@@ -11,13 +11,13 @@ use crate::runtime::{Threads, random};
 use crate::watchdog::Watchdog;
 use crate::{Error, Result};
 use leasehold_coordinator::{Config, Handle, LastCommit, RuntimeId};
-use leasehold_proto::ClusterMap;
+use leasehold_proto::{ClusterMap, ClusterName};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 const MOST_COORDINATORS: usize = 16;
@@ -45,6 +45,12 @@ fn last_commit(cluster: u64) -> Arc<LastCommit> {
     CLUSTERS.lock().entry(cluster).or_default().clone()
 }
 
+/// Likewise, for those that know the cluster by this name.
+fn name_after(name: ClusterName) -> Arc<OnceLock<ClusterName>> {
+    static NAMES: Mutex<BTreeMap<ClusterName, Arc<OnceLock<ClusterName>>>> = Mutex::new(BTreeMap::new());
+    NAMES.lock().entry(name).or_default().clone()
+}
+
 impl Pool {
     /// The caller's runtime, if it has one, runs the engines for as long as it is prompt.
     pub fn start(
@@ -57,7 +63,7 @@ impl Pool {
     ) -> io::Result<Pool> {
         let (map, application) = (Arc::new(map), tokio::runtime::Handle::try_current().ok());
         let workers = application.as_ref().map_or(1, |application| application.metrics().num_workers());
-        let config = Config { last_commit: last_commit(map.cluster), ..config };
+        let config = Config { last_commit: last_commit(map.cluster), new_name: name_after(map.name()), ..config };
         let feed_news = tokio::sync::watch::Sender::new(());
         let start = |_| {
             let config = Config { id: random(), ..config.clone() };

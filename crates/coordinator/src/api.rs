@@ -4,7 +4,7 @@ use crate::{Error, HoldHandle, LastCommit, Memory, Token};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// Microseconds on the coordinator's own clock. Safety never rests on it.
 pub type Micros = u64;
@@ -24,13 +24,16 @@ pub struct Config {
     pub check_lease: bool,
     /// Shared by coordinators of one cluster whose commits are to be in order.
     pub last_commit: Arc<LastCommit>,
+    /// Shared by coordinators that began under one name of a cluster. Once one has heard of the next, none is served.
+    pub new_name: Arc<OnceLock<ClusterName>>,
     /// Shared by the coordinators of one client.
     pub memory: Arc<Memory>,
 }
 
 impl Config {
     pub fn new(id: u64) -> Config {
-        Config { id, timeout: 10_000 * MS, check_lease: true, last_commit: Arc::default(), memory: Arc::default() }
+        let (last_commit, new_name, memory) = Default::default();
+        Config { id, timeout: 10_000 * MS, check_lease: true, last_commit, new_name, memory }
     }
 }
 

@@ -99,7 +99,16 @@ impl Coordinator {
     }
 
     fn check_name(&mut self, now: Micros, map: &ClusterMap) {
-        if self.world.router.learns_new_name(map) {
+        if self.world.router.is_renamed_in(map) {
+            _ = self.world.config.new_name.set(map.name());
+        }
+        self.heed_new_name(now);
+    }
+
+    /// Another coordinator may have heard of it, while this one was idle.
+    fn heed_new_name(&mut self, now: Micros) {
+        if let (Some(&name), None) = (self.world.config.new_name.get(), self.world.router.new_name) {
+            self.world.router.new_name = Some(name);
             self.set_shut_out(now, None);
         }
     }
@@ -286,6 +295,7 @@ impl Coordinator {
     /// still running is cancelled.
     pub fn submit(&mut self, now: Micros, handle: Handle, op: Op) {
         self.stop_running(now, handle);
+        self.heed_new_name(now);
         let Some(entry) = self.entries.get_mut(&handle) else {
             let result = Err(self.forgotten(handle));
             return self.world.router.outputs.push_back(Output::Done { handle, result });
@@ -386,6 +396,7 @@ impl Coordinator {
 
     pub fn receive(&mut self, now: Micros, from: NodeId, mut notice: Notice) {
         self.set_time(now);
+        self.heed_new_name(now);
         self.world.router.heard(from);
         if let Notice::Reply(reply) = &mut notice {
             self.world.router.screen(from, reply);
@@ -591,6 +602,7 @@ impl Coordinator {
     }
 
     pub fn tick(&mut self, now: Micros) {
+        self.heed_new_name(now);
         self.renew(now);
         let now = self.world.now();
         self.world.router.tick();

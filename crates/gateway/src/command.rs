@@ -165,6 +165,7 @@ async fn accept(listener: TcpListener, workers: &[Worker], room: Arc<Semaphore>)
 
 /// The gateway is ready while the cluster gives it timestamps.
 async fn watch_cluster(db: &Client, metrics: &Metrics, health: &HealthReporter) {
+    let mut logged = None;
     loop {
         sleep(Duration::from_secs(1)).await;
         let failure = match timeout(Duration::from_secs(3), db.timestamp()).await {
@@ -175,7 +176,10 @@ async fn watch_cluster(db: &Client, metrics: &Metrics, health: &HealthReporter) 
         if ready != metrics.ready.load(Ordering::Relaxed) {
             tracing::warn!(ready, failure, "the gateway's readiness has changed");
             set_ready(metrics, health, ready).await;
+        } else if failure != logged {
+            tracing::warn!(failure, "the gateway is still not ready");
         }
+        logged = failure;
     }
 }
 

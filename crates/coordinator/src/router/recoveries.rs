@@ -29,10 +29,9 @@ impl Router {
         map.descends_from(&self.map) && map.name() == self.map.name()
     }
 
-    /// Returns whether the map has just shown that the cluster has a new name.
-    pub fn learns_new_name(&mut self, map: &ClusterMap) -> bool {
-        let is_renamed = map.descends_from(&self.map) && map.name() != self.map.name();
-        is_renamed && self.new_name.replace(map.name()).is_none()
+    /// Whether the map shows that the cluster has a new name.
+    pub fn is_renamed_in(&self, map: &ClusterMap) -> bool {
+        map.descends_from(&self.map) && map.name() != self.map.name()
     }
 
     /// With a new list. The nodes have refused its last search too.

@@ -13,7 +13,7 @@ use std::str::FromStr;
 pub const CLUSTER_VARIABLE: &str = "LEASEHOLD_CLUSTER";
 
 /// Such as `5f0c2a9be41d7733`, or `5f0c2a9be41d7733-1d6a03c2b9e1` once an unsafe recovery of the meta group has renamed it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub struct ClusterName {
     /// [`ClusterMap::cluster`].
     pub id: u64,
