@@ -79,6 +79,45 @@ async fn a_consumer_that_came_to_the_new_cluster_before_the_restore_is_told_too(
     placed.consumer().acknowledge(placed.cursor()).await.unwrap();
 }
 
+/// The new cluster takes the timestamp for its own, so a copy that goes on from it keeps a deleted row.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a watch goes on from another cluster's timestamp")]
+async fn a_timestamp_of_the_old_cluster_is_refused_after_a_restore() {
+    let (old, new) = (Site::start(1, 1), Site::start(1, 1));
+    old.ok(&["put", "outbox/0", "refund"]);
+    let saved = connect(&old).await.timestamp().await.unwrap();
+    old.ok(&["delete", "outbox/0"]);
+    new.ok(&["restore", &back_up(&old)]);
+    let db = connect(&new).await;
+    let first = async { open(&db, WatchOptions::default().since(saved)).await?.next().await }.await;
+    assert!(first.is_err(), "a watch goes on from another cluster's timestamp, without its deletion: {first:?}");
+}
+
+/// As after a broken stream. Its cursor is past the restore, but is from no new snapshot.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_consumer_that_came_before_the_restore_is_told_although_it_has_had_a_commit_or_brings_a_later_cursor() {
+    let old = Site::start(1, 1);
+    let backup = back_up(&old);
+    for has_rows in [false, true] {
+        let new = Site::start(1, 1);
+        let db = connect(&new).await;
+        let mut early = open(&db, named("outbox")).await.unwrap();
+        if has_rows {
+            new.ok(&["put", "outbox/early", "bird"]);
+            let commit = early.next().await.unwrap();
+            early.consumer().acknowledge(commit.cursor).await.unwrap();
+        }
+        drop(early);
+        new.ok(&["restore", &backup, "--overwrite"][..2 + usize::from(has_rows)]);
+        let later = open(&db, WatchOptions::default()).await.unwrap().cursor();
+        for options in [named("outbox"), named("outbox").since(later)] {
+            assert_eq!(open(&db, options.clone()).await.err(), Some(Error::TooOld), "{has_rows} {options:?}");
+        }
+        let cursor = open(&db, named("outbox").since(db.timestamp().await.unwrap())).await.unwrap().cursor();
+        open(&db, named("outbox").since(cursor)).await.unwrap();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_of_a_clusters_own_backup_or_of_one_range_loses_no_name() {
     let (site, other) = (Site::start(1, 1), Site::start(1, 1));

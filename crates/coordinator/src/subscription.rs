@@ -84,6 +84,17 @@ impl Subscription {
         opening(map, who, Opening::From(from), heard)
     }
 
+    /// In its place, if `from` is a watch's cursor and not a snapshot's timestamp.
+    pub fn open_at(map: &ClusterMap, who: &Subscriber, from: Cursor, heard: Timestamp) -> Result<Request, Error> {
+        let from = from.place_in(map.cluster)?;
+        opening(
+            map,
+            who,
+            if map.has(8) { Opening::Cursor(format::New(from)) } else { Opening::From(Some(from)) },
+            heard,
+        )
+    }
+
     /// In its place, if it goes on past commits that are still to be handled.
     pub fn reopen(map: &ClusterMap, who: &Subscriber, handled: Cursor, heard: Timestamp) -> Result<Request, Error> {
         opening(map, who, Opening::Handled(handled.place_in(map.cluster)?), heard)

@@ -17,7 +17,8 @@
 //! left is kept for it. It may also have stepped back, so it too must say where it is.
 //!
 //! A restore from another cluster has lost all that cluster's names in the same way. One of them may have come here before the
-//! restore did, and been taken for a new one. So a name that began at the present, and has had no commit, is lost too.
+//! restore did, and been taken for a new one. So a name that began at the present is lost too. It may not have been
+//! told, and go on from a later cursor. Only a timestamp, as of a new snapshot, begins it anew.
 
 use super::shares::full_pool;
 use super::timeline::Timeline;
@@ -113,7 +114,7 @@ impl Bookmarks {
             Update::Restored(New(at)) => {
                 (self.vacant, self.restored_at) = (Some(BTreeSet::new()), Since(at));
                 for consumer in self.consumers.values_mut() {
-                    if consumer.origin.0 == Origin::Assumed && consumer.bookmark.quiet_since <= consumer.began {
+                    if consumer.origin.0 == Origin::Assumed {
                         (consumer.origin, consumer.forgotten) = (Since(Origin::Disproved), true);
                     }
                 }
@@ -195,7 +196,9 @@ impl Consumers {
         }
         let (began, is_kept) = (any_part.map(|part| part.began), known.is_some_and(|known| !self.is_lost(known, time)));
         let last_opened_at = known.map_or(Timestamp::NONE, |known| known.opened_at);
+        let is_disproved = known.is_some_and(|known| known.origin.0 == Origin::Disproved);
         let opened_at = match step {
+            Subscribe::OpenUnlessStale(New((Opening::Cursor(_), _))) if is_disproved => return Response::TooOld,
             Subscribe::OpenUnlessStale(New((_, heard))) if heard < last_opened_at => {
                 return Response::Timestamp(latest);
             }
@@ -735,19 +738,21 @@ mod tests {
     }
 
     #[test]
-    fn a_restore_ends_only_the_names_that_began_at_the_present_and_have_had_no_commit() {
+    fn a_restore_ends_the_names_that_began_at_the_present() {
         let mut consumers = with(&[("early", HOUR), ("busy", HOUR)]);
         assert_eq!(open(&mut consumers, "backup", Some(HOUR), HOUR), Some(place(HOUR)));
         // Its stream has broken once.
         assert_eq!(open(&mut consumers, "early", Some(HOUR), HOUR), Some(place(HOUR)));
         advance(&mut consumers, "busy", 2 * HOUR, 2 * HOUR);
         consumers.restored(at(3 * HOUR));
-        for (name, kept) in [("early", None), ("busy", Some(2 * HOUR)), ("backup", Some(HOUR))] {
+        for (name, kept) in [("early", None), ("busy", None), ("backup", Some(HOUR))] {
             assert_eq!(open(&mut consumers, name, None, 4 * HOUR), kept.map(place), "{name}");
         }
         let mut ask = |step| consumers.subscribe(who("early"), step, &time(4 * HOUR), 4 * HOUR);
         assert_eq!(ask(Subscribe::Advance(Bookmark::at(place(4 * HOUR)), at(4 * HOUR))), Response::Replaced);
         assert_eq!(ask(Subscribe::Reopen(place(4 * HOUR))), Response::TooOld);
+        let going_on = Subscribe::OpenUnlessStale(New((Opening::Cursor(New(place(4 * HOUR))), at(4 * HOUR))));
+        assert_eq!(ask(going_on), Response::TooOld);
         for from in [Some(4 * HOUR), None] {
             assert_eq!(open(&mut consumers, "early", from, 4 * HOUR), Some(place(4 * HOUR)));
         }

@@ -255,12 +255,15 @@ pub enum Subscribe {
 pub enum Opening {
     From(Option<FeedPlace>),
     Handled(FeedPlace),
+    /// As [`Opening::From`], by one that goes on from a watch's cursor, and so has taken no new snapshot.
+    Cursor(crate::format::New<8, FeedPlace>),
 }
 
 impl From<Opening> for Subscribe {
     fn from(opening: Opening) -> Subscribe {
         match opening {
             Opening::From(from) => Subscribe::Open(from),
+            Opening::Cursor(from) => Subscribe::Open(Some(from.0)),
             Opening::Handled(place) => Subscribe::Reopen(place),
         }
     }

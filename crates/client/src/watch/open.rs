@@ -204,9 +204,10 @@ impl Client {
         let subscription = match from.filter(|_| !who.named) {
             Some(cursor) => Subscription::new(&map, who, cursor, 0)?,
             None => {
-                let request = match options.acknowledged {
-                    Some(handled) => Subscription::reopen(&map, &who, handled, heard)?,
-                    None => Subscription::open(&map, &who, from, heard)?,
+                let request = match (options.acknowledged, options.since) {
+                    (Some(handled), _) => Subscription::reopen(&map, &who, handled, heard)?,
+                    (None, Some(Since::Cursor(cursor))) => Subscription::open_at(&map, &who, cursor, heard)?,
+                    (None, _) => Subscription::open(&map, &who, from, heard)?,
                 };
                 match self.subscribe(request).await? {
                     Response::Timestamp(now) => return Ok(Err(now)),
