@@ -628,6 +628,22 @@ async fn a_certificate_with_equal_limits_cannot_move_anothers_consumer() {
     assert_eq!(first.writes[0].0, "order/1", "the consumer has skipped a commit");
 }
 
+/// Each folder is moved to its program's machine.
+#[test]
+fn a_name_that_is_issued_again_has_another_owner_unless_it_renews() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = issue(dir.path().join("certs"));
+    let take_away = |to: &str, flags: &[&str]| {
+        server_support::issue(&certs, &[&["--role", "client", "--name", "shop"], flags].concat());
+        std::fs::rename(certs.join("shop"), dir.path().join(to)).unwrap();
+        load(dir.path(), to).own().access.owner.clone()
+    };
+    let [first, second, third] = ["first", "second", "third"].map(|to| take_away(to, &[]));
+    assert!(&*first == "shop" && first != second && first != third && second != third, "{first} {second} {third}");
+    assert_eq!(take_away("by-path", &["--renews", dir.path().join("first").to_str().unwrap()]), first);
+    assert_eq!(take_away("by-owner", &["--renews", &second]), second);
+}
+
 #[test]
 fn an_ending_authority_is_reported_to_the_holders_of_its_certificates() {
     let (dir, metrics) = (tempfile::tempdir().unwrap(), free_address());

@@ -118,7 +118,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for holder in all.into_iter().filter(|&holder| args.role.is_none_or(|role| role == holder)) {
         let role = format!("{holder:?}").to_lowercase();
         let name = args.name.as_ref().unwrap_or(&role);
-        let key = new_key()?;
+        // The earlier one may be another program's, on the machine to which its folder has moved.
+        let apart = || register.knows(name).then(|| format!("{name}-{:08x}", rand::random::<u32>()).into());
+        let (owner, key) = (owner.clone().or_else(apart), new_key()?);
         let certificate = leaf(holder, name, owner.as_deref(), &permissions, &args)?.signed_by(&key, &issuer)?;
         let (folder, pem, key) = (args.dir.join(name), certificate.pem(), key.serialize_pem());
         // A folder that is cut short lacks its key, and not its list.

@@ -131,13 +131,19 @@ impl<'a> Register<'a> {
         Ok(())
     }
 
-    /// `which` is as for [`Register::revoke`]. The certificate may be revoked, and at a path it may be another authority's.
+    /// Whether a certificate has been issued under this name.
+    pub fn knows(&self, name: &str) -> bool {
+        self.issued.values().any(|it| it.name == name)
+    }
+
+    /// `which` is as for [`Register::revoke`], or is the owner itself, as a refused watch names it.
+    /// The certificate may be revoked, and at a path it may be another authority's.
     pub fn owner_of(&self, which: &str) -> Result<Arc<str>> {
         let owner = |it: &Certificate| anyhow::Ok(Credential::read(&it.der).map_err(plain)?.access.owner);
         if let Some(found) = Certificate::at_path(which)? {
             return owner(&found);
         }
-        let named = self.issued.values().filter(|it| it.name == which);
+        let named = self.issued.values().filter(|it| it.name == which || owner(it).is_ok_and(|owner| *owner == *which));
         let mut owners = named.map(owner).collect::<Result<BTreeSet<_>>>()?;
         ensure!(owners.len() < 2, "several certificates are named {which:?}: give --renews the path of its cert.pem");
         owners.pop_first().with_context(|| {
