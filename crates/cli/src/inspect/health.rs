@@ -466,6 +466,16 @@ fn group_problem<'a>(group: &Group, all: impl IntoIterator<Item = &'a Group>) ->
             format!("not serving yet, because {}.", why(replica)),
             "Wait. If this lasts, see first to any other shard that is not serving, and then to the network.".into(),
         ),
+        // It would refuse `--intact`.
+        (None, Some(replica)) if replica.says("a recovery that never ended") => (
+            format!("not serving, because {}.", why(replica)),
+            format!(
+                "Stop {0}, move its folder aside, and start it again. If it has the only disk left, \
+                 `leasehold accept-risk {0}{1}` goes on from that instead.",
+                replica.address,
+                only_if(Group::needs_only_intact, &replica.address)
+            ),
+        ),
         // It may need the meta group only to cancel its receipts. `accept-risk` would then end every hold for nothing.
         (None, Some(replica)) if !is_cause(replica) && is_meta_waiting => (
             format!("not serving, because {}.", why(replica)),
@@ -643,6 +653,13 @@ mod tests {
         let (old, booted) = ("its disk is empty or old", "it cannot prove that its disk is current");
         assert!(advice([old, booted, booted]).contains("`leasehold accept-risk b --intact --yes`"));
         assert!(advice([old, old, booted]).contains("`leasehold accept-risk a`"));
+    }
+
+    #[test]
+    fn nobody_is_advised_to_vouch_for_a_recovery_that_never_ended() {
+        let why = "its disk is from a recovery that never ended, and another has ended since; it waits for an operator";
+        let advice = advice(Replica { has_store: true, ..recovering("a", why) }, true);
+        assert!(advice.starts_with("Stop a, move its folder") && !advice.contains("--intact"), "{advice}");
     }
 
     #[test]
