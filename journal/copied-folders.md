@@ -16,7 +16,7 @@ The identity is in the node's record, so it needs format 8. It is first written 
 
 **A trap.** "A copy until it has caught up" is too short. Of three copies, the one with the best log has caught up as soon as it has heard the others. It would then pass for an original, and the other two would wait. So a replica counts as a copy until its group has committed with it.
 
-**What it cannot see.** A snapshot of the block device, and files that are overwritten in place, keep the inode. A file system whose inodes change at each mount makes every reboot look like a copy, which costs only the receipts.
+**What it cannot see.** A snapshot of the block device keeps the inode. So does a copy that is put back over the folder, which is [an open bug](bugs/copy-that-passes-for-its-folder.md). A file system whose inodes change at each mount makes every reboot look like a copy, which costs only the receipts.
 
 **A case that was never one.** The manual said that a folder which its node had left could serve with a replica that was removed before. A removal commits on three of four voters, so one of those two has it in its log, and has by then adopted the four voters. The other cannot win its vote, and it cannot win with two.
 `a_folder_that_was_left_does_not_serve_with_a_replica_that_was_removed_before` tries both ways round, and the row has gone.

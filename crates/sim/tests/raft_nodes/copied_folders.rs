@@ -169,6 +169,28 @@ fn a_folder_is_recorded_only_from_finalize_on() {
     assert!(!serves_on_two_copies(&mut cluster));
 }
 
+#[test]
+#[should_panic(expected = "the sold seat is free")]
+fn two_copies_from_before_finalize_lose_nothing_after_it() {
+    let mut cluster = Cluster::unborn(7, 3, |tuning| tuning.newest_format = 7).founded(7, 1, 600_000);
+    cluster.tuning.newest_format = format::NEWEST;
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.pass(3_000);
+    let copies = [1, 2].map(|id| (id, folder(&mut cluster, id)));
+    assert_eq!(cluster.command(1, Command::Finalize(8)), Some(Response::Done));
+    cluster.pass(2_000);
+    power_off(&mut cluster, 3);
+    sell(&mut cluster, "seat");
+    for (id, copy) in copies {
+        power_off(&mut cluster, id);
+        put_back_a_copy(&mut cluster, id, copy);
+    }
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.pass(3_000);
+    assert!(cluster.leader(SHARD).is_none() || cluster.has(1, "seat"), "the sold seat is free");
+}
+
 /// Node 3's removal needs three of four voters, so it or node 2's left folder knows that the two are no majority.
 #[test]
 fn a_folder_that_was_left_does_not_serve_with_a_replica_that_was_removed_before() {
