@@ -150,15 +150,14 @@ def a_consumer_whose_acknowledgements_are_refused_is_told(w: World) -> None:
 
 @case(slow=True)
 def a_slow_watch_without_a_name_keeps_the_history_after_its_cursor(w: World) -> None:
-    """Its first word must reach the cluster within the window, here across a failover. It waits 29 s beyond it."""
-    w.use_own_cluster("--shards", "1", "--history", "8s")
+    w.use_own_cluster("--shards", "1", "--history", "1s")
     db = w.client(doomed := w.gateway(), w.gateway())
     with db.watch(prefix="order/") as slow:
         db.put("order/1", "paid")
         db.put("order/2", "paid")
         cursor = slow.next()["cursor"]
         doomed.kill()
-        for _ in range(370):
+        for _ in range(300):
             db.put("other", "row")
             time.sleep(0.1)
         with db.watch(prefix="order/", since=cursor) as moved:
