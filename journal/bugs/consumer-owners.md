@@ -33,7 +33,8 @@ A client says its own, a gateway says its application's, and a node replaces wha
 
 **A name that was issued twice.** Two programs each got `certs --role client`, and moved the folder away. Both were called `client`, so the second took the first's consumer, which skipped three commits.
 A name that the authority has issued before now gets an owner with a random suffix, unless it renews. `--renews` takes that owner too, since the refusal prints it. Refusing the name would have stopped scripts that issue it again for programs without consumers.
-Two such certificates from 0.4.1 still share their owner. The test is `a_name_that_is_issued_again_has_another_owner_unless_it_renews`.
+So does a name that a renewal has brought in from another authority, which a second tester found.
+Two such certificates from 0.4.1 still share their owner, and so do two of one name from two authorities. The test is `a_name_that_is_issued_again_has_another_owner_unless_it_renews`.
 
 **Cost.** A renewal without `--renews` is refused, and so are two processes of one consumer with unrelated certificates.
 

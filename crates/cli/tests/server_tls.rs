@@ -642,6 +642,11 @@ fn a_name_that_is_issued_again_has_another_owner_unless_it_renews() {
     assert!(&*first == "shop" && first != second && first != third && second != third, "{first} {second} {third}");
     assert_eq!(take_away("by-path", &["--renews", dir.path().join("first").to_str().unwrap()]), first);
     assert_eq!(take_away("by-owner", &["--renews", &second]), second);
+
+    let (new, old) = (issue(dir.path().join("new")), dir.path().join("first"));
+    server_support::issue(&new, &["--role", "client", "--name", "renewed", "--renews", old.to_str().unwrap()]);
+    server_support::issue(&new, &["--role", "client", "--name", "shop"]);
+    assert_ne!(load(&new, "shop").own().access.owner, first, "a renewal has brought that owner to the new authority");
 }
 
 #[test]

@@ -43,6 +43,10 @@ pub struct Register<'a> {
 }
 
 impl Certificate {
+    fn goes_by(&self, name: &str) -> bool {
+        self.name == name || Credential::read(&self.der).is_ok_and(|it| *it.access.owner == *name)
+    }
+
     fn new(der: CertificateDer<'static>) -> Result<Certificate> {
         let serial = webpki::EndEntityCert::try_from(&der)?.serial().to_vec();
         Ok(Certificate { name: Credential::name_in(&der).map_err(plain)?, serial, der })
@@ -131,9 +135,9 @@ impl<'a> Register<'a> {
         Ok(())
     }
 
-    /// Whether a certificate has been issued under this name.
+    /// Whether a certificate has been issued under this name, or with it as its owner.
     pub fn knows(&self, name: &str) -> bool {
-        self.issued.values().any(|it| it.name == name)
+        self.issued.values().any(|it| it.goes_by(name))
     }
 
     /// `which` is as for [`Register::revoke`], or is the owner itself, as a refused watch names it.
@@ -143,7 +147,7 @@ impl<'a> Register<'a> {
         if let Some(found) = Certificate::at_path(which)? {
             return owner(&found);
         }
-        let named = self.issued.values().filter(|it| it.name == which || owner(it).is_ok_and(|owner| *owner == *which));
+        let named = self.issued.values().filter(|it| it.goes_by(which));
         let mut owners = named.map(owner).collect::<Result<BTreeSet<_>>>()?;
         ensure!(owners.len() < 2, "several certificates are named {which:?}: give --renews the path of its cert.pem");
         owners.pop_first().with_context(|| {
