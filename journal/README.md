@@ -208,3 +208,4 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [fleet-6](fleet-6.md): Twice the peak on the full fleet.
 - [cost-of-0.4.1](cost-of-0.4.1.md): What the fixes after 0.4.0 cost the sale night.
 - [seeds-under-stricter-judges](seeds-under-stricter-judges.md): What new seeds found once the judges excused less.
+- [cost-of-format-8](cost-of-format-8.md): The sale night before and after the fixes of format 8.

@@ -14,7 +14,7 @@ Some words misled: a *repair* lost data, a *vote* was not Raft's, and *room* and
 `service` has the log, the HTTP pages and the TLS flags.
 
 **What it costs.** The fields of `Founders`, `BondId`, `Serial` and `Search` had to become public, since their logic stays with the layer that decides. Release builds link with thin LTO, so calls across the new borders can still be inlined.
-Its own cost in speed was not timed.
+[The whole build's cost](cost-of-format-8.md) was timed, and the split's alone was not.
 
 A script made the move, so that it could be repeated on a branch that kept changing. It was rehearsed about ten times.
 
