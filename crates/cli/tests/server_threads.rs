@@ -59,7 +59,7 @@ async fn teller(db: Client, number: u64, day: Arc<Day>) -> u64 {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_sale_counts_once_while_a_node_is_rebuilt_and_another_dies() {
-    let node_args = vec!["--cores=32".into(), "--checkpoint-kib=16".into()];
+    let node_args = vec!["--cores=32".into(), "--checkpoint-kib=16".into(), "--shuffle-sockets".into()];
     let mut store = Store::start(|options| Options { shards: 2, node_args, ..options }).await;
     let (db, day) = (store.connect(Client::builder().timeout(PATIENCE)).await, Arc::<Day>::default());
     let tellers: Vec<_> = (0..TELLERS).map(|number| tokio::spawn(teller(db.clone(), number, day.clone()))).collect();

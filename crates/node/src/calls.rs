@@ -12,6 +12,23 @@ use std::task::Poll;
 /// Less than it takes to finish one unsafe recovery, change disks and begin another.
 const CLOCKS_APART_SECS: u64 = 10;
 
+/// A client's call, as its connection has brought it to the reactor that serves it.
+#[derive(Debug)]
+pub struct Arrival {
+    /// When it reached the node.
+    pub arrived: u64,
+    pub connection: u64,
+    pub call: Call,
+    /// About what it takes in memory.
+    pub bytes: usize,
+}
+
+impl Arrival {
+    pub fn new(arrived: u64, connection: u64, call: Call, frame_bytes: usize) -> Arrival {
+        Arrival { arrived, connection, call, bytes: size_of::<Arrival>() + frame_bytes }
+    }
+}
+
 impl PeerMessage {
     /// The group of the first call that it relays, and where the replies go.
     pub fn relayed_for(&self) -> Option<(GroupId, ReplyTo)> {

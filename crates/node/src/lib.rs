@@ -27,6 +27,7 @@ mod exec;
 mod greetings;
 mod health;
 mod identity;
+mod info;
 mod invitation;
 mod io;
 mod issued;
@@ -50,11 +51,13 @@ mod upgrade;
 mod usage;
 mod wal;
 
+pub use calls::Arrival;
 pub use config::{Config, Tuning};
+pub use info::NodeInfo;
 pub use invitation::Expected;
 pub use leasehold_machine::disk::Disk;
 pub use output::{Event, Outputs};
-pub use reactors::Mail;
+pub use reactors::{Mail, reactor_for};
 pub use transport::message::PeerMessage;
 pub use upgrade::recorded_peers;
 
@@ -115,11 +118,6 @@ impl Node {
     /// The cluster and this node's number in it, once it is in one.
     pub fn identity(&self) -> Option<(u64, NodeId)> {
         self.map().map(|map| (map.cluster, self.io.id))
-    }
-
-    /// Drawn anew at each start.
-    pub fn start_id(&self) -> u64 {
-        self.io.start
     }
 
     pub fn map(&self) -> Option<&ClusterMap> {

@@ -68,13 +68,6 @@ impl Node {
         self.compare_maps(from, epoch);
     }
 
-    /// For a peer that has connected although it has been removed. Nobody dials it, so this must go back on its own
-    /// connection.
-    pub fn farewell(&self, to: NodeId) -> Option<PeerMessage> {
-        let map = self.map().filter(|map| to <= map.last_node && map.node(to).is_none())?;
-        Some(PeerMessage::with_map(self.io.id, to, map))
-    }
-
     /// A peer's connection has closed, so its process has probably ended. The groups that it led stand for
     /// election at once. If it is still there, the other follower ignores that, and its next heartbeat ends it.
     pub fn peer_closed(&mut self, micros: u64, peer: NodeId) {

@@ -85,15 +85,6 @@ impl Place {
         Some(self.number + 1).filter(|&next| next < self.reactors)
     }
 
-    fn of_call(self, call: &Call) -> usize {
-        match call.request {
-            Request::Map | Request::Timestamp => self.number,
-            Request::Command(ref command) if command.is_for_a_replica() => reactor_of(call.group, self.reactors),
-            Request::Status | Request::Command(_) => 0,
-            _ => reactor_of(call.group, self.reactors),
-        }
-    }
-
     /// `None` if it is for all.
     fn of_part(self, part: &Part) -> Option<usize> {
         match part {
@@ -113,6 +104,15 @@ impl Place {
     }
 }
 
+/// Which of so many reactors serves the call.
+pub fn reactor_for(call: &Call, reactors: usize) -> usize {
+    match call.request {
+        Request::Command(ref command) if command.is_for_a_replica() => reactor_of(call.group, reactors),
+        Request::Map | Request::Timestamp | Request::Status | Request::Command(_) => 0,
+        _ => reactor_of(call.group, reactors),
+    }
+}
+
 impl Io {
     pub fn order(&mut self, reactor: usize, order: Order) {
         self.outputs.mail.push((reactor, Mail::Sibling(Sibling(self.issued.proof(), order))));
@@ -126,8 +126,8 @@ impl Node {
     }
 
     /// The reactor that serves the call, unless that is this one.
-    pub fn other_reactor_for(&self, call: &Call) -> Option<usize> {
-        Some(self.io.place.of_call(call)).filter(|&owner| owner != self.reactor())
+    pub(super) fn other_reactor_for(&self, call: &Call) -> Option<usize> {
+        Some(reactor_for(call, self.io.place.reactors)).filter(|&owner| owner != self.reactor())
     }
 
     pub fn mail(&mut self, micros: u64, mail: Mail) {

@@ -5,6 +5,7 @@
 //! What a job means is the program's business. It reaches the shards as any client does, but may read their tables by itself.
 
 use crate::mailbox::Letter;
+use crate::outbox::ToClients;
 use crate::shared::Shared;
 use leasehold_net::Tls;
 use leasehold_proto::wire::reactor_of;
@@ -67,7 +68,7 @@ impl Home {
 /// Does a job, and returns the answer.
 pub type Worker = fn(Arc<Home>, Job) -> Pin<Box<dyn Future<Output = Bytes> + Send>>;
 
-/// Those of one reactor's connections.
+/// Those of one set of connections.
 pub(crate) struct Jobs {
     home: Arc<Home>,
     worker: Worker,
@@ -95,8 +96,7 @@ impl Jobs {
                 ways: None,
                 response,
             };
-            let mailbox = &shared.mailboxes[connection as usize % shared.mailboxes.len()];
-            mailbox.post(&mut vec![Letter::Notice(connection, Notice::Reply(reply))]);
+            shared.send(shared.set_of(connection), &mut vec![ToClients::Notice(connection, Notice::Reply(reply))]);
         };
         let Ok(threads) = threads() else { return answer(Response::Overloaded) };
         let task = threads.spawn(async move {

@@ -1,6 +1,7 @@
 //! A node on real sockets, disks and clocks.
 //!
 //! A node has a thread, its *reactor*, for every few cores. Each owns some of the groups, and runs their requests to the end.
+//! Under load, *I/O threads* take clients' sockets over from the first reactor.
 
 mod buffer;
 mod callers;
@@ -8,16 +9,20 @@ mod clock;
 mod cluster_file;
 pub mod command;
 mod cores;
+mod doorbell;
 mod events;
 mod frames;
 mod hold_ups;
 mod intake;
+mod io_threads;
 pub mod jobs;
 mod link;
 mod liveness;
+mod load;
 mod mailbox;
 mod mailed_calls;
 mod metrics;
+mod outbox;
 mod peers;
 mod polling;
 mod reactor;

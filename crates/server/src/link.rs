@@ -32,14 +32,9 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(
-        socket: TcpStream,
-        tls: Option<rustls::Connection>,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<Link> {
+    pub fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Link> {
         socket.set_nodelay(true)?;
-        let mut link = Link {
+        Ok(Link {
             socket,
             padded_at: None,
             known_format: None,
@@ -51,9 +46,7 @@ impl Link {
             plain: Vec::new(),
             readable: false,
             hung_up: false,
-        };
-        link.register(registry, token)?;
-        Ok(link)
+        })
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -157,11 +150,11 @@ impl Link {
         Ok(Some(hello))
     }
 
-    /// The next whole frame that has been read.
-    pub fn take<T: DeserializeOwned>(&mut self, limit: Limit) -> io::Result<Option<T>> {
+    /// The next whole frame that has been read, and its length.
+    pub fn take<T: DeserializeOwned>(&mut self, limit: Limit) -> io::Result<Option<(T, usize)>> {
         let Some((message, used)) = frames::decode(self.inbox.rest(), limit)? else { return Ok(None) };
         self.inbox.taken += used;
-        Ok(Some(message))
+        Ok(Some((message, used)))
     }
 
     pub fn push(&mut self, message: &impl Serialize) {
@@ -222,12 +215,11 @@ impl Link {
     }
 }
 
-pub fn hello(node: &leasehold_node::Node, lane: wire::Lane) -> Hello {
-    let (cluster, id) = node.identity().unzip();
+pub fn hello(node: &leasehold_node::NodeInfo, lane: wire::Lane) -> Hello {
     Hello {
-        format: node.format(),
-        start: node.start_id(),
-        reactor: node.reactor() as u8,
-        ..Hello::new(cluster.unwrap_or(0), id, lane)
+        format: node.format,
+        start: node.start,
+        reactor: node.reactor as u8,
+        ..Hello::new(node.cluster(), node.identity().map(|(_, id)| id), lane)
     }
 }

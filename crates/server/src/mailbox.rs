@@ -1,35 +1,27 @@
 //! How other threads reach a reactor.
 //!
-//! Invariant: a reactor never sleeps through a wake-up.
+//! Invariant: letters from one sender come out in order, and no client's call is dropped.
 //!
-//! A reactor says that it will sleep before it looks for one, and whoever wakes it leaves word before looking for a
-//! sleeper, so one of them sees the other. A reactor that is awake is thus told without a system call.
+//! Calls are bounded at their sockets instead, which are not read while the [backlog](Mailbox::backlog) is too large.
 
 use crate::callers::Connection;
-use crate::mailed_calls::MailedCall;
+use crate::doorbell::Doorbell;
 use crate::metrics::Probe;
-use leasehold_node::{Mail, Node};
+use leasehold_node::{Arrival, Mail, Node};
+use leasehold_proto::NodeId;
 use leasehold_proto::frames::Size;
-use leasehold_proto::{NodeId, Notice};
-use mio::{Events, Poll, Token, Waker};
+use mio::Poll;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
 
-/// Past this, what came from other nodes is dropped, as the network may.
+/// Past this, what came from other nodes is dropped, as the network may. Calls do not count.
 const MAX_BYTES: usize = 64 << 20;
-/// Past this, clients whose calls have to be mailed are not read from. Small calls are refused long before.
-const CROWDED_BYTES: usize = 16 << 20;
 
 pub enum Letter {
-    /// Anything but a call.
     Mail(Mail),
-    Call(MailedCall),
-    /// For one of the receiver's connections.
-    Notice(u64, Notice),
-    Broadcast(Notice),
-    /// It has said hello, and asked for the receiver.
+    Call(Arrival),
+    /// A peer's. It has said hello, and asked for the receiver.
     Connection(Box<Connection>),
     ClientClosed(u64),
     PeerClosed(NodeId),
@@ -39,20 +31,10 @@ pub enum Letter {
     Visit(Box<dyn FnOnce(&mut Node) + Send>),
 }
 
-impl From<Mail> for Letter {
-    fn from(mail: Mail) -> Letter {
-        match mail {
-            Mail::Call(connection, call) => Letter::Call(MailedCall::new(connection, call)),
-            mail => Letter::Mail(mail),
-        }
-    }
-}
-
 impl Letter {
     /// The size of a letter that may be dropped.
     fn droppable_bytes(&self) -> Option<usize> {
         let size = match self {
-            Letter::Call(call) => call.bytes(),
             Letter::Mail(Mail::Peer(message)) => Size::of(message).bytes,
             Letter::Mail(Mail::Sibling(sibling)) => sibling.droppable_bytes()?,
             Letter::Probe(_) => 0,
@@ -60,36 +42,32 @@ impl Letter {
         };
         Some(size_of::<Letter>() + size)
     }
+
+    fn call_bytes(&self) -> usize {
+        if let Letter::Call(arrival) = self { arrival.bytes } else { 0 }
+    }
 }
 
 #[derive(Default)]
 struct Queue {
     letters: Vec<Letter>,
-    bytes: usize,
+    droppable_bytes: usize,
+    call_bytes: usize,
 }
 
 pub struct Mailbox {
     queue: Mutex<Queue>,
-    waker: Waker,
-    asleep: AtomicBool,
-    woken: AtomicBool,
+    pub doorbell: Doorbell,
     /// The oldest WAL write that the reactor waits for.
     pub awaited_sync: AtomicU64,
-    /// The calls that it has taken out, and not yet served.
-    pub unserved_bytes: AtomicUsize,
+    /// It changes only under the queue's lock.
+    backlog: AtomicUsize,
 }
 
 impl Mailbox {
-    pub fn new(poll: &Poll, token: Token) -> io::Result<Mailbox> {
-        let (queue, asleep, woken, unserved_bytes) = Default::default();
-        Ok(Mailbox {
-            queue,
-            waker: Waker::new(poll.registry(), token)?,
-            asleep,
-            woken,
-            unserved_bytes,
-            awaited_sync: u64::MAX.into(),
-        })
+    pub fn new(poll: &Poll) -> io::Result<Mailbox> {
+        let (queue, backlog) = Default::default();
+        Ok(Mailbox { queue, backlog, doorbell: Doorbell::new(poll)?, awaited_sync: u64::MAX.into() })
     }
 
     /// Moves the letters here in order, and wakes the reactor if there were any.
@@ -97,18 +75,17 @@ impl Mailbox {
         if letters.is_empty() {
             return;
         }
-        let bytes: usize = letters.iter().filter_map(Letter::droppable_bytes).sum();
+        let droppable_bytes: usize = letters.iter().filter_map(Letter::droppable_bytes).sum();
+        let call_bytes = letters.iter().map(Letter::call_bytes).sum();
         let mut queue = self.queue();
-        if queue.bytes > MAX_BYTES {
+        if queue.droppable_bytes > MAX_BYTES {
             letters.retain(|letter| letter.droppable_bytes().is_none());
         } else {
-            queue.bytes += bytes;
+            queue.droppable_bytes += droppable_bytes;
         }
-        if queue.letters.is_empty() {
-            std::mem::swap(&mut queue.letters, letters);
-        } else {
-            queue.letters.append(letters);
-        }
+        queue.call_bytes += call_bytes;
+        self.backlog.fetch_add(call_bytes, SeqCst);
+        append(&mut queue.letters, letters);
         drop(queue);
         self.wake();
     }
@@ -117,34 +94,33 @@ impl Mailbox {
     pub fn take(&self, empty: &mut Vec<Letter>) {
         let mut queue = self.queue();
         std::mem::swap(&mut queue.letters, empty);
-        queue.bytes = 0;
+        (queue.droppable_bytes, queue.call_bytes) = (0, 0);
     }
 
-    pub fn is_crowded(&self) -> bool {
-        self.queue().bytes + self.unserved_bytes.load(SeqCst) > CROWDED_BYTES
+    /// The bytes of the calls that the reactor has yet to serve.
+    pub fn backlog(&self) -> usize {
+        self.backlog.load(SeqCst)
+    }
+
+    /// Of the calls that the reactor has taken out, so many bytes are left.
+    pub fn set_unserved(&self, bytes: usize) {
+        let queue = self.queue();
+        self.backlog.store(queue.call_bytes + bytes, SeqCst);
     }
 
     /// To be called after leaving the news where the reactor looks for it.
     pub fn wake(&self) {
-        self.woken.store(true, SeqCst);
-        if self.asleep.swap(false, SeqCst) {
-            self.waker.wake().expect("the poll is open");
-        }
-    }
-
-    /// Waits for a socket, a wake-up or the timeout. Returns whether one of the first two came.
-    pub fn wait(&self, poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<bool> {
-        self.asleep.store(!timeout.is_zero(), SeqCst);
-        let result = poll.poll(events, Some(if self.woken.load(SeqCst) { Duration::ZERO } else { timeout }));
-        self.asleep.store(false, SeqCst);
-        let woken = self.woken.swap(false, SeqCst);
-        result.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })?;
-        Ok(woken || !events.is_empty())
+        self.doorbell.ring();
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock().expect("nothing panics under this lock")
     }
+}
+
+/// Copies nothing if `to` is empty.
+pub fn append<T>(to: &mut Vec<T>, from: &mut Vec<T>) {
+    if to.is_empty() { std::mem::swap(to, from) } else { to.append(from) }
 }
 
 #[cfg(test)]
@@ -153,23 +129,25 @@ mod tests {
     use leasehold_proto::{Call, Request};
 
     #[test]
-    fn a_full_mailbox_drops_calls_and_keeps_the_rest_in_order() {
-        let poll = Poll::new().unwrap();
-        let mailbox = Mailbox::new(&poll, Token(0)).unwrap();
-        let request = Request::Echo(vec![0; MAX_BYTES / 2].into());
-        for id in 1..=3 {
-            let mut letters =
-                vec![Mail::Call(id, Call::new(id, 0, request.clone())).into(), Letter::ClientClosed(10 * id)];
+    fn a_full_mailbox_keeps_calls_and_closes_in_order_and_calls_count_until_they_are_served() {
+        let mailbox = Mailbox::new(&Poll::new().unwrap()).unwrap();
+        let probe = || Letter::Probe(tokio::sync::oneshot::channel().0);
+        mailbox.queue().droppable_bytes = MAX_BYTES;
+        for connection in 1..=3 {
+            let call = Arrival::new(0, connection, Call::new(1, 0, Request::Probe), MAX_BYTES);
+            let mut letters = vec![probe(), Letter::Call(call), Letter::ClientClosed(10 * connection)];
             mailbox.post(&mut letters);
             assert!(letters.is_empty());
         }
         let mut letters = Vec::new();
         mailbox.take(&mut letters);
         let number = |letter| match letter {
-            Letter::Call(MailedCall { connection, .. }) | Letter::ClientClosed(connection) => connection,
+            Letter::Call(Arrival { connection, .. }) | Letter::ClientClosed(connection) => connection,
             _ => 0,
         };
-        assert_eq!(Vec::from_iter(letters.into_iter().map(number)), [1, 10, 2, 20, 30]);
-        assert!(!mailbox.is_crowded());
+        assert_eq!(Vec::from_iter(letters.into_iter().map(number)), [0, 1, 10, 2, 20, 3, 30]);
+        assert!(mailbox.backlog() > 3 * MAX_BYTES);
+        mailbox.set_unserved(7);
+        assert_eq!(mailbox.backlog(), 7);
     }
 }

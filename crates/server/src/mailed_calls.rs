@@ -1,10 +1,9 @@
-//! Clients' calls that one reactor has read for another.
+//! Clients' calls that wait for their reactor.
 //!
 //! Invariant: a connection's calls stay in order.
 //!
 //! Connections take turns, as they do at the sockets, so one client's backlog delays only that client.
 
-use leasehold_proto::frames::Size;
 use leasehold_proto::{Call, Request};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -12,15 +11,10 @@ use std::collections::VecDeque;
 pub struct MailedCall {
     pub connection: u64,
     pub call: Call,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl MailedCall {
-    /// For the reactor that has read it, and still has it in its cache.
-    pub fn new(connection: u64, call: Call) -> MailedCall {
-        MailedCall { connection, bytes: size_of::<MailedCall>() + Size::of(&call).bytes, call }
-    }
-
     /// A backlog of work must not delay these.
     pub fn is_urgent(&self) -> bool {
         matches!(self.call.request, Request::Heartbeat(_) | Request::Probe)
@@ -88,9 +82,9 @@ mod tests {
         let mut calls = MailedCalls::default();
         for (connection, id) in [(1, 10), (1, 11), (1, 12), (2, 20), (3, 30), (2, 21)] {
             let call = Call::new(id, 0, Request::Activity);
-            calls.push(0, MailedCall::new(connection, call));
+            calls.push(0, MailedCall { connection, call, bytes: 100 });
         }
-        assert!(calls.bytes() > 6 * size_of::<MailedCall>());
+        assert_eq!(calls.bytes(), 600);
         assert_eq!(calls.close(3).len(), 1);
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(calls.pop()?.1.call.id))), [10, 20, 11, 21, 12]);
         assert_eq!((calls.is_empty(), calls.bytes()), (true, 0));

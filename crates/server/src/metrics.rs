@@ -1,6 +1,6 @@
 //! A node's `/metrics`, `/health` and `/ready`. Each asks every reactor, so a stuck one shows.
 
-use crate::callers::Callers;
+use crate::callers::PeerLinks;
 use crate::mailbox::Letter;
 use crate::resources::Resources;
 use crate::shared::Shared;
@@ -34,13 +34,13 @@ impl Report {
         status: NodeStatus,
         map: Option<&ClusterMap>,
         reached: &[NodeId],
-        callers: &Callers,
+        links: &PeerLinks,
         busy_micros: u64,
     ) -> Report {
         let waiting = not_ready(&status, reached);
         let of_map =
             map.iter().flat_map(|map| OF_MAP.iter().map(|&(name, help, read)| (name, help, read(map)))).collect();
-        Report { status, waiting, connections: callers.count(), buffered: callers.buffered(), busy_micros, of_map }
+        Report { status, waiting, connections: links.count(), buffered: links.buffered(), busy_micros, of_map }
     }
 
     fn merge(mut self, other: Report) -> Report {
@@ -89,7 +89,12 @@ impl Endpoints {
             mailbox.post(&mut vec![Letter::Probe(probe)]);
             reports.push(tokio::time::timeout(Duration::from_secs(2), report).await.ok()?.ok()?);
         }
-        reports.into_iter().reduce(Report::merge)
+        let mut report = reports.into_iter().reduce(Report::merge)?;
+        for set in &self.shared.outboxes {
+            report.connections += set.connections.load(SeqCst);
+            report.buffered += set.buffered.load(SeqCst);
+        }
+        Some(report)
     }
 
     fn registry(&self, report: &Report) -> prometheus::Result<Registry> {
@@ -100,6 +105,7 @@ impl Endpoints {
         leasehold_service::security::register_expiry(&registry, self.tls.as_ref())?;
 
         let (status, traffic) = (&report.status, report.status.traffic);
+        let io_threads = if self.shared.uses_io_threads() { self.shared.settings.io_threads } else { 0 };
         let mut whole = vec![
             ("uptime_seconds", "Time since the node started", status.uptime_ms / 1000),
             ("format", "The cluster's format, as far as this node has heard", status.format.into()),
@@ -116,6 +122,9 @@ impl Endpoints {
                 "Time in which the node's busiest reactor worked",
                 report.busy_micros / 1000,
             ),
+            ("io_threads", "I/O threads that serve clients' sockets now", io_threads as u64),
+            ("io_busy_milliseconds_total", "Time in which they worked", self.shared.io_micros.load(SeqCst) / 1000),
+            ("socket_moves_total", "Times that the sockets went to them or came back", self.shared.socket_moves()),
             ("calls_total", "Calls from clients", traffic.calls),
             ("heartbeats_total", "Heartbeat messages from coordinators", traffic.heartbeats),
             ("peer_messages_total", "Messages to other nodes", traffic.peer_messages_sent),

@@ -4,7 +4,7 @@
 //!
 //! Messages may be lost, so what cannot be sent soon is dropped. A few wait while a name is looked up. A connection
 //! that owes its hello or an acknowledgement for long is replaced, because after a cut TCP can take minutes to try again
-//! by itself. Once it has answered, [`Callers`] reads it.
+//! by itself. Once it has answered, [`PeerLinks`] reads it.
 //!
 //! In a large cluster hundreds of nodes may dial one at once. If each gave up after a second, that one would only ever accept
 //! connections that are already dead. So [`patience`] grows with the cluster, except between the replicas of a group.
@@ -16,11 +16,11 @@
 //! The hello names the node that is meant, and any other refuses it. The address that last worked is tried first, then
 //! each that the name stands for, and then the name is looked up again. While lookups fail, [`Names`] keeps its addresses.
 
-use crate::callers::Callers;
+use crate::callers::PeerLinks;
 use crate::link::{Link, hello};
 use crate::liveness::Liveness;
 use leasehold_net::{Names, Role, Routes, Tls, rustls};
-use leasehold_node::{Node, PeerMessage};
+use leasehold_node::{NodeInfo, PeerMessage};
 use leasehold_proto::NodeId;
 use leasehold_proto::wire::{Hello, Lane, Refusal};
 use mio::event::Event;
@@ -111,9 +111,9 @@ impl Peers {
         Peers { own, peers, index, dirty, routes, names: NAMES.clone(), epoch, tls, registry }
     }
 
-    pub fn send(&mut self, node: &Node, callers: &mut Callers, now: u64, lane: Lane, message: &PeerMessage) {
-        let Some(at) = self.reach(node, callers, now, message.to, lane) else { return };
-        if let Some(link) = self.peers[at].link(callers).filter(|link| link.unsent() < MAX_UNSENT_BYTES) {
+    pub fn send(&mut self, node: &NodeInfo, links: &mut PeerLinks, now: u64, lane: Lane, message: &PeerMessage) {
+        let Some(at) = self.reach(node, links, now, message.to, lane) else { return };
+        if let Some(link) = self.peers[at].link(links).filter(|link| link.unsent() < MAX_UNSENT_BYTES) {
             let lighter = message.without_needless_padding(now, &mut link.padded_at);
             link.push(lighter.as_ref().unwrap_or(message));
         } else if let State::Resolving { waiting, .. } = &mut self.peers[at].state
@@ -133,15 +133,15 @@ impl Peers {
         }
     }
 
-    pub fn note(&mut self, event: &Event, node: &Node, callers: &mut Callers, now: u64) {
+    pub fn note(&mut self, event: &Event, node: &NodeInfo, links: &mut PeerLinks, now: u64) {
         let at = event.token().0 - FIRST_TOKEN;
-        match self.hear_hello(at, event, node, callers) {
+        match self.hear_hello(at, event, node, links) {
             Ok(()) => self.mark_dirty(at),
             Err(error) => self.peers[at].fail(now, &error),
         }
     }
 
-    fn hear_hello(&mut self, at: usize, event: &Event, node: &Node, callers: &mut Callers) -> io::Result<()> {
+    fn hear_hello(&mut self, at: usize, event: &Event, node: &NodeInfo, links: &mut PeerLinks) -> io::Result<()> {
         let peer = &mut self.peers[at];
         let State::Greeting { link, .. } = &mut peer.state else { return Ok(()) };
         link.note(event);
@@ -166,7 +166,7 @@ impl Peers {
             Lane::Liveness => State::Set(Liveness::set(link.socket())?),
             lane => {
                 let may_share = node.identity().is_some_and(|(_, own)| own > peer.id).then_some(theirs.start);
-                State::Open { id: callers.adopt_dialled(*link, target, peer.id, lane), may_share }
+                State::Open { id: links.adopt_dialled(*link, target, peer.id, lane), may_share }
             }
         };
         if std::mem::take(&mut peer.reported) {
@@ -176,14 +176,14 @@ impl Peers {
     }
 
     /// A peer whose name is being looked up stays dirty.
-    pub fn flush(&mut self, callers: &mut Callers, now: u64) {
+    pub fn flush(&mut self, links: &mut PeerLinks, now: u64) {
         let mut dirty = std::mem::take(&mut self.dirty);
         dirty.retain(|&at| {
             let flushed =
-                self.open_if_resolved(at, now).and_then(|()| self.peers[at].link(callers).map_or(Ok(()), Link::flush));
+                self.open_if_resolved(at, now).and_then(|()| self.peers[at].link(links).map_or(Ok(()), Link::flush));
             let peer = &mut self.peers[at];
             match flushed {
-                Err(_) if peer.is_greeted() => peer.close(callers),
+                Err(_) if peer.is_greeted() => peer.close(links),
                 Err(error) => peer.fail(now, &error),
                 Ok(()) => {}
             }
@@ -204,10 +204,10 @@ impl Peers {
     }
 
     /// Keeps the connections to fellows open, shares connections, and drops those that are idle or have brought no hello.
-    pub fn sweep(&mut self, node: &Node, callers: &mut Callers, now: u64) {
+    pub fn sweep(&mut self, node: &NodeInfo, links: &mut PeerLinks, now: u64) {
         if self.own.is_some_and(|own| node.identity() != Some(own)) {
             // Their hellos gave a number that this node no longer has.
-            self.peers.iter_mut().for_each(|peer| peer.close(callers));
+            self.peers.iter_mut().for_each(|peer| peer.close(links));
         }
         self.own = node.identity();
         if let Some((map, (_, own))) = node.map().zip(self.own)
@@ -215,17 +215,17 @@ impl Peers {
         {
             self.names.learn(map.nodes.iter().filter(|it| it.id != own).map(|it| self.routes.resolve(&it.address)));
         }
-        let (fellows, offers) = (fellows(node), callers.offers());
-        let lanes = [Lane::Work].into_iter().chain((node.reactor() == 0).then_some(Lane::Liveness));
+        let (fellows, offers) = (fellows(node), links.offers());
+        let lanes = [Lane::Work].into_iter().chain((node.reactor == 0).then_some(Lane::Liveness));
         for (id, lane) in lanes.flat_map(|lane| fellows.iter().map(move |&id| (id, lane))) {
-            self.reach(node, callers, now, id, lane).into_iter().for_each(|at| self.mark_dirty(at));
+            self.reach(node, links, now, id, lane).into_iter().for_each(|at| self.mark_dirty(at));
         }
         for peer in &mut self.peers {
             let patience = patience(node, fellows.contains(&peer.id));
             if std::mem::replace(&mut peer.patience, patience) != patience
-                && peer.link(callers).is_some_and(|link| limit_silence(link, patience).is_err())
+                && peer.link(links).is_some_and(|link| limit_silence(link, patience).is_err())
             {
-                peer.close(callers);
+                peer.close(links);
             }
             match peer.state {
                 State::Greeting { dialled_at, .. } if now > dialled_at + patience => {
@@ -240,16 +240,16 @@ impl Peers {
                 State::Open { id, may_share } => {
                     let offer = may_share.and_then(|start| offers.get(&(peer.id, peer.lane, start)));
                     let idle = now > peer.needed_at + IDLE_MICROS && !fellows.contains(&peer.id);
-                    match (callers.link(id).map(|link| link.unsent()), offer) {
+                    match (links.link(id).map(|link| link.unsent()), offer) {
                         (Some(1..), _) => {}
                         (Some(0), Some(&theirs))
-                            if callers.link(theirs).is_some_and(|it| limit_silence(it, patience).is_ok()) =>
+                            if links.link(theirs).is_some_and(|it| limit_silence(it, patience).is_ok()) =>
                         {
-                            callers.let_go(id);
+                            links.let_go(id);
                             peer.state = State::Open { id: theirs, may_share: None };
                         }
                         (Some(0), _) if !idle => {}
-                        _ => peer.close(callers),
+                        _ => peer.close(links),
                     }
                 }
                 _ => {}
@@ -258,15 +258,15 @@ impl Peers {
     }
 
     /// The place of the peer's connection, which is dialled if that is due.
-    fn reach(&mut self, node: &Node, callers: &mut Callers, now: u64, id: NodeId, lane: Lane) -> Option<usize> {
+    fn reach(&mut self, node: &NodeInfo, links: &mut PeerLinks, now: u64, id: NodeId, lane: Lane) -> Option<usize> {
         let at = match self.index.get(&(id, lane)) {
             Some(&at) => at,
             None => self.add(node.map()?.node(id)?.id, lane),
         };
         let peer = &mut self.peers[at];
         peer.needed_at = now;
-        if peer.is_greeted() && peer.link(callers).is_none() {
-            peer.close(callers);
+        if peer.is_greeted() && peer.link(links).is_none() {
+            peer.close(links);
         }
         if matches!(self.peers[at].state, State::Down { until } if now >= until)
             && let Err(error) = self.dial(at, node, now)
@@ -290,7 +290,7 @@ impl Peers {
         }
     }
 
-    fn dial(&mut self, at: usize, node: &Node, now: u64) -> io::Result<()> {
+    fn dial(&mut self, at: usize, node: &NodeInfo, now: u64) -> io::Result<()> {
         let peer = &mut self.peers[at];
         let Some(info) = node.map().and_then(|map| map.node(peer.id)) else { return Ok(()) };
         peer.patience = patience(node, fellows(node).contains(&peer.id));
@@ -318,7 +318,8 @@ impl Peers {
         let tls = self.tls.as_ref().map(|tls| rustls::ClientConnection::new(tls.client_config(), Tls::server_name()));
         let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
         let socket = TcpStream::connect(target)?;
-        let mut link = Link::new(socket, tls, &self.registry, Token(FIRST_TOKEN + at))?;
+        let mut link = Link::new(socket, tls)?;
+        link.register(&self.registry, Token(FIRST_TOKEN + at))?;
         limit_silence(&link, self.peers[at].patience)?;
         link.push_hello(&hello);
         first.iter().for_each(|message| link.push(message));
@@ -332,18 +333,18 @@ impl Peer {
         matches!(self.state, State::Open { .. })
     }
 
-    fn link<'a>(&'a mut self, callers: &'a mut Callers) -> Option<&'a mut Link> {
+    fn link<'a>(&'a mut self, links: &'a mut PeerLinks) -> Option<&'a mut Link> {
         match &mut self.state {
             State::Greeting { link, .. } => Some(link),
-            State::Open { id, .. } => callers.link(*id),
+            State::Open { id, .. } => links.link(*id),
             _ => None,
         }
     }
 
     /// It may be dialled again at once.
-    fn close(&mut self, callers: &mut Callers) {
+    fn close(&mut self, links: &mut PeerLinks) {
         if let State::Open { id, .. } = std::mem::replace(&mut self.state, State::Down { until: 0 }) {
-            callers.let_go(id);
+            links.let_go(id);
         }
     }
 
@@ -365,7 +366,7 @@ impl Peer {
 }
 
 /// For how many microseconds a peer may owe a hello or an acknowledgement.
-fn patience(node: &Node, is_fellow: bool) -> u64 {
+fn patience(node: &NodeInfo, is_fellow: bool) -> u64 {
     let nodes = node.map().filter(|_| !is_fellow).map_or(0, |map| map.nodes.len() as u64);
     (nodes * PATIENCE_PER_NODE_MICROS).clamp(*PATIENCE_MICROS.start(), *PATIENCE_MICROS.end())
 }
@@ -375,7 +376,7 @@ fn limit_silence(link: &Link, micros: u64) -> io::Result<()> {
 }
 
 /// The other nodes that have a replica of one of this node's groups.
-fn fellows(node: &Node) -> BTreeSet<NodeId> {
+fn fellows(node: &NodeInfo) -> BTreeSet<NodeId> {
     let Some((map, (_, own))) = node.map().zip(node.identity()) else { return BTreeSet::new() };
     let shared = map.groups().map(|group| map.replicas(group)).filter(|replicas| replicas.contains(&own));
     shared.flatten().copied().filter(|&id| id != own).collect()
@@ -385,16 +386,16 @@ fn fellows(node: &Node) -> BTreeSet<NodeId> {
 mod tests {
     use super::*;
     use crate::shared::{Settings, Shared};
-    use leasehold_node::{Config, Outputs, Tuning};
+    use leasehold_node::{Config, Node, Outputs, Tuning};
     use leasehold_proto::{Call, ClusterMap, Command, Founding, META, Request, wire};
     use leasehold_store::{DataFolder, Options};
     use std::io::Read;
 
     /// The first node of a new cluster of so many, which has just dialled another.
     struct Dialling {
-        node: Node,
+        node: NodeInfo,
         peers: Peers,
-        callers: Callers,
+        links: PeerLinks,
         listener: std::net::TcpListener,
         sent: Vec<u8>,
         _dir: tempfile::TempDir,
@@ -422,28 +423,20 @@ mod tests {
         node.call(0, 1, Call::new(1, META, Request::Command(init.into())));
         let mut outputs = Outputs::default();
         node.poll(0, &mut outputs);
+        let node = node.info();
         let (lane, message) = outputs.peers.iter().find(|(_, message)| message.to == to).unwrap();
         let mut sent = Hello { callee: Some((to, listening)), ..hello(&node, *lane) }.frame();
         wire::encode(message, &mut sent);
 
         let poll = mio::Poll::new().unwrap();
         let mut peers = Peers::new(Routes::default(), None, poll.registry().try_clone().unwrap());
-        let (address, routes) = ("own:1".into(), Routes::default());
-        let settings = Settings {
-            reactors: 1,
-            address,
-            cluster_files: Default::default(),
-            tls: None,
-            routes,
-            connections: 16,
-            buffer_bytes: 0,
-        };
-        let mut callers = Callers::new(0, Shared::new(settings).unwrap().0, poll.registry().try_clone().unwrap());
-        peers.send(&node, &mut callers, 0, *lane, message);
+        let mut links =
+            PeerLinks::new(Shared::new(Settings::for_tests()).unwrap().0, poll.registry().try_clone().unwrap());
+        peers.send(&node, &mut links, 0, *lane, message);
         while !peers.dirty.is_empty() {
-            peers.flush(&mut callers, 0);
+            peers.flush(&mut links, 0);
         }
-        Dialling { node, peers, callers, listener, sent, _dir: dir }
+        Dialling { node, peers, links, listener, sent, _dir: dir }
     }
 
     #[test]
@@ -468,10 +461,10 @@ mod tests {
         for now in (1..=5).map(|second| second * 1_000_000) {
             it.peers.peers[0].fail(now, &ErrorKind::TimedOut.into());
             it.peers.peers[0].candidates.clear();
-            let at = it.peers.reach(&it.node, &mut it.callers, now + SLOW_REDIAL_MICROS, 2, it.peers.peers[0].lane);
+            let at = it.peers.reach(&it.node, &mut it.links, now + SLOW_REDIAL_MICROS, 2, it.peers.peers[0].lane);
             it.peers.mark_dirty(at.unwrap());
             while !it.peers.dirty.is_empty() {
-                it.peers.flush(&mut it.callers, now);
+                it.peers.flush(&mut it.links, now);
             }
             assert!(matches!(it.peers.peers[0].state, State::Greeting { target, .. } if target == address));
         }
@@ -482,7 +475,7 @@ mod tests {
         let seconds = [(9, 9), (600, 2), (600, 600)].map(|(nodes, to)| {
             let mut it = dialling(nodes, to);
             (0..20).find(|second| {
-                it.peers.sweep(&it.node, &mut it.callers, second * 1_000_000 + 1);
+                it.peers.sweep(&it.node, &mut it.links, second * 1_000_000 + 1);
                 !matches!(it.peers.peers[0].state, State::Greeting { .. })
             })
         });

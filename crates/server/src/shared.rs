@@ -2,21 +2,24 @@
 
 use crate::callers::{ConnectionLimits, OldClients};
 use crate::clock::Clock;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Letter, Mailbox};
+use crate::outbox::{Outbox, ToClients};
 use crate::polling::Work;
 use crate::stopwatch::Histograms;
 use anyhow::{Result, bail};
 use leasehold_net::{Routes, Tls};
+use leasehold_node::NodeInfo;
 use leasehold_store::Event;
-use mio::{Poll, Token};
+use mio::Poll;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-pub const MAILBOX: Token = Token(1);
-
 pub struct Settings {
     pub reactors: usize,
+    pub io_threads: usize,
+    /// For tests: clients' sockets move between threads at random.
+    pub shuffles_sockets: bool,
     /// What the node advertises.
     pub address: String,
     pub cluster_files: crate::cluster_file::ClusterFiles,
@@ -27,10 +30,39 @@ pub struct Settings {
     pub buffer_bytes: usize,
 }
 
+#[cfg(test)]
+impl Settings {
+    pub fn for_tests() -> Settings {
+        let (cluster_files, tls, routes, shuffles_sockets) = Default::default();
+        let (address, buffer_bytes) = ("own:1".into(), 128 << 20);
+        Settings {
+            reactors: 1,
+            io_threads: 1,
+            shuffles_sockets,
+            address,
+            cluster_files,
+            tls,
+            routes,
+            connections: 256,
+            buffer_bytes,
+        }
+    }
+}
+
+/// Those that the threads wait on.
+pub struct Polls {
+    pub reactors: Vec<Poll>,
+    pub io_threads: Vec<Poll>,
+}
+
 pub struct Shared {
     pub settings: Settings,
     pub clock: Clock,
     pub mailboxes: Vec<Mailbox>,
+    /// For each set of clients' sockets. There is one for each I/O thread, and at least one.
+    pub outboxes: Vec<Outbox>,
+    /// As of the first reactor's last round.
+    node: Mutex<NodeInfo>,
     room: Mutex<ConnectionLimits>,
     pub old_clients: OldClients,
     pub histograms: Histograms,
@@ -43,19 +75,27 @@ pub struct Shared {
     /// Each reactor whose receipts have yet to reach their holders then.
     pub owes_receipts: Vec<AtomicBool>,
     pub work: Work,
-    /// How long calls wait for the first reactor, which is where mailed ones come from.
-    pub front_wait: AtomicU64,
+    /// How often clients' sockets have moved. The I/O threads have them while that is odd.
+    socket_moves: AtomicU64,
+    /// All the time that those threads have worked.
+    pub io_micros: AtomicU64,
+    /// When a reactor last had a queue.
+    pub queued_at: AtomicU64,
+    /// All reactors have returned.
+    pub has_ended: AtomicBool,
     synced: AtomicU64,
     failure: OnceLock<String>,
 }
 
 impl Shared {
-    /// Also returns each reactor's poll.
-    pub fn new(settings: Settings) -> io::Result<(Arc<Shared>, Vec<Poll>)> {
-        let polls: Vec<_> = (0..settings.reactors).map(|_| Poll::new()).collect::<io::Result<_>>()?;
+    pub fn new(settings: Settings) -> io::Result<(Arc<Shared>, Polls)> {
+        let new_polls = |count| (0..count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>();
+        let (polls, mut io_threads) = (new_polls(settings.reactors)?, new_polls(settings.io_threads.max(1))?);
         let shared = Shared {
             clock: Clock,
-            mailboxes: polls.iter().map(|poll| Mailbox::new(poll, MAILBOX)).collect::<io::Result<_>>()?,
+            mailboxes: polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?,
+            outboxes: io_threads.iter().map(Outbox::new).collect::<io::Result<_>>()?,
+            node: Mutex::default(),
             room: Mutex::new(ConnectionLimits::new(settings.connections, settings.reactors)),
             old_clients: OldClients::default(),
             histograms: Histograms::default(),
@@ -64,12 +104,59 @@ impl Shared {
             machine_stops: Arc::default(),
             owes_receipts: polls.iter().map(|_| true.into()).collect(),
             work: polls.iter().map(|_| 0.into()).collect(),
-            front_wait: 0.into(),
+            socket_moves: 0.into(),
+            io_micros: 0.into(),
+            queued_at: 0.into(),
+            has_ended: false.into(),
             synced: 0.into(),
             failure: OnceLock::new(),
             settings,
         };
-        Ok((Arc::new(shared), polls))
+        io_threads.truncate(shared.settings.io_threads);
+        Ok((Arc::new(shared), Polls { reactors: polls, io_threads }))
+    }
+
+    pub fn node(&self) -> NodeInfo {
+        self.node.lock().expect("nothing panics under this lock").clone()
+    }
+
+    pub fn set_node(&self, node: NodeInfo) {
+        *self.node.lock().expect("nothing panics under this lock") = node;
+    }
+
+    pub fn tell_all(&self, letter: impl Fn() -> Letter) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post(&mut vec![letter()]));
+    }
+
+    /// The set of sockets that has a client's connection.
+    pub fn set_of(&self, connection: u64) -> usize {
+        connection as usize % self.outboxes.len()
+    }
+
+    /// Moves these to the set's outbox, and wakes the thread that serves it if there were any.
+    pub fn send(&self, set: usize, outgoing: &mut Vec<ToClients>) {
+        if !outgoing.is_empty() {
+            self.outboxes[set].put(outgoing);
+            if self.uses_io_threads() { self.outboxes[set].doorbell.ring() } else { self.mailboxes[0].wake() }
+        }
+    }
+
+    pub fn socket_moves(&self) -> u64 {
+        self.socket_moves.load(SeqCst)
+    }
+
+    pub fn uses_io_threads(&self) -> bool {
+        self.socket_moves() % 2 == 1
+    }
+
+    /// For the first reactor.
+    pub fn use_io_threads(&self, is_on: bool) {
+        self.socket_moves.fetch_add((is_on != self.uses_io_threads()).into(), SeqCst);
+        self.wake_io_threads();
+    }
+
+    pub fn wake_io_threads(&self) {
+        self.outboxes.iter().for_each(|outbox| outbox.doorbell.ring());
     }
 
     pub fn room(&self) -> MutexGuard<'_, ConnectionLimits> {

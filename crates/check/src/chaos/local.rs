@@ -185,6 +185,7 @@ fn node_args(run: &Args, seed: u64) -> Vec<String> {
         format!("--dead-after={DEAD_AFTER_SECS}s"),
     ];
     args.extend(rng.random_ratio(2, 3).then(|| "--shuffle-coordinators".into()));
+    args.extend(rng.random_ratio(2, 3).then(|| "--shuffle-sockets".into()));
     args
 }
 

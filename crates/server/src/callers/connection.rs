@@ -1,21 +1,9 @@
-//! One connection: who is on it, and what they may say.
-//!
-//! Invariant: nothing reaches the node before a matching hello, a peer's message only under a node's certificate, and
-//! a client's call only if its certificate allows it.
+//! One connection: who is on it, and how far it has been served.
 
-use super::PAUSE_BYTES;
-use super::pairs::Pairs;
-use super::sealed_messages::{Opened, Opener};
-use crate::frames::Limit;
-use crate::intake::Intake;
 use crate::link::Link;
-use crate::mailbox::Mailbox;
-use crate::stopwatch::Stopwatch;
-use leasehold_proto::format::New;
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{Call, Issued, NodeId, Notice, OldClient, Reply, Request, Response};
+use leasehold_proto::{Issued, NodeId, OldClient};
 use std::collections::VecDeque;
-use std::io;
 use std::net::SocketAddr;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,17 +48,19 @@ pub struct Connection {
     pub readable_since: u64,
     /// The same for the bytes that were read last.
     pub arrived: u64,
-    /// It is in `Callers::ready`.
+    /// It is in `Connections::ready`.
     pub ready: bool,
-    /// It is in `Callers::dirty`.
+    /// It is in `Connections::dirty`.
     pub dirty: bool,
-    /// The reactor to which one of its calls was last mailed.
-    mailed_to: Option<usize>,
-    /// It waits for its replies to drain, or for another reactor to take its calls.
+    /// The bytes that its last read brought.
+    pub last_read: usize,
+    /// It counts in [`crate::outbox::Outbox::working`].
+    pub is_working: bool,
+    /// It waits for its replies to drain, or for a reactor to take its calls.
     pub paused: bool,
     /// It has sent something since the last sweep.
     pub heard: bool,
-    /// Its share of `Callers::buffered`.
+    /// Its share of `Connections::buffered`.
     pub counted: usize,
     /// The highest in its replies.
     pub issued: Issued,
@@ -92,80 +82,14 @@ impl Connection {
             arrived: now,
             ready: false,
             dirty: false,
-            mailed_to: None,
+            last_read: 0,
+            is_working: false,
             paused: false,
             heard: false,
             counted: 0,
             issued: Issued::default(),
             old_client: None,
         }
-    }
-
-    /// Hands the node the next frame that has been read, if there is a whole one.
-    pub fn deliver(
-        &mut self,
-        id: u64,
-        now: u64,
-        intake: &mut Intake,
-        stopwatch: &mut Stopwatch,
-        pairs: &mut Pairs,
-    ) -> io::Result<bool> {
-        match self.kind {
-            Kind::Stranger { .. } => return Ok(false),
-            Kind::Peer(_) => {
-                let Some(message) = self.link.take(Limit::PEER)? else { return Ok(false) };
-                intake.peer(now, message);
-            }
-            Kind::Client => {
-                let Some(mut call) = self.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
-                if call.issued != self.link.sealed(call.issued) {
-                    // It may be made up. The node asks the oracle instead.
-                    call.issued = Default::default();
-                }
-                let refusal = match self.open_sealed(id, &call, now, intake, pairs) {
-                    Some(Opened::Request(request, issued)) => {
-                        (call.request, call.issued) = (*request, issued.max(call.issued));
-                        None
-                    }
-                    Some(Opened::Onward(sealed_message)) => Some(Response::Errand(sealed_message.errand(call.group))),
-                    None => self.link.access().admit(&mut call.request).err().map(|why| Response::Forbidden(New(why))),
-                };
-                if let Some(response) = refusal {
-                    self.answer(&call, response);
-                    return Ok(true);
-                }
-                call.request.sent_from(self.from);
-                stopwatch.start(id, &call, now);
-                self.mailed_to = intake.node.other_reactor_for(&call).or(self.mailed_to);
-                intake.call(now, id, call);
-            }
-        }
-        Ok(true)
-    }
-
-    fn open_sealed(&self, caller: u64, call: &Call, now: u64, intake: &Intake, pairs: &mut Pairs) -> Option<Opened> {
-        let Request::Sealed(bytes) = &call.request else { return None };
-        let (tls, cluster) = (self.link.sealer()?, intake.node.map().map_or(0, |map| map.cluster));
-        Opener { tls, pairs, caller, cluster, issued: self.issued, now }.open(call.group, bytes)
-    }
-
-    fn answer(&mut self, call: &Call, response: Response) {
-        self.link.push(&Notice::Reply(Reply {
-            id: call.id,
-            group: call.group,
-            term: 0,
-            clock: 0,
-            issued: Default::default(),
-            recoveries: call.recoveries,
-            ways: None,
-            response,
-        }));
-    }
-
-    /// Whether it should not be read from.
-    pub fn is_backed_up(&mut self, mailboxes: &[Mailbox]) -> bool {
-        self.mailed_to.take_if(|reactor| !mailboxes[*reactor].is_crowded());
-        self.unsent() > PAUSE_BYTES || self.mailed_to.is_some() && self.class == Class::Client
     }
 
     /// What waits for a peer has a bound of its own. Two that stopped reading because of it would wait for each other.

@@ -6,6 +6,7 @@
 //! Who is calling shows only in the hello, so the last sixteenth is for connections that have not sent one yet. When
 //! that is full too, the oldest of them makes way.
 
+use super::connection::Kind;
 use leasehold_proto::wire::Purpose;
 use std::collections::BTreeSet;
 
@@ -33,10 +34,6 @@ impl ConnectionLimits {
         oldest
     }
 
-    pub fn clients(&self) -> usize {
-        self.clients
-    }
-
     pub fn seat_peer(&mut self, id: u64) {
         self.strangers.remove(&id);
         self.peers += 1;
@@ -58,9 +55,11 @@ impl ConnectionLimits {
         seated
     }
 
-    pub fn leave(&mut self, id: u64, peer: bool) {
-        if !self.strangers.remove(&id) {
-            *(if peer { &mut self.peers } else { &mut self.clients }) -= 1;
+    pub fn leave(&mut self, id: u64, kind: Kind) {
+        match kind {
+            Kind::Stranger { .. } => _ = self.strangers.remove(&id),
+            Kind::Client => self.clients -= 1,
+            Kind::Peer(_) => self.peers -= 1,
         }
     }
 }
@@ -78,7 +77,7 @@ mod tests {
         };
         let seated = [Purpose::Application, Purpose::Gateway, Purpose::Operator].map(|kind| fill(&mut room, kind));
         assert_eq!(seated, [84, 16, 8]);
-        room.leave(0, false);
+        room.leave(0, Kind::Client);
         assert_eq!([Purpose::Application, Purpose::Operator].map(|kind| fill(&mut room, kind)), [0, 1]);
 
         for id in 1_000..1_012 {

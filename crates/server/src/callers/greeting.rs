@@ -1,82 +1,76 @@
 //! Answers a caller's hello.
 //!
-//! Invariant: a connection that was meant for another node is refused, so that its caller looks the name up again.
+//! Invariant: nothing reaches the node before a matching hello, and a peer's message only under a node's certificate. A
+//! connection that was meant for another node is refused, so that its caller looks the name up again.
 
-use super::connection::{Class, Kind};
-use crate::link::{Link, hello};
+use super::connection::{Class, Connection, Kind};
+use super::connections::Reader;
+use crate::link::hello;
 use crate::shared::Shared;
 use leasehold_net::Role;
-use leasehold_node::Node;
+use leasehold_node::NodeInfo;
 use leasehold_proto::NodeId;
-use leasehold_proto::wire::{Hello, Lane, Purpose, REACTORS_WITH_FRONT, Refusal};
+use leasehold_proto::wire::{Hello, Lane, Purpose, Refusal, STALL};
+use socket2::SockRef;
+use std::io;
 
-/// Up to this many clients' connections, replies from all shards share packets often enough to pay for the way through the
-/// front reactor. Later clients connect to each shard's own.
-const FRONT_CONNECTIONS: usize = 128;
-
-pub struct Seat {
-    pub kind: Kind,
-    pub class: Class,
-    pub reactor: usize,
-    pub offer: Option<(Lane, u64)>,
-    pub hello: Hello,
+pub struct Greeter<'a> {
+    pub shared: &'a Shared,
+    pub node: &'a NodeInfo,
+    /// The connections that have been accepted, each with the reactor that it has asked for.
+    pub seated: Vec<(u64, usize)>,
 }
 
-pub struct Greeter<'a>(pub &'a Shared);
+impl Reader for Greeter<'_> {
+    /// Takes only the hello, which gets an answer either way.
+    fn take(&mut self, id: u64, connection: &mut Connection, _: u64) -> io::Result<bool> {
+        let (settings, link) = (&self.shared.settings, &mut connection.link);
+        if connection.class != Class::Stranger {
+            return Ok(false);
+        }
+        let Some(theirs) = link.take_hello(settings.tls.as_ref()).transpose() else { return Ok(false) };
+        let seat = theirs.and_then(|theirs| Ok((self.seat(id, &theirs, link.access().role)?, theirs)));
+        // One connection takes a client's calls for all reactors.
+        link.push_hello(&Hello { refusal: seat.as_ref().err().cloned(), reactor: 1, ..hello(self.node, Lane::Work) });
+        let ((kind, class), theirs) = seat?;
+        let reactor = usize::from(theirs.reactor) % settings.reactors;
+        connection.offer = (reactor == usize::from(theirs.reactor)).then_some((theirs.lane, theirs.start));
+        (connection.kind, connection.class) = (kind, class);
+        connection.old_client = self.shared.old_clients.connected(connection.from.ip(), theirs);
+        match kind {
+            Kind::Peer(peer) => self.node.farewell(peer).iter().for_each(|farewell| link.push(farewell)),
+            _ => SockRef::from(link.socket()).set_tcp_user_timeout(Some(STALL))?,
+        }
+        self.seated.push((id, reactor));
+        Ok(false)
+    }
+}
 
 impl Greeter<'_> {
-    /// Who is calling, once their hello has been read. They get an answer either way.
-    pub fn greet(&self, id: u64, link: &mut Link, node: &Node) -> Result<Option<Seat>, Refusal> {
-        let settings = &self.0.settings;
-        let Some(theirs) = link.take_hello(settings.tls.as_ref()).transpose() else { return Ok(None) };
-        let seat = theirs.and_then(|theirs| {
-            let (kind, class) = self.seat(id, &theirs, link.access().role, node)?;
-            let reactor = usize::from(theirs.reactor) % settings.reactors;
-            let offer = (reactor == usize::from(theirs.reactor)).then_some((theirs.lane, theirs.start));
-            Ok(Seat { kind, class, reactor, offer, hello: theirs })
-        });
-        link.push_hello(&Hello {
-            refusal: seat.as_ref().err().cloned(),
-            reactor: self.reactors_for_clients(),
-            ..hello(node, Lane::Work)
-        });
-        if let Ok(Seat { kind: Kind::Peer(peer), .. }) = seat
-            && let Some(farewell) = node.farewell(peer)
-        {
-            link.push(&farewell);
-        }
-        seat.map(Some)
-    }
-
-    fn seat(&self, id: u64, theirs: &Hello, role: Role, node: &Node) -> Result<(Kind, Class), Refusal> {
-        theirs.check(&hello(node, Lane::Work))?;
-        if theirs.callee.as_ref().is_some_and(|(callee, address)| !self.answers_to(*callee, address, node)) {
-            return Err(Refusal::OtherNode(self.0.settings.address.clone()));
+    fn seat(&self, id: u64, theirs: &Hello, role: Role) -> Result<(Kind, Class), Refusal> {
+        theirs.check(&hello(self.node, Lane::Work))?;
+        if theirs.callee.as_ref().is_some_and(|(callee, address)| !self.answers_to(*callee, address)) {
+            return Err(Refusal::OtherNode(self.shared.settings.address.clone()));
         }
         if role < if theirs.node.is_some() { Role::Node } else { Role::Client } {
             return Err(Refusal::Role);
         }
         if let Some(peer) = theirs.node {
-            self.0.room().seat_peer(id);
+            self.shared.room().seat_peer(id);
             return Ok((Kind::Peer(peer), Class::of_peer(theirs.lane)));
         }
         let purpose = match theirs.purpose {
             Purpose::Operator if role < Role::Operator => Purpose::Application,
             purpose => purpose,
         };
-        if !self.0.room().seat_client(id, purpose, node.map().map_or(0, |map| map.nodes.len())) {
+        if !self.shared.room().seat_client(id, purpose, self.node.map().map_or(0, |map| map.nodes.len())) {
             return Err(Refusal::Full);
         }
         Ok((Kind::Client, if theirs.lane == Lane::Pulse { Class::ClientPulse } else { Class::Client }))
     }
 
-    fn reactors_for_clients(&self) -> u8 {
-        let reactors = self.0.settings.reactors;
-        if reactors >= REACTORS_WITH_FRONT && self.0.room().clients() <= FRONT_CONNECTIONS { 1 } else { reactors as u8 }
-    }
-
     /// A node that is empty, or has been removed and added again, learns its number from those who dial its address.
-    fn answers_to(&self, callee: NodeId, address: &str, node: &Node) -> bool {
-        address == self.0.settings.address && node.identity().is_none_or(|(_, own)| callee >= own)
+    fn answers_to(&self, callee: NodeId, address: &str) -> bool {
+        address == self.shared.settings.address && self.node.identity().is_none_or(|(_, own)| callee >= own)
     }
 }

@@ -1,6 +1,6 @@
 //! The keys that this node has in common with nodes whose certificates have another private key.
 //!
-//! Invariant: whatever clients send, a reactor checks one good card for each such certificate, and one bad card in [`PAUSE_MICROS`].
+//! Invariant: whatever clients send, a set of sockets checks one good card for each such certificate, and one bad card in [`PAUSE_MICROS`].
 //!
 //! A *card* has an X25519 key that is derived from a certificate's private key, and is signed with that. Two cards give
 //! both nodes the same key. All is forgotten when the TLS files change, since they may revoke a card.
@@ -21,7 +21,7 @@ const PURPOSE: &[u8] = b"leasehold card";
 const PAUSE_MICROS: u64 = 100_000;
 /// As much as a handshake allows for certificates.
 const MAX_CARD_BYTES: usize = 64 << 10;
-/// A reactor sends back one sealed message in this time, on average, and so many at once. Each costs two more calls with a card.
+/// A set of sockets sends back one sealed message in this time, on average, and so many at once. Each costs two more calls with a card.
 const SEND_BACK_MICROS: u64 = 200;
 const SEND_BACK_AT_ONCE: u64 = 2_048;
 

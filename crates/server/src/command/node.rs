@@ -1,7 +1,9 @@
 //! `leasehold node`.
 
+use crate::callers::Clients;
 use crate::cluster_file::ClusterFiles;
 use crate::intake::Intake;
+use crate::io_threads::SocketSet;
 use crate::jobs::{Home, Jobs, Worker};
 use crate::metrics::Endpoints;
 use crate::reactor::Reactor;
@@ -21,9 +23,12 @@ use socket2::{Domain, Socket, Type};
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
+use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::Scope;
 use std::time::Duration;
 
 const MAX_CONNECTIONS: u64 = 70_000;
@@ -73,6 +78,9 @@ pub struct Args {
     /// For tests: leaders send coordinators to their followers at random
     #[arg(long, hide = true)]
     pub shuffle_coordinators: bool,
+    /// For tests: clients' sockets move between threads at random
+    #[arg(long, hide = true)]
+    pub shuffle_sockets: bool,
     /// Serve /metrics, /health and /ready over HTTP on this IP address and port
     #[arg(long, value_name = "ADDRESS", value_parser = flags::listen_address)]
     pub metrics: Option<SocketAddr>,
@@ -105,10 +113,13 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     grow_descriptor_table(&listener, 2 * connections);
     let _log = logging::start();
     security::watch(tls.clone())?;
-    let reactors = cores::reactors(args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get());
+    let cores = args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    let (reactors, io_threads) = (cores::reactors(cores), if args.shuffle_sockets { 2 } else { 0 });
     let (routes, buffer_bytes) = (Routes::from_env()?, (memory_bytes / 4).max(128 << 20));
     let (shared, polls) = Shared::new(Settings {
         reactors,
+        io_threads,
+        shuffles_sockets: args.shuffle_sockets,
         address: address.clone(),
         cluster_files,
         tls: tls.clone(),
@@ -152,37 +163,54 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
         observe(shared.clone(), address, tls, args.dir.clone(), resources)?;
     }
 
-    tracing::info!(%bound, dir = ?args.dir, connections, reactors, version = crate::version(), "started");
+    tracing::info!(%bound, dir = ?args.dir, connections, reactors, io_threads, version = crate::version(), "started");
     // Whoever started the node may wait for this line, or may be gone.
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
     let mut listener = Some(mio::net::TcpListener::from_std(listener));
-    let parts = polls.into_iter().zip(nodes).zip(read_aheads);
+    shared.set_node(nodes[0].info());
     let home = Arc::new(Home { advertised: address, bound, shared: shared.clone() });
-    let reactors = parts.map(|((poll, node), ahead)| {
+    let sets = (0..shared.outboxes.len()).map(|number| {
         let jobs = Jobs::new(home.clone(), worker);
-        Reactor::new(shared.clone(), poll, listener.take(), Intake { node, ahead, jobs })
+        Ok(SocketSet::new(number, Clients::new(number, shared.clone(), listener.take(), jobs)?))
     });
-    run_all(&shared, reactors.collect::<Result<_>>()?);
+    let sets: Arc<[SocketSet]> = sets.collect::<Result<_>>()?;
+    let parts = polls.reactors.into_iter().zip(nodes).zip(read_aheads);
+    let reactors =
+        parts.map(|((poll, node), ahead)| Reactor::new(shared.clone(), poll, sets.clone(), Intake::new(node, ahead)));
+    run_all(&shared, reactors.collect::<Result<_>>()?, sets.iter().zip(polls.io_threads));
     shared.check()?;
     tracing::info!("stopped");
     Ok(ExitCode::SUCCESS)
 }
 
-/// The first stays on the main thread.
-fn run_all(shared: &Shared, mut reactors: Vec<Reactor>) {
-    let run = |reactor: Reactor| {
-        cores::settle_in();
-        reactor.run().unwrap_or_else(|error| shared.fail(format!("{error:#}")));
-    };
+/// The first reactor stays on the main thread.
+fn run_all<'a>(shared: &Shared, mut reactors: Vec<Reactor>, sets: impl Iterator<Item = (&'a SocketSet, mio::Poll)>) {
     std::thread::scope(|scope| {
-        for reactor in reactors.drain(1..) {
-            let thread = std::thread::Builder::new().name("reactor".to_owned());
-            if let Err(error) = thread.spawn_scoped(scope, move || run(reactor)) {
-                shared.fail(format!("cannot start a thread: {error}"));
-            }
-        }
-        reactors.into_iter().for_each(run);
+        sets.for_each(|(set, poll)| spawn(scope, shared, "io", move || set.run(shared, poll)));
+        std::thread::scope(|scope| {
+            reactors.drain(1..).for_each(|reactor| spawn(scope, shared, "reactor", || reactor.run()));
+            reactors.into_iter().for_each(|first| run_thread(shared, || first.run()));
+        });
+        shared.has_ended.store(true, SeqCst);
+        shared.wake_io_threads();
     });
+}
+
+fn spawn<'a>(scope: &'a Scope<'a, '_>, shared: &'a Shared, name: &str, work: impl FnOnce() -> Result<()> + Send + 'a) {
+    let thread = std::thread::Builder::new().name(name.to_owned());
+    if let Err(error) = thread.spawn_scoped(scope, move || run_thread(shared, work)) {
+        shared.fail(format!("cannot start a thread: {error}"));
+    }
+}
+
+/// If one thread fails, all stop.
+fn run_thread(shared: &Shared, work: impl FnOnce() -> Result<()>) {
+    cores::settle_in();
+    match std::panic::catch_unwind(AssertUnwindSafe(work)) {
+        Ok(Ok(())) => {}
+        Ok(Err(error)) => shared.fail(format!("{error:#}")),
+        Err(_) => shared.fail("a thread has panicked".to_owned()),
+    }
 }
 
 /// In microseconds since the Unix epoch, when the monotonic clock showed `micros`.

@@ -63,7 +63,7 @@ impl Fleet {
 
     fn serving() -> Fleet {
         let mut fleet = Fleet::new();
-        let starts = fleet.ids().map(|id| fleet.cluster.node(id).start_id()).collect();
+        let starts = fleet.ids().map(|id| fleet.cluster.node(id).info().start).collect();
         let init = Request::Command(Command::Init(Founding { map: fleet.map.clone(), starts }).into());
         fleet.ids().for_each(|id| _ = fleet.cluster.send(id, META, init.clone()));
         fleet.count("its start", |fleet| fleet.pass(4_000));

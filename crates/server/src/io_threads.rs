@@ -1,0 +1,203 @@
+//! Which thread serves clients' sockets: the first reactor, or one I/O thread for each set of them.
+//!
+//! Invariant: no reactor runs on for long while a set is not served.
+//!
+//! Each hop between threads costs a wake-up, so the first reactor keeps all sets until [`Load`] says that the threads
+//! pay. A set stays where it is in memory, behind a lock. Only its poll moves, from one thread's poll into another's.
+//!
+//! A node that led and could not hear heartbeats would end live leases. So a reactor serves an overdue set itself, and
+//! stands still if the set's thread has stalled in the middle of a round. Its groups then elect other leaders, as for any
+//! stalled node.
+
+use crate::callers::{Clients, FIRST_TOKEN};
+use crate::clock::Clock;
+use crate::load::Load;
+use crate::outbox::ToClients;
+use crate::shared::Shared;
+use anyhow::Result;
+use leasehold_proto::Notice;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
+use std::io;
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+/// In the poll of the thread that serves them.
+pub const SET_TOKENS: Range<usize> = 1..FIRST_TOKEN;
+
+/// A set is served at least this often, and reactors look this often for one that is overdue.
+const ROUND_MICROS: u64 = 10_000;
+/// A busy I/O thread begins a round this long after its last, and nobody has to wake it.
+const PACE_MICROS: u64 = 250;
+const OVERDUE_MICROS: u64 = 100_000;
+const STALL_STEP: Duration = Duration::from_millis(1);
+const PARKED: Duration = Duration::from_secs(60);
+
+pub struct SocketSet {
+    number: usize,
+    clients: Mutex<Clients>,
+    descriptor: RawFd,
+    /// When its own thread last ended a round.
+    served_at: AtomicU64,
+}
+
+impl SocketSet {
+    pub fn new(number: usize, clients: Clients) -> SocketSet {
+        SocketSet { number, descriptor: clients.descriptor(), clients: clients.into(), served_at: Clock.now().into() }
+    }
+
+    /// An I/O thread. It returns once the reactors have.
+    pub fn run(&self, shared: &Shared, mut poll: Poll) -> Result<()> {
+        let (doorbell, mut events) = (&shared.outboxes[self.number].doorbell, Events::with_capacity(2));
+        let mut is_watching = false;
+        loop {
+            doorbell.answer();
+            shared.check()?;
+            if shared.has_ended.load(SeqCst) {
+                return Ok(());
+            } else if shared.uses_io_threads() != is_watching {
+                is_watching = !is_watching;
+                self.watch(poll.registry(), is_watching)?;
+            }
+            if !is_watching {
+                doorbell.wait(&mut poll, &mut events, PARKED)?;
+                continue;
+            }
+            let began = Clock.now();
+            let mut clients = self.lock();
+            let (was_busy, has_work) = (round(&mut clients)?, clients.has_work());
+            drop(clients);
+            let now = Clock.now();
+            self.served_at.store(now, Relaxed);
+            shared.io_micros.fetch_add(now - began, Relaxed);
+            match (has_work, was_busy) {
+                (true, _) => {}
+                (false, true) => std::thread::sleep(Duration::from_micros((began + PACE_MICROS).saturating_sub(now))),
+                _ => _ = doorbell.wait(&mut poll, &mut events, Duration::from_micros(ROUND_MICROS))?,
+            }
+        }
+    }
+
+    fn watch(&self, registry: &Registry, is_on: bool) -> io::Result<()> {
+        let (source, token) = (&mut SourceFd(&self.descriptor), Token(SET_TOKENS.start + self.number));
+        if is_on { registry.register(source, token, Interest::READABLE) } else { registry.deregister(source) }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Clients> {
+        self.clients.lock().expect("a panic ends the node")
+    }
+
+    /// Returns once the set has lately been served, by this thread if need be.
+    fn keep_up(&self, shared: &Shared) -> Result<()> {
+        while Clock.now() > self.served_at.load(Relaxed) + OVERDUE_MICROS {
+            if let Ok(mut clients) = self.clients.try_lock() {
+                return Ok(round(&mut clients).map(drop)?);
+            }
+            shared.check()?;
+            std::thread::sleep(STALL_STEP);
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether there was anything to do.
+fn round(clients: &mut Clients) -> io::Result<bool> {
+    let has_written = clients.write(Clock.now())?;
+    let has_read = clients.read(true)?;
+    if has_read {
+        clients.write(Clock.now())?;
+    }
+    Ok(has_read || has_written)
+}
+
+/// A reactor's dealings with the sets.
+pub struct Sockets {
+    shared: Arc<Shared>,
+    sets: Arc<[SocketSet]>,
+    registry: Registry,
+    load: Load,
+    /// It is the first reactor, and serves them.
+    is_host: bool,
+    /// One bit for each set whose poll has news.
+    news: u64,
+    has_work: bool,
+    next_look: u64,
+    /// This round's, for each set.
+    outgoing: Vec<Vec<ToClients>>,
+}
+
+impl Sockets {
+    pub fn new(shared: Arc<Shared>, sets: Arc<[SocketSet]>, reactor: usize, registry: Registry) -> io::Result<Sockets> {
+        let (load, outgoing) = (Load::new(reactor, shared.clone()), sets.iter().map(|_| Vec::new()).collect());
+        let mut sockets =
+            Sockets { shared, sets, registry, load, is_host: false, news: 0, has_work: false, next_look: 0, outgoing };
+        sockets.set_host(reactor == 0)?;
+        Ok(sockets)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.has_work
+    }
+
+    pub fn note(&mut self, Token(token): Token) {
+        self.news |= 1 << (token - SET_TOKENS.start);
+    }
+
+    /// At the start of a round, before the reactor looks in its mailbox.
+    pub fn read(&mut self, now: u64) -> Result<()> {
+        if self.is_host {
+            let news = std::mem::take(&mut self.news);
+            for set in self.sets.iter() {
+                set.lock().read(news & 1 << set.number != 0)?;
+            }
+        } else if now >= self.next_look {
+            self.next_look = now + ROUND_MICROS;
+            self.sets.iter().try_for_each(|set| set.keep_up(&self.shared))?;
+        }
+        Ok(())
+    }
+
+    pub fn notify(&mut self, connection: u64, notice: Notice) {
+        self.outgoing[self.shared.set_of(connection)].push(ToClients::Notice(connection, notice));
+    }
+
+    pub fn broadcast(&mut self, notice: &Notice) {
+        self.outgoing.iter_mut().for_each(|outgoing| outgoing.push(ToClients::Broadcast(notice.clone())));
+    }
+
+    /// Sends the round's notices.
+    pub fn write(&mut self, now: u64) -> io::Result<()> {
+        self.has_work = false;
+        for (set, outgoing) in self.sets.iter().zip(&mut self.outgoing) {
+            if !self.is_host {
+                self.shared.send(set.number, outgoing);
+                continue;
+            }
+            self.shared.outboxes[set.number].put(outgoing);
+            let mut clients = set.lock();
+            clients.write(now)?;
+            self.has_work |= clients.has_work();
+            set.served_at.store(now, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Moves the sets if the load has changed.
+    pub fn after_round(&mut self, began: u64, now: u64) -> io::Result<()> {
+        let Some(uses_threads) = self.load.after_round(began, now) else { return Ok(()) };
+        self.shared.use_io_threads(uses_threads);
+        self.set_host(!uses_threads)
+    }
+
+    fn set_host(&mut self, is_host: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_host, is_host) != is_host {
+            // Whoever had them may have left work, and whoever wrote to an outbox may have woken the wrong thread.
+            (self.news, self.has_work) = (u64::MAX, is_host);
+            self.sets.iter().try_for_each(|set| set.watch(&self.registry, is_host))?;
+        }
+        Ok(())
+    }
+}
