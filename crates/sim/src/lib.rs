@@ -2,7 +2,7 @@
 //! clocks. A seed replays exactly.
 //!
 //! [`swarm`] draws a load and faults from a seed. [`story`] runs a script instead. Both are judged by
-//! the same [`check`]s. [`crowd`] overloads one shard.
+//! the same [`check`]s. [`crowd`] overloads one shard, and [`night`] plays a sale beside slow nodes.
 
 pub mod check;
 pub mod claims;
@@ -11,6 +11,7 @@ pub mod disk;
 mod history;
 mod inherited;
 mod net;
+pub mod night;
 #[cfg(test)]
 mod own_deltas;
 mod prelocks;

@@ -36,6 +36,7 @@ pub struct Medium {
     pub applied: Vec<Put>,
     /// The stores that have been deleted, likewise.
     pub destroyed: Vec<(GroupId, Files)>,
+    pub work: Work,
     /// The most that a store's writes take to become visible.
     pub store_lag: Micros,
     pub stores_stalled: bool,
@@ -62,6 +63,16 @@ pub struct Medium {
     reads: Vec<(Micros, SyncSender<Vec<Entry>>, Vec<Entry>)>,
     now: Micros,
     rng: SmallRng,
+}
+
+/// What the node has had its disk do, since the simulator last took the counts.
+#[derive(Default)]
+pub struct Work {
+    /// Lookups and scans.
+    pub reads: u64,
+    pub log_bytes: u64,
+    /// Written to stores.
+    pub rows: u64,
 }
 
 /// What outlives a node's process, but not its machine's boot.
@@ -228,6 +239,7 @@ impl MemoryDisk {
             synced: Vec::new(),
             applied: Vec::new(),
             destroyed: Vec::new(),
+            work: Work::default(),
             store_lag,
             stores_stalled: false,
             spoils_forks: false,
@@ -295,6 +307,7 @@ impl Disk for MemoryDisk {
         }
         let mut medium = self.medium();
         if medium.stopped.is_none() {
+            medium.work.log_bytes += entries_of(&write).map(|(_, entry)| entry.data.len() as u64).sum::<u64>();
             medium.written.extend(entries_of(&write));
             medium.unsynced.push_back(write);
         }

@@ -183,6 +183,7 @@ impl MemoryStore {
 
 impl Rows for MemoryStore {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>, StoreError> {
+        self.disk.medium().work.reads += 1;
         self.with(|files, _| files.sound().and_then(|()| files.get(space, key, at)))
     }
 
@@ -197,6 +198,7 @@ impl Rows for MemoryStore {
         end: Option<&[u8]>,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), StoreError> {
+        self.disk.medium().work.reads += 1;
         // One row at a time, since `visit` may read the store too.
         let mut from = start.to_vec();
         loop {
@@ -256,6 +258,7 @@ impl Store for MemoryStore {
     fn write_batch(&mut self, index: u64, batch: &WriteBatch) {
         let puts = Vec::from_iter(batch.iter().map(Put::from));
         self.disk.medium().applied.extend(puts.iter().filter(|put| put.space == Space::Verdicts).cloned());
+        self.disk.medium().work.rows += puts.len() as u64;
         self.with(|files, _| files.note_written(&puts));
         self.queue(index, Job::Write(puts), 1);
     }

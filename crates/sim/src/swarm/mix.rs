@@ -48,6 +48,9 @@ pub enum Shape {
     Sparing,
     /// Nodes change between two builds during a small, stormy, echoing or splitting run, and then the cluster is finalized.
     Upgrading,
+    /// A sale night on nodes whose work takes time: some are slow, a zone is lost, or a show is hot. It judges refusals and
+    /// changes of leader too.
+    Straggling,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -112,6 +115,7 @@ impl Mix {
         let small = Mix::small(rng);
         match shape {
             Shape::Small => small,
+            Shape::Straggling => unreachable!("it is a night, and has no mix"),
             Shape::Stormy => Mix {
                 node_faults: some(rng, &NodeFault::ALL),
                 app_faults: some(rng, &AppFault::ALL),
@@ -262,6 +266,8 @@ impl Mix {
         let stretch = pick(rng, &[1, 1, 1, 1, 1, 1, 1, 3]);
         let setup = Setup {
             copies_files: true,
+            zones: 0,
+            scale: None,
             nodes: pick(rng, &[3, 3, 3, 3, 4, 4, 5, 9]),
             shards: pick(rng, &[1, 2, 2, 3, 3, 4]),
             history_ms: pick(rng, &[1_000, 3_000, 6_000, DEFAULT_HISTORY_MS]),

@@ -34,6 +34,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+#[derive(Default)]
 pub struct Report {
     pub findings: Findings,
     pub events: u64,
@@ -98,6 +99,14 @@ struct Run {
 }
 
 pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
+    if shape == Shape::Straggling {
+        let played = catch_unwind(|| crate::night::draw(seed).judge(seed, trace));
+        return played.unwrap_or_else(|panic| {
+            let mut report = Report::default();
+            note_panic(&mut report.findings, panic);
+            report
+        });
+    }
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut mix = Mix::draw(&mut rng, shape);
     let world = World::new(rng.random(), mix.setup.clone(), mix.setup.map(), trace);
@@ -127,11 +136,15 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
         run.world.timeline.begin(Trouble::SlowDisks, 0);
     }
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| run.play(shape))) {
-        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        run.world.findings.broken(Promise::NoPanic, message.unwrap_or_default().to_owned());
+        note_panic(&mut run.world.findings, panic);
     }
     let World { findings, events, now, trace, .. } = run.world;
     Report { findings, events, simulated: std::time::Duration::from_micros(now), trace: trace.unwrap_or_default() }
+}
+
+fn note_panic(findings: &mut Findings, panic: Box<dyn std::any::Any + Send>) {
+    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    findings.broken(Promise::NoPanic, message.unwrap_or_default().to_owned());
 }
 
 impl Run {

@@ -80,7 +80,7 @@ impl World {
         assert!(size.is_within(limit), "{from} sends {to} a message that its receiver would refuse");
         self.check_format(&message);
         let packet = Box::new(Packet { from, to, lane, message });
-        let leaves = self.pass(from, &packet, self.now).max(self.pass_congestion(&packet));
+        let leaves = self.pass(from, &packet, self.now).max(self.pass_congestion(&packet)).max(self.round_ends(from));
         let ([first, copy], in_time) = self.net.arrivals(&mut self.rng, leaves, (from, to, lane));
         if !in_time {
             self.note_mishap(&packet);
@@ -159,6 +159,9 @@ impl World {
     pub(super) fn hand_to_process(&mut self, packet: Packet) {
         let to = packet.to;
         self.process(to).inbox.push(packet);
+        if let Host::Node(node) = to {
+            self.servers[node as usize - 1].processor.hears(self.now);
+        }
         self.wake_soon(to);
     }
 

@@ -14,6 +14,7 @@ mod handing_on;
 mod last_copies;
 mod links;
 mod machine;
+mod processor;
 mod reactors;
 mod server;
 mod session;
@@ -52,6 +53,8 @@ const EVENTS_PER_NODE: u64 = 1_000_000;
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub nodes: u64,
+    /// Node `n` is in the zone `(n - 1) % zones`. With none, the nodes name no zone.
+    pub zones: u64,
     pub shards: u32,
     pub history_ms: u64,
     pub tuning: Tuning,
@@ -68,6 +71,8 @@ pub struct Setup {
     pub round: Micros,
     /// How far a node's clock may be from the true speed, in parts per million.
     pub drift: u64,
+    /// If it is given, the nodes' work takes time, as if each transaction were so many.
+    pub scale: Option<u64>,
     pub upgrade: Upgrade,
     /// Half of the folders that move or go back are copies of files. The others are snapshots of the disk.
     pub copies_files: bool,
@@ -78,6 +83,7 @@ impl Default for Setup {
         Setup {
             copies_files: false,
             nodes: 3,
+            zones: 0,
             shards: 3,
             history_ms: DEFAULT_HISTORY_MS,
             tuning: Tuning::default(),
@@ -88,14 +94,19 @@ impl Default for Setup {
             reactors: 1,
             round: 0,
             drift: 0,
+            scale: None,
             upgrade: Upgrade::None,
         }
     }
 }
 
 impl Setup {
+    fn zone(&self, node: NodeId) -> String {
+        (node - 1).checked_rem(self.zones).map_or_else(String::new, |zone| format!("z{zone}"))
+    }
+
     pub fn map(&self) -> ClusterMap {
-        let nodes = (1..=self.nodes).map(|id| (server::address(id), String::new())).collect();
+        let nodes = (1..=self.nodes).map(|id| (server::address(id), self.zone(id))).collect();
         let map = ClusterMap::new(1, nodes, self.shards, 3, self.history_ms).expect("a cluster that can exist");
         ClusterMap { format: self.upgrade.format(), ..map }
     }
@@ -264,7 +275,11 @@ impl World {
     }
 
     fn wake(&mut self, host: Host, at: Micros) {
-        let at = self.sick.next_runnable(host, at.max(self.now));
+        let mut at = at.max(self.now);
+        if let Host::Node(node) = host {
+            at = self.server(node).processor.wants_round(at);
+        }
+        let at = self.sick.next_runnable(host, at);
         let process = self.process(host);
         if at < process.wake_at {
             process.wake_at = at;

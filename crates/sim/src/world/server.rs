@@ -3,6 +3,7 @@
 use super::cold_rows::ColdRows;
 use super::links::{Message, Packet, on_app};
 use super::machine::Copies;
+use super::processor::Processor;
 use super::reactors::Reactors;
 use super::{Event, Happening, Process, World};
 use crate::disk::MemoryDisk;
@@ -23,6 +24,7 @@ const NEWS: Micros = 100 * MS;
 
 pub(super) struct Server {
     pub process: Process,
+    pub processor: Processor,
     pub node: Option<Reactors>,
     pub disk: MemoryDisk,
     pub copies: Copies,
@@ -106,6 +108,7 @@ impl World {
     pub fn add_machine(&mut self) -> NodeId {
         let server = Server {
             process: Process::new(self.boot_clock()),
+            processor: Processor::default(),
             node: None,
             disk: MemoryDisk::new(self.rng.random(), self.setup.store_lag),
             copies: Copies::default(),
@@ -133,7 +136,7 @@ impl World {
         let tuning = Tuning { newest_format: self.draw_build(id), ..self.setup.tuning.clone() };
         let reactors = 1 + (seed % self.setup.reactors) as usize;
         let cluster = self.server(id).cluster;
-        let config = Config { address: address(id), zone: String::new(), cluster, seed, reactors, tuning };
+        let config = Config { address: address(id), zone: self.setup.zone(id), cluster, seed, reactors, tuning };
         let server = self.server(id);
         if server.process.suspensions > 0 {
             // Or the clock would run backwards when the suspension ends.
@@ -143,7 +146,7 @@ impl World {
         server.disk.medium().stopped = None;
         let node = Node::start(config, Box::new(server.disk.clone()), server.process.clock.read(now));
         server.node = Some(Reactors::new(node.unwrap_or_else(|error| panic!("n{id} cannot start: {error}"))));
-        (server.powered, server.cold_rows) = (true, ColdRows::default());
+        (server.powered, server.cold_rows, server.processor) = (true, ColdRows::default(), Processor::default());
         self.wake_soon(Host::Node(id));
     }
 
@@ -182,8 +185,13 @@ impl World {
         let Some(node) = &mut server.node else { return server.process.inbox.clear() };
         let micros = server.process.clock.read(now);
         server.disk.medium().advance(now);
-        let (held_up, worked) = self.sick.measure(id, now);
-        node.each(|reactor| reactor.held_up(held_up, worked));
+        let measured = match self.setup.scale {
+            Some(scale) => server.processor.begin_round(now, scale, &mut server.process.inbox),
+            None => Some(self.sick.measure(id, now)),
+        };
+        if let Some((held_up, worked)) = measured {
+            node.each(|reactor| reactor.held_up(held_up, worked));
+        }
         if let Some((stolen, ran)) = self.sick.sample_steal(id, now) {
             node.each(|reactor| reactor.sample_steal(stolen, ran));
         }
@@ -218,13 +226,16 @@ impl World {
         }
         let mut outputs = Outputs::default();
         let deadline = node.poll(micros, &mut outputs);
-        node.each(|reactor| reactor.waited(micros, server.call_wait.max(self.sick.hold_up(id))));
+        let wait = if self.setup.scale.is_some() { server.processor.wait } else { self.sick.hold_up(id) };
+        node.each(|reactor| reactor.waited(micros, server.call_wait.max(wait)));
         let stopped = server.disk.medium().stopped.clone();
         if let Some(why) = stopped {
             // It says nothing more.
             return assert!(self.is_shut_out(id) && why.contains("finalized"), "node {id} has stopped: {why}");
         }
         let deadline = server.process.clock.when(deadline).min(server.cold_rows.next_due());
+        let deadline = if server.processor.has_work() { now } else { deadline };
+        self.setup.scale.into_iter().for_each(|scale| self.end_round(id, scale, &outputs));
         self.witness_writes(id);
         self.witness_deletions(id);
         self.send_outputs(id, outputs);
@@ -373,7 +384,8 @@ impl World {
         server.syncing = true;
         let life = server.life;
         let takes: Micros = self.rng.random_range(self.setup.sync.0..=self.setup.sync.1);
-        self.queue.push(self.now + takes + self.sick.sync_delay(node), Event::Synced { node, life, sequence });
+        let ends = self.round_ends(Host::Node(node)) + takes + self.sick.sync_delay(node);
+        self.queue.push(ends, Event::Synced { node, life, sequence });
     }
 
     pub(super) fn synced(&mut self, node: NodeId, life: u32, sequence: u64) {

@@ -57,6 +57,15 @@ pub enum Sickness {
     Starved,
     /// It stands still for 0.2 s in each 0.3 s, out of step with its neighbours.
     Stuttering,
+    /// It runs for so long in each period, and its machine shows no steal.
+    Rhythm {
+        runs: Micros,
+        period: Micros,
+    },
+    /// Its processor has so many percent of the usual speed. That shows only where work takes time.
+    Speed(u64),
+    /// Each sync takes this much longer.
+    SlowSync(Micros),
     SlowDisk,
     SlowNetwork,
     /// What it sends waits for a link of so many bytes a second, on which others' traffic builds a queue of its own.
@@ -75,6 +84,7 @@ impl Sickness {
         use Sickness::*;
         match self {
             SlowProcessor | SlowWhenBusy | Contended | NoisyHost | SlowDisk | SlowNetwork => Some(Trouble::Slow(node)),
+            Rhythm { .. } | Speed(_) | SlowSync(_) => Some(Trouble::Slow(node)),
             Congested { .. } => Some(Trouble::Congested(node)),
             FullHost(_) | Capped(_) | Starved | Stuttering | LosesPacketsOver(_) => None,
         }
@@ -133,23 +143,48 @@ impl Sick {
         self.nodes.contains(&(node, Sickness::Starved))
     }
 
+    fn of(&self, node: NodeId) -> impl Iterator<Item = Sickness> {
+        self.nodes.iter().filter(move |it| it.0 == node).map(|it| it.1)
+    }
+
+    /// In percent.
+    pub fn speed(&self, node: NodeId) -> u64 {
+        self.of(node)
+            .filter_map(|it| if let Sickness::Speed(percent) = it { Some(percent) } else { None })
+            .min()
+            .unwrap_or(100)
+    }
+
+    /// For how long the node stands still from `at` on, and for how long it then runs.
+    fn stall(&self, node: NodeId, at: Micros) -> (Micros, Micros) {
+        let rhythm = self.of(node).find_map(|it| match it {
+            Sickness::Rhythm { runs, period } => Some((period - runs, period, 3 * MS * node)),
+            _ => None,
+        });
+        let (stall, period, phase) = match rhythm {
+            _ if self.is_starved(node) => (starvation(node) - 1, starvation(node), starvation(node) - 1),
+            _ if self.nodes.contains(&(node, Sickness::Stuttering)) => (STUTTER.0, STUTTER.1, 70 * MS * node),
+            _ if self.is_slow(node) && at / SLICE % 2 == 1 => (SLICE, 2 * SLICE, SLICE),
+            _ if self.nodes.contains(&(node, Sickness::NoisyHost)) => (STOLEN.0, STOLEN.1, 0),
+            Some(rhythm) => rhythm,
+            None => (self.steal(node) * HOST_PERIOD / 100, HOST_PERIOD, 3 * MS * node),
+        };
+        let into = (at + phase) % period;
+        (stall.saturating_sub(into), period - into.max(stall))
+    }
+
     /// The first moment from `at` on at which the host runs.
     pub fn next_runnable(&self, host: Host, at: Micros) -> Micros {
-        match host {
-            Host::Node(node) if self.is_starved(node) => at.next_multiple_of(starvation(node)),
-            Host::Node(node) if self.nodes.contains(&(node, Sickness::Stuttering)) => {
-                at + STUTTER.0.saturating_sub((at + 70 * MS * node) % STUTTER.1)
-            }
-            Host::Node(node) if self.is_slow(node) && at / SLICE % 2 == 1 => (at / SLICE + 1) * SLICE,
-            Host::Node(node) if self.nodes.contains(&(node, Sickness::NoisyHost)) => {
-                at.max(at - at % STOLEN.1 + STOLEN.0)
-            }
-            Host::Node(node) => {
-                let phase = (at + 3 * MS * Micros::from(node)) % HOST_PERIOD;
-                at + (self.steal(node) * HOST_PERIOD / 100).saturating_sub(phase)
-            }
-            Host::App(_) => at,
+        if let Host::Node(node) = host { at + self.stall(node, at).0 } else { at }
+    }
+
+    /// When the node has had so much of its processor.
+    pub fn finishes(&self, node: NodeId, mut at: Micros, mut work: Micros) -> Micros {
+        while work > 0 {
+            let (stall, runs) = self.stall(node, at);
+            (at, work) = (at + stall + work.min(runs), work.saturating_sub(runs));
         }
+        at
     }
 
     /// What the node's driver measures before a round: a hold-up, and its work meanwhile.
@@ -172,7 +207,12 @@ impl Sick {
     }
 
     pub fn sync_delay(&self, node: NodeId) -> Micros {
-        if self.nodes.contains(&(node, Sickness::SlowDisk)) { DELAY } else { 0 }
+        let delays = self.of(node).map(|sickness| match sickness {
+            Sickness::SlowDisk => DELAY,
+            Sickness::SlowSync(delay) => delay,
+            _ => 0,
+        });
+        delays.max().unwrap_or(0)
     }
 }
 
@@ -205,6 +245,9 @@ impl World {
             Sickness::SlowProcessor
             | Sickness::Starved
             | Sickness::Stuttering
+            | Sickness::Rhythm { .. }
+            | Sickness::Speed(_)
+            | Sickness::SlowSync(_)
             | Sickness::SlowDisk
             | Sickness::NoisyHost
             | Sickness::FullHost(_) => {}

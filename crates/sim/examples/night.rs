@@ -1,0 +1,42 @@
+//! Plays sale nights beside slow nodes and lost zones, and prints each second of them.
+//!
+//! `cargo run --profile sim -p leasehold-sim --example night -- calm slow zone both 17`
+
+use clap::Parser;
+use leasehold_sim::night::{self, Night};
+
+#[derive(Parser)]
+struct Args {
+    /// calm, slow, zone, both, hot, or a seed of the shape `straggling`
+    #[arg(required = true)]
+    scenes: Vec<String>,
+    /// For the named scenes
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Transactions a second, in place of the scene's
+    #[arg(long)]
+    rate: Option<u64>,
+    /// Print every message, fault and operation
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> Result<(), String> {
+    let args = Args::parse();
+    for scene in &args.scenes {
+        let (night, seed) = match (scene.as_str(), scene.parse()) {
+            (_, Ok(seed)) => (night::draw(seed), seed),
+            ("calm", _) => (Night::calm(), args.seed),
+            ("slow", _) => (Night::calm().with_slow_node(), args.seed),
+            ("zone", _) => (Night::calm().with_lost_zone(), args.seed),
+            ("both", _) => (Night::calm().with_slow_node().with_lost_zone(), args.seed),
+            ("hot", _) => (Night { hot_percent: 40, ..Night::calm() }, args.seed),
+            _ => return Err(format!("there is no scene {scene}")),
+        };
+        let night = Night { rate: args.rate.unwrap_or(night.rate), ..night };
+        let figures = night.play(seed, args.trace);
+        print!("{}{scene}: {night:?}\n{figures}", figures.report.trace);
+        figures.report.findings.violations.iter().take(3).for_each(|violation| println!("{violation:.400}"));
+    }
+    Ok(())
+}

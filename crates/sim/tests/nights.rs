@@ -1,0 +1,72 @@
+//! Six nodes at 30,000 a second, beside a slow node and a lost zone. The `night` example prints the same scenes.
+
+use leasehold_sim::night::{Figures, Mishap, Night, Sickness};
+use leasehold_sim::swarm::{Shape, run};
+
+fn play(night: Night) -> Figures {
+    let figures = night.play(0, false);
+    assert_eq!(figures.report.findings.violations, []);
+    assert_eq!(figures.failed, 0, "{figures}");
+    figures
+}
+
+#[test]
+fn a_calm_night_changes_no_leader() {
+    let night = play(Night { secs: 10, ..Night::calm() });
+    assert!(night.refusals.is_empty() && night.changes.is_empty() && night.slowest_ms() < 50, "{night}");
+    assert!(night.busy_percent[5].iter().all(|busy| (35..60).contains(busy)), "{night}");
+}
+
+#[test]
+fn a_night_at_six_times_the_rate_refuses_buyers() {
+    let night = play(Night { secs: 6, rate: 180_000, scale: 360, ..Night::calm() });
+    assert!(night.refusals.len() > 100, "{night}");
+}
+
+#[test]
+fn a_slow_processor_takes_longer_and_a_slow_disk_does_not() {
+    let [processor, disk] = [Sickness::Speed(50), Sickness::SlowSync(10_000)].map(|sickness| {
+        let mishaps = vec![(0..1_000, Mishap::Sick(1, sickness))];
+        play(Night { secs: 1, mishaps, ..Night::calm() }).busy_percent[0][0]
+    });
+    assert!(2 * processor > 3 * disk, "{processor}% and {disk}%");
+}
+
+#[test]
+fn a_shard_that_is_merely_hot_does_not_wander() {
+    let night = play(Night { secs: 12, hot_percent: 40, ..Night::calm() });
+    assert!(night.refusals.is_empty() && night.changes.iter().all(|it| night.changes_of(it.group) == 1), "{night}");
+}
+
+/// This and the rest are an open bug: journal/a-cost-for-work.md.
+#[test]
+#[should_panic(expected = "the slow node is felt")]
+fn a_slow_node_refuses_nobody_and_is_soon_not_felt() {
+    let night = play(Night::calm().with_slow_node());
+    let is_felt = !night.refusals.is_empty() || night.slowest_ms() > 1_000 || night.percentile(99, 6..) > 50;
+    assert!(!is_felt, "the slow node is felt: {night}");
+}
+
+#[test]
+#[should_panic(expected = "the survivors lead unevenly")]
+fn a_lost_zone_refuses_nobody_and_its_shards_divide_evenly() {
+    let night = play(Night::calm().with_lost_zone());
+    assert!(night.refusals.is_empty() && night.slowest_ms() < 1_000, "{night}");
+    assert_eq!(night.led[12], [3, 3, 0, 3, 3, 0], "the survivors lead unevenly: {night}");
+}
+
+#[test]
+#[should_panic(expected = "buyers are refused")]
+fn a_lost_zone_beside_a_slow_node_refuses_nobody() {
+    let night = play(Night::calm().with_slow_node().with_lost_zone());
+    assert!(night.refusals.is_empty(), "buyers are refused: {night}");
+    assert!(night.percentile(99, 8..13) <= 100, "{night}");
+}
+
+#[test]
+#[should_panic(expected = "Service")]
+fn drawn_nights_refuse_and_delay_nobody_and_change_no_leader_needlessly() {
+    for seed in [3, 6, 15] {
+        assert_eq!(run(seed, Shape::Straggling, false).findings.violations, [], "seed {seed}");
+    }
+}
