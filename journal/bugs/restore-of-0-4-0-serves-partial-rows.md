@@ -1,11 +1,19 @@
-# A restore that 0.4.0 left unfinished serves its partial rows
+# A restore that 0.4.0 left unfinished served its partial rows
 
-**Open.** Found by reading the code.
+**Found by** reading the code.
 
-**How it shows.** 0.4.0's restore is interrupted, and the cluster is upgraded with a stop. A sold seat that had yet to be written reads as absent, as it did under 0.4.0.
+**How it showed.** 0.4.0's restore was interrupted, and the cluster was upgraded with a stop. A sold seat that had yet to be written read as absent, as it did under 0.4.0.
 
-**Cause.** 0.4.0 closed no shard, and left only the marker row, which is on one shard. The others cannot know of it. Nor may they log a closing before `finalize`, since 0.4.0 must still be able to read their logs.
+**Cause.** 0.4.0 closed no shard, and left only the marker row, which is on one shard. The others could not know of it.
 
-**What guards it.** `status` warns, `finalize` and `restore` refuse, and so does a restore of its backups. Finish the restore before the upgrade, or restore into a new cluster.
+**Fix.** While the map's stored format is below 7, each node reads the marker as a client would, at every heartbeat until it finds none (`node/src/restore_marker.rs`).
+Until the first answer its shards drop calls for rows, which coordinators repeat. While the row is there, or is lost, they refuse as a closed shard does. Nothing is logged, and no message is new.
+`finalize` would end that, so it is now also refused while the marker's shard does not answer. It had gone ahead then.
 
-**Test.** `nor_does_one_that_0_4_0_left_unfinished`, which is expected to fail.
+**Not chosen.** Logging a closing on every shard needs the same wait until the marker is known, and a second step to undo it. Withholding timestamps or the map would also stop `status`, and the `delete` that is the way out,
+and would not stop a read at an old timestamp.
+
+**Cost.** Other clusters compare one number. One from 0.4.0 that is not finalized needs the marker's shard and the oracle once after each start of a node.
+0.4.1's `restore` can no longer be relied on to finish such a restore, since the shards may take it for a program. The ways out are a new cluster, or deleting the marker.
+
+**Test.** `nor_does_one_that_0_4_0_left_unfinished`, on three nodes, of which the one with the marker starts last.

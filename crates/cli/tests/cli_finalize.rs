@@ -6,7 +6,7 @@ mod cli_support;
 use backup_support::{MARKER, import, interrupt, local};
 use cli_support::{Site, eventually};
 use leasehold_proto::wire::{Hello, Lane};
-use leasehold_proto::{Build, ClusterMap, Command, Founding, META, Replay, Request, Response, format};
+use leasehold_proto::{Build, ClusterMap, Command, Founding, META, RESTORE_MARKER, Replay, Request, Response, format};
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
@@ -25,18 +25,28 @@ fn with_a_backup() -> Site {
 
 /// An empty cluster, as it is between an upgrade with a stop from 0.4.0 and `finalize`.
 fn unfinalized() -> Site {
-    let mut site = Site::start(1, 1);
-    site.cluster.kill(0);
-    fs::remove_dir_all(&site.cluster.node(0).dir).unwrap();
-    site.cluster.restart(0).unwrap();
-    let (address, patience) = (site.cluster.node(0).address.clone(), Duration::from_secs(60));
-    let mut session = leasehold_net::Session::open(&address, None, patience).unwrap();
-    let Response::Status(status) = session.call(META, Request::Status).unwrap() else { panic!("no status") };
-    let mut map =
-        ClusterMap::new(rand::random_range(1..u64::MAX), vec![(address, String::new())], 1, 1, 600_000).unwrap();
+    unfinalized_with(1, 1, 1)
+}
+
+fn unfinalized_with(nodes: usize, shards: u32, replicas: usize) -> Site {
+    let (mut site, patience) = (Site::start(nodes, 1), Duration::from_secs(60));
+    (0..nodes).for_each(|node| site.cluster.kill(node));
+    let (mut sessions, mut starts) = (Vec::new(), Vec::new());
+    for node in 0..nodes {
+        fs::remove_dir_all(&site.cluster.node(node).dir).unwrap();
+        site.cluster.restart(node).unwrap();
+        let mut session = leasehold_net::Session::open(&site.cluster.node(node).address, None, patience).unwrap();
+        let Response::Status(status) = session.call(META, Request::Status).unwrap() else { panic!("no status") };
+        starts.push(status.start);
+        sessions.push(session);
+    }
+    let addresses = (0..nodes).map(|node| (site.cluster.node(node).address.clone(), String::new())).collect();
+    let mut map = ClusterMap::new(rand::random_range(1..u64::MAX), addresses, shards, replicas, 600_000).unwrap();
     map.format = 6;
-    let init = Command::Init(Founding { map, starts: vec![status.start] });
-    assert_eq!(session.call(META, Request::Command(init.into())).unwrap(), Response::Done);
+    for session in &mut sessions {
+        let init = Command::Init(Founding { map: map.clone(), starts: starts.clone() });
+        assert_eq!(session.call(META, Request::Command(init.into())).unwrap(), Response::Done);
+    }
     site.cluster.wait_until_serving(patience).unwrap();
     site
 }
@@ -54,15 +64,45 @@ fn a_restore_from_before_finalize_calls_no_row_absent() {
     assert_eq!(target.report(&["get", "gate"])["kind"], "damaged");
 }
 
-/// The marker is all that 0.4.0 left of one.
+/// The marker is all that 0.4.0 left of one. Most shards, and some nodes, do not have it.
 #[test]
-#[should_panic(expected = "a row that the restore has yet to write is called absent")]
 fn nor_does_one_that_0_4_0_left_unfinished() {
-    let target = unfinalized();
+    let mut target = unfinalized_with(3, 4, 1);
+    let seats = Vec::from_iter((0..12).map(|seat| format!("seat/{seat}")));
+    target.script("put gate 1\n");
     import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER }).to_string());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let db = runtime.block_on(leasehold::Client::connect(target.cluster.endpoints())).unwrap();
+    let map = db.map();
+    let holder = |key: &[u8]| map.replicas(map.shard_of(key))[0] as usize - 1;
+    let marked = holder(RESTORE_MARKER);
+    let elsewhere = seats.iter().find(|seat| holder(seat.as_bytes()) != marked).unwrap();
+
+    // The upgrade's stop. The node with the marker is the last to start.
+    (0..3).for_each(|node| target.cluster.kill(node));
+    (0..3).filter(|&node| node != marked).for_each(|node| target.cluster.restart(node).unwrap());
+    runtime.block_on(async {
+        let snapshot = db.snapshot_at(db.timestamp().await.unwrap()).await.unwrap();
+        let read = tokio::time::timeout(Duration::from_secs(1), snapshot.get(elsewhere.as_str())).await;
+        assert!(read.is_err(), "a shard answers before it knows of the marker: {read:?}");
+    });
+    assert!(target.refused(&["finalize", "--ignore-silent-clients"]).contains("whether a restore is unfinished"));
+    target.cluster.restart(marked).unwrap();
+    target.cluster.wait_until_serving(Duration::from_secs(60)).unwrap();
+
     assert!(target.run(&["status"]).out.contains("is unfinished"));
-    let read = target.report(&["get", "seat"]);
-    assert!(read["kind"] == "damaged", "a row that the restore has yet to write is called absent: {read}");
+    for seat in &seats {
+        let read = target.report(&["get", seat]);
+        assert!(read["kind"] == "damaged", "a row that the restore has yet to write is called absent: {read}");
+    }
+    for call in [&["get", "gate"][..], &["scan"], &["put", elsewhere, "bob"], &["delete", "gate"]] {
+        assert_eq!(target.report(call)["kind"], "damaged", "{call:?}");
+    }
+
+    assert!(target.refused(&["finalize", "--ignore-silent-clients"]).contains("`leasehold delete --prefix"));
+    target.ok(&["delete", "--prefix", MARKER]);
+    eventually(|| target.run(&["scan"]), |ran| ran.code == 0 && ran.out.contains("gate"));
+    target.ok(&["put", elsewhere, "bob"]);
 }
 
 /// Each sign of one is put there by hand. 0.4.0 left only the marker, and 0.4.1's `--shard` only a name.
@@ -71,7 +111,7 @@ fn no_cluster_is_finalized_with_a_restore_of_an_earlier_release_which_this_one_d
     let (source, target) = (with_a_backup(), unfinalized());
     let (night, finalize) = (&local(&source, "night"), &["finalize", "--ignore-silent-clients"]);
     import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER }).to_string());
-    assert!(target.refused(finalize).contains("Finish it with the `leasehold restore` of 0.4.1"));
+    assert!(target.refused(finalize).contains("A restore of 0.4.0 is unfinished"));
     assert!(target.refused(&["restore", night, "--overwrite"]).contains("`leasehold finalize`"));
     assert!(target.run(&["status"]).out.contains("is unfinished"));
     target.ok(&["delete", "--prefix", MARKER]);
@@ -90,7 +130,7 @@ fn no_cluster_is_finalized_with_a_restore_of_an_earlier_release_which_this_one_d
             [Response::Done]
         );
     });
-    assert!(target.refused(finalize).contains("A restore is unfinished"));
+    assert!(target.refused(finalize).contains("Finish it with the `leasehold restore` of 0.4.1"));
     assert_eq!(target.report(&["get", "gate"])["kind"], "damaged");
     target.ok(&["reopen", "--shard=0", "--yes"]);
     target.ok(finalize);

@@ -69,6 +69,16 @@ pub struct Context<'a> {
     pub risked: u64,
     /// The meta group is in an unsafe recovery, and the disks that it gives up could serve again together.
     pub may_have_rivals: bool,
+    pub old_restore: OldRestore,
+}
+
+/// Whether 0.4.0, which closed no shard, has left a restore unfinished. What a node knows moves only down this list.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OldRestore {
+    #[default]
+    Unknown,
+    Unfinished,
+    None,
 }
 
 /// How full a disk is, or those of a group.

@@ -626,6 +626,7 @@ mod tests {
             term,
             risked: 0,
             may_have_rivals: false,
+            old_restore: OldRestore::None,
         }
     }
 

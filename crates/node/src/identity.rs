@@ -75,6 +75,8 @@ impl Node {
         let stores = reactors[0].io.stores.clone();
         orphans.iter().for_each(|&store| stores.note(store, 0));
         reactors.iter_mut().for_each(|reactor| reactor.io.stores = stores.clone());
+        let marker = reactors[0].io.restore_marker.clone();
+        reactors.iter_mut().for_each(|Node { io, .. }| io.restore_marker = marker.clone());
         let (dead, health) = (reactors[0].io.dead.clone(), reactors[0].io.health.sibling());
         reactors.iter_mut().for_each(|Node { io, .. }| (io.dead, io.health) = (dead.clone(), health.sibling()));
         let first = &mut reactors[0];
@@ -113,6 +115,7 @@ impl Node {
             oracle: OracleClient::new(rng.random::<u64>() >> 8),
             issued: Default::default(),
             dead: Default::default(),
+            restore_marker: Default::default(),
             stored: Default::default(),
             unvetted_heirs: Default::default(),
             stores: Default::default(),

@@ -55,6 +55,7 @@ pub(super) struct Io {
     pub reservations: Reservations,
     pub oracle: OracleClient,
     pub issued: KnownIssued,
+    pub restore_marker: super::restore_marker::RestoreMarker,
     /// The peers that have been silent for `dead_after_ms`. The first reactor keeps it for all.
     pub dead: Arc<Mutex<Vec<NodeId>>>,
     /// The groups that have an open store, on any of the node's reactors.
@@ -137,12 +138,12 @@ impl Io {
         } else if connection >> 32 == self.start_tag() {
             self.outputs.notices.push((connection & u64::from(u32::MAX), notice));
         } else if let Some(asker) = Asker::of(connection)
-            && let Notice::Reply(Reply { id, term, response: Response::Timestamp(at), .. }) = notice
+            && let Notice::Reply(Reply { id, term, response, .. }) = notice
         {
-            if asker.witnessed {
-                self.oracle.issued(self.now, id, term, at)
-            } else {
-                self.oracle.confirmed(self.now, id, at)
+            match response {
+                Response::Timestamp(at) if asker.witnessed => self.oracle.issued(self.now, id, term, at),
+                Response::Timestamp(at) => self.oracle.confirmed(self.now, id, at),
+                response => self.restore_marker.hear(&response),
             }
         }
     }

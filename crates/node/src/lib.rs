@@ -42,6 +42,7 @@ mod record;
 mod relay;
 mod replica;
 mod reservations;
+mod restore_marker;
 mod routing;
 mod shared_disk;
 mod snapshot;
@@ -298,6 +299,7 @@ impl Node {
         }
         if heartbeat {
             self.tick_split();
+            self.io.read_restore_marker();
         }
         if now >= self.next_greeting {
             self.next_greeting = now + GREETING;

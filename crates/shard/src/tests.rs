@@ -159,6 +159,7 @@ impl Rig {
             term: 1,
             risked: 0,
             may_have_rivals: false,
+            old_restore: OldRestore::None,
         };
         step(&mut self.shard, &cx)
     }

@@ -77,8 +77,21 @@ pub fn without_record(survey: &mut Survey) -> Vec<String> {
         return Vec::new();
     }
     let (mut steps, finish) = (Vec::new(), "Finish it with the `leasehold restore` of 0.4.1");
-    let is_marked = matches!(read_marker(survey), Some(Response::Values { values, .. }) if values[0].is_some());
-    if is_marked || closed_shard(survey).is_some() {
+    let (marker, shard) = (read_marker(survey), survey.map.shard_of(marker::KEY));
+    let is_marked = matches!(&marker, Some(Response::Values { values, .. }) if values[0].is_some());
+    // Only the marker keeps the shards of such a cluster closed, and only until it is finalized.
+    let is_of_0_4_0 = survey.map.format < 7;
+    if is_of_0_4_0 && is_marked {
+        steps.push(format!(
+            "A restore of 0.4.0 is unfinished, so rows are missing or old. Restore into a new cluster. To keep the rows as they \
+             are, run `leasehold delete --prefix '{}'`.",
+            spell(marker::KEY)
+        ));
+    } else if is_of_0_4_0 && !matches!(marker, Some(Response::Values { .. } | Response::Damaged { .. })) {
+        steps.push(format!(
+            "Shard {shard} did not answer a read, so it is not known whether a restore is unfinished. See `leasehold status`."
+        ));
+    } else if is_marked || closed_shard(survey).is_some() {
         steps.push(format!(
             "A restore is unfinished, so rows are missing or old. {finish}, or restore into a new cluster. To keep the rows as \
              they are, run `leasehold reopen --shard N --yes` for each shard, and `leasehold delete --prefix '{}'`.",

@@ -22,7 +22,7 @@ mod prelock;
 mod prewrite;
 mod read;
 mod release;
-mod replay;
+pub mod replay;
 pub mod resolve;
 pub mod validate;
 pub mod verdict;

@@ -2,6 +2,7 @@
 
 use super::{Act, Snapshot};
 use crate::waits::Call;
+use leasehold_machine::contract::{Context, OldRestore};
 use leasehold_machine::rows::NEWEST;
 use leasehold_proto::*;
 
@@ -14,8 +15,10 @@ pub(super) fn admit(s: &Snapshot, call: &Call) -> Act<()> {
     };
     let key = match &call.request {
         Request::Lock(lock) => return admit_lock(s, lock, call.restores),
-        _ if !s.state.missing.superseded.affects(at) || call.restores => None,
-        Request::Get(get) if s.state.missing.superseded.has_old_versions(at) => get.keys.iter().find(is_hidden),
+        _ if !may_lack_rows(s, at) || call.restores => None,
+        Request::Get(get) if is_left_unfinished(s) || s.state.missing.superseded.has_old_versions(at) => {
+            get.keys.iter().find(is_hidden)
+        }
         Request::Scan(Scan { start, end, .. }) => {
             (is_hidden(&start) || end.is_none() || *end > prefix_end(RESTORE_MARKER)).then_some(start)
         }
@@ -31,7 +34,26 @@ pub(super) fn admit_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
 
 /// For keys that are absent, or whose rows are to be changed: the restore may write those again.
 pub(super) fn admit_keys<'k>(s: &Snapshot, mut keys: impl Iterator<Item = &'k Key>, at: Timestamp) -> Act<()> {
-    if s.state.missing.superseded.affects(at) { refuse(s, keys.find(is_hidden)) } else { Ok(()) }
+    if may_lack_rows(s, at) { refuse(s, keys.find(is_hidden)) } else { Ok(()) }
+}
+
+/// Whether it would be refused, if the node's read of the marker should find one.
+pub fn awaits_marker(cx: &Context, request: &Request) -> bool {
+    cx.old_restore == OldRestore::Unknown
+        && match request {
+            Request::Get(get) => get.keys.iter().any(|key| is_hidden(&key)),
+            Request::Scan(_) | Request::Lock(_) | Request::Prewrite(_) | Request::Commit(_) => true,
+            _ => false,
+        }
+}
+
+/// By 0.4.0. Nothing says which of its rows are old, or which snapshots lack them.
+fn is_left_unfinished(s: &Snapshot) -> bool {
+    s.cx.old_restore != OldRestore::None
+}
+
+fn may_lack_rows(s: &Snapshot, at: Timestamp) -> bool {
+    is_left_unfinished(s) || s.state.missing.superseded.affects(at)
 }
 
 fn is_hidden(key: &&Key) -> bool {
@@ -41,7 +63,9 @@ fn is_hidden(key: &&Key) -> bool {
 fn refuse(s: &Snapshot, key: Option<&Key>) -> Act<()> {
     match key.cloned() {
         None => Ok(()),
-        key if s.state.missing.superseded.is_replaying() => Err(Response::Damaged { shard: s.shard, key }.into()),
+        key if is_left_unfinished(s) || s.state.missing.superseded.is_replaying() => {
+            Err(Response::Damaged { shard: s.shard, key }.into())
+        }
         _ => Err(Response::TooOld.into()),
     }
 }

@@ -199,6 +199,7 @@ impl Leader {
             _ if self.is_in_unsafe_recovery(cx) && !matches!(call.request, Request::Locks { .. }) => {
                 self.out.send_now([Output::Dropped(from)])
             }
+            _ if actions::replay::awaits_marker(cx, &call.request) => self.out.send_now([Output::Dropped(from)]),
             Request::Reopen(reopen) => self.reopen(cx, call, reopen.0)?,
             #[cfg(feature = "next-format")]
             Request::Mark(mark) => self.mark_for(from, mark.0),
