@@ -18,8 +18,8 @@ fn a_calm_night_changes_no_leader() {
 }
 
 #[test]
-fn a_night_at_six_times_the_rate_refuses_buyers() {
-    let night = play(Night { secs: 6, rate: 180_000, scale: 360, ..Night::calm() });
+fn three_nodes_at_three_times_the_rate_refuse_buyers() {
+    let night = play(Night { nodes: 3, shards: 3, secs: 6, rate: 90_000, scale: 90, ..Night::calm() });
     assert!(night.refusals.len() > 100, "{night}");
 }
 
