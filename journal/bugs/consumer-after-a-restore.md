@@ -28,7 +28,7 @@ The meta group decides all of these, so every client has the fix.
 
 **Cost.** On a restored cluster every new name needs a place at its first start, or a `drop-consumer`, for good.
 
-**Left.** [A bare timestamp](timestamp-of-a-lost-cluster.md) names no cluster.
+[A bare timestamp](timestamp-of-a-lost-cluster.md) needed a fix of its own.
 A name that runs through the restore gets restored rows until its next report, for up to 10 s. They are this cluster's commits, in order and with none left out, and `too_old` follows. So that is no wrong answer.
 
 **Tests.** `cli_consumers_restored.rs`, and the two tests with `a_restore` in `meta/consumers.rs`.

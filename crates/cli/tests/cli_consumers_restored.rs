@@ -1,10 +1,13 @@
-//! What a named consumer of a lost cluster is told by the one that was restored from its backup.
+//! What a consumer of a lost cluster is told by the one that was restored from its backup.
 
 mod cli_support;
 
 use cli_support::Site;
-use leasehold::{Client, Error, Range, Watch, WatchOptions};
-use std::time::Duration;
+use leasehold::{At, Client, Error, Range, Since, Timestamp, Watch, WatchOptions};
+use std::time::{Duration, SystemTime};
+
+/// In ticks.
+const DAY: u64 = 86_400_000_000;
 
 async fn connect(site: &Site) -> Client {
     Client::connect(site.cluster.endpoints()).await.unwrap()
@@ -79,18 +82,80 @@ async fn a_consumer_that_came_to_the_new_cluster_before_the_restore_is_told_too(
     placed.consumer().acknowledge(placed.cursor()).await.unwrap();
 }
 
-/// The new cluster takes the timestamp for its own, so a copy that goes on from it keeps a deleted row.
+/// By a watch with a name, by one without, and by a snapshot.
+async fn expect_refused(db: &Client, saved: &[Timestamp]) {
+    for &at in saved {
+        for options in [WatchOptions::default(), named("copy")] {
+            assert_eq!(open(db, options.since(at)).await.err(), Some(Error::TooOld), "{at}");
+        }
+        assert_eq!(db.snapshot_at(at).await.err(), Some(Error::TooOld), "{at}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a watch goes on from another cluster's timestamp")]
 async fn a_timestamp_of_the_old_cluster_is_refused_after_a_restore() {
-    let (old, new) = (Site::start(1, 1), Site::start(1, 1));
+    let old = Site::start(1, 1);
+    let source = connect(&old).await;
     old.ok(&["put", "outbox/0", "refund"]);
-    let saved = connect(&old).await.timestamp().await.unwrap();
+    let before = source.timestamp().await.unwrap();
     old.ok(&["delete", "outbox/0"]);
-    new.ok(&["restore", &back_up(&old)]);
-    let db = connect(&new).await;
-    let first = async { open(&db, WatchOptions::default().since(saved)).await?.next().await }.await;
-    assert!(first.is_err(), "a watch goes on from another cluster's timestamp, without its deletion: {first:?}");
+    let backup = back_up(&old);
+    let after = source.timestamp().await.unwrap();
+    let later = [DAY, 90 * DAY].map(|ran| Timestamp::from_tick(after.tick() + ran));
+
+    for flags in [&[][..], &["--overwrite"], &["--prefix", "outbox/"]] {
+        let new = Site::start(1, 1);
+        if !flags.is_empty() {
+            new.ok(&["put", "early", "bird"]);
+        }
+        let db = connect(&new).await;
+        assert!(matches!(open(&db, WatchOptions::default().since(later[0])).await, Err(Error::Invalid(_))));
+        new.ok(&[&["restore", &backup], flags].concat());
+        expect_refused(&db, &[before, after, later[0], later[1], Timestamp(u64::MAX)]).await;
+        assert!(new.refused(&["scan", "--at", &after.to_string()]).contains("restore"));
+
+        let own = db.timestamp().await.unwrap();
+        assert!(own > later[1], "the cluster would come to issue {}", later[1]);
+        new.ok(&["put", "outbox/2", "refund"]);
+        let mut watch = open(&db, WatchOptions::default().since(own)).await.unwrap();
+        assert_eq!(watch.next().await.unwrap().writes[0].0, "outbox/2");
+        assert_eq!(db.snapshot_at(own).await.unwrap().get("outbox/2").await.unwrap(), None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_is_one_of_a_cluster_that_was_restored_earlier_from_the_same_backup_or_is_the_source() {
+    let [first, second, sibling, heir] = [(); 4].map(|()| Site::start(1, 1));
+    let backup = back_up(&first);
+    second.ok(&["restore", &backup]);
+    let later_backup = back_up(&second);
+    let saved = connect(&second).await.timestamp().await.unwrap();
+    for (site, backup) in [(sibling, backup), (heir, later_backup)] {
+        site.ok(&["restore", &backup]);
+        let db = connect(&site).await;
+        assert!(db.timestamp().await.unwrap() > saved);
+        expect_refused(&db, &[saved]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_overwritten_keeps_its_cursors_its_times_and_its_named_snapshots() {
+    let (old, new) = (Site::start(1, 1), Site::start(1, 1));
+    let (backup, db) = (back_up(&old), connect(&new).await);
+    new.ok(&["put", "outbox/1", "own"]);
+    let cursor = open(&db, WatchOptions::default()).await.unwrap().cursor();
+    let kept = db.snapshot().await.unwrap();
+    kept.keep("audit", None).await.unwrap();
+    let (kept, time) = (kept.timestamp(), SystemTime::now());
+    new.ok(&["restore", &backup, "--overwrite"]);
+
+    for at in [At::Timestamp(kept), At::Time(time), At::Name("audit".into())] {
+        assert_eq!(db.snapshot_at(at).await.unwrap().get("outbox/1").await.unwrap().unwrap(), "own");
+    }
+    for since in [Since::Cursor(cursor), Since::After(kept)] {
+        let commit = open(&db, WatchOptions::default().since(since)).await.unwrap().next().await.unwrap();
+        assert_eq!(commit.writes, [("outbox/1".into(), Some("refund".into()))]);
+    }
 }
 
 /// As after a broken stream. Its cursor is past the restore, but is from no new snapshot.

@@ -33,15 +33,27 @@ impl From<SystemTime> for At {
 }
 
 impl Client {
-    /// The committed state as it was. It fails with [`Error::TooOld`] if that is no longer kept, and with [`Error::Invalid`]
+    /// The committed state as it was. It fails with [`Error::TooOld`] if that is no longer kept, or may be
+    /// of a cluster whose backup was restored here. It fails with [`Error::Invalid`]
     /// for the future, an unknown name, or a time around which commits were made without the meta group.
     pub async fn snapshot_at(&self, at: impl Into<At>) -> Result<Snapshot> {
         let past = match at.into() {
-            At::Timestamp(at) => Past::Timestamp(at),
+            At::Timestamp(at) => Past::Timestamp(self.own_timestamp(at).await?),
             At::Time(time) => Past::Timestamp(self.timestamp_of(time).await?),
             At::Name(name) => Past::Name(name),
         };
         Snapshot::take(self, Op::StartAt(past)).await
+    }
+
+    /// Fails if an application's timestamp may be another cluster's.
+    pub(crate) async fn own_timestamp(&self, at: Timestamp) -> Result<Timestamp> {
+        if !self.has_format_8().await? {
+            return Ok(at);
+        }
+        match self.snapshot_call(SnapshotCall::Vouch(New(at))).await? {
+            Response::Done => Ok(at),
+            refusal => Err(refusal.into()),
+        }
     }
 
     async fn timestamp_of(&self, time: SystemTime) -> Result<Timestamp> {

@@ -6,6 +6,7 @@
 
 pub mod calendar;
 mod consumers;
+mod foreign;
 mod leaders;
 mod named;
 mod oracle;
@@ -51,6 +52,10 @@ const FURTHEST_SKIP: Timestamp = Timestamp(u64::MAX / 2);
 /// Sizes and loads change all the time, so they are looked at only this often.
 const REPLAN_MICROS: u64 = 10_000_000;
 
+fn too_high(at: Timestamp) -> Response {
+    Response::Invalid(format!("{at} is too high a timestamp"))
+}
+
 type Result<T = ()> = std::result::Result<T, StoreError>;
 
 #[derive(Serialize)]
@@ -71,6 +76,8 @@ struct MetaState {
     named: Named,
     calendar: Calendar,
     restores: Since<8, Restores>,
+    /// When a restore from another cluster last began, or none. An earlier timestamp may be that cluster's.
+    own_since: Since<8, Timestamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +95,7 @@ enum Effect<Map = ClusterMap> {
     /// With the timestamp below which no history is left.
     Calendar(calendar::Reading, Timestamp),
     Restores(New<8, Box<Restores>>),
+    OwnSince(New<8, Timestamp>),
 }
 
 impl MetaState {
@@ -109,6 +117,7 @@ impl MetaState {
                 Effect::Named(update) => self.named.apply(update),
                 Effect::Calendar(reading, floor) => self.calendar.add(reading, floor),
                 Effect::Restores(restores) => self.restores = Since(*restores.0),
+                Effect::OwnSince(at) => self.own_since = Since(at.0),
             }
         }
         Ok(())
@@ -143,6 +152,7 @@ struct Leader {
     consumers: Consumers,
     splits: Splits,
     restores: Restores,
+    own_since: Timestamp,
     witness: Witness,
     effects: Vec<Effect>,
     batch: Batch,
@@ -171,6 +181,7 @@ impl Meta {
                 named,
                 calendar,
                 restores: Since::default(),
+                own_since: Since::default(),
             },
             leader: None,
             wall_clock,
@@ -325,7 +336,7 @@ impl Machine for Meta {
         }
         if !body.rest.is_empty() {
             (self.applied.witness, self.applied.named, self.applied.calendar) = body.take()?;
-            self.applied.restores = body.take()?;
+            (self.applied.restores, self.applied.own_since) = body.take()?;
         }
         Ok(())
     }
@@ -386,6 +397,7 @@ impl Machine for Meta {
             consumers: Consumers::new(self.applied.bookmarks.clone(), self.applied.map.history_ms, cx.now),
             splits: Splits::default(),
             restores: self.applied.restores.0.clone(),
+            own_since: self.applied.own_since.0,
             witness: self.applied.witness.clone(),
             effects: Vec::new(),
             batch: Batch::default(),
@@ -413,9 +425,7 @@ impl Machine for Meta {
                 Some(at) => Response::OracleClock { at, steady_after: leader.oracle.steady_after() },
                 None => return Ok(()),
             },
-            Request::SkipPast(past) if past > FURTHEST_SKIP => {
-                Response::Invalid(format!("{past} is too high a timestamp"))
-            }
+            Request::SkipPast(past) if past > FURTHEST_SKIP => too_high(past),
             Request::SkipPast(past) => {
                 leader.skip_past(cx, past);
                 Response::Done
@@ -436,10 +446,9 @@ impl Machine for Meta {
                 }
                 None => return Ok(()),
             },
-            Request::Command(ref command) if let Command::Restored(_) = **command => {
-                let Some(at) = leader.timestamp(cx) else { return Ok(()) };
-                leader.consumers.restored(at);
-                Response::Done
+            Request::Command(ref command) if let Command::Restored(New(backup)) = **command => {
+                let Some(_) = leader.timestamp(cx) else { return Ok(()) };
+                leader.restore_foreign(cx, backup)
             }
             Request::Command(ref command) if let Command::DropConsumer { name } = &**command => {
                 leader.consumers.drop_all_parts(name.clone(), cx.now);

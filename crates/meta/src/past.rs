@@ -44,6 +44,7 @@ impl Leader {
             }
             SnapshotCall::Drop { name, at } => self.change_name(owner, NameChange { name, at, keep_ms: None, heard }),
             SnapshotCall::Change(change) => self.change_name(owner, change.0),
+            SnapshotCall::Vouch(at) => self.vouch_for(at.0),
             SnapshotCall::List => Response::Snapshots(self.safe_point.named.list(owner, &self.timeline)),
         }
     }

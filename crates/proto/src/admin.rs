@@ -37,8 +37,8 @@ pub enum Command {
     Finalize(Format),
     /// `DropConsumer`, but refused if the name has been opened since this timestamp. So a late copy spares its next run.
     DropConsumerUnlessStale(crate::format::New<7, (String, crate::Timestamp)>),
-    /// To [`crate::META`], before a restore writes another cluster's rows: that cluster's consumers are lost.
-    Restored(crate::format::New<8>),
+    /// To [`crate::META`], before a restore writes another cluster's rows: the oracle leaps past that cluster's timestamps.
+    Restored(crate::format::New<8, crate::restore::ForeignBackup>),
     /// To an empty node, whatever the group and the format: it may join this cluster, once that dials it.
     Admit(crate::format::New<8, crate::ClusterName>),
 }

@@ -109,6 +109,13 @@ impl TxnId {
 /// More elections than the missing disks can have held. An unsafe recovery skips once to twice as many terms.
 pub const LEAP: u64 = 1 << 20;
 
+/// The microseconds since 2026 began, for 17 years. An unsafe recovery's term is at least this, at the time of the operator's
+/// command. Nothing else orders two unsafe recoveries that went on from different disks.
+pub fn calendar_term(unix_micros: u64) -> u64 {
+    const EPOCH: u64 = 1_767_225_600_000_000;
+    unix_micros.saturating_sub(EPOCH).min(1 << 49)
+}
+
 /// Whether an unsafe recovery lies between two terms.
 pub fn is_leap(from: u64, to: u64) -> bool {
     to.saturating_sub(from) >= LEAP / 2

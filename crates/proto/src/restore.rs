@@ -22,6 +22,15 @@ pub struct Restores {
     pub shards: Vec<ShardRestore>,
 }
 
+/// A backup of another cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForeignBackup {
+    /// The highest timestamp in it.
+    pub last: Timestamp,
+    /// All of it is restored, so its cluster's consumers may come here. They are lost.
+    pub is_whole: bool,
+}
+
 /// The state of a backup that is restored.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Moment {

@@ -68,6 +68,9 @@ pub enum SnapshotCall {
     List,
     /// `Keep` or `Drop`, of which a late copy undoes no later call.
     Change(New<7, NameChange>),
+    /// For a timestamp that an application has brought: [`crate::Response::Done`] if it is this cluster's. Any other is `TooOld` in
+    /// a cluster that has restored another's backup, and otherwise `Invalid`.
+    Vouch(New<8, Timestamp>),
 }
 
 /// A drop spares a name that has been kept since `heard`. A keep is answered with a newer [`crate::Response::Timestamp`] if the

@@ -44,7 +44,7 @@ impl Client {
     pub(super) async fn subscribe(&self, request: Request) -> Result<Response> {
         if let Request::Subscribe(who, step) = &request
             && !who.program.0.is_empty()
-            && !self.records_owners().await?
+            && !self.has_format_8().await?
         {
             let who = leasehold_proto::Subscriber { program: Default::default(), ..(**who).clone() };
             match self.call_leader(META, Request::Subscribe(who.into(), *step)).await?.response {
@@ -57,7 +57,7 @@ impl Client {
     }
 
     /// Nothing else tells a client that only watches of a `finalize`, and its name would be left for another to claim.
-    async fn records_owners(&self) -> Result<bool> {
+    pub(crate) async fn has_format_8(&self) -> Result<bool> {
         let map = self.map();
         if map.has(8) {
             return Ok(true);

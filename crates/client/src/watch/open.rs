@@ -197,7 +197,7 @@ impl Client {
         let from = match options.since {
             None if who.named => None,
             None | Some(Since::Now) => Some(Cursor::after(map.cluster, self.timestamp().await?)),
-            Some(Since::After(at)) => Some(Cursor::after(map.cluster, at)),
+            Some(Since::After(at)) => Some(Cursor::after(map.cluster, self.own_timestamp(at).await?)),
             Some(Since::Cursor(cursor)) => Some(cursor),
         };
         self.expect_not_restored_since(&who, from).await?;

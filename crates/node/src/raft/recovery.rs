@@ -57,16 +57,9 @@ const LAST_CALL: u64 = 500 * MS;
 /// An operator's word gives up no replica that has answered within so many questions, which take 10 s. It may only have stalled.
 const MISSING_AFTER: u64 = 10_000 * MS / HEARTBEAT;
 
-/// 2026 began then, in microseconds since 1970.
-const EPOCH: u64 = 1_767_225_600_000_000;
-
-/// An unsafe recovery's term is also at least the microseconds from [`EPOCH`] to the operator's command, up to this. Nothing else
-/// orders two unsafe recoveries that went on from different disks.
-const LATEST: u64 = 1 << 49;
-
 /// The first term of an unsafe recovery that an operator has asked for at that time.
 pub(super) fn leap(term: u64, unix_micros: u64, rng: &mut SmallRng) -> u64 {
-    (term + rng.random_range(LEAP..2 * LEAP)).max(unix_micros.saturating_sub(EPOCH).min(LATEST))
+    (term + rng.random_range(LEAP..2 * LEAP)).max(leasehold_proto::calendar_term(unix_micros))
 }
 
 pub(super) struct Recovery {

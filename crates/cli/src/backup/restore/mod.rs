@@ -40,6 +40,8 @@ use leasehold_backup::restore::{Losses, expect_finalized, reopen_all};
 use leasehold_backup::{Location, Secret};
 use leasehold_flags as flags;
 use leasehold_local::Interrupts;
+use leasehold_proto::format::New;
+use leasehold_proto::restore::ForeignBackup;
 use leasehold_proto::{GroupId, META, Request, Response, Timestamp};
 use live::Live;
 use read_only::ReadOnly;
@@ -223,12 +225,9 @@ impl Args {
             (Target::Empty, Target::Serving(_)) => bail!(empty::HAS_ROWS),
             _ => ensure!(target == before, empty::HAS_CHANGED),
         }
-        let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to())).await;
-        skip.context("cannot move the cluster's timestamps past the backup's")?;
         let is_own = source.plan().is_some_and(|(_, plan)| plan.base.cluster == db.map().cluster);
-        if matches!(scope, Scope::Cluster) && !is_own {
-            Outage::Fail.repeat(|| lose_consumers(db)).await.context("cannot mark the backup's consumers as lost")?;
-        }
+        let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to(), is_own, scope)).await;
+        skip.context("cannot move the cluster's timestamps past the backup's")?;
 
         let (source, rate) = (&*source, crate::bulk::rate(db, self.rate_mib, is_empty));
         let (mut interrupts, again) = (Interrupts::catch()?, self.again(source.open_end(), is_empty));
@@ -391,20 +390,17 @@ impl Args {
     }
 }
 
-async fn skip_past(db: &Client, last: Timestamp) -> Result<()> {
-    if db.timestamp().await? > last {
+/// Neither a timestamp nor a consumer's name from another cluster may pass for one of this cluster's.
+async fn skip_past(db: &Client, last: Timestamp, is_own: bool, scope: Scope<'_>) -> Result<()> {
+    let is_whole = matches!(scope, Scope::Cluster);
+    let request = if !is_own && (is_whole || db.map().has(8)) {
+        Request::Command(leasehold_proto::Command::Restored(New(ForeignBackup { last, is_whole })).into())
+    } else if db.timestamp().await? <= last {
+        Request::SkipPast(last)
+    } else {
         return Ok(());
-    }
-    match db.call_leader(META, Request::SkipPast(last)).await?.response {
-        Response::Done => Ok(()),
-        refusal => bail!(Error::from(refusal)),
-    }
-}
-
-/// A backup has no consumer's place, so none of its cluster's may pass for a new one here.
-async fn lose_consumers(db: &Client) -> Result<()> {
-    let command = leasehold_proto::Command::Restored(leasehold_proto::format::New(()));
-    match db.call_leader(META, Request::Command(command.into())).await?.response {
+    };
+    match db.call_leader(META, request).await?.response {
         Response::Done => Ok(()),
         refusal => bail!(Error::from(refusal)),
     }

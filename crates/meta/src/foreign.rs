@@ -1,0 +1,94 @@
+//! Tells this cluster's timestamps from those of a cluster whose backup it has restored.
+//!
+//! Invariant: after such a restore, the meta group vouches only for timestamps that it has issued since, or still keeps a snapshot at.
+//!
+//! A timestamp names no cluster, and the old one went on after its backup for nobody knows how long. So the oracle leaps to a line
+//! that rises twice as fast as the calendar, as it does in an unsafe recovery. No cluster's timestamps rise that fast, so the leap
+//! passes all that the old cluster has issued, and all of any cluster that was restored from it earlier.
+
+use super::{Effect, FURTHEST_SKIP, Leader, too_high};
+use leasehold_machine::contract::Context;
+use leasehold_proto::format::New;
+use leasehold_proto::restore::ForeignBackup;
+use leasehold_proto::{Response, Timestamp, calendar_term};
+
+/// Elections and skewed clocks may have taken a cluster this much nearer to the line than its backup shows.
+const SLACK_MICROS: u64 = 600_000_000;
+const WEEK_MICROS: u64 = 7 * 86_400_000_000;
+
+/// A backup may be at the line or past it, after another leap or by a wrong clock. It is then passed by a week or more. Whole
+/// weeks above the line keep two restores of one backup in the order of the calendar.
+fn target(backup: Timestamp, unix_micros: u64) -> Timestamp {
+    let line = 2 * calendar_term(unix_micros);
+    let is_below = backup.tick() + SLACK_MICROS <= line;
+    let weeks = if is_below { 0 } else { (backup.tick() + WEEK_MICROS - line).div_ceil(WEEK_MICROS) };
+    Timestamp::from_tick(line + weeks * WEEK_MICROS)
+}
+
+impl Leader {
+    /// Before the restore's first row. The oracle must be issuing.
+    pub(super) fn restore_foreign(&mut self, cx: &Context, backup: ForeignBackup) -> Response {
+        if backup.last > FURTHEST_SKIP {
+            return too_high(backup.last);
+        }
+        let unix_micros = self.read_wall_clock(cx).unwrap_or(0);
+        self.skip_past(cx, target(backup.last, unix_micros));
+        self.own_since = self.oracle.issue(cx.micros).0;
+        self.effects.push(Effect::OwnSince(New(self.own_since)));
+        if backup.is_whole {
+            self.consumers.restored(self.own_since);
+        }
+        Response::Done
+    }
+
+    /// The timeline's latest timestamp is a new one.
+    pub(super) fn vouch_for(&self, at: Timestamp) -> Response {
+        let is_own = (self.own_since..=self.timeline.latest().last_step()).contains(&at);
+        match is_own || self.safe_point.is_pinned(at) {
+            true => Response::Done,
+            false if self.own_since == Timestamp::NONE => self.unless_unreadable(at),
+            false => Response::TooOld,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+    const DAY: u64 = 86_400 * SECOND;
+    /// In 2027.
+    const NOW: u64 = 1_800_000_000 * SECOND;
+
+    fn leap(backup: u64, unix_micros: u64) -> u64 {
+        target(Timestamp::from_tick(backup), unix_micros).tick()
+    }
+
+    #[test]
+    fn it_passes_a_cluster_that_went_on_for_long_after_its_backup() {
+        assert!(leap(DAY, NOW) > 2 * 365 * DAY);
+    }
+
+    #[test]
+    fn it_passes_every_cluster_that_was_restored_earlier_from_the_same_backup_or_is_its_source() {
+        let first = leap(DAY, NOW);
+        for ran in [SECOND, DAY, 400 * DAY] {
+            assert!(leap(DAY, NOW + ran) >= first + 2 * ran);
+            assert!(leap(first, NOW + ran) >= first + 2 * ran);
+        }
+        let second = leap(first, NOW + SECOND);
+        assert!(leap(first, NOW + 3 * SECOND) >= second + 4 * SECOND);
+    }
+
+    #[test]
+    fn with_a_clock_that_is_far_behind_it_still_passes_the_backup_by_a_week() {
+        assert!(leap(900 * DAY, 0) >= 907 * DAY);
+    }
+
+    #[test]
+    fn nightly_restores_of_each_others_backups_stay_on_the_line() {
+        let last = (1..=1_000).fold(0, |last, night| leap(last + DAY, NOW + night * DAY));
+        assert_eq!(last, leap(0, NOW + 1_000 * DAY));
+    }
+}
