@@ -146,6 +146,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             part: 0,
             saved: Bytes::new(),
             secret: Some(1),
+            published: Default::default(),
         }),
         Request::Resume(Resume {
             hold: txn.id,
@@ -164,6 +165,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             writes: 0,
             write_bytes: 0,
             ttl_ms: 1,
+            publish: Default::default(),
         }),
         Request::Question { shard: 0, number: 1, txns: vec![txn.id] },
         Request::Answer(Box::new(CarriedAnswer {

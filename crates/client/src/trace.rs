@@ -110,6 +110,7 @@ impl Trace {
             Op::Rollback => "rollback",
             Op::GiveBack => "give_back",
             Op::Detach { .. } => "detach",
+            Op::FindHold(_) => "find_hold",
             Op::Resume(_) => "resume",
             Op::Settle(_) => "settle",
             Op::Extend { .. } | Op::Restart(_) | Op::Outcome(_) | Op::Raw { .. } => "call",

@@ -340,7 +340,7 @@ impl Transaction {
     pub async fn detach(&mut self, ttl: Duration) -> Result<HoldHandle> {
         self.token().await?;
         let secret = self.resumed.map_or_else(crate::runtime::random, |(_, secret)| secret);
-        let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait) };
+        let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait), publish: Default::default() };
         let result = ask!(self.session, op, Detached);
         let result = self.session.client.name_holder(result).await;
         self.note(result)

@@ -151,8 +151,13 @@ pub enum Op {
     /// Like [`Op::Rollback`], but a resumer leaves its hold as it was detached.
     GiveBack,
     /// Leaves a transaction that has a record to its primary for `ttl`: [`Answer::Detached`]. `secret` must be random.
-    /// `wait` is for written keys that others hold.
-    Detach { ttl: Micros, secret: u128, wait: Micros },
+    /// `wait` is for written and published keys that others hold. A resumer's hold keeps the rows that it has not unlocked.
+    ///
+    /// Others can find a first detach that publishes. Once that may have been accepted, nothing rolls it back unasked, and
+    /// it fails as [`Error::Unknown`] unless it has a verdict.
+    Detach { ttl: Micros, secret: u128, wait: Micros, publish: BTreeMap<Key, Value> },
+    /// The open hold that publishes this key: [`Answer::Found`].
+    FindHold(Key),
     /// As its first operation, makes this the hold's resumer: [`Answer::Done`].
     Resume(HoldHandle),
     /// Keeps any hold for at least `ttl` from now, or until its `max_hold`: [`Answer::Extended`].
@@ -192,10 +197,22 @@ pub enum Answer {
     Group(Option<(usize, Vec<Option<Value>>)>),
     Token(Token),
     Detached(HoldHandle),
+    Found(Option<Box<FoundHold>>),
     /// The time that the hold has left.
     Extended(Micros),
     Outcome(Outcome),
     Reply(Box<Reply>),
+}
+
+/// An open hold, as its latest detach has left it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct FoundHold {
+    /// What it publishes under the key.
+    pub value: Value,
+    /// Zero if only a resumer keeps it.
+    pub left: Micros,
+    /// It works for as long as that detach's own handle does, but is spelled differently.
+    pub handle: HoldHandle,
 }
 
 /// What became of a transaction.

@@ -556,6 +556,8 @@ impl Coordinator {
                 Some(Err(error)) => {
                     let running = entry.running.take().expect("it has just run");
                     let error = running.of_resumer(txn, txn.of_guard(error));
+                    // Giving up a detach may forget that its outcome is unknown.
+                    let error = txn.commit_error().filter(|_| txn.commit_sent()).unwrap_or(error);
                     txn.unknown |= matches!(txn.commit_error(), Some(Error::Unknown { .. }));
                     running.give_up(txn, world);
                     result = Some(Err(error));

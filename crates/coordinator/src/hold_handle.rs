@@ -8,6 +8,8 @@ use std::str::FromStr;
 
 /// Comes before a secret that seals.
 const SEALS: &str = "s";
+/// Comes before the proof of one.
+const PROOF: &str = "p";
 
 /// Prints as one word, and parses back. Whoever has it can commit the transaction, so keep it as a session cookie is kept.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -23,7 +25,7 @@ impl HoldHandle {
     /// The handle that the same hold has after a detach with this secret.
     #[doc(hidden)]
     pub fn with_secret(self, bits: u128) -> HoldHandle {
-        HoldHandle { secret: Secret { bits, ..self.secret }, ..self }
+        HoldHandle { secret: Secret::new(bits, self.secret.seals), ..self }
     }
 
     /// What nodes have of its secret.
@@ -46,7 +48,13 @@ impl HoldHandle {
 /// A checksum comes first. Most verdicts keep no secret, so a damaged handle would otherwise be told that its hold has committed.
 impl fmt::Display for HoldHandle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let seals = if self.secret.seals { SEALS } else { "" };
+        let seals = if self.secret.is_proof {
+            PROOF
+        } else if self.secret.seals {
+            SEALS
+        } else {
+            ""
+        };
         let text = format!("{:016x}-{}-{}{seals}-{:032x}", self.cluster, self.txn, self.primary, self.secret.bits);
         write!(f, "{}_{text}", checksum(&text))
     }
@@ -78,20 +86,24 @@ fn parse(text: &str) -> Option<HoldHandle> {
     let (cluster, rest) = text.split_once('-')?;
     let (rest, secret) = rest.rsplit_once('-').filter(|(_, secret)| secret.len() == 32)?;
     let (rest, seals) = rest.strip_suffix(SEALS).map_or((rest, false), |rest| (rest, true));
+    let bits = u128::from_str_radix(secret, 16).ok()?;
+    let found = rest.strip_suffix(PROOF).filter(|_| !seals);
+    let (rest, secret) = found.map_or((rest, Secret::new(bits, seals)), |rest| (rest, Secret::of_proof(bits)));
     let (txn, primary) = rest.rsplit_once('-')?;
     Some(HoldHandle {
         cluster: u64::from_str_radix(cluster, 16).ok()?,
         txn: TxnId::parse(txn)?,
         primary: primary.parse().ok()?,
-        secret: Secret { bits: u128::from_str_radix(secret, 16).ok()?, seals },
+        secret,
     })
 }
 
 #[test]
 fn a_handle_parses_back_and_a_cut_or_changed_one_does_not() {
-    let (txn, secret) = (TxnId { coordinator: 0xab, number: 7 }, Secret { bits: 0xfeed, seals: false });
+    let (txn, secret) = (TxnId { coordinator: 0xab, number: 7 }, Secret::new(0xfeed, false));
     let handle = HoldHandle { cluster: 9, txn, primary: 3, secret };
-    for handle in [handle, HoldHandle { secret: Secret { seals: true, ..secret }, ..handle }] {
+    for secret in [secret, Secret { seals: true, ..secret }, Secret::of_proof(secret.bits)] {
+        let handle = HoldHandle { secret, ..handle };
         let text = handle.to_string();
         assert_eq!(format!("{text}\n").parse(), Ok(handle));
         assert!((0..text.len()).all(|cut| text[..cut].parse::<HoldHandle>().is_err()));

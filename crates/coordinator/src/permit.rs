@@ -21,7 +21,10 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
         Op::Unlock(keys) | Op::Prelock { keys, strength: _, wait: _ } => permissions.write(keys),
         Op::Take { key, amount: _, wait: _ } => permissions.write([key]),
         Op::Resume(handle) | Op::Extend { handle, ttl: _ } | Op::Restart(handle) => permissions.act(handle.txn, []),
-        Op::Token | Op::Detach { ttl: _, secret: _, wait: _ } => permissions.write([]),
+        Op::Token => permissions.write([]),
+        Op::Detach { publish, ttl: _, secret: _, wait: _ } => permissions.write(publish.keys()),
+        // The hold is judged once it is known.
+        Op::FindHold(key) => permissions.write([key]),
         Op::Outcome(token) => token.txns().try_for_each(|txn| permissions.observe(txn)),
         Op::Settle(token) => token.txns().try_for_each(|txn| permissions.act(txn, [])),
         Op::Raw { request, group: _, layout: _ } => permissions.check(request),

@@ -18,6 +18,8 @@ pub(crate) struct Secret {
     pub bits: u128,
     /// Otherwise its hold was first detached before format 8, and nodes have the bits themselves.
     pub seals: bool,
+    /// The bits are only a node's proof, which opens nothing that was sealed.
+    pub is_proof: bool,
 }
 
 fn nonce(number: [u8; 4]) -> Nonce {
@@ -27,13 +29,27 @@ fn nonce(number: [u8; 4]) -> Nonce {
 }
 
 impl Secret {
+    pub fn new(bits: u128, seals: bool) -> Secret {
+        Secret { bits, seals, is_proof: false }
+    }
+
+    /// For whoever has found the hold. The secret of its next detach seals.
+    pub fn of_proof(bits: u128) -> Secret {
+        Secret { bits, seals: true, is_proof: true }
+    }
+
+    /// Whether its bits are more than the nodes have.
+    pub fn opens(self) -> bool {
+        self.seals && !self.is_proof
+    }
+
     fn root(self) -> Prk {
         Salt::new(HKDF_SHA256, b"leasehold hold").extract(&self.bits.to_be_bytes())
     }
 
     /// By which a node knows the handle.
     pub fn proof(self) -> u128 {
-        if !self.seals {
+        if !self.opens() {
             return self.bits;
         }
         let mut hash = [0; 32];
@@ -61,7 +77,7 @@ impl Secret {
 
 #[test]
 fn only_the_secret_itself_opens_what_it_has_sealed() {
-    let secret = Secret { bits: 7, seals: true };
+    let secret = Secret::new(7, true);
     let sealed = secret.seal(1, b"passport".into());
     assert_eq!((secret.open(&sealed).unwrap(), sealed.len()), (b"passport".into(), 8 + SEAL_BYTES));
     assert_eq!(Secret { bits: secret.proof(), ..secret }.open(&sealed), None);
@@ -72,7 +88,7 @@ fn only_the_secret_itself_opens_what_it_has_sealed() {
 /// Holds outlast an upgrade. These values are from another library.
 #[test]
 fn what_is_derived_never_changes() {
-    let secret = Secret { bits: 7, seals: true };
+    let secret = Secret::new(7, true);
     assert_eq!(secret.proof(), 0x7460499c18dd073121ee0da1f782a380);
     let sealed = String::from_iter(secret.seal(1, b"seat".into()).iter().map(|byte| format!("{byte:02x}")));
     assert_eq!(sealed, "52f6b45289296c018250a37a0bd37b9de617a52c00000001");

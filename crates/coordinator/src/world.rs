@@ -3,8 +3,8 @@
 use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
 use crate::router::Router;
-use crate::{Config, MS, Micros, Options};
-use leasehold_proto::{GroupId, Timestamp, TxnId};
+use crate::{Config, Error, MS, Micros, Options};
+use leasehold_proto::{Format, GroupId, Timestamp, TxnId, format};
 
 pub(crate) struct World {
     pub config: Config,
@@ -28,6 +28,11 @@ impl World {
 
     pub fn shard_of(&self, key: &[u8]) -> GroupId {
         self.router.map.shard_of(key)
+    }
+
+    pub fn require_format(&self, needed: Format) -> Result<(), Error> {
+        let map = &self.router.map;
+        if map.has(needed) { Ok(()) } else { format::require(needed, map.format).map_err(Error::Invalid) }
     }
 
     /// A snapshot is pinned once it has used up a quarter of the history window.

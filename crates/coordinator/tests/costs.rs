@@ -155,7 +155,7 @@ fn a_client_full_of_locked_values_has_room_again_once_a_transaction_ends() {
 
 #[test]
 fn a_transaction_that_has_ended_takes_no_room_although_it_is_not_dropped() {
-    let detach = Op::Detach { ttl: SECOND, secret: 1, wait: 0 };
+    let detach = Op::Detach { ttl: SECOND, secret: 1, wait: 0, publish: Default::default() };
     for (end, is_cancelled) in
         [(Op::Commit { wait: 0 }, false), (Op::Commit { wait: 0 }, true), (Op::Rollback, false), (detach, false)]
     {

@@ -161,6 +161,9 @@ pub enum Request {
     Restores(format::New<8, Option<Box<crate::restore::Restores>>>),
     /// To a shard: [`Response::Lost`]. Given its present loss, it notes for good that a restore of that has begun.
     Lost(format::New<8, Option<crate::Loss>>),
+    /// To the key's shard: [`Response::Publisher`].
+    Publisher(format::New<8, Key>),
+    FindHold(format::New<8, Box<FindHold>>),
     /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
     #[cfg(feature = "next-format")]
     Mark(format::New<{ format::NEXT }, u64>),
@@ -187,7 +190,7 @@ impl Request {
             Release(_) | Prewrite(_) | Commit(_) | Resolve { .. } | Prepare(_) | Replay(_) | Lost(_) => true,
             Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Locks { .. } | Held { .. } => true,
             // Its answer must not be taken for a child's too.
-            Undated(_) => true,
+            Undated(_) | Publisher(_) => true,
             _ => false,
         }
     }
@@ -510,6 +513,10 @@ pub enum Response {
     OtherOwner(format::New<8, String>),
     Restores(format::New<8, Box<crate::restore::Restores>>),
     Lost(format::New<8, crate::restore::Lost>),
+    /// The only hold that may be publishing the key. It may have ended, or have yet to be detached.
+    Publisher(format::New<8, Option<Txn>>),
+    /// `None` if the hold has ended, or does not publish the key.
+    Found(format::New<8, Option<Box<Basket>>>),
 }
 
 impl Notice {

@@ -25,6 +25,10 @@ pub fn overflow(key: &[u8]) -> String {
     format!("\"{}\" could overflow a 64-bit integer", key.escape_ascii())
 }
 
+pub fn published(key: &[u8]) -> String {
+    format!("\"{}\" cannot be a counter and be published by a hold at once", key.escape_ascii())
+}
+
 pub fn too_many() -> String {
     format!("a transaction may add to or take from at most {MAX_COUNTERS} keys")
 }

@@ -3,7 +3,8 @@
 //! A detached transaction is a *hold*. It never acts again. Each *resumer* is a transaction of its own at the same primary,
 //! which may use the hold's locks, and whose commit is the hold's too.
 
-use crate::{Bytes, Key, LeaseTime, Mutation, Timestamp, Txn, TxnId};
+use crate::format::Since;
+use crate::{Bytes, Key, LeaseTime, Mutation, Timestamp, Txn, TxnId, Value};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -46,6 +47,22 @@ pub struct Prepare {
     pub writes: u32,
     pub write_bytes: u32,
     pub ttl_ms: u32,
+    pub publish: Since<8, Option<Box<Publish>>>,
+}
+
+/// Rows that a shard is to show for as long as the hold has their keys. A first detach is answered once they are written.
+/// A resumer's are written after its verdict. [`crate::Response::Unexpected`] if a key has a committed row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Publish {
+    /// The request counts as a read of the keys at this timestamp.
+    pub start_ts: Timestamp,
+    pub rows: Vec<(Key, Value)>,
+}
+
+impl Prepare {
+    pub fn published(&self) -> &[(Key, Value)] {
+        self.publish.0.as_ref().map_or(&[], |publish| &publish.rows)
+    }
 }
 
 /// To the primary: keeps a part of the coordinator's state in the record, and with the last part stops taking
@@ -66,6 +83,27 @@ pub struct Detach {
     pub saved: Bytes,
     /// With the last part: what a resumer must show. From format 8 on it is a hash of its handle's secret.
     pub secret: Option<u128>,
+    /// With the last part: all the rows that the hold publishes.
+    pub published: Since<8, Vec<(Key, Value)>>,
+}
+
+/// To the primary of a key's [publisher](crate::Request::Publisher): [`crate::Response::Found`], once a first detach has
+/// ended, or [`crate::Response::BeyondPrefixes`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FindHold {
+    pub hold: TxnId,
+    pub key: Key,
+    /// As in [`ExtendHold::prefixes`].
+    pub prefixes: Vec<Key>,
+}
+
+/// All of one detach, which is the hold's latest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Basket {
+    pub value: Value,
+    pub left_ms: u64,
+    /// As in [`Detach::secret`].
+    pub secret: u128,
 }
 
 /// To the primary: keeps the hold for at least so long, whether or not it is resumed. [`crate::Response::Extended`], or as
@@ -80,7 +118,7 @@ pub struct ExtendHold {
     /// The application's. A node puts those of its caller's certificate in their place, if that has any.
     pub prefixes: Vec<Key>,
     /// It starts the last detach's ttl again, in place of `ttl_ms`. So a later detach may still bring the end nearer.
-    pub restarts: crate::format::Since<8, bool>,
+    pub restarts: Since<8, bool>,
 }
 
 /// Tells the repeat of a resume or of some work, through any coordinator, from a rival.
@@ -120,4 +158,6 @@ pub struct Resumed {
     pub start_ts: Timestamp,
     pub saved: Bytes,
     pub is_last: bool,
+    /// As in [`Detach::published`].
+    pub published: Since<8, Vec<(Key, Value)>>,
 }

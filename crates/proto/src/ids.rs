@@ -94,9 +94,14 @@ impl fmt::Display for TxnId {
 }
 
 impl TxnId {
-    /// Of the commit by which a shard deletes the rows whose ttl is up.
+    /// Of a shard's own commit, which deletes the rows whose ttl is up, or writes and deletes published ones.
     pub fn of_expiry(shard: GroupId, at: Timestamp) -> TxnId {
         TxnId { coordinator: 0xeeee_eeee << 32 | u64::from(shard), number: at.0 }
+    }
+
+    /// Whether it is that of a shard's own commit at `at`.
+    pub fn is_of_expiry(self, at: Timestamp) -> bool {
+        self == TxnId::of_expiry(self.coordinator as GroupId, at)
     }
 
     /// Reads what it prints as.

@@ -20,6 +20,9 @@ pub const MAX_READ_SET_BYTES: usize = 4 << 20;
 pub const MAX_CLIENT_READ_SET_BYTES: usize = 256 << 20;
 /// A detached transaction's writes, with the rows that it has locked and read.
 pub const MAX_DETACHED_BYTES: usize = 128 << 20;
+/// The rows that one hold publishes, and the size of their keys and values.
+pub const MAX_PUBLISHED_ROWS: usize = 1_024;
+pub const MAX_PUBLISHED_BYTES: usize = 256 << 10;
 /// Only so many of a transaction's locks on a shard are implicit prepares, and a commit carries only so many bytes for them.
 pub const MAX_IMPLICIT_PREPARES: usize = 256;
 pub const MAX_CARRIED_BYTES: usize = 256 << 10;

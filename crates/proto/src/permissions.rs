@@ -143,9 +143,13 @@ impl Permissions {
                 let terms = unlock.map(|Unlock { terms, start_ts: _ }| terms).unwrap_or_default();
                 self.act_on(txn, &terms, keys.iter().chain(shares.iter().map(|(key, _)| key)))
             }
-            Request::Prewrite(Prewrite { txn, terms, writes, start_ts: _ })
-            | Request::Prepare(Prepare { txn, terms, rows: writes, writes: _, write_bytes: _, ttl_ms: _ }) => {
+            Request::Prewrite(Prewrite { txn, terms, writes, start_ts: _ }) => {
                 self.act_on(txn, terms, writes.iter().map(|write| &write.key))
+            }
+            Request::Prepare(prepare) => {
+                let Prepare { txn, terms, rows, publish: _, writes: _, write_bytes: _, ttl_ms: _ } = prepare;
+                let published = prepare.published().iter().map(|(key, _)| key);
+                self.act_on(txn, terms, rows.iter().map(|row| &row.key).chain(published))
             }
             Request::Commit(Commit { packed: Some(_), .. }) => Err(Forbidden("may not load rows in bulk".to_owned())),
             Request::Commit(Commit {
@@ -179,7 +183,11 @@ impl Permissions {
                 part: _,
                 saved: _,
                 secret: _,
-            }) => self.act(txn.id, []),
+                published,
+            }) => self.act(txn.id, published.0.iter().map(|(key, _)| key)),
+            // Whoever finds a hold can commit it.
+            Request::Publisher(key) => self.write([&key.0]),
+            Request::FindHold(find) => self.act(find.0.hold, [&find.0.key]),
             Request::Resume(Resume {
                 hold,
                 txn,
@@ -231,6 +239,7 @@ impl Permissions {
             Request::Snapshot(owner, _) if self.is_limited() => *owner = self.owner(),
             Request::Resume(resume) => resume.prefixes.clone_from(&self.prefixes),
             Request::ExtendHold(extend) if !self.prefixes.is_empty() => extend.prefixes.clone_from(&self.prefixes),
+            Request::FindHold(find) if !self.prefixes.is_empty() => find.0.prefixes.clone_from(&self.prefixes),
             Request::Subscribe(subscriber, _) if self.is_limited() => subscriber.owner = self.owner(),
             _ => {}
         }
@@ -272,6 +281,8 @@ impl Permissions {
             | Response::Free(_)
             | Response::Queued { holder: None, .. }
             | Response::Resumed(_)
+            | Response::Publisher(_)
+            | Response::Found(_)
             | Response::NotDetached
             | Response::Replaced
             | Response::Extended { .. }

@@ -13,6 +13,7 @@
 use super::errands::Errands;
 use super::status::REPEAT_MS;
 use super::waits::parked::Parked;
+use super::waits::queues::WaitQueues;
 use leasehold_machine::contract::Context;
 use leasehold_machine::timing::{FAILOVER, MS, TICK};
 use leasehold_proto::{GroupId, Ticket, limits::KEEP_RECENT_MS};
@@ -89,9 +90,10 @@ impl Oracle {
     }
 
     /// Once a round, while a ticket is overdue and somebody waits for it.
-    pub fn ask_through_callers(&mut self, cx: &Context, parked: &Parked, errands: &mut Errands) {
+    pub fn ask_through_callers(&mut self, cx: &Context, parked: &Parked, queues: &WaitQueues, errands: &mut Errands) {
         let is_overdue = |&(_, asked): &(u64, u64)| self.is_cut_off || cx.micros >= asked + UNANSWERED_MICROS;
-        let (is_due, waiting) = (cx.micros >= self.next_round, || parked.in_need_of_timestamp());
+        let (is_due, waiting) =
+            (cx.micros >= self.next_round, || parked.in_need_of_timestamp().chain(queues.deferred()));
         if is_due && self.asked.front().is_some_and(is_overdue) && waiting().next().is_some() {
             self.next_round = cx.micros + REPEAT_MS * MS;
             errands.ask_oracle(cx.now, waiting());

@@ -166,7 +166,10 @@ fn value_bytes(response: &Response) -> usize {
         Response::Errand(errand) if let Request::Answer(answer) = &*errand.request => {
             answer.values().map(Mutation::bytes).sum()
         }
-        Response::Resumed(resumed) => resumed.saved.len(),
+        Response::Resumed(resumed) => {
+            resumed.saved.len() + resumed.published.0.iter().map(|(_, value)| value.len()).sum::<usize>()
+        }
+        Response::Found(found) => found.0.as_ref().map_or(0, |basket| basket.value.len()),
         _ => 0,
     }
 }

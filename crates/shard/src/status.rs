@@ -17,6 +17,8 @@
 //!
 //! A hold may be here for a day, among a million others. Its primary says when it ends, so any further question only makes up
 //! for a lost verdict, and whoever wants its rows has that asked at once. Those questions [share a budget](HOLD_MS).
+//! Nobody need want the rows of one that [publishes](Publishing), so it is asked about as often as the budget allows, down to a
+//! handoff's pace. The last question, a second before its end, is outside the budget for every hold.
 //!
 //! Two shards can be cut apart while each keeps a majority. So if a question goes unanswered, the shard's callers
 //! [relay it](super::errands) too, first of all those that wait for the guest's rows or its promise.
@@ -67,6 +69,24 @@ const BROUGHT_MS: u64 = 1_500;
 
 const NEVER: LeaseTime = LeaseTime::MAX;
 
+/// Whether rows on this shard follow a guest's verdict.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Publishing {
+    No,
+    Hold,
+    /// A resumer that is detaching, whose verdict is as wanted as a rival's.
+    Change,
+}
+
+impl Publishing {
+    pub fn of(state: &State, holder: &TxnState) -> Publishing {
+        match state.published_with(holder).next() {
+            None => Publishing::No,
+            Some(_) => state.holds.hold_of(holder.txn.id).map_or(Publishing::Hold, |_| Publishing::Change),
+        }
+    }
+}
+
 struct Guest {
     txn: Txn,
     /// The end of its first lease has been taken into account.
@@ -75,6 +95,7 @@ struct Guest {
     ttl_ms: Option<u32>,
     /// When this leader learnt of that.
     prepared_at: LeaseTime,
+    publishes: bool,
     is_wanted: bool,
     /// When it was last found in somebody's way.
     wanted_at: LeaseTime,
@@ -117,6 +138,7 @@ impl Guest {
             is_watched: false,
             ttl_ms: None,
             prepared_at: 0,
+            publishes: false,
             is_wanted: false,
             wanted_at: 0,
             wanted_by: None,
@@ -136,9 +158,10 @@ impl Guest {
     /// One that has outlived its ttl has been extended, and in a crowd it is then believed for as long again.
     fn trust_ms(&self, now: LeaseTime, guests: usize) -> u64 {
         let age = now.saturating_sub(self.prepared_at);
+        let shortest = if self.publishes { 4 * REPEAT_MS } else { 2 * SLOW_MS };
         match (self.ttl_ms.map(u64::from), self.is_wanted) {
             (Some(ttl_ms), true) => ttl_ms.min(4 * REPEAT_MS),
-            (Some(ttl_ms), false) => ttl_ms.min(2 * SLOW_MS).max(round_ms(guests).min(ttl_ms.max(age))),
+            (Some(ttl_ms), false) => ttl_ms.min(shortest).max(round_ms(guests).min(ttl_ms.max(age))),
             (None, true) => SLOW_MS,
             (None, false) => NEVER,
         }
@@ -218,6 +241,8 @@ pub struct Questions {
     entered: BTreeMap<LeaseTime, Vec<TxnId>>,
     /// Finds the guests of earlier terms.
     inherited: Sweep,
+    /// Those of them that publish wait only for each other.
+    inherited_publishers: u64,
     /// Counters that have refused somebody since the last tick, and whom last.
     short: BTreeMap<Key, Option<Caller>>,
     pub errands: Errands,
@@ -300,9 +325,18 @@ impl Questions {
     }
 
     /// It is being detached for so long. Nobody will name it any more, so its primary is asked soon.
-    pub fn prepared(&mut self, now: LeaseTime, txn: Txn, ttl_ms: u32) {
-        self.edit(now, txn, |guest| (guest.ttl_ms, guest.prepared_at) = (Some(ttl_ms), now));
+    pub fn prepared(&mut self, now: LeaseTime, txn: Txn, ttl_ms: u32, publishing: Publishing) {
+        self.note_prepared(now, txn, ttl_ms, publishing);
         self.may_end(now, txn, Some(now + u64::from(ttl_ms.min(1_000))));
+    }
+
+    fn note_prepared(&mut self, now: LeaseTime, txn: Txn, ttl_ms: u32, publishing: Publishing) {
+        self.edit(now, txn, |guest| {
+            (guest.ttl_ms, guest.prepared_at, guest.publishes) = (Some(ttl_ms), now, publishing != Publishing::No);
+        });
+        if publishing == Publishing::Change {
+            self.wanted(now, txn, None);
+        }
     }
 
     /// Its coordinator has named it. `from` says from when a lease of that length counts. Returns whether it is a guest.
@@ -446,14 +480,16 @@ impl Questions {
         self.watch_those_that_stay(now, &graph.state.table);
         let mut inherited = Vec::new();
         self.inherited.step(graph.state.table.txns(), |it| {
-            inherited.extend(it.state.awaits_verdict().then_some((it.state.txn, it.state.since, it.state.prepared)))
+            let guest = it.state.awaits_verdict().then_some(&*it.state);
+            inherited.extend(guest.map(|it| (it.txn, it.since, it.prepared, Publishing::of(graph.state, it))))
         });
-        for (txn, since, prepared) in inherited {
+        for (txn, since, prepared, publishing) in inherited {
             if let Some(Prepared { ttl_ms, .. }) = prepared {
-                let turn = now + self.guests.len() as u64 / INHERITED_HOLDS_PER_MS;
-                self.edit(now, txn, |guest| {
-                    (guest.ttl_ms, guest.prepared_at, guest.ask_at) = (Some(ttl_ms), now, guest.ask_at.min(turn));
-                });
+                self.inherited_publishers += u64::from(publishing != Publishing::No);
+                let ahead =
+                    if publishing == Publishing::No { self.guests.len() as u64 } else { self.inherited_publishers };
+                self.note_prepared(now, txn, ttl_ms, publishing);
+                self.edit(now, txn, |guest| guest.ask_at = guest.ask_at.min(now + ahead / INHERITED_HOLDS_PER_MS));
                 continue;
             }
             // The log does not say which may end early.

@@ -183,11 +183,26 @@ impl Acquire {
     }
 
     /// Locks written keys, in key order, for a detach or for a commit that met a holder.
-    pub fn for_commit(txn: &Transaction, world: &World, mut keys: Vec<Key>, wait: Micros, pinned: bool) -> Acquire {
+    pub fn for_commit(txn: &Transaction, world: &World, keys: Vec<Key>, wait: Micros, pinned: bool) -> Acquire {
+        Acquire::for_writes(txn, world, keys, wait, pinned, |_| false)
+    }
+
+    /// The same, with some keys that are to have no row. The guard of a blind write comes first.
+    pub fn for_writes(
+        txn: &Transaction,
+        world: &World,
+        mut keys: Vec<Key>,
+        wait: Micros,
+        pinned: bool,
+        is_absent: impl Fn(&Key) -> bool,
+    ) -> Acquire {
         keys.sort();
         // A commit may have prewritten the delta already.
         let share = |delta| if txn.phase == Phase::Ending { Expect::Share(0) } else { Expect::Adding(delta) };
-        let expect = |key: &Key| txn.delta(key).map_or_else(|| txn.guard(key), share);
+        let expect = |key: &Key| match txn.delta(key).map_or_else(|| txn.guard(key), share) {
+            Expect::Any if is_absent(key) => Expect::Absent,
+            expect => expect,
+        };
         let keys = keys.iter().map(|key| (key.clone(), expect(key))).collect();
         // A commit that has prewritten anything holds rows too, or it would have locked all its keys first.
         let plan = InOrder::new(world, keys, wait, txn.holds_any());

@@ -76,6 +76,7 @@ fn shards_to_enter(op: &Op, txn: &Transaction, World { router, .. }: &World) -> 
         | Op::GiveBack
         | Op::Detach { .. }
         | Op::Resume(_)
+        | Op::FindHold(_)
         | Op::Extend { .. }
         | Op::Restart(_)
         | Op::Outcome(_)

@@ -12,6 +12,9 @@
 //!
 //! A resumer is a transaction of its own. Rolling that back, as any failure or drop does, leaves the hold as it was.
 //! If it detaches, each shard gives the hold what it has prepared there, on hearing that verdict.
+//!
+//! A first detach that [publishes](crate::txn::published) can be found, and paid for, without its handle. So its last part
+//! counts as a commit request does: from then on only the primary's verdict ends it, and this coordinator asks for none.
 
 use super::acquire::Acquire;
 use super::extend::{Extending, MOST_LOST_MS};
@@ -20,7 +23,7 @@ use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
 use crate::heartbeats;
 use crate::router::{Owner, Reading, Target};
 use crate::secret::Secret;
-use crate::txn::{Phase, Transaction, hold_until};
+use crate::txn::{Identity, Phase, Transaction, hold_until, published};
 use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::*;
@@ -44,6 +47,8 @@ enum Stage {
 pub(crate) struct Detaching {
     ttl_ms: u32,
     secret: Secret,
+    /// The new and changed rows.
+    publish: published::Rows,
     stage: Stage,
     /// A shard has split before it had answered. What is saved then names another shard too.
     pub must_prepare_again: bool,
@@ -63,6 +68,7 @@ impl Detaching {
         ttl: Micros,
         secret: u128,
         wait: Micros,
+        publish: published::Rows,
     ) -> Result<Self, Error> {
         let ttl_ms = ttl_ms(ttl)?;
         if txn.options.serializable {
@@ -74,19 +80,25 @@ impl Detaching {
         }
         // A resumer's next handle has been told beforehand, and is of the same kind as its last.
         let seals = txn.identity().resumes.as_ref().map_or(world.router.map.has(8), |resumed| resumed.seals);
-        let secret = Secret { bits: secret, seals };
-        let unlocked = txn.writes.keys().filter(|key| !txn.held.contains_key(*key));
+        let secret = Secret::new(secret, seals);
+        txn.check_published(world, &publish)?;
+        let unwritten = publish.keys().filter(|key| !txn.writes.contains_key(*key));
+        let unlocked = txn.writes.keys().chain(unwritten.clone()).filter(|key| !txn.held.contains_key(*key));
         let is_taken = |key, delta: i64| delta < 0 && txn.reserved(key) == Some(delta.unsigned_abs());
         let unreserved = txn.deltas().filter(|&(key, delta)| !is_taken(key, delta)).map(|(key, _)| key);
         let keys: Vec<Key> = unlocked.chain(unreserved).cloned().collect();
-        let once_locked = txn.saved_bytes(seals) + keys.iter().map(|key| key.len() + SAVED_LOCK_BYTES).sum::<usize>();
+        let once_locked = txn.saved_bytes(seals)
+            + keys.iter().chain(unwritten).map(|key| key.len() + SAVED_LOCK_BYTES).sum::<usize>();
         within("a detached transaction", once_locked, MAX_DETACHED_BYTES)?;
-        txn.release_prelocks(world, |txn, key| !txn.writes.contains_key(key));
-        let stage = Stage::Locking(Acquire::for_commit(txn, world, keys, wait, txn.pinned).into());
+        txn.release_prelocks(world, |txn, key| !txn.writes.contains_key(key) && !publish.contains_key(key));
+        let stage = Stage::Locking(
+            Acquire::for_writes(txn, world, keys, wait, txn.pinned, |key| publish.contains_key(key)).into(),
+        );
         let (saved, must_prepare_again) = (Bytes::new(), false);
         Ok(Detaching {
             ttl_ms,
             secret,
+            publish,
             stage,
             must_prepare_again,
             saved,
@@ -158,6 +170,7 @@ impl Detaching {
             Stage::Preparing if !self.must_prepare_again => (0, None),
             Stage::Restarting(_) => unreachable!("it has advanced above"),
             Stage::Locking(_) | Stage::Locked | Stage::Preparing => {
+                txn.publish(&self.publish);
                 self.saved = txn.save(self.secret);
                 self.prepare(txn, world);
                 return Ok(progress);
@@ -168,6 +181,12 @@ impl Detaching {
         }
         let seq = seq.unwrap_or_else(|| txn.identity().next_seq());
         (self.stage, self.reading) = (Stage::Saving(part, Some(seq)), world.router.reading(id.primary).clock);
+        let is_last = part + 1 == all_parts;
+        let published = txn.published.iter().filter(|_| is_last).map(|(key, value)| (key.clone(), value.clone()));
+        let published = Vec::from_iter(published);
+        if !published.is_empty() && txn.turn().is_none() {
+            txn.identity().commit_sent = true;
+        }
         let detach = Detach {
             txn: id,
             seq,
@@ -176,7 +195,8 @@ impl Detaching {
             start_ts: txn.start_ts,
             part: part as u32,
             saved: self.saved.slice(part * CHUNK_BYTES..self.saved.len().min((part + 1) * CHUNK_BYTES)),
-            secret: (part + 1 == all_parts).then(|| self.secret.proof()),
+            secret: is_last.then(|| self.secret.proof()),
+            published: format::Since(published),
         };
         txn.call(world, Target::Leader(id.primary), Request::Detach(detach));
         Ok(progress)
@@ -191,11 +211,15 @@ impl Detaching {
         let rows = held.map(|key| row(key, None)).chain(txn.deltas().map(|(key, delta)| row(key, Some(delta))));
         let rows = BTreeMap::from_iter(by_shard(world, rows, |row| &row.key));
         let writes = BTreeMap::from_iter(prewrite::writes(txn, world));
+        let published = self.publish.iter().map(|(key, value)| (key.clone(), value.clone()));
+        let mut published = BTreeMap::from_iter(by_shard(world, published, |(key, _)| key));
         for shard in txn.identity().all_secondaries().into_iter().chain([id.primary]) {
             let [rows, writes] = [&rows, &writes].map(|all| all.get(&shard).map_or(&[][..], Vec::as_slice));
             let (writes, write_bytes) = (writes.len() as u32, writes.iter().map(Mutation::bytes).sum::<usize>() as u32);
             for rows in chunk::all(rows).chain(rows.is_empty().then_some(rows)) {
-                let prepare = Prepare { txn: id, terms, rows: rows.into(), writes, write_bytes, ttl_ms: self.ttl_ms };
+                let publish = published.remove(&shard).map(|rows| Publish { start_ts: txn.start_ts, rows }.into());
+                let (rows, ttl_ms, publish) = (rows.into(), self.ttl_ms, format::Since(publish));
+                let prepare = Prepare { txn: id, terms, rows, writes, write_bytes, ttl_ms, publish };
                 txn.call_shard(world, shard, Request::Prepare(prepare));
             }
         }
@@ -224,10 +248,16 @@ impl Detaching {
     fn let_go(&self, txn: &mut Transaction, world: &mut World) -> Progress<HoldHandle> {
         let handle = self.handle(txn, world);
         txn.let_go(world);
-        // A resumer's application has been told the handle beforehand.
-        txn.unheard.detached = txn.identity.take().filter(|identity| identity.resumes.is_none()).map(Box::new);
+        // A resumer's application has been told the handle beforehand, and a hold that publishes can be found.
+        let is_only_handle = |identity: &Identity| identity.resumes.is_none() && !identity.commit_sent;
+        txn.unheard.detached = txn.identity.take().filter(is_only_handle).map(Box::new);
         txn.phase = Phase::Detached;
         Progress::Done(handle)
+    }
+
+    fn leave(&self, txn: &mut Transaction, world: &mut World) {
+        txn.close_calls(world);
+        self.let_go(txn, world);
     }
 
     /// Once shards may have prepared it, the transaction cannot go on.
@@ -235,10 +265,8 @@ impl Detaching {
         match self.stage {
             Stage::Locking(acquire) => acquire.undo(txn, world),
             Stage::Locked => {}
-            Stage::Restarting(_) if txn.turn().is_some() => {
-                txn.close_calls(world);
-                self.let_go(txn, world);
-            }
+            Stage::Restarting(_) if txn.turn().is_some() => self.leave(txn, world),
+            _ if txn.commit_sent() && txn.verdict().is_none() => self.leave(txn, world),
             Stage::Preparing | Stage::Saving(..) | Stage::Restarting(_) => txn.abort(world),
         }
     }
@@ -292,7 +320,7 @@ impl Resuming {
         match reply.response {
             _ if std::mem::take(&mut self.starts_over) => (self.id, self.sent) = (world.next_txn(&txn.options), None),
             response if let Some(queued) = &mut self.queued => queued.reply(response),
-            Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, start_ts, saved, is_last }) => {
+            Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, start_ts, saved, is_last, published }) => {
                 if let (None, Some((sent_at, reading))) = (&txn.identity, self.sent) {
                     if heartbeats::clock_has_jumped(
                         lease_ms,
@@ -311,7 +339,7 @@ impl Resuming {
                 if self.queued.is_some() {
                     return;
                 }
-                self.start_ts = start_ts;
+                (self.start_ts, txn.published) = (start_ts, published.0.into_iter().collect());
                 self.saved.extend_from_slice(&saved);
                 (self.parts, self.is_whole, self.give_up_at) = (self.parts + 1, is_last, world.give_up_at());
             }

@@ -10,6 +10,7 @@ mod ask;
 mod commit;
 mod detach;
 mod extend;
+mod find_hold;
 mod first;
 mod in_order;
 mod locate;
@@ -33,6 +34,7 @@ use ask::Ask;
 use commit::Committing;
 use detach::{Detaching, Resuming};
 use extend::Extending;
+use find_hold::Finding;
 use leasehold_proto::*;
 use locate::Locating;
 use read::Read;
@@ -136,6 +138,7 @@ pub(crate) enum Running {
     Stamp(Box<Stamping>),
     Locate(Box<Locating>),
     Extend(Box<Extending>),
+    Find(Box<Finding>),
 }
 
 impl Running {
@@ -191,7 +194,10 @@ impl Running {
             }
             Op::Token => Running::Token(Acquire::open(txn, world)),
             Op::Commit { wait } => Running::Commit(Committing::new(txn, world, wait)),
-            Op::Detach { ttl, secret, wait } => Running::Detach(Detaching::new(txn, world, ttl, secret, wait)?.into()),
+            Op::Detach { ttl, secret, wait, publish } => {
+                Running::Detach(Detaching::new(txn, world, ttl, secret, wait, publish)?.into())
+            }
+            Op::FindHold(key) => Running::Find(Finding::new(world, key)?.into()),
             Op::Resume(handle) => Running::Resume(Resuming::new(txn, world, handle)?.into()),
             Op::Extend { handle, ttl } => Running::Extend(Extending::new(world, handle, ttl)?.into()),
             Op::Restart(handle) => Running::Extend(Extending::restarting(world, handle)?.into()),
@@ -208,9 +214,11 @@ impl Running {
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, mut reply: Reply) {
-        // It is about another transaction.
-        if let Running::Extend(extend) = self {
-            return extend.reply(reply.response);
+        // These are about another transaction.
+        match self {
+            Running::Extend(extend) => return extend.reply(reply.response),
+            Running::Find(find) => return find.reply(reply.response),
+            _ => {}
         }
         if !matches!(self, Running::Ask(_))
             && let Some(identity) = txn.identity.as_ref().filter(|it| it.opened)
@@ -249,7 +257,7 @@ impl Running {
             Running::Scan(merge) => merge.reply(txn, world, reply),
             Running::Lock(..) | Running::Skip(_) | Running::First(_) | Running::Take(..) | Running::Token(_) => {}
             Running::Unlock(unlock) => unlock.reply(txn, world, reply),
-            Running::Extend(_) | Running::Prelock(_) => {}
+            Running::Extend(_) | Running::Find(_) | Running::Prelock(_) => {}
             Running::Commit(commit) => commit.reply(txn, world, reply),
             Running::Detach(detach) => detach.reply(world, reply.response),
             Running::Resume(resume) => resume.reply(txn, world, reply),
@@ -276,6 +284,8 @@ impl Running {
             Running::Commit(_) | Running::Resume(_) | Running::Stamp(_) | Running::Extend(_) | Running::Locate(_) => {}
             Running::Ask(_) | Running::Lock(..) | Running::Skip(_) | Running::First(_) => {}
             Running::Prelock(_) | Running::Take(..) | Running::Token(_) => {}
+            // It asks again when it has no call.
+            Running::Find(_) => {}
         }
     }
 
@@ -291,7 +301,7 @@ impl Running {
             Running::Commit(commit) => commit.locking(),
             Running::Detach(detach) => detach.locking(),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Resume(_) | Running::Stamp(_) => None,
-            Running::Unlock(_) | Running::Extend(_) | Running::Locate(_) => None,
+            Running::Unlock(_) | Running::Extend(_) | Running::Find(_) | Running::Locate(_) => None,
         }
     }
 
@@ -328,6 +338,7 @@ impl Running {
             Running::Detach(detach) => detach.advance(txn, world)?.map(Answer::Detached),
             Running::Resume(resume) => resume.advance(txn, world)?.map(|()| Answer::Done),
             Running::Extend(extend) => extend.advance(txn, world)?.map(Answer::Extended),
+            Running::Find(find) => find.advance(txn, world)?.map(Answer::Found),
             Running::Locate(locate) => match locate.advance(txn, world)? {
                 Progress::Done(op) => {
                     *self = Running::start_now(op, txn, world)?;
@@ -364,7 +375,7 @@ impl Running {
             Running::Resume(resume) => resume.undo(txn, world),
             Running::Ask(ask) if ask.is_rollback() => txn.abort(world),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Stamp(_) | Running::Unlock(_) => {}
-            Running::Extend(_) | Running::Locate(_) => {}
+            Running::Extend(_) | Running::Find(_) | Running::Locate(_) => {}
         }
         txn.shrink_if_ended(world);
     }

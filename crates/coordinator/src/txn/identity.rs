@@ -38,6 +38,7 @@ pub(crate) struct Identity {
     pub carried: Vec<(GroupId, Vec<Mutation>)>,
     /// Unacknowledged releases. Nothing else is sent to their shards meanwhile.
     pub releases: Vec<(u64, GroupId)>,
+    /// Or a detach that others can find, and commit.
     pub commit_sent: bool,
     pub verdict: Option<Verdict>,
     /// Its lease counts from here, for as long as it is not being renewed.

@@ -6,6 +6,7 @@ mod identity;
 mod implicit_prepares;
 mod packed;
 mod prelocks;
+pub(crate) mod published;
 mod read_set;
 mod replan;
 mod saved;
@@ -18,8 +19,7 @@ use crate::world::World;
 use crate::*;
 use counters::Counter;
 use footprint::Footprint;
-use identity::Identity;
-pub(crate) use identity::hold_until;
+pub(crate) use identity::{Identity, hold_until};
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use prelocks::Prelocks;
@@ -84,6 +84,7 @@ pub(crate) struct Transaction {
     /// Keys that are written and not held.
     unheld_writes: usize,
     pub counters: BTreeMap<Key, Counter>,
+    pub published: published::Rows,
     pub unheard: Unheard,
     pub met_holder: bool,
     /// In its commit's locks, so that a shard which lacks rows grants them.
@@ -137,6 +138,7 @@ impl Transaction {
             write_bytes: 0,
             unheld_writes: 0,
             counters: BTreeMap::new(),
+            published: BTreeMap::new(),
             unheard: Unheard::default(),
             met_holder: false,
             says_it_is_blind: false,

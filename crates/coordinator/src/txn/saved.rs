@@ -71,6 +71,7 @@ impl Transaction {
             ttls: _,
             // These belong to the owner, or are known to the record.
             locked_bytes: _,
+            published: _,
             share: _,
             handle: _,
             options: _,
@@ -222,7 +223,7 @@ mod tests {
 
     #[test]
     fn a_node_can_tell_whether_sealed_reads_are_within_the_prefixes() {
-        let (seats, secret) = (Permissions::new(false, vec!["seat/".into()]), Secret { bits: 7, seals: true });
+        let (seats, secret) = (Permissions::new(false, vec!["seat/".into()]), Secret::new(7, true));
         let [saved, _] = saved(7);
         for (read, is_scan) in [("seat/1", false), ("seat/1", true), ("show/1", false), ("show/1", true)] {
             let mut footprint = Footprint::default();
@@ -257,7 +258,7 @@ fn the_format_samples_hold() {
         samples.add_bytes("a scan's footprint", &format::tagged(&scanned))
     });
 
-    let plain = Secret { bits: 0xc7, seals: false };
+    let plain = Secret::new(0xc7, false);
     let (cluster, txn, at) = (0xc1, TxnId { coordinator: 0xc2, number: 30 }, Timestamp(40));
     let token = Token {
         cluster: Some(cluster),

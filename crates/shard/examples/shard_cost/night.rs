@@ -221,10 +221,28 @@ impl Night {
                 let (ttl_ms, saved) = (self.rng.random_range(1_000..3_600_000), Bytes::from_static(&[7; 560]));
                 for (&shard, rows) in locked {
                     let (writes, write_bytes) = (rows.len() as u32, rows.iter().map(|it| it.bytes() as u32).sum());
-                    let prepare = Prepare { txn, terms, rows: Vec::new(), writes, write_bytes, ttl_ms };
+                    let prepare = Prepare {
+                        txn,
+                        terms,
+                        rows: Vec::new(),
+                        writes,
+                        write_bytes,
+                        ttl_ms,
+                        publish: Default::default(),
+                    };
                     self.call(shard, id, Request::Prepare(prepare));
                 }
-                let detach = Detach { txn, seq: 2, reading: now, ttl_ms, start_ts, part: 0, saved, secret: Some(1) };
+                let detach = Detach {
+                    txn,
+                    seq: 2,
+                    reading: now,
+                    ttl_ms,
+                    start_ts,
+                    part: 0,
+                    saved,
+                    secret: Some(1),
+                    published: Default::default(),
+                };
                 self.call(txn.primary, id, Request::Detach(detach));
                 return None;
             }

@@ -92,6 +92,7 @@ pub fn judge<'a>(s: &Snapshot, txn: TxnId, key: &'a Key, claim: Claim, fx: &mut 
     let (counter, stored) = match s.state.counters.get(key) {
         Some(counter) => (Cow::Borrowed(counter), None),
         None => {
+            super::publish::admit_counter(s, key)?;
             let row = s.rows.newest(key)?;
             if row.as_ref().is_none_or(|row| row.bytes().is_none()) {
                 super::absence::of_keys(s, [key].into_iter(), leasehold_machine::rows::NEWEST)?;

@@ -12,23 +12,31 @@
 //! to the hold. So a shard where it has prepared takes no rollback of it that a coordinator may have made up.
 
 use super::verdict::{self, TxnStatus};
-use super::{Act, Effects, NO_MEMORY, Outcome, Snapshot, counter, invalid, resolve, validate};
+use super::{Act, Effects, NO_MEMORY, Outcome, Snapshot, counter, invalid, publish, resolve, validate};
 use crate::lease::{counts_from, is_stale};
 use crate::table::counters::SHARE_BYTES;
 use crate::table::effect::{Change, Prepared, Record};
 use crate::table::holds::Detached;
-use crate::table::{LOCK_BYTES, Slot, TXN_BYTES, TxnState};
+use crate::table::{LOCK_BYTES, Slot, TXN_BYTES, TxnState, published};
 use crate::waits::{Call, Until};
 use leasehold_proto::limits::MAX_DETACHED_BYTES;
 use leasehold_proto::*;
 
-pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: &mut Effects<'a>) -> Act {
-    let (&Prepare { txn, terms, ref rows, writes, write_bytes, ttl_ms }, table) = (prepare, &s.state.table);
+pub fn prepare<'a>(
+    s: &Snapshot,
+    prepare: &'a Prepare,
+    waited: Option<Until>,
+    slot: Option<&Slot>,
+    fx: &mut Effects<'a>,
+) -> Act {
+    let (&Prepare { txn, terms, ref rows, writes, write_bytes, ttl_ms, publish: _ }, table) = (prepare, &s.state.table);
     if txn.primary == s.shard {
         verdict::status_of(s, txn.id, slot)?.require_open()?;
     }
     if slot.is_none() {
         return Ok(if rows.is_empty() && writes == 0 { Response::Done } else { Response::LockLost }.into());
+    } else if matches!(waited, Some(Until::Paid { has_prepared: true })) && publish::is_repeat(s, prepare) {
+        return Ok(Response::Done.into());
     }
     let hold = Txn { id: terms.resumes.map_or(txn.id, |turn| turn.hold), ..txn };
     let deltas = counter::check_deltas(s, txn.id, rows, fx)?;
@@ -42,6 +50,8 @@ pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: 
     if more > 0 && !s.has_room(hold.id, 0, more, true) {
         return Err(NO_MEMORY);
     }
+    let publishes = publish::judge(s, prepare, hold.id, fx)?;
+    let owes_rows = matches!(publishes, Some(Change::Publish(_)));
     if let (None, Some(turn)) = (table.get(hold.id), terms.resumes) {
         // Only the resumer has used this shard so far. From here on the two are kin.
         fx.enter(s, hold, s.cx.now);
@@ -50,16 +60,17 @@ pub fn prepare<'a>(s: &Snapshot, prepare: &'a Prepare, slot: Option<&Slot>, fx: 
         }
     }
     counter::keep(s, txn.id, &deltas, fx);
+    publishes.into_iter().for_each(|change| fx.change(txn.id, change));
     fx.change(txn.id, Change::Prepare(Prepared { bytes: reserved(txn) + more, ttl_ms }));
     if txn.primary != s.shard {
         // Its resumers prewrite, so readers need not ask about its implicit prepares.
         fx.change(txn.id, Change::Demote);
     }
-    Ok(Response::Done.into())
+    Ok(if owes_rows { Until::Paid { has_prepared: true }.into() } else { Response::Done.into() })
 }
 
 pub fn detach<'a>(s: &Snapshot, detach: &'a Detach, fx: &mut Effects<'a>) -> Act {
-    let &Detach { txn, seq, reading, ttl_ms, start_ts, part, ref saved, secret } = detach;
+    let &Detach { txn, seq, reading, ttl_ms, start_ts, part, ref saved, secret, ref published } = detach;
     verdict::status(s, txn.id)?.require_open()?;
     let holder = s.state.table.get(txn.id).expect("it is open");
     if seq == holder.seq || secret.is_some() && holder.detached().is_some_and(|it| it.secret == secret) {
@@ -73,13 +84,17 @@ pub fn detach<'a>(s: &Snapshot, detach: &'a Detach, fx: &mut Effects<'a>) -> Act
         return Err(invalid("the transaction is detached or committing"));
     }
     validate::at_most("bytes detached", earlier + saved.len(), MAX_DETACHED_BYTES).map_err(invalid)?;
+    let rows = published::rows(&published.0);
     if is_stale(txn.lease_ms, reading, s.cx.now) {
         return Err(Response::Stale.into());
-    } else if !s.has_room(txn.id, 0, saved.len(), true) {
+    } else if !s.has_room(txn.id, 0, saved.len() + published::memory(&rows), true) {
         return Err(NO_MEMORY);
     }
     fx.change(txn.id, Change::Save { seq, part, saved });
     let Some(secret) = secret else { return Ok(Response::Done.into()) };
+    if !rows.is_empty() {
+        fx.change(txn.id, Change::SaveRows(format::New(rows)));
+    }
     let deadline = counts_from(txn.lease_ms, reading, s.cx.now) + u64::from(ttl_ms);
     fx.change(txn.id, Change::Detach { secret, start_ts, deadline });
     if s.state.holds.hold_of(txn.id).is_none() {
@@ -107,11 +122,17 @@ fn by_handle<'s>(s: &Snapshot<'s>, hold: TxnId, secret: u128, prefixes: &[Key]) 
         let is_spent = s.state.holds.get(hold).is_some_and(|it| it.spent.contains(&secret));
         return Err(if is_spent { Response::Replaced.into() } else { wrong });
     };
+    check_prefixes(detached, prefixes)?;
+    Ok((holder, detached))
+}
+
+/// Each published key is among the saved writes.
+pub(super) fn check_prefixes(detached: &Detached, prefixes: &[Key]) -> Act<()> {
     let parts = detached.saved.iter().map(|part| &**part);
     if !prefixes.is_empty() && !Permissions::new(false, prefixes.into()).covers_saved(parts) {
         return Err(Response::BeyondPrefixes.into());
     }
-    Ok((holder, detached))
+    Ok(())
 }
 
 /// Other shards need not hear of it. They ask again before the end that they were last told.
@@ -173,7 +194,9 @@ pub fn resume(s: &Snapshot, call: &Call, resume: &Resume, fx: &mut Effects) -> A
     let hold_until = holder.record.as_ref().and_then(|record| record.hold_until);
     let max_hold_ms = hold_until.map(|until| until.saturating_sub(s.cx.now));
     let saved = Bytes::copy_from_slice(saved);
-    Ok(Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, start_ts, saved, is_last }).into())
+    let rows = detached.published.0.iter().filter(|_| is_last);
+    let published = format::Since(rows.map(|(key, value)| (key.to_vec().into(), value.to_vec().into())).collect());
+    Ok(Response::Resumed(Resumed { lease_ms, max_hold_ms, turn, start_ts, saved, is_last, published }).into())
 }
 
 /// A resumer starts at a new timestamp. A commit needs none, so it waits only for a moment, unless this leader could not

@@ -259,9 +259,13 @@ fn check_room<'k>(
     if more > 0 && !s.has_room(ask.lock.txn.id, held, more, begins) { Err(NO_MEMORY) } else { Ok(()) }
 }
 
-/// The newest committed row.
-fn newest(s: &Snapshot, key: &[u8], held: Option<Held>) -> Result<Option<Row>> {
-    if held.is_some_and(|held| held.lock.version == Timestamp::NONE) { Ok(None) } else { s.rows.newest(key) }
+/// The newest committed row. A published one counts as absent, since it goes with its lock.
+pub(super) fn newest(s: &Snapshot, key: &[u8], held: Option<Held>) -> Result<Option<Row>> {
+    match held {
+        Some(held) if held.lock.version == Timestamp::NONE => Ok(None),
+        Some(held) if s.state.hides(held.holder, key) => Ok(Some(Row::absent(held.lock.version))),
+        _ => s.rows.newest(key),
+    }
 }
 
 /// The row of the request's key number `index`, if it is as the request wants it.

@@ -20,6 +20,7 @@ pub mod lock;
 mod packed;
 mod prelock;
 mod prewrite;
+mod publish;
 mod read;
 mod release;
 pub mod replay;
@@ -209,11 +210,13 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         &Request::Rollback { txn, start_ts } => verdict::rollback(s, txn, start_ts, fx),
         &Request::Outcome { txn, unopened } => verdict::outcome(s, txn, unopened),
         &Request::Abort { txn } => verdict::abort(s, txn, fx),
-        Request::Prepare(prepare) => detach::prepare(s, prepare, slot, fx),
+        Request::Prepare(prepare) => detach::prepare(s, prepare, waited, slot, fx),
         Request::Detach(detach) => detach::detach(s, detach, fx),
         Request::Resume(resume) => detach::resume(s, call, resume, fx),
         Request::ExtendHold(extend) => detach::extend(s, extend, fx),
         &Request::EndHold(turn) => detach::end_hold(s, turn, fx),
+        Request::Publisher(key) => publish::publisher(s, &key.0),
+        Request::FindHold(find) => publish::find(s, &find.0),
         Request::Get(get) => read::get(s, call, get, waited, fx),
         Request::Scan(scan) => read::scan(s, call, scan, waited, fx),
         Request::Verify(verify) => verify::verify(s, call, verify, fx),
@@ -286,6 +289,7 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
         detach::follow_turn(s, txn, turn, fx)?;
     }
     attempts::end_earlier(s, request, slot, fx)?;
+    publish::await_debts(s, request)?;
     prelock::hold_deltas_back(s, call, fx)?;
     txn.map_or(Ok(()), |txn| counter::await_credits(s, call, txn.id))?;
     txn.map_or(Ok(()), |txn| counter::await_couriers(s, call, txn.id))?;

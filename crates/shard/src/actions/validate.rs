@@ -45,6 +45,11 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
         require(carried.is_empty() || matches!(verdict, Verdict::Committed(_)), "a rollback carries no values")?;
         implicit_prepares(shard, carried)
     };
+    let published = |rows: &[(Key, Value)]| {
+        require(rows.is_sorted_by(|a, b| a.0 < b.0), "published rows must be in order, each key once")?;
+        at_most("published rows", rows.len(), MAX_PUBLISHED_ROWS)?;
+        at_most("bytes published", rows.iter().map(|(key, value)| key.len() + value.len()).sum(), MAX_PUBLISHED_BYTES)
+    };
     let is_other = |&other: &GroupId| other != shard && (other as usize) < map.shards.len();
     if let Some(txn) = txn_of(request) {
         require(
@@ -110,6 +115,8 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
         Request::Prepare(prepare) => {
             at_most("writes", prepare.writes as usize, MAX_LOCKS + MAX_COUNTERS)?;
             at_most("bytes written", prepare.write_bytes as usize, MAX_WRITE_BYTES + MAX_COUNTERS * MAX_KEY_BYTES)?;
+            published(prepare.published())?;
+            prepare.published().iter().try_for_each(|(published, _)| key(published))?;
             all_keys(prepare.rows.iter().map(|row| &row.key))?;
             prepare.rows.iter().try_for_each(|row| key(&row.key))
         }
@@ -117,10 +124,12 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
             require(detach.txn.primary == shard, "only the primary takes a detach")?;
             sequence(detach.seq)?;
             ttl(detach.ttl_ms)?;
+            published(&detach.published.0)?;
             at_most("bytes detached in one request", detach.saved.len(), MAX_LOGGED_BYTES)?;
             at_most("parts", detach.part as usize, MAX_DETACHED_BYTES / CHUNK_BYTES)
         }
         Request::ExtendHold(extend) => ttl(extend.ttl_ms),
+        Request::Publisher(published) => key(&published.0),
         Request::Get(get) => get.keys.iter().try_for_each(key),
         Request::Leases { txns } => at_most("transactions", txns.len(), MAX_ITEMS),
         Request::Verify(verify) => at_most("ranges", verify.ranges.0.len(), MAX_RANGES),
@@ -148,6 +157,7 @@ pub fn subject(request: &Request) -> Option<TxnId> {
         Request::Rollback { txn, .. } | Request::Outcome { txn, .. } | Request::Abort { txn } => Some(txn),
         Request::Resume(Resume { hold, .. }) | Request::EndHold(Turn { hold, .. }) => Some(hold),
         Request::ExtendHold(ref extend) => Some(extend.hold),
+        Request::FindHold(ref find) => Some(find.0.hold),
         Request::Release(_) => None,
         _ => txn_of(request).map(|txn| txn.id),
     }
@@ -189,6 +199,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::ListWrites(list) => list.txns.iter().map(|&(at, _)| at).max().unwrap_or_default(),
         Request::Reopen(reopen) => reopen.0.at,
         Request::Undated(at) => at.0,
+        Request::Prepare(prepare) => prepare.publish.0.as_ref().map_or(Timestamp::NONE, |publish| publish.start_ts),
         Request::Replay(replay) => replay.0.owner.max(replay.0.ended_at.unwrap_or_default()),
         // The leader has unwrapped it.
         Request::Restoring(_) => Timestamp::NONE,
@@ -198,7 +209,8 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::Resolve { verdict, .. } => verdict.timestamp(),
         Request::Answer(answer) => answer.fates.iter().map(|(_, fate)| fate.timestamp()).max().unwrap_or_default(),
         // Their own timestamps are only compared, or not looked at.
-        Request::Outcome { .. } | Request::EndHold(_) | Request::ExtendHold(_) | Request::Prepare(_) => Timestamp::NONE,
+        Request::Outcome { .. } | Request::EndHold(_) | Request::ExtendHold(_) => Timestamp::NONE,
+        Request::Publisher(_) | Request::FindHold(_) => Timestamp::NONE,
         Request::Release(_) | Request::Resume(_) | Request::Abort { .. } | Request::Question { .. } => Timestamp::NONE,
         Request::Heartbeat(_) | Request::Held { .. } | Request::Locks { .. } | Request::Leases { .. } => {
             Timestamp::NONE

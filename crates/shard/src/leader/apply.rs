@@ -4,6 +4,7 @@
 
 use super::Leader;
 use crate::actions::{Effects, Given};
+use crate::status::Publishing;
 use crate::table::Blob;
 use crate::table::counters::{Counter, Share};
 use crate::table::effect::{Change, Effect, Number, Prepared, Record, Target, Values};
@@ -44,6 +45,7 @@ impl Leader {
         let for_the_operator = ended.and_then(|(txn, verdict)| self.count_verdict(txn, verdict));
         effects.changes.iter().for_each(|(txn, change)| self.change(cx, *txn, change));
         self.apply_to_prelocks(cx, effects);
+        self.note_debts(cx);
         for_the_operator.into_iter().for_each(|ended| self.out.send(ended));
         effects.certain.iter().for_each(|write| self.overlay.vouch_for(&write.key));
         if let Some((Given { txn, terms, yields }, caller)) = effects.given.zip(caller)
@@ -92,7 +94,7 @@ impl Leader {
                 self.questions.enters(cx.now, Txn { id: txn, primary, lease_ms });
             }
             Change::Prepare(Prepared { ttl_ms, .. }) if let Some(holder) = self.state.table.get(txn) => {
-                self.questions.prepared(cx.now, holder.txn, ttl_ms);
+                self.questions.prepared(cx.now, holder.txn, ttl_ms, Publishing::of(&self.state, holder));
             }
             Change::Grant { ref rows, .. } => {
                 self.counters.grants += 1;
@@ -119,6 +121,7 @@ impl Leader {
                 // Renewals that came before the change must not follow it in the log.
                 self.leases.log_now(&mut self.out);
                 self.log(txn, change);
+                self.parked.wake(Event::News(txn));
                 return self.expect_end(cx, txn);
             }
             _ => {}
@@ -189,7 +192,7 @@ impl Leader {
             if let Some((hold, Prepared { ttl_ms, .. })) = self.state.heir_of(txn).filter(|_| bequeaths(verdict))
                 && let Some(hold) = self.state.table.get(hold)
             {
-                self.questions.prepared(cx.now, hold.txn, ttl_ms);
+                self.questions.prepared(cx.now, hold.txn, ttl_ms, Publishing::of(&self.state, hold));
             }
             // A hold outlives its time only while it is resumed.
             self.state.holds.hold_of(txn).into_iter().for_each(|hold| self.expect_end(cx, hold));
@@ -228,7 +231,9 @@ impl Leader {
         let (table, queues) = (&self.state.table, &mut self.queues);
         let holder = table.get(txn);
         if let Verdict::Committed(at) = verdict {
-            for (key, _, value, _) in committed(holder, &values.writes, keep) {
+            // A published row stays locked, and counts as absent.
+            let is_published = |value: &Option<_>| value.is_some() && txn.is_of_expiry(at);
+            for (key, _, value, _) in committed(holder, &values.writes, keep).filter(|it| !is_published(&it.2)) {
                 answers.extend(queues.turn_away(key, value, at, usize::MAX));
                 queues.released(key);
             }

@@ -5,6 +5,7 @@
 
 mod apply;
 mod damage;
+mod debts;
 mod errands;
 mod expiry;
 mod freeze;
@@ -48,6 +49,7 @@ use leasehold_machine::prefetch::BATCH;
 use leasehold_machine::retention::Retention;
 use leasehold_proto::format::New;
 use leasehold_proto::*;
+use std::collections::VecDeque;
 
 /// What a replica keeps from one term that it leads to the next.
 #[derive(Default)]
@@ -84,6 +86,8 @@ pub struct Leader {
     answers: Answers,
     reports: Reports,
     expiry: expiry::Expiry,
+    /// In the order in which their debts arose.
+    creditors: VecDeque<debts::Creditor>,
     unsafe_recovery: Option<unsafe_recovery::UnsafeRecovery>,
     splitting: split::Splitting,
     handoffs: Handoffs,
@@ -129,6 +133,7 @@ impl Leader {
             answers: Answers::default(),
             reports: Reports::default(),
             expiry: Default::default(),
+            creditors: VecDeque::new(),
             unsafe_recovery: None,
             splitting: Default::default(),
             handoffs: Handoffs::default(),
@@ -138,6 +143,7 @@ impl Leader {
             damage: Default::default(),
         };
         leader.advance_oracle();
+        leader.inherit_debts(cx);
         leader.tick_unsafe_recovery(cx);
         leader
     }
@@ -329,7 +335,8 @@ impl Leader {
                 }
                 Some(Event::News(holder))
             }
-            &mut Until::Verdict(txn) => Some(Event::News(txn)),
+            &mut (Until::Verdict(txn) | Until::Detached(txn)) => Some(Event::News(txn)),
+            Until::Paid { .. } => Some(Event::Paid),
             &mut Until::EarlierAttempt { txn, .. } => {
                 self.out.send_now([Output::Notice(call.from.caller, Notice::Superseded(txn))]);
                 Some(Event::News(txn.id))
@@ -443,8 +450,9 @@ impl Leader {
             }
             // A dead waiter is skipped. One that a noted heartbeat may yet save keeps its turn.
             self.expire(cx, txn);
-            if let Some(Lock { pinned, start_ts, .. }) = self.queues.waiter(txn).map(|it| &it.request)
-                && lock::awaits_holders(&self.snapshot(cx), *pinned, *start_ts)
+            if let Some(Lock { pinned, start_ts, keys, .. }) = self.queues.waiter(txn).map(|it| &it.request)
+                && (lock::awaits_holders(&self.snapshot(cx), *pinned, *start_ts)
+                    || keys.iter().any(|(key, _)| self.state.debts.has(key)))
             {
                 self.queues.defer(txn);
                 continue;
@@ -677,7 +685,7 @@ impl Leader {
         }
         self.timestamps.sample(cx.now);
         self.retry_damaged_if_due();
-        if self.reports.tick(cx.now, self.timestamps.max_read_ts()) {
+        if self.reports.tick(cx.now, self.timestamps.max_read_ts()) || self.needs_timestamp_to_pay() {
             self.oracle.ask();
         }
         self.out.hurry();
@@ -691,6 +699,7 @@ impl Leader {
         }
         self.lease_step(cx)?;
         self.expiry_step(cx)?;
+        self.pay_step(cx);
         if let Some(report) = self.reports.step(cx, self.id, &self.state, &self.timestamps) {
             self.out.send(Output::Group(META, Route::Leader, report));
         }
@@ -774,14 +783,17 @@ impl Leader {
         self.out.send_now(self.questions.ask(cx.now, Graph { state: &self.state, queues: &self.queues }, &self.parked));
         self.out.send_now(self.listeners.tell(self.state.header.change_log.high));
         let oracle_ticket = self.oracle.take_ticket(cx.micros);
-        self.oracle.ask_through_callers(cx, &self.parked, &mut self.questions.errands);
+        self.oracle.ask_through_callers(cx, &self.parked, &self.queues, &mut self.questions.errands);
         if !self.questions.errands.is_empty() {
             self.out.send_now(self.questions.give_errands(cx, self.oracle.latest_ticket(self.id)));
         }
         Batch {
             immediate: self.out.take_immediate(),
             oracle_ticket,
-            more: self.out.wants_flush() || self.parked.has_woken() || self.has_background_work(cx.now),
+            more: self.out.wants_flush()
+                || self.parked.has_woken()
+                || self.has_background_work(cx.now)
+                || self.can_pay(cx).is_some(),
             more_now: self.parked.has_woken() && !self.out.is_full() || self.has_lease_work(cx.now),
             ..Batch::default()
         }

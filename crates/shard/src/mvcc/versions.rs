@@ -28,6 +28,11 @@ pub struct Row {
 }
 
 impl Row {
+    /// As if it had been deleted at `version`.
+    pub fn absent(version: Timestamp) -> Row {
+        Row { flags: EXPIRES, version, stored: Bytes::from_static(&[0; HEADER_BYTES]) }
+    }
+
     pub fn parse(stored: Bytes) -> Result<Row> {
         let (flags, version) = header(&stored)?;
         let row = Row { flags, version, stored };

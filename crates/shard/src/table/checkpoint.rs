@@ -1,5 +1,5 @@
 //! A shard's state as bytes: the format, the header, the counters, each transaction followed by its locks,
-//! carried values, the holds that have been resumed, unsafe recoveries, and the keys that commits held and did not write.
+//! carried values, the holds that have been resumed, unsafe recoveries, the keys that commits held and did not write, and debts.
 //!
 //! Invariant: a checkpoint is of the moment at which it was begun, however much later its pieces are asked for.
 
@@ -7,9 +7,10 @@ use super::effect::Prepared;
 use super::holds::Hold;
 use super::lineage::Lineage;
 use super::missing::Missing;
+use super::published::{Debt, Published};
 use super::state::{State, UnsafeRecoveries};
 use super::unwritten::Unwritten;
-use super::{Lease, RowLock, START, TxnState};
+use super::{Blob, Lease, RowLock, START, TxnState};
 use crate::Result;
 use crate::mvcc::expiry_queue::ExpiryQueue;
 use crate::mvcc::upkeep::Upkeep;
@@ -41,6 +42,8 @@ enum Item<'a, T, L> {
     KeysElsewhere(New<7, u32>),
     Upkeep(New<7, Box<Upkeep>>),
     Barred(New<7, (TxnId, Timestamp)>),
+    Published(New<8, Published>),
+    Debt(New<8, (TxnId, Blob, Debt)>),
 }
 
 /// A state that is being divided is copied, and whoever asks for the first piece divides the rest of that copy.
@@ -71,6 +74,9 @@ fn pieces(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
                 slot.state.attempt.into_iter().for_each(|nonce| add(Item::Attempt(nonce)));
                 let extended = slot.state.detached().map(|it| it.extended_until).filter(|&until| until > 0);
                 extended.into_iter().for_each(|until| add(Item::ExtendedUntil(until)));
+                if !slot.state.published.is_empty() {
+                    add(Item::Published(New(slot.state.published.clone())));
+                }
                 if slot.state.keys_elsewhere > 0 {
                     add(Item::KeysElsewhere(New(slot.state.keys_elsewhere)));
                 }
@@ -99,8 +105,9 @@ fn pieces(state: &State) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
     let missing = (state.missing != Missing::default()).then(|| Item::Missing(New(state.missing.clone())));
     let upkeep = state.upkeep.clone().map(|upkeep| Item::Upkeep(New(upkeep.into())));
     let barred = state.barred.clone().into_iter().map(|barred| Item::Barred(New(barred)));
+    let debts = state.debts.clone().into_items().map(|debt| Item::Debt(New(debt)));
     let (mut items, step_bytes) =
-        (holds.chain(last).chain(missing).chain(upkeep).chain(barred), state.table.txns().step_bytes);
+        (holds.chain(last).chain(missing).chain(upkeep).chain(barred).chain(debts), state.table.txns().step_bytes);
     let rest = std::iter::from_fn(move || {
         let mut piece = Vec::new();
         while piece.len() < step_bytes
@@ -140,6 +147,11 @@ pub fn read(mut state: State, mut body: &[u8]) -> Result<State> {
             Item::KeysElsewhere(New(keys)) => {
                 txn.into_iter().for_each(|txn| state.table.edit(txn, |edit| edit.txn.keys_elsewhere = keys));
             }
+            Item::Published(New(list)) => {
+                let txn = txn.ok_or_else(|| format::malformed("published rows have no holder"))?;
+                state.table.edit(txn, |edit| edit.txn.published = list);
+            }
+            Item::Debt(New((hold, key, debt))) => state.debts.insert(hold, key, debt),
             Item::ExtendedUntil(until) => {
                 let record = txn.and_then(|txn| state.table.get_mut(txn)?.record.as_mut());
                 record.into_iter().for_each(|record| record.extend(until));

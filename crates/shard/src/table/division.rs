@@ -64,6 +64,7 @@ impl State {
         self.table.get(txn).is_some_and(|holder| {
             holder.locks.from(0).any(|(_, lock)| division.loses(lock))
                 || holder.counters.iter().any(|key| !division.slots.has_key(key))
+                || holder.published.keys().any(|key| !division.slots.has_key(key))
         })
     }
 
@@ -122,6 +123,7 @@ impl State {
         self.table.edit(txn, |edit| {
             let keys = edit.txn.keys();
             edit.txn.counters.retain(|key| division.slots.has_key(key));
+            edit.txn.published.remove(|key| !division.slots.has_key(key));
             if division.trims(edit.txn) {
                 // A leader takes the numbers of a hold's locks from `locks_once_divided`.
                 edit.renumber(|lock| division.keeps(lock));
@@ -139,6 +141,7 @@ impl State {
         let Some(division) = &self.division else { return };
         let (txn, mut guest) = (holder.txn.id, TxnState { record: None, locks: Locks::default(), ..holder.clone() });
         guest.counters.retain(|key| division.slots.has_key(key));
+        guest.published.remove(|key| !division.slots.has_key(key));
         // Its primary needed no floor for a delta, since it chooses the timestamp.
         for key in guest.counters.iter() {
             let share = self.counters.get(key).and_then(|counter| counter.share(txn)).copied();

@@ -10,7 +10,7 @@
 use super::codec::{self, Field};
 use super::counters::Share;
 use super::holds::Detached;
-use super::{Blob, Lease};
+use super::{Blob, Lease, published};
 use crate::Result;
 use crate::mvcc::expiry_queue::Position;
 use crate::mvcc::upkeep::Chore;
@@ -201,6 +201,12 @@ pub enum Change<'a> {
     },
     /// The hold ends at this time, unless it is extended or detached again.
     Restart(New<8, LeaseTime>),
+    /// A first detach [publishes](published) these rows, whose keys it has read at this timestamp.
+    Publish(New<8, (Timestamp, published::Rows)>),
+    /// A resumer's hold will, with the verdict that it has detached.
+    PublishLater(New<8, (Timestamp, published::Rows)>),
+    /// After the last [`Change::Save`]: all that the hold publishes.
+    SaveRows(New<8, published::Rows>),
 }
 
 /// What a shard keeps for a transaction that is being detached.

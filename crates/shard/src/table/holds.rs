@@ -5,8 +5,9 @@
 //! The two are *kin*: neither is in the other's way, and both may have a lock on one key or a share in one counter.
 //! Only the resumer ever writes. So its rollback, which is like any other, leaves the hold as it was detached.
 
-use super::Blob;
+use super::{Blob, published};
 use imbl::OrdMap;
+use leasehold_proto::format::Since;
 use leasehold_proto::{LeaseTime, Nonce, Timestamp, TxnId, Verdict};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ pub struct Detached {
     /// See [`crate::migrate::resume`].
     pub taken_by: Option<TxnId>,
     pub start_ts: Timestamp,
+    /// On all shards.
+    pub published: Since<8, published::Rows>,
     /// The latest end that an extension has been promised, which no later detach takes back. A checkpoint has this as an
     /// item of its own.
     #[serde(skip)]
@@ -30,7 +33,7 @@ pub struct Detached {
 
 impl Detached {
     pub fn bytes(&self) -> usize {
-        self.saved.iter().map(|part| part.len()).sum()
+        self.saved.iter().map(|part| part.len()).sum::<usize>() + published::memory(&self.published.0)
     }
 
     pub fn has_no_owner(&self) -> bool {

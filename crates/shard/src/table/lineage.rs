@@ -1,6 +1,6 @@
 //! Divides a shard's state at a split.
 //!
-//! Invariant: every lock and counter goes to the one shard that owns its key, and no record moves.
+//! Invariant: every lock, counter and debt goes to the one shard that owns its key, and no record moves.
 //!
 //! Ann's record is here, and she holds two seats, one of which moves. The child is a copy of this state, in which Ann is
 //! another primary's transaction with that one seat. Here that lock is released. Both know her sequence number and her hold,
@@ -88,6 +88,7 @@ impl State {
             self.child = Some(Box::new(Child { id: split.child, founders, state: self.heir(split) }));
         }
         (self.lineage.layout, self.lineage.slots) = (split.child + 1, Some(split.kept.clone()));
+        self.debts.keep_only(&split.kept);
         self.division = Some(Division::new(&split.kept, split.trims_holds.0, None));
         self.divide_step();
     }
@@ -97,6 +98,7 @@ impl State {
         let first_record = self.header.change_log.records;
         heir.lineage = Lineage { layout: child + 1, slots: Some(given.clone()), first_record, ..Lineage::default() };
         heir.carried = Default::default();
+        heir.debts.keep_only(given);
         // Its leader is to serve as soon as the table is whole.
         heir.table.index_step();
         heir.division = Some(Division::new(given, trims_holds.0, Some(self.table.txns().clone())));

@@ -20,6 +20,7 @@ pub mod lineage;
 mod locks;
 pub mod missing;
 mod ordered;
+pub mod published;
 pub mod state;
 pub mod superseded;
 pub mod sweep;

@@ -15,6 +15,7 @@ use super::holds::Detached;
 use super::holds::Holds;
 use super::lineage::{Child, Lineage};
 use super::missing::Missing;
+use super::published::Debts;
 use super::unwritten::Unwritten;
 use super::{Blob, Kind, LockTable, RowLock, TxnState};
 use crate::Result;
@@ -83,6 +84,7 @@ pub struct State {
     pub carried: Carried,
     pub counters: CounterTable,
     pub holds: Holds,
+    pub debts: Debts,
     pub unwritten: Unwritten,
     pub lineage: Lineage,
     pub(super) division: Option<Division>,
@@ -109,6 +111,7 @@ impl State {
             carried: Carried::default(),
             counters: CounterTable::default(),
             holds: Holds::default(),
+            debts: Debts::default(),
             unwritten: Unwritten::default(),
             lineage: Lineage::default(),
             division: None,
@@ -138,6 +141,7 @@ impl State {
             carried: self.carried.clone(),
             counters: self.counters.clone(),
             holds: self.holds.clone(),
+            debts: self.debts.clone(),
             unwritten: self.unwritten.clone(),
             lineage: self.lineage.clone(),
             division: self.division.clone(),
@@ -338,6 +342,7 @@ impl State {
             }
             self.bequeath(id, hold, prepared);
         }
+        self.follow_publishers(id, change);
         let (high, table, counters) = (&mut self.header.high, &mut self.table, &mut self.counters);
         match *change {
             Change::Enter { primary, lease_ms, since, oldest, ref record } => {
@@ -420,12 +425,17 @@ impl State {
                         self.header.change_log.add((at, id), others, keys, step, &self.lineage, puts);
                     }
                     if let Some(at) = commit_ts {
+                        let queued = puts.expiring.len();
                         committed(holder, writes, keep)
                             .for_each(|(key, old, value, ttl)| puts.row(key, old, value, ttl, at));
+                        if id.is_of_expiry(at) {
+                            // A published row goes with its lock.
+                            puts.expiring.truncate(queued);
+                        }
                         deltas.iter().for_each(|delta| counters.commit(id, delta, at, puts));
                         // An expiry strikes out its own record.
                         if let Some(upkeep) = &mut self.upkeep
-                            && id != TxnId::of_expiry(id.coordinator as GroupId, at)
+                            && !id.is_of_expiry(at)
                         {
                             let deleted = committed(holder, writes, keep).filter(|(_, _, value, _)| value.is_none());
                             deleted.for_each(|(key, ..)| upkeep.owed.add(key));
@@ -461,6 +471,12 @@ impl State {
                 let earlier = record.detached.take().filter(|_| part > 0);
                 record.detached.insert(earlier.unwrap_or_default()).saved.push(saved.into());
             }),
+            Change::SaveRows(New(ref rows)) => self.edit_record(id, 0, None, |record| {
+                record.detached.iter_mut().for_each(|detached| detached.published.0.clone_from(rows));
+            }),
+            Change::Publish(New((start_ts, _))) | Change::PublishLater(New((start_ts, _))) => {
+                *high = start_ts.max(*high)
+            }
             Change::Detach { secret, start_ts, deadline } => {
                 let (hold, mut saved, mut spent) = (self.holds.hold_of(id).unwrap_or(id), None, None);
                 self.edit_record(id, 0, None, |record| saved = record.detached.take());

@@ -4,6 +4,7 @@ use super::counters::CounterKeys;
 use super::effect::{Prepared, Record};
 use super::holds::Detached;
 use super::locks::{Locks, RowLock};
+use super::published::Published;
 use leasehold_machine::contract::Caller;
 use leasehold_machine::prefetch::prefetch;
 use leasehold_proto::*;
@@ -92,6 +93,9 @@ pub struct TxnState {
     /// How many of a hold's keys splits have given to other shards. A checkpoint has it after the rest.
     #[serde(skip)]
     pub keys_elsewhere: u32,
+    /// A checkpoint has it after the rest.
+    #[serde(skip)]
+    pub published: Published,
     /// In a leader's copy: the primary has promised to commit above this.
     #[serde(skip)]
     pub commits_above: Timestamp,
@@ -147,6 +151,7 @@ impl TxnState {
             prepared: None,
             attempt: None,
             keys_elsewhere: 0,
+            published: Published::default(),
             commits_above: Timestamp::NONE,
             notices: Notices::default(),
         }
@@ -159,7 +164,7 @@ impl TxnState {
     }
 
     pub fn memory(&self) -> usize {
-        let kept = self.reserved_here() + self.detached().map_or(0, Detached::bytes);
+        let kept = self.reserved_here() + self.detached().map_or(0, Detached::bytes) + self.published.memory();
         TXN_BYTES + self.locks.size().memory + self.counters.memory() + kept
     }
 

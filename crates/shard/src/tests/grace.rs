@@ -12,7 +12,17 @@ fn a_hold_that_is_long_past_its_time_is_no_sign_of_an_outage() {
     let (saved, secret) = (Bytes::new(), Some(7));
     rig.send(
         1,
-        Request::Detach(Detach { txn: hold, seq: 2, reading, ttl_ms: 1_000, start_ts, part: 0, saved, secret }),
+        Request::Detach(Detach {
+            txn: hold,
+            seq: 2,
+            reading,
+            ttl_ms: 1_000,
+            start_ts,
+            part: 0,
+            saved,
+            secret,
+            published: Default::default(),
+        }),
     );
     rig.settle();
     let (hold, txn, prefixes) = (hold.id, resumer.id, Vec::new());

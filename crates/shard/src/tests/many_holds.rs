@@ -14,7 +14,18 @@ impl Rig {
             let txn = txn(number, 1);
             rig.send(1, Request::Lock(rig.lock_request(txn, vec![(seat(number), Expect::Any)], Wait::No)));
             let (terms, rows) = (Terms::default(), Vec::new());
-            rig.send(1, Request::Prepare(Prepare { txn, terms, rows, writes: 0, write_bytes: 0, ttl_ms: 3_600_000 }));
+            rig.send(
+                1,
+                Request::Prepare(Prepare {
+                    txn,
+                    terms,
+                    rows,
+                    writes: 0,
+                    write_bytes: 0,
+                    ttl_ms: 3_600_000,
+                    publish: Default::default(),
+                }),
+            );
             if number % 1_000 == 0 {
                 rig.settle();
             }
@@ -75,7 +86,20 @@ fn a_crowd_of_holds_lapses_in_ten_entries_a_second_and_none_early_or_late() {
         let (txn, ttl_ms, saved) = (txn(number, 0), 1_000 + 10 * number as u32, Bytes::new());
         rig.send(1, Request::Lock(rig.lock_request(txn, vec![(seat(number), Expect::Any)], Wait::No)));
         let (reading, start_ts, secret) = (rig.now, rig.timestamp(), Some(1));
-        rig.send(1, Request::Detach(Detach { txn, seq: 2, reading, ttl_ms, start_ts, part: 0, saved, secret }));
+        rig.send(
+            1,
+            Request::Detach(Detach {
+                txn,
+                seq: 2,
+                reading,
+                ttl_ms,
+                start_ts,
+                part: 0,
+                saved,
+                secret,
+                published: Default::default(),
+            }),
+        );
         ends.push(rig.now + u64::from(ttl_ms));
     }
     rig.advance(1_000);

@@ -152,7 +152,18 @@ impl Rig {
         let locks = keys.iter().map(|key| (key.clone(), Expect::Any)).collect();
         self.send(1, Request::Lock(self.lock_request(txn, locks, Wait::No)));
         let (terms, writes, write_bytes) = (Terms::default(), keys.len() as _, (keys.len() * BASKET) as _);
-        self.send(1, Request::Prepare(Prepare { txn, terms, rows: Vec::new(), writes, write_bytes, ttl_ms: 60_000 }));
+        self.send(
+            1,
+            Request::Prepare(Prepare {
+                txn,
+                terms,
+                rows: Vec::new(),
+                writes,
+                write_bytes,
+                ttl_ms: 60_000,
+                publish: Default::default(),
+            }),
+        );
     }
 
     /// The parent, which has restarted since, and the child.
@@ -347,7 +358,8 @@ fn a_late_lock_takes_nothing_for_a_hold_that_has_given_its_key_back() {
     let ([mut rig, _], ann) = (Rig::new().halves(), txn(1, 1));
     let lock = Lock { seq: 1, ..rig.lock_request(ann, vec![(STAYS, Expect::Any)], Wait::No) };
     let (terms, rows) = Default::default();
-    let prepare = Prepare { txn: ann, terms, rows, writes: 0, write_bytes: 0, ttl_ms: 60_000 };
+    let prepare =
+        Prepare { txn: ann, terms, rows, writes: 0, write_bytes: 0, ttl_ms: 60_000, publish: Default::default() };
     let release = Release { txn: ann, seq: 2, keys: vec![STAYS], shares: Vec::new(), unlock: None };
     for request in [Request::Lock(lock.clone()), Request::Release(release), Request::Prepare(prepare)] {
         rig.send_under(AFTER, 1, request);

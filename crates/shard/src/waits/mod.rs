@@ -66,6 +66,10 @@ pub enum Until {
     Courier { holder: TxnId, until: u64, is_first: bool },
     /// This resumer has its verdict here. It was about to detach, so a later one cannot tell what the hold has.
     Verdict(TxnId),
+    /// This transaction, whose rows show already, is detached or has its verdict.
+    Detached(TxnId),
+    /// The shard has paid some [debts](super::table::published). A first detach may wait for those that it has just made.
+    Paid { has_prepared: bool },
     /// This earlier attempt of the request's own run has its verdict here, or it is this time on the node's clock. The caller is
     /// told to have it rolled back.
     EarlierAttempt { txn: Txn, until: u64 },
@@ -133,7 +137,7 @@ impl Call {
             Request::Commit(commit) => commit.writes.len() + commit.carried.iter().map(|it| it.1.len()).sum::<usize>(),
             Request::Resolve { carried, .. } => carried.as_ref().map_or(0, Vec::len),
             Request::Answer(answer) => answer.fates.len() + answer.values().count(),
-            Request::Prepare(prepare) => prepare.rows.len(),
+            Request::Prepare(prepare) => prepare.rows.len() + prepare.published().len(),
             Request::Get(get) => get.keys.len(),
             Request::ListCommits(list) => 2 * list.ranges.0.len(),
             Request::ListWrites(list) => 2 * list.ranges.0.len() + list.txns.len(),

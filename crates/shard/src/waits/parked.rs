@@ -29,6 +29,8 @@ pub enum Event {
     Ticket(u64),
     /// The oracle answers anything, or the leader has had this many ticks.
     AnswerOrTick(u64),
+    /// The shard commits published rows or their deletions, for which it needs a timestamp too.
+    Paid,
     /// The transaction gets its verdict here, or a promise from its primary.
     News(TxnId),
     GraceEnds,
@@ -152,7 +154,7 @@ impl Parked {
 
     /// Who waits for the oracle, once for each request.
     pub fn in_need_of_timestamp(&self) -> impl Iterator<Item = Caller> {
-        let calls = self.asleep.range(Event::Ticket(0)..=Event::AnswerOrTick(u64::MAX)).flat_map(|(_, calls)| calls);
+        let calls = self.asleep.range(Event::Ticket(0)..=Event::Paid).flat_map(|(_, calls)| calls);
         calls.map(|(call, _)| call.from.caller)
     }
 

@@ -146,7 +146,7 @@ pub struct WaitQueues {
     is_forming: bool,
     /// Those that joined meanwhile with nobody in their way, were deferred or may pass. No release will bring their turn.
     unblocked: BTreeMap<Turn, TxnId>,
-    /// Those whose turn has come, and who keep it until a large commit has been cleared.
+    /// Those whose turn has come, and who keep it until a large commit has been cleared or a debt paid.
     deferred: BTreeMap<Turn, TxnId>,
     memory: Shares,
     /// Kept keys whose head has not been tried since it became the head.
@@ -180,6 +180,10 @@ impl WaitQueues {
 
     pub fn defer(&mut self, txn: TxnId) {
         self.deferred.insert(self.waiters[&txn].place, txn);
+    }
+
+    pub fn deferred(&self) -> impl Iterator<Item = Caller> {
+        self.deferred.values().filter_map(|&txn| Some(self.waiter(txn)?.reply.caller))
     }
 
     pub fn retry_deferred(&mut self) {

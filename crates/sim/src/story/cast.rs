@@ -147,7 +147,9 @@ impl Story {
                 let token = self.cast[other].token.expect("a token");
                 if ask == "settle" { Op::Settle(token) } else { Op::Outcome(token) }
             }
-            ["detach", ttl] => Op::Detach { ttl: words::duration(ttl), secret: 1 + txn as u128, wait },
+            ["detach", ttl] => {
+                Op::Detach { ttl: words::duration(ttl), secret: 1 + txn as u128, wait, publish: Default::default() }
+            }
             [verb @ ("resume" | "guess"), other, ..] => {
                 let other = self.character(other);
                 let handle = self.cast[other].handle.expect("a handle");

@@ -204,7 +204,7 @@ impl Planner<'_> {
             steps.extend(self.rng.random_ratio(1, 3).then(|| self.anything()));
         }
         if is_first || self.rng.random_ratio(if unlocks { 3 } else { 1 }, 4) {
-            let detach = Op::Detach { ttl, secret: self.rng.random(), wait: self.wait() };
+            let detach = Op::Detach { ttl, secret: self.rng.random(), wait: self.wait(), publish: Default::default() };
             steps.extend([self.hold(), self.run(detach)]);
         }
         // A resumer that fails leaves the hold to the next.

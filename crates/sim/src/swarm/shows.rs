@@ -79,8 +79,10 @@ impl Planner<'_> {
             (pick(self.rng, &self.keys[LEFT]), &self.keys[GUARD], Run(Op::Commit { wait: WAIT }));
         let (order, seat) = (pick(self.rng, &self.keys[ORDERS]), pick(self.rng, &self.keys[SEATS]));
         let take = |amount| Run(Op::Take { key: left.clone(), amount, wait: WAIT });
-        let [first, second] =
-            self.rng.random::<[_; 2]>().map(|secret| Run(Op::Detach { ttl: SECOND, secret, wait: WAIT }));
+        let [first, second] = self
+            .rng
+            .random::<[_; 2]>()
+            .map(|secret| Run(Op::Detach { ttl: SECOND, secret, wait: WAIT, publish: Default::default() }));
         let offer = vec![(seat.clone(), Expect::Any)];
         let next_buyer = match self.rng.random_range(0..6) {
             0 => vec![Begin, Run(Op::SkipLocked { keys: offer, limit: 1 })],

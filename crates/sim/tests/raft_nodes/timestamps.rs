@@ -184,7 +184,17 @@ fn no_detach_from_the_future_hides_a_later_commit() {
     };
     let detach = |txn, start_ts, secret| {
         let (saved, secret) = (Bytes::new(), Some(secret));
-        Request::Detach(Detach { txn, seq: 2, reading, ttl_ms: 60_000, start_ts, part: 0, saved, secret })
+        Request::Detach(Detach {
+            txn,
+            seq: 2,
+            reading,
+            ttl_ms: 60_000,
+            start_ts,
+            part: 0,
+            saved,
+            secret,
+            published: Default::default(),
+        })
     };
     let resume =
         Resume { hold, secret, txn: txn(2).id, nonce: None, reading, part: 0, address: None, prefixes: Vec::new() };

@@ -37,7 +37,7 @@ impl Footprint {
     /// `None` if it was not sealed with this secret.
     pub fn open(mut self, secret: Secret) -> Option<Footprint> {
         let sealed = std::mem::take(&mut self.sealed.0);
-        if sealed.is_empty() || !secret.seals {
+        if sealed.is_empty() || !secret.opens() {
             return Some(self);
         }
         Some(Footprint { prefixes: self.prefixes, ..format::decode(&secret.open(&sealed)?).ok()? })
@@ -50,12 +50,12 @@ fn a_resumer_who_cannot_open_it_takes_every_row_for_read() {
     let (mut footprint, [read, unread]) = (Footprint::default(), ["read", "unread"].map(Key::from));
     footprint.add_key(&read, true);
     footprint.hand_on(Timestamp(10));
-    let (secret, size) = (Secret { bits: 7, seals: true }, format::size(&footprint));
+    let (secret, size) = (Secret::new(7, true), format::size(&footprint));
     let sealed = footprint.seal(secret, 1);
     assert!(format::size(&sealed) <= size + Footprint::SEAL_BYTES);
     let guards = |secret| sealed.clone().open(secret).map(|it| [&read, &unread].map(|key| it.guard(key)));
     let unchanged = |was_present| Expect::Unchanged { since: Timestamp(10), was_present };
     assert_eq!(guards(secret), Some([unchanged(true), Expect::Any]));
-    assert_eq!(guards(Secret { bits: secret.proof(), seals: false }), Some([unchanged(false), unchanged(false)]));
+    assert_eq!(guards(Secret::new(secret.proof(), false)), Some([unchanged(false), unchanged(false)]));
     assert_eq!(guards(Secret { bits: 8, ..secret }), None);
 }
