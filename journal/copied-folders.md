@@ -11,12 +11,25 @@
 | **The format file's inode and birth time** | Chosen. No copy of files keeps a birth time, and a rename keeps both. The inode alone is not enough, since a file system may reuse it at once |
 
 The identity is in the node's record, so it needs format 8. It is first written at `finalize`. Until then 0.4.1 can take the folder back, and a folder of an earlier release has no identity to differ from.
+So such a folder counts as a copy, which matters only once another voter is known to be an original. The price is a wait for an operator if two machines lose power in the moment between the first replica's record of `finalize` and their own.
+
+**A copy over the old files** [keeps that identity](bugs/copy-that-passes-for-its-folder.md). The only file that it must change is the WAL's newest segment.
+
+| Option | Result, by reasoning |
+|---|---|
+| Record that segment's inode too | Sees `rsync`, and not `cp`, which writes into the old file |
+| Compare its change time with its modification time, which needs no format | Misses `cp -r`, which sets both. A power cut can also leave them apart, as the segment's rename did |
+| Record its exact change time | Costs a second sync, and a power cut may lose either |
+| **Each record has the time, and the segment must not have changed over 250 ms later** | Chosen: 7 bytes a sync. A power cut can only make the change time earlier |
+
+`chown` looks exactly like `cp -a`, so it errs towards a copy. Recovery itself rewrites the last record, so a start adds a new one at once. If it found a copy, that record has a time of zero until the node has written its finding.
+The identity is still needed: a copy of a running node is as young as its last record, and can be renamed into place.
 
 **The rules.** A copy uses no receipt. Two copies that lack proof wait for `--intact` if some voter is no copy. Three copies start by themselves, since that is how a whole cluster is moved. A marker still proves a copy current.
 
 **A trap.** "A copy until it has caught up" is too short. Of three copies, the one with the best log has caught up as soon as it has heard the others. It would then pass for an original, and the other two would wait. So a replica counts as a copy until its group has committed with it.
 
-**What it cannot see.** A snapshot of the block device keeps the inode. So does a copy that is put back over the folder, which is [an open bug](bugs/copy-that-passes-for-its-folder.md). A file system whose inodes change at each mount makes every reboot look like a copy, which costs only the receipts.
+**What it cannot see.** A snapshot of the block device keeps the inode and the change times. A copy over the old files is missed if the machine's clock has been set back to before that copy's last record. A file system whose inodes change at each mount makes every reboot look like a copy, which costs only the receipts.
 
 **A case that was never one.** The manual said that a folder which its node had left could serve with a replica that was removed before. A removal commits on three of four voters, so one of those two has it in its log, and has by then adopted the four voters. The other cannot win its vote, and it cannot win with two.
 `a_folder_that_was_left_does_not_serve_with_a_replica_that_was_removed_before` tries both ways round, and the row has gone.

@@ -77,6 +77,9 @@ pub struct Recovered {
     /// Every store that exists, even in part.
     pub stores: Vec<StoreId>,
     pub folder: FolderId,
+    /// Something else has changed the log's files since its last write, as putting a copy back over them does. Every start says
+    /// so until a write has been made.
+    pub is_overwritten: bool,
 }
 
 /// What tells a folder from a copy of its files. Renaming it keeps this, and so does a snapshot of the whole disk.

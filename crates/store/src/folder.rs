@@ -152,18 +152,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "passes for the original")]
-    fn a_copy_that_is_put_back_over_its_folder_is_recognised() {
-        let root = tempfile::tempdir().unwrap();
-        let [original, copy] = ["original", "copy"].map(|name| root.path().join(name));
-        let id = Folder::claim(&original).unwrap().id;
-        for (from, to) in [(&original, &copy), (&copy, &original)] {
-            assert!(std::process::Command::new("cp").arg("-a").arg(from.join(".")).arg(to).status().unwrap().success());
-        }
-        assert!(Folder::claim(&original).unwrap().id.differs_from(id), "the copy passes for the original");
-    }
-
-    #[test]
     fn a_birth_time_tells_a_reused_inode_and_a_missing_one_tells_nothing() {
         let id = |inode, born| FolderId { inode, born };
         assert!(id(1, Some(5)).differs_from(id(1, Some(6))) && id(1, None).differs_from(id(2, None)));

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a replica on a copy rejoins only by every other voter's report, and no two do so beside an original.
 //!
-//! A node records the [identity](leasehold_machine::disk::FolderId) of its folder, which no copy of files keeps. If that has changed
+//! A node records the [identity](leasehold_machine::disk::FolderId) of its folder, which no copy of files keeps, and its disk
+//! says whether the log has been [overwritten](leasehold_machine::disk::Recovered::is_overwritten). If either shows a copy
 //! and no marker proves the folder current, it may be old, and the original may yet run again. So it uses no
 //! [receipt](super::receipt): only the holder would know of that start, and its disk may go back too. Two copies are a majority
 //! that may have forgotten a commit, so they wait for an operator. If all voters are copies, the whole group has been moved or
@@ -10,8 +11,11 @@
 //!
 //! A replica counts as a copy until its group has committed with it. Otherwise the first of three to rejoin would pass for an
 //! original, and the other two would wait.
+//!
+//! A folder from before format 8 cannot show that it is no copy, so it counts as one too. That matters only once some voter is an original.
 
 use super::Consensus;
+use crate::io::Io;
 use leasehold_proto::NodeId;
 
 /// A voter that has reported.
@@ -28,10 +32,11 @@ pub(super) fn in_doubt(folders: &[Folder]) -> Option<Vec<NodeId>> {
 }
 
 impl Consensus {
-    pub(super) fn check_copy_is_current(&mut self) {
+    pub(super) fn check_copy_is_current(&mut self, io: &Io) {
         let has_committed = || self.log().at(self.committed()).is_some_and(|entry| entry.term == self.term());
-        if self.recovery.is_copy && self.recovery.is_proven() && self.leader().is_some() && has_committed() {
-            (self.recovery.is_copy, self.stable.changed) = (false, true);
+        let is_due = !self.recovery.is_original && io.map.has(8);
+        if is_due && self.recovery.is_proven() && self.leader().is_some() && has_committed() {
+            (self.recovery.is_original, self.stable.changed) = (true, true);
         }
     }
 }

@@ -163,7 +163,7 @@ impl Consensus {
             proposed,
             logged_boot,
             checked,
-            is_copy,
+            is_original,
             bond,
             incarnations,
             was_rejoining,
@@ -199,8 +199,8 @@ impl Consensus {
             machines: Machines::new(io, group),
         };
         // In the write that records the folder as its own.
-        consensus.recovery.is_copy = is_copy.0;
-        consensus.stable.changed |= is_copy.0;
+        consensus.recovery.is_original = is_original.0;
+        consensus.stable.changed |= !is_original.0 && io.map.has(8);
         consensus.follow_recoveries(io);
         if was_rejoining && recovery == RecoveryState::Unproven {
             consensus.recovery.is_checking_last_start = true;
@@ -354,7 +354,7 @@ impl Consensus {
             self.stable.changed = true;
             io.tell(self.group, "the replica's log is now known to be current");
         }
-        self.check_copy_is_current();
+        self.check_copy_is_current(io);
         self.note_machine(io);
         let (term, vote) = (self.raft.term, self.raft.vote);
         if self.stable.is_outdated((term, vote)) {
@@ -369,7 +369,7 @@ impl Consensus {
                 proposed: self.members.proposed.clone(),
                 logged_boot: Since(self.logged_boot.clone()),
                 checked: Since(self.listed.checked),
-                is_copy: Since(self.recovery.is_copy),
+                is_original: Since(self.recovery.is_original),
                 bond: self.bonds.current,
                 incarnations: self.incarnations.record(),
                 was_rejoining: false,

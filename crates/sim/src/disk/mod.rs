@@ -88,6 +88,8 @@ pub struct Tmpfs {
 pub struct Folder {
     /// A copy of its files has another.
     pub inode: u64,
+    /// A copy has been put back over its files.
+    pub is_overwritten: bool,
     /// Zero until it is raised.
     pub format: Format,
     pub log: Log,
@@ -149,6 +151,7 @@ impl Medium {
         while let Some(write) = self.unsynced.pop_front_if(|write| write.position.sequence <= sequence) {
             self.synced.extend(entries_of(&write));
             self.folder.log.apply(write);
+            self.folder.is_overwritten = false;
         }
     }
 
@@ -273,7 +276,7 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn recover(&mut self) -> Result<Recovered, StoreError> {
-        let Folder { log, stores, inode, .. } = &self.medium().folder;
+        let Folder { log, stores, inode, is_overwritten, .. } = &self.medium().folder;
         let replicas = log.records.iter().map(|(&group, record)| RecoveredReplica {
             group,
             record: record.clone(),
@@ -286,6 +289,7 @@ impl Disk for MemoryDisk {
             replicas,
             stores,
             folder: FolderId { inode: *inode, born: None },
+            is_overwritten: *is_overwritten,
         })
     }
 

@@ -105,7 +105,11 @@ impl World {
             Damage::Undone => medium.folder = replaced,
         }
         if matches!(damage, Damage::Old | Damage::Moved) && copies_files {
-            (medium.folder.inode, copies.copied) = (now, true);
+            copies.copied = true;
+            match damage {
+                Damage::Old if now % 2 == 0 => medium.folder.is_overwritten = true,
+                _ => medium.folder.inode = now,
+            }
         }
     }
 

@@ -151,6 +151,35 @@ fn copies_that_their_markers_prove_current_wait_for_nobody() {
     sell(&mut cluster, "second");
 }
 
+#[test]
+fn two_copies_that_are_put_back_over_their_folders_lose_nothing() {
+    let mut cluster = settled(8);
+    let copies = [1, 2].map(|id| (id, folder(&mut cluster, id)));
+    power_off(&mut cluster, 3);
+    sell(&mut cluster, "seat");
+    for (id, copy) in copies {
+        power_off(&mut cluster, id);
+        cluster.host(id).disk.medium().folder = Folder { is_overwritten: true, ..copy };
+    }
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.pass(3_000);
+    assert!(cluster.leader(SHARD).is_none() && says(&cluster, 1, "node 1 and node 2 are copies"));
+}
+
+#[test]
+fn a_power_cut_after_finalize_needs_no_operator() {
+    let mut cluster = Cluster::unborn(9, 3, |tuning| tuning.newest_format = 7).founded(9, 1, 600_000);
+    cluster.tuning.newest_format = format::NEWEST;
+    (1..=3).for_each(|id| cluster.kill(id));
+    (1..=3).for_each(|id| cluster.start(id));
+    sell(&mut cluster, "first");
+    assert_eq!(cluster.command(1, Command::Finalize(8)), Some(Response::Done));
+    cluster.pass(1_000);
+    [1, 2].into_iter().for_each(|id| power_off(&mut cluster, id));
+    [1, 2].into_iter().for_each(|id| cluster.start(id));
+    sell(&mut cluster, "second");
+}
+
 /// The earlier release must be able to take the folder back.
 #[test]
 fn a_folder_is_recorded_only_from_finalize_on() {
@@ -170,7 +199,6 @@ fn a_folder_is_recorded_only_from_finalize_on() {
 }
 
 #[test]
-#[should_panic(expected = "the sold seat is free")]
 fn two_copies_from_before_finalize_lose_nothing_after_it() {
     let mut cluster = Cluster::unborn(7, 3, |tuning| tuning.newest_format = 7).founded(7, 1, 600_000);
     cluster.tuning.newest_format = format::NEWEST;

@@ -29,6 +29,8 @@ pub struct Chunk {
 #[derive(Default)]
 pub struct Index {
     pub node: Option<Bytes>,
+    /// Of the last record, if its format says.
+    pub written: Option<super::overwritten::Written>,
     pub replicas: BTreeMap<GroupId, Bytes>,
     /// By each chunk's first index.
     chunks: BTreeMap<GroupId, BTreeMap<u64, Chunk>>,
@@ -110,6 +112,7 @@ impl Index {
                 self.replicas.remove(&group);
                 self.trimmed.extend(self.chunks.remove_entry(&group));
             }
+            Item::Written(written) => self.written = Some(written.0),
         }
     }
 

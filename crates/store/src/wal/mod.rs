@@ -1,6 +1,7 @@
 //! The WAL that a node's replicas share.
 
 mod index;
+mod overwritten;
 mod purge;
 mod record;
 mod recovery;
@@ -74,7 +75,7 @@ impl Wal {
         reporter: Arc<Reporter>,
     ) -> Result<(Wal, Recovered)> {
         let segment_bytes = options.segment_bytes.next_multiple_of(segment::BLOCK_BYTES).max(4 * segment::BLOCK_BYTES);
-        let Found { index, files, tail, spares } = match recovery::recover(folder, segment_bytes) {
+        let Found { index, files, tail, spares, is_overwritten } = match recovery::recover(folder, segment_bytes) {
             Err(StoreError::Damaged(why)) => {
                 let aside = set_aside(folder)?;
                 tracing::error!(
@@ -94,8 +95,10 @@ impl Wal {
             position: tail.last.map(|head| head.position),
             node: index.node.clone(),
             replicas: index.replicas.iter().map(replica).collect(),
+            is_overwritten,
             ..Recovered::default()
         };
+        let has_times = index.written.is_some();
         let shared = Arc::new(Shared {
             folder: folder.into(),
             reporter,
@@ -111,6 +114,10 @@ impl Wal {
         let ((messages, inbox), (prepared, ready), (nudge, nudges)) =
             (mpsc::channel(), mpsc::channel(), mpsc::sync_channel(1));
         spares.into_iter().for_each(|spare| drop(prepared.send(spare)));
+        if has_times {
+            // Recovery has written the last record again, which the next start must not take for another's work.
+            let _ = messages.send(Message::Leave(tail.segment.number));
+        }
         let scrubber = Scrubber {
             shared: shared.clone(),
             writer: messages.clone(),
@@ -127,6 +134,7 @@ impl Wal {
             nudge,
             pacer,
             spacing: Spacing::default(),
+            is_overwritten,
         };
         let mut recycler = Recycler {
             shared: shared.clone(),

@@ -4,9 +4,11 @@
 //! [`Item`]s. The salt is drawn anew each time a file is reused, so neither an earlier life's
 //! records nor a user's bytes can pass for one.
 
+use super::overwritten::Written;
 use crate::direct::Aligned;
 use leasehold_machine::disk::{Entry, Position};
 use leasehold_proto::GroupId;
+use leasehold_proto::format::{NEWEST, New, within};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,6 +35,8 @@ pub enum Item<'a> {
     Moved(#[serde(borrow)] Entries<'a>),
     Trim(GroupId, u64),
     Remove(GroupId),
+    /// See [super::overwritten].
+    Written(New<8, Written>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -60,7 +64,7 @@ impl<'a> Builder<'a> {
     }
 
     pub fn add(&mut self, item: Item) {
-        encode(&item, self.buffer);
+        within(NEWEST, || encode(&item, self.buffer));
     }
 
     /// Adds an [`Item::Append`], whose entries it encodes in place.
@@ -109,7 +113,7 @@ fn parse_body(body: &[u8], offset: usize) -> postcard::Result<Record<'_>> {
     let mut record = Record { head, items: Vec::new(), end: offset + FRAME_BYTES + body.len() };
     while !rest.is_empty() {
         let item;
-        (item, rest) = postcard::take_from_bytes(rest)?;
+        (item, rest) = within(NEWEST, || postcard::take_from_bytes(rest))?;
         record.items.push((item, record.end - rest.len()));
     }
     Ok(record)

@@ -24,6 +24,7 @@ pub struct Found {
     pub files: Range<u64>,
     pub tail: Tail,
     pub spares: Vec<Segment>,
+    pub is_overwritten: bool,
 }
 
 /// What reading alone finds.
@@ -41,9 +42,13 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
     file::create_folder(folder)?;
     let Some(Log { index, files, newest, written, spares }) = read(folder)? else {
         let tail = Tail::empty(Segment::prepare(folder, 0, segment_bytes, None)?);
-        return Ok(Found { index: Index::default(), files: 0..1, tail, spares: Vec::new() });
+        return Ok(Found { index: Index::default(), files: 0..1, tail, spares: Vec::new(), is_overwritten: false });
     };
     let mut spares = spares.iter().map(Contents::open_for_writing).collect::<Result<Vec<_>>>()?;
+    let is_overwritten = match (&written, index.written) {
+        (Some((contents, _)), Some(last)) => last.is_before_change_of(&contents.path)?,
+        _ => false,
+    };
     let tail = match written {
         None => Tail::empty(spares.remove(0)),
         Some((contents, record)) => {
@@ -63,7 +68,7 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
         fs::remove_file(&path).writing(&path)?;
         file::sync_parent(&path)?;
     }
-    Ok(Found { index, files, tail, spares })
+    Ok(Found { index, files, tail, spares, is_overwritten })
 }
 
 /// Changes no file.

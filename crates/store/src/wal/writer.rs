@@ -5,6 +5,7 @@
 //! Whatever has queued up during one sync becomes a single record for the next.
 
 use super::Shared;
+use super::overwritten::Written;
 use super::record::{self, Builder, Entries, Head, Item};
 use super::segment::{BLOCK_BYTES, FIRST_RECORD, Segment};
 use super::spacing::Spacing;
@@ -13,6 +14,7 @@ use crate::error::Result;
 use crate::folder::FormatFile;
 use crate::lsm::Pacer;
 use leasehold_machine::disk::{Change, LogWrite};
+use leasehold_proto::format::{Format, New};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -81,6 +83,8 @@ pub struct Writer {
     pub nudge: SyncSender<()>,
     pub pacer: Arc<Pacer>,
     pub spacing: Spacing,
+    /// So the log was found, and the node has yet to record that.
+    pub is_overwritten: bool,
 }
 
 impl Writer {
@@ -89,7 +93,7 @@ impl Writer {
         let mut stop = false;
         while !stop {
             let (mut writes, mut moves, mut bytes) = (Vec::new(), Vec::new(), 0);
-            let (mut sound_from, mut fences) = (0, Vec::new());
+            let (mut sound_from, mut fences) = (None, Vec::new());
             for message in self.inbox.recv().into_iter().chain(self.inbox.try_iter()) {
                 match message {
                     Message::Write(write) => {
@@ -97,7 +101,7 @@ impl Writer {
                         writes.push(write);
                     }
                     Message::Move(more) => moves.extend(more),
-                    Message::Leave(number) => sound_from = number.max(sound_from),
+                    Message::Leave(number) => sound_from = Some(number).max(sound_from),
                     Message::Fence(fence) => fences.push(fence),
                     Message::Stop => stop = true,
                 }
@@ -108,10 +112,10 @@ impl Writer {
             if self.shared.reporter.has_failed() {
                 break;
             }
-            if !writes.is_empty() || !moves.is_empty() || sound_from > 0 {
+            if !writes.is_empty() || !moves.is_empty() || sound_from.is_some() {
                 let began = Instant::now();
-                self.format.settle()?;
-                self.commit(&writes, &moves, sound_from)?;
+                let format = self.format.settle()?;
+                self.commit(&writes, &moves, sound_from.unwrap_or(0), format)?;
                 self.shared.timer.get().inspect(|timer| timer(began.elapsed()));
                 let gap = self.spacing.after(began, bytes);
                 if bytes < BATCH_BYTES {
@@ -123,7 +127,7 @@ impl Writer {
         Ok(())
     }
 
-    fn commit(&mut self, writes: &[LogWrite], moves: &[Move], sound_from: u64) -> Result<()> {
+    fn commit(&mut self, writes: &[LogWrite], moves: &[Move], sound_from: u64, format: Format) -> Result<()> {
         if Segment::is_full(self.tail.segment.bytes, self.tail.block) || self.tail.segment.number < sound_from {
             // The recycler leaves only after it has reported a failure, or when the node stops on a full disk.
             let Ok(segment) = self.spares.recv() else { return Ok(()) };
@@ -135,7 +139,7 @@ impl Writer {
             let _ = self.nudge.try_send(());
         }
         let (start, block, number) = (self.tail.buffer.len(), self.tail.block, self.tail.segment.number);
-        let head = self.encode(writes, moves);
+        let head = self.encode(writes, moves, format);
         self.tail.sync(|buffer| {
             let mut index = self.shared.index.lock().unwrap();
             self.shared.records.store(head.serial + 1, SeqCst);
@@ -154,7 +158,7 @@ impl Writer {
         Ok(())
     }
 
-    fn encode(&mut self, writes: &[LogWrite], moves: &[Move]) -> Head {
+    fn encode(&mut self, writes: &[LogWrite], moves: &[Move], format: Format) -> Head {
         let Tail { segment, block, buffer, last } = &mut self.tail;
         let begins_segment = *block == FIRST_RECORD && buffer.is_empty();
         let index = self.shared.index.lock().unwrap();
@@ -183,6 +187,10 @@ impl Writer {
                 Change::Trim(group, below) => record.add(Item::Trim(*group, *below)),
                 Change::Remove(group) => record.add(Item::Remove(*group)),
             }
+        }
+        self.is_overwritten &= writes.is_empty();
+        if format >= 8 {
+            record.add(Item::Written(New(if self.is_overwritten { Written::LONG_AGO } else { Written::now() })));
         }
         record.finish(segment.salt);
         head

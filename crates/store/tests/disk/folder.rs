@@ -118,3 +118,49 @@ fn an_old_mark_goes_only_when_its_folder_has() {
     Node::open(root.path());
     assert!(!mark.exists());
 }
+
+/// Longer than a writer may be held up for.
+const A_WHILE: Duration = Duration::from_millis(400);
+
+fn write_once(root: &std::path::Path) {
+    let mut node = Node::open(root);
+    node.disk.raise_format(leasehold_proto::format::NEWEST);
+    node.write(vec![leasehold_machine::disk::Change::Node("a node".into())]);
+    node.sync().unwrap();
+}
+
+#[test]
+fn a_copy_that_is_put_back_over_its_folder_is_recognised_until_the_node_has_written() {
+    // Into the old files with their times and without, and into new files in their place, as `rsync` does.
+    for (flags, what) in [("-a", "."), ("-r", "."), ("-a --remove-destination", "log")] {
+        let root = tempfile::tempdir().unwrap();
+        let [data, copy] = ["data", "copy"].map(|name| root.path().join(name));
+        let cp = |flags: &str, from, to| {
+            assert!(
+                std::process::Command::new("cp").args(flags.split(' ')).arg(from).arg(to).status().unwrap().success()
+            )
+        };
+        write_once(root.path());
+        cp("-a", data.join("."), &copy);
+        write_once(root.path());
+        std::thread::sleep(A_WHILE);
+        cp(flags, copy.join(what), &data);
+        for _ in 0..2 {
+            assert!(Node::open(root.path()).recovered.is_overwritten, "cp {flags} passes for the original");
+        }
+        write_once(root.path());
+        assert!(!Node::open(root.path()).recovered.is_overwritten);
+    }
+}
+
+#[test]
+fn neither_a_start_that_writes_nothing_nor_a_rename_looks_like_a_copy() {
+    let root = tempfile::tempdir().unwrap();
+    write_once(root.path());
+    for _ in 0..2 {
+        std::thread::sleep(A_WHILE);
+        fs::rename(root.path().join("data"), root.path().join("aside")).unwrap();
+        fs::rename(root.path().join("aside"), root.path().join("data")).unwrap();
+        assert!(!Node::open(root.path()).recovered.is_overwritten);
+    }
+}
