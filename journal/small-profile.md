@@ -6,14 +6,14 @@ Python's and TypeScript's links to a gateway have over 1,000 lines each, and the
 
 ## What is needed
 
-`python/tests/small_profile.py` replaces Python's `Multiplex`, `KeepAlive` and detours with one `Transact` stream for each transaction, in about 50 lines. Its first run of the conformance suite failed 25 of 227 cases.
+A stand-in of about 50 lines, which the [Go client](go-and-java.md) has since made needless, replaced Python's `Multiplex`, `KeepAlive` and detours with one `Transact` stream for each transaction. Its first run of the conformance suite failed 25 of 227 cases.
 
 | Cases | Why | Outcome |
 |---|---|---|
 | 14 of `attempts` | They made a first call begin again by sticking its only connection, which only a detour notices before the timeout | Such a client now gets a second address and a shorter timeout, and passes them |
 | 6 | They test `KeepAlive` itself: one echo for many, a stuck connection, a reply that takes longer than the timeout | Optional, as `keep_alive` |
 | 1 | A busy event loop | Optional, as `event_loop`. A client with threads has none. |
-| 4 | The stand-in's own bugs, and grpcio, which drops a stream's last message when a write crosses its end | One still fails now and then, with `rolled_back` for `expired`. So CI runs only a few cases with it. |
+| 4 | The stand-in's own bugs, and grpcio, which drops a stream's last message when a write crosses its end | One still failed now and then, with `rolled_back` for `expired`. So CI ran only a few cases with it. |
 
 ## What `Multiplex` gains
 

@@ -1,7 +1,6 @@
-"""Usage: driver.py threads|asyncio|small. Lets the conformance suite use this package (conformance/README.md).
+"""Usage: driver.py threads|asyncio. Lets the conformance suite use this package (conformance/README.md).
 
-Each request has a thread. With asyncio, that hands the call to the event loop. `small` is asyncio with nothing
-but the small profile.
+Each request has a thread. With asyncio, that hands the call to the event loop.
 """
 
 import asyncio
@@ -20,11 +19,9 @@ import traceback
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
-import small_profile
-
 import leasehold
 
-IS_ASYNC, IS_SMALL = sys.argv[1] != "threads", sys.argv[1] == "small"
+IS_ASYNC = sys.argv[1] != "threads"
 KINDS: dict[type, str] = {error: kind for kind, error in leasehold.errors._KINDS.items()}
 KINDS |= {leasehold.CommitUnknown: "unknown", TimeoutError: "cancelled", ZeroDivisionError: "application"}
 POSITIONAL = ["gateways", "key", "keys", "expected", "groups", "value", "amount", "handle", "token"]
@@ -173,9 +170,7 @@ def answer(request: dict[str, Any]) -> None:
 
 
 threading.Thread(target=loop.run_forever, daemon=True).start()
-if IS_SMALL:
-    small_profile.reduce()
-optional = [] if IS_SMALL else ["multiplex", "keep_alive", *["event_loop"] * IS_ASYNC]
+optional = ["multiplex", "keep_alive", *["event_loop"] * IS_ASYNC]
 say(features=["stall", "reuse", *["cancel"] * IS_ASYNC, *optional])
 for line in sys.stdin:
     threading.Thread(target=answer, args=[json.loads(line)], daemon=True).start()

@@ -1,0 +1,105 @@
+package leasehold
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	pb "leasehold.example/leasehold.git/go/leaseholdv1"
+)
+
+// A connection is one gRPC channel to one gateway. Once it has broken, a new one takes its place, with no backoff.
+type connection struct {
+	pb.GatewayClient
+	*endpoint
+	channel  *grpc.ClientConn
+	born     time.Time
+	builtOn  *tls.Config
+	diagnose func() string
+
+	wasHeard atomic.Bool
+	// Since when it has owed a word, even if the calls that it owes have been cancelled.
+	askedAt atomic.Pointer[time.Time]
+
+	// The pool's mutex guards these.
+	calls              int
+	isStale, isRetired bool
+}
+
+func connect(to *endpoint) (*connection, error) {
+	certificates := to.certificates()
+	channel, err := grpc.NewClient("passthrough:///gateway",
+		// The dialer resolves the name and does TLS. With one, gRPC also ignores https_proxy.
+		grpc.WithContextDialer(to.dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithAuthority(to.address), grpc.WithDisableRetry(),
+		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(16<<20))
+	if err != nil {
+		return nil, invalid("gateway %s: %v", to.address, err)
+	}
+	channel.Connect()
+	return &connection{
+		GatewayClient: pb.NewGatewayClient(channel), endpoint: to, channel: channel, born: time.Now(),
+		builtOn: certificates, diagnose: sync.OnceValue(to.diagnose),
+	}, nil
+}
+
+func (c *connection) isReady() bool { return c.channel.GetState() == connectivity.Ready }
+
+func (c *connection) isDialling() bool {
+	state := c.channel.GetState()
+	return state == connectivity.Connecting || (state == connectivity.Idle && !c.wasHeard.Load() && c.isYoung())
+}
+
+func (c *connection) isYoung() bool { return time.Since(c.born) < dialWait }
+
+// awaitDial waits until it works or has failed, or is no longer young.
+func (c *connection) awaitDial(ctx context.Context) {
+	ctx, cancel := context.WithDeadline(ctx, c.born.Add(dialWait))
+	defer cancel()
+	for state := c.channel.GetState(); c.isDialling() && c.channel.WaitForStateChange(ctx, state); {
+		state = c.channel.GetState()
+	}
+}
+
+func (c *connection) hear() {
+	if c.askedAt.Load() != nil || !c.wasHeard.Load() {
+		c.wasHeard.Store(true)
+		c.askedAt.Store(nil)
+	}
+}
+
+func (c *connection) silence() *Error {
+	return transient(ErrUnavailable, "gateway %s has fallen silent", c.address)
+}
+
+// explain translates the status of a call. Calls that fail before the gateway has been heard share one diagnosis.
+func (c *connection) explain(err error) *Error {
+	given := status.Convert(err)
+	explained := lasting(ErrUnavailable, "gateway %s: %s", c.address, given.Message())
+	switch given.Code() {
+	case codes.InvalidArgument, codes.OutOfRange:
+		explained.Kind = ErrInvalid
+	case codes.PermissionDenied:
+		explained.Kind = ErrForbidden
+	case codes.FailedPrecondition:
+		explained.Kind = ErrIncompatible
+	case codes.ResourceExhausted:
+		explained.Kind, explained.Transient = ErrOverloaded, true
+	case codes.Unimplemented:
+		explained.Message += " (it is no Leasehold gateway, or is too old: upgrade the gateways first)"
+	default:
+		if given.Code() != codes.Canceled && !c.wasHeard.Load() && !c.isReady() && c.diagnose() != "" {
+			return lasting(ErrUnavailable, "gateway %s: %s", c.address, c.diagnose())
+		}
+		explained.Transient = true
+	}
+	return explained
+}

@@ -1,0 +1,177 @@
+package leasehold
+
+// Invariant: a certificate that revoked.pem has listed stays refused, whatever becomes of the file.
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// tlsFolder is a client folder from `leasehold certs`.
+type tlsFolder struct {
+	path string
+	// config is replaced whenever the files are.
+	config atomic.Pointer[tls.Config]
+
+	mu      sync.Mutex
+	files   [3]string
+	list    string
+	revoked map[identity]bool
+	open    map[*securedConn]identity
+	failure string
+}
+
+type identity struct{ issuer, serial string }
+
+type securedConn struct {
+	net.Conn
+	folder *tlsFolder
+}
+
+func readTLSFolder(path string) (*tlsFolder, error) {
+	// The process may change its directory.
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, invalid("cannot find the TLS folder: %v", err)
+	}
+	folder := &tlsFolder{path: path, revoked: map[identity]bool{}, open: map[*securedConn]identity{}}
+	if err := folder.readCertificates(); err != nil {
+		return nil, err
+	}
+	return folder, folder.readRevoked()
+}
+
+func (f *tlsFolder) follow(ctx context.Context) {
+	for sleep(ctx, time.Second) == nil {
+		f.refresh()
+	}
+}
+
+// refresh takes up the files that are usable, and closes the connections to gateways that have been revoked.
+func (f *tlsFolder) refresh() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	failure := ""
+	if err := errors.Join(f.readCertificates(), f.readRevoked()); err != nil {
+		if failure = err.Error(); failure != f.failure {
+			slog.Warn("leasehold: keeping the earlier TLS files", "error", failure)
+		}
+	}
+	f.failure = failure
+	for conn, peer := range f.open {
+		if f.revoked[peer] {
+			_ = conn.Conn.Close()
+		}
+	}
+}
+
+func (f *tlsFolder) readCertificates() error {
+	var files [3]string
+	for index, name := range []string{"ca.pem", "cert.pem", "key.pem"} {
+		text, err := f.read(name)
+		if err != nil {
+			return f.unusable(name, err)
+		}
+		files[index] = string(text)
+	}
+	if files == f.files && f.config.Load() != nil {
+		return nil
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(files[0])) {
+		return f.unusable("ca.pem", "it holds no certificate")
+	}
+	own, err := tls.X509KeyPair([]byte(files[1]), []byte(files[2]))
+	if err != nil {
+		return f.unusable("cert.pem and key.pem", err)
+	}
+	f.files = files
+	f.config.Store(&tls.Config{
+		RootCAs: roots, NextProtos: []string{"h2"},
+		// Otherwise Go sends none if the gateway names other authorities, and the refusal would blame that.
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil },
+	})
+	return nil
+}
+
+func (f *tlsFolder) readRevoked() error {
+	const name = "revoked.pem"
+	if _, err := os.Lstat(filepath.Join(f.path, name)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	text, err := f.read(name)
+	if err != nil {
+		return f.unusable(name, err)
+	}
+	if f.list != "" && string(text) == f.list {
+		return nil
+	}
+	rest := text
+	for range max(bytes.Count(text, []byte("-----BEGIN")), 1) {
+		var block *pem.Block
+		if block, rest = pem.Decode(rest); block == nil {
+			return f.unusable(name, "it must hold whole revocation lists")
+		}
+		list, err := x509.ParseRevocationList(block.Bytes)
+		if err != nil {
+			return f.unusable(name, err)
+		}
+		for _, entry := range list.RevokedCertificateEntries {
+			f.revoked[identity{string(list.RawIssuer), entry.SerialNumber.String()}] = true
+		}
+	}
+	f.list = string(text)
+	return nil
+}
+
+func (f *tlsFolder) read(name string) ([]byte, error) {
+	text, err := os.ReadFile(filepath.Join(f.path, name))
+	return bytes.TrimPrefix(text, []byte("\ufeff")), err
+}
+
+func (f *tlsFolder) unusable(files string, why any) error {
+	return invalid("cannot use %s in %s for TLS: %v", files, f.path, why)
+}
+
+// secure shakes hands on a connection, which from then on is closed if its gateway is revoked.
+func (f *tlsFolder) secure(ctx context.Context, plain net.Conn, host string) (net.Conn, error) {
+	raw, config := &securedConn{plain, f}, f.config.Load().Clone()
+	config.ServerName = host
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		f.refresh()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		leaf := state.PeerCertificates[0]
+		peer := identity{string(leaf.RawIssuer), leaf.SerialNumber.String()}
+		if f.revoked[peer] {
+			return &tls.CertificateVerificationError{Err: errors.New("it has been revoked")}
+		}
+		f.open[raw] = peer
+		return nil
+	}
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (c *securedConn) Close() error {
+	c.folder.mu.Lock()
+	delete(c.folder.open, c)
+	c.folder.mu.Unlock()
+	return c.Conn.Close()
+}

@@ -1,0 +1,3 @@
+# Go and Java clients
+
+Both are built on the [small profile](small-profile.md).
