@@ -13,6 +13,7 @@ pub mod position;
 pub mod prefetch;
 pub mod probe;
 pub mod range_set;
+pub mod read_ahead;
 pub mod receipts;
 pub mod retention;
 pub mod roll_call;

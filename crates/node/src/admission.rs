@@ -2,8 +2,8 @@
 //!
 //! Invariant: at least as large a share of reads is refused as of transactions, and reads that wait refuse no transaction.
 //!
-//! Calls wait for the reactor, and then first locks and first reads each stand in a line at their leader. A [`Tolerance`]
-//! for each kind turns that wait into a share. Leaders put it in their replies, and coordinators obey it.
+//! The reactor's [queue](crate::inbound) says how long each kind waits, and a [`Tolerance`] turns that into a share. Leaders put
+//! it in their replies, and coordinators obey it.
 
 use leasehold_machine::timing::MS;
 use leasehold_proto::shed::Shed;
@@ -21,8 +21,6 @@ const SATURATED_FOR: u64 = 1_000 * MS;
 pub(super) struct Admission {
     transactions: Tolerance,
     reads: Tolerance,
-    /// The longest waits in the leaders' lines of those two, in this round.
-    in_line: (u64, u64),
     shed: Shed,
     queued_since: Option<u64>,
 }
@@ -51,15 +49,10 @@ impl Admission {
         self.queued_since.is_some_and(|since| now >= since + SATURATED_FOR)
     }
 
-    pub fn lines_waited(&mut self, transactions: u64, reads: u64) {
-        self.in_line = (self.in_line.0.max(transactions), self.in_line.1.max(reads));
-    }
-
-    /// The calls of the round that has just ended had waited this long for the driver.
-    pub fn waited(&mut self, now: u64, wait: u64) {
-        let (transactions, reads) = std::mem::take(&mut self.in_line);
-        self.transactions.observe(now, wait + transactions);
-        self.reads.observe(now, wait + reads);
+    /// After each round, with how long each kind waits.
+    pub fn observe(&mut self, now: u64, transactions: u64, reads: u64) {
+        self.transactions.observe(now, transactions);
+        self.reads.observe(now, reads);
         self.queued_since = (self.delay() > SATURATED).then(|| self.queued_since.unwrap_or(now));
         self.shed = Shed::of(self.transactions.share()).max(Shed::of_reads(self.reads.share()));
     }
@@ -80,8 +73,7 @@ mod tests {
         let shed = |(transactions, reads)| {
             let mut admission = Admission::default();
             for ms in 0..200 {
-                admission.lines_waited(transactions, reads);
-                admission.waited(ms * MS, 0);
+                admission.observe(ms * MS, transactions, reads);
             }
             admission.shed([])
         };

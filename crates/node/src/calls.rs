@@ -1,9 +1,10 @@
 //! Takes clients' calls to the replica or the node that can answer them.
 
+use super::inbound::Queued;
 use super::io::{Helpers, Io};
 use super::oracle_client::{FEW_NODES, Waiter};
 use super::transport::message::{Part, Work};
-use super::{Mail, Node, PeerMessage};
+use super::{Mail, Node};
 use leasehold_machine::contract::{Caller, ReplyTo};
 use leasehold_proto::*;
 use leasehold_shard::frozen::{Frozen, Settled};
@@ -17,9 +18,10 @@ const CLOCKS_APART_SECS: u64 = 10;
 pub struct Arrival {
     /// When it reached the node.
     pub arrived: u64,
+    /// Below `1 << 32`, and not used again while the node runs.
     pub connection: u64,
     pub call: Call,
-    /// About what it takes in memory.
+    /// About what it takes in memory, or zero if that is not known.
     pub bytes: usize,
 }
 
@@ -29,30 +31,14 @@ impl Arrival {
     }
 }
 
-impl PeerMessage {
-    /// The group of the first call that it relays, and where the replies go.
-    pub fn relayed_for(&self) -> Option<(GroupId, ReplyTo)> {
-        self.parts.iter().find_map(|part| match part {
-            Part::ForLeader { group, work: Work::Call(from, ..), .. } => Some((*group, *from)),
-            _ => None,
-        })
-    }
-}
-
 impl Node {
-    /// The name under which all nodes know a client's connection to this one.
-    pub fn caller(&self, connection: u64) -> Caller {
-        self.io.caller(connection)
-    }
-
-    /// The driver holds this call back for a while, so its coordinator must not be told that it was lost.
-    pub fn expect_call(&mut self, group: GroupId, from: ReplyTo) {
-        self.replicas.get_mut(&group).into_iter().for_each(|replica| replica.exec.flow_control.expect(from));
-    }
-
-    /// A client's call. `connection` is below `1 << 32`, and not used again while the node runs.
+    /// A call that has not waited.
     pub fn call(&mut self, micros: u64, connection: u64, call: Call) {
-        self.advance(micros);
+        self.arrive(micros, Arrival { arrived: micros, connection, call, bytes: 0 });
+    }
+
+    pub fn arrive(&mut self, micros: u64, Arrival { arrived, connection, call, bytes }: Arrival) {
+        self.advance(micros.max(arrived));
         if let Some(owner) = self.other_reactor_for(&call) {
             return self.io.outputs.mail.push((owner, Mail::Call(connection, call)));
         }
@@ -120,7 +106,10 @@ impl Node {
             Request::Check { .. } if !self.replicas.contains_key(&group) => {
                 Response::NotLeader { leader: self.leader_of(group), epoch: self.io.map.epoch }
             }
-            request => return self.for_leader(group, group, u8::from(relay), Work::Call(from, request, layout)),
+            request => {
+                let queued = Queued { arrived, group, work: Work::Call(from, request, layout), bytes };
+                return self.give_or_pass_on(group, u8::from(relay), queued);
+            }
         };
         self.reply(from, group, response);
     }
@@ -142,14 +131,6 @@ impl Node {
             format::NEWEST => Ok(()),
             has => format::require(format::needed_by(request), has),
         }
-    }
-
-    /// Runs `deliver`, and refuses whatever new work that brings. Only a shard can tell what is new: a waiter
-    /// repeats its first call for as long as it is in line.
-    pub fn refusing_new_work(&mut self, deliver: impl FnOnce(&mut Node)) {
-        self.io.refusing = true;
-        deliver(self);
-        self.io.refusing = false;
     }
 
     pub fn leads(&self, group: GroupId) -> bool {
@@ -175,7 +156,7 @@ impl Node {
     }
 
     pub(super) fn disconnected(&mut self, caller: Caller) {
-        self.io.outputs.disconnected.push(caller);
+        self.close_inbound(caller);
         self.io.reservations.forget(caller);
         for (&group, replica) in self.replicas.iter_mut().filter(|(_, replica)| replica.raft.is_leader()) {
             replica.exec.disconnected(&mut self.io, &mut replica.raft, caller);
@@ -186,13 +167,17 @@ impl Node {
     /// Gives `work` to the group's replica here if that leads, or passes it on if `hops` allow. The replicas of `sender`
     /// relay it if need be.
     pub(super) fn for_leader(&mut self, sender: GroupId, group: GroupId, hops: u8, work: Work) {
-        let leader = self.leader_of(group);
+        self.give_or_pass_on(sender, hops, Queued::new(self.io.now, group, work));
+    }
+
+    fn give_or_pass_on(&mut self, sender: GroupId, hops: u8, queued: Queued) {
+        let (group, leader) = (queued.group, self.leader_of(queued.group));
         if leader == Some(self.io.id)
             && let Some((replica, io)) = self.wake(group)
         {
-            return replica.exec.work(io, &mut replica.raft, work);
+            return replica.exec.work(io, &mut replica.raft, queued);
         }
-        match (leader.filter(|_| hops > 0), work) {
+        match (leader.filter(|_| hops > 0), queued.work) {
             (Some(leader), work) => {
                 let caller = if let Work::Call(from, ..) = &work { Some(from.caller) } else { None };
                 let part = Part::ForLeader { group, hops: hops - 1, work };
@@ -206,11 +191,6 @@ impl Node {
             }
             (None, _) => {}
         }
-    }
-
-    /// The size at which reads now end their answers.
-    pub fn page_bytes(&self) -> usize {
-        self.io.reservations.page_bytes()
     }
 
     pub(super) fn grant_reservations(&mut self) {

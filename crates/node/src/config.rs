@@ -33,6 +33,8 @@ pub struct Tuning {
     pub cached_bytes: usize,
     /// A follower whose disk or store has stopped takes no more entries than this into memory.
     pub max_cached_bytes: usize,
+    /// A round serves no more calls than this as they come. The others go through the queue.
+    pub calls_in_order: usize,
     pub lock_table: TableTuning,
     pub snapshot_chunk_bytes: usize,
     /// For all the snapshots that a node sends, and for what followers that were away gain on its log.
@@ -61,6 +63,7 @@ impl Default for Tuning {
             retained_entries: 1 << 20,
             cached_bytes: 1 << 20,
             max_cached_bytes: 256 << 20,
+            calls_in_order: usize::MAX,
             lock_table: TableTuning::default(),
             snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_sec: 48 << 20,

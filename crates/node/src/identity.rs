@@ -133,7 +133,7 @@ impl Node {
             traffic: Traffic::default(),
             leaving: false,
             admission: Default::default(),
-            refusing: false,
+            inbound: Default::default(),
             room: FreeSpace::Ample,
             next_transfer_at: 0,
         };

@@ -3,6 +3,7 @@
 use super::admission::Admission;
 use super::exec::full_disks::consents::Consents;
 use super::health::Health;
+use super::inbound::Inbound;
 use super::issued::KnownIssued;
 use super::oracle_client::{Asker, OracleClient};
 use super::reactors::Place;
@@ -42,8 +43,7 @@ pub(super) struct Io {
     /// The node is shutting down.
     pub leaving: bool,
     pub admission: Admission,
-    /// The call in hand has been refused by the driver, if it is new work.
-    pub refusing: bool,
+    pub inbound: Inbound,
 
     pub rng: SmallRng,
     pub disk: SharedDisk,
@@ -201,7 +201,6 @@ impl Io {
         outputs.notices.append(&mut self.outputs.notices);
         outputs.broadcasts.append(&mut self.outputs.broadcasts);
         outputs.mail.append(&mut self.outputs.mail);
-        outputs.disconnected.append(&mut self.outputs.disconnected);
         outputs.events.append(&mut self.outputs.events);
     }
 }

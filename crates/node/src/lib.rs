@@ -9,6 +9,7 @@
 //! | [`raft`] | A replica's log, term and vote; elections, leader transfer, ReadIndex and recovery |
 //! | [`exec`] | A replica's machine, store and lease clock; a leader's answers |
 //! | [`health`] | How well the node is, and who should lead next |
+//! | [`inbound`] | The calls that wait for a leader: their order, and how long they wait |
 //! | [`relay`] | Clients' calls on their way through a follower |
 //! | [`reservations`] | When a large call or answer may be on its way |
 //! | [`snapshot`] | Snapshots on their way out and in |
@@ -27,6 +28,7 @@ mod exec;
 mod greetings;
 mod health;
 mod identity;
+mod inbound;
 mod info;
 mod invitation;
 mod io;
@@ -159,6 +161,7 @@ impl Node {
             self.tick();
         }
         self.woken.extend(self.io.alarms.extract_if(.., |(at, _)| *at <= now).map(|(_, group)| group));
+        self.end_inbound_round();
         for _ in 0..MAX_PASSES {
             self.serve_timestamps();
             self.settle_woken();
@@ -172,7 +175,7 @@ impl Node {
         let batch_due = self.relay.flush(&mut self.io);
         self.io.finish_round(outputs);
         let next = self.io.alarms.iter().map(|(at, _)| *at).fold(self.next_tick.min(batch_due), u64::min);
-        if self.is_settled() { next } else { now }
+        if self.is_settled() && !self.has_backlog() { next } else { now }
     }
 
     /// Of this reactor alone.
@@ -197,17 +200,6 @@ impl Node {
             traffic: self.io.traffic,
             replicas: self.replicas.values().map(|replica| replica.status(&self.io)).collect(),
         }
-    }
-
-    /// After each round: for how many microseconds its calls had waited for the driver.
-    pub fn waited(&mut self, micros: u64, wait: u64) {
-        self.advance(micros);
-        self.io.admission.waited(self.io.now, wait);
-    }
-
-    /// The share of new work that this wait has it refuse.
-    pub fn shed(&self) -> Shed {
-        self.io.admission.shed([])
     }
 
     /// The driver has been unable to run for so many microseconds, though it had work or a timer was due. In between it has
@@ -284,6 +276,7 @@ impl Node {
         }
         self.io.health.steal.set_leads(self.replicas.values().filter(|it| it.raft.is_leader()).count());
         self.io.reservations.tick(now);
+        self.tick_inbound();
         self.look_at_disk();
         let slots = self.replicas.values().flat_map(|replica| replica.sender.slots(self.io.now)).collect();
         self.io.throttle.recount(slots);

@@ -1,7 +1,6 @@
 //! What a node hands to its driver after a round.
 
 use super::{Mail, PeerMessage};
-use leasehold_machine::contract::Caller;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{AbortReason, ClusterName, FreeSpace, GroupId, META, NodeId, Notice, TxnId};
 use std::fmt;
@@ -18,8 +17,6 @@ pub struct Outputs {
     pub peers: Vec<(Lane, PeerMessage)>,
     /// For the node's other reactors.
     pub mail: Vec<(usize, Mail)>,
-    /// Clients that have gone, here or at a node that relayed for them. The driver must drop any call of theirs that it holds.
-    pub disconnected: Vec<Caller>,
     pub events: Vec<Event>,
 }
 

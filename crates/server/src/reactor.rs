@@ -6,7 +6,6 @@
 use crate::callers::PeerLinks;
 use crate::doorbell::DOORBELL;
 use crate::hold_ups::HoldUps;
-use crate::intake::Intake;
 use crate::io_threads::{SET_TOKENS, SocketSet, Sockets};
 use crate::mailbox::{Letter, Mailbox};
 use crate::metrics::Report;
@@ -14,13 +13,15 @@ use crate::peers::{self, Peers};
 use crate::polling::Polling;
 use crate::shared::Shared;
 use anyhow::Result;
-use leasehold_node::{Event, NodeInfo, Outputs};
+use leasehold_node::{Event, Node, NodeInfo, Outputs};
 use mio::{Events, Poll, Token};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 const SWEEP_MICROS: u64 = 200_000;
+/// How long a round works on the calls that wait in the node's queue.
+const BACKLOG_MICROS: u64 = 2_000;
 const SLOW_ROUND_MICROS: u64 = 150_000;
 const TRANSFER_MICROS: u64 = 2_000_000;
 /// After the leaders have been transferred, clients still have to hear of the new ones.
@@ -35,7 +36,7 @@ pub struct Reactor {
     sockets: Sockets,
     links: PeerLinks,
     peers: Peers,
-    intake: Intake,
+    node: Node,
     inbox: Vec<Letter>,
     /// As of the last round.
     info: NodeInfo,
@@ -47,15 +48,15 @@ pub struct Reactor {
 }
 
 impl Reactor {
-    pub fn new(shared: Arc<Shared>, poll: Poll, sets: Arc<[SocketSet]>, intake: Intake) -> Result<Reactor> {
-        let (number, settings) = (intake.node.reactor(), &shared.settings);
+    pub fn new(shared: Arc<Shared>, poll: Poll, sets: Arc<[SocketSet]>, node: Node) -> Result<Reactor> {
+        let (number, settings) = (node.reactor(), &shared.settings);
         Ok(Reactor {
             number,
             sockets: Sockets::new(shared.clone(), sets, number, poll.registry().try_clone()?)?,
             links: PeerLinks::new(shared.clone(), poll.registry().try_clone()?),
-            info: intake.node.info(),
+            info: node.info(),
             peers: Peers::new(settings.routes.clone(), settings.tls.clone(), poll.registry().try_clone()?),
-            intake,
+            node,
             inbox: Vec::new(),
             outputs: Outputs::default(),
             letters: shared.mailboxes.iter().map(|_| Vec::new()).collect(),
@@ -75,7 +76,7 @@ impl Reactor {
         let mut hold_ups = HoldUps::new(clock.now());
         loop {
             let rested_from = clock.now();
-            let busy = self.sockets.has_work() || self.links.has_work() || self.intake.has_work();
+            let busy = self.sockets.has_work() || self.links.has_work();
             let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(rested_from) };
             let (poll_until, mut found) = (rested_from + polling.micros().min(idle), false);
             while !found && poll_until > rested_from && clock.now() < poll_until {
@@ -93,7 +94,7 @@ impl Reactor {
             let now = clock.now();
             polling.after_wait(now, now - rested_from, self.busy_micros);
             if let Some((micros, worked)) = hold_ups.after_wait(rested_from, idle, now) {
-                self.intake.node.held_up(micros, worked);
+                self.node.held_up(micros, worked);
             }
             for event in &events {
                 match event.token() {
@@ -105,14 +106,16 @@ impl Reactor {
             }
             self.sockets.read(now)?;
             mailbox.doorbell.answer();
-            self.intake.resume(clock);
-            self.links.read(|now, arrived, message| self.intake.peer(now, arrived, message));
+            self.links.read(|now, arrived, message| {
+                self.node.waited(now, now.saturating_sub(arrived));
+                self.node.peer(now, message);
+            });
             self.read_letters(mailbox);
-            self.intake.serve(clock);
-            mailbox.set_unserved(self.intake.backlog_bytes());
-            let node = &mut self.intake.node;
+            let (node, until) = (&mut self.node, clock.now() + BACKLOG_MICROS);
+            while node.serve(clock.now()) && clock.now() < until {}
             node.synced(clock.now(), shared.synced());
             due = node.poll(clock.now(), &mut self.outputs);
+            mailbox.set_unserved(node.backlog_bytes());
             // The node cannot tell a failing disk from a damaged replica, so nothing that it concluded may leave.
             shared.check()?;
             self.publish();
@@ -122,7 +125,7 @@ impl Reactor {
                 self.peers.sweep(&self.info, &mut self.links, now);
             }
             self.send()?;
-            let awaited = self.intake.node.awaited_sync().unwrap_or(u64::MAX);
+            let awaited = self.node.awaited_sync().unwrap_or(u64::MAX);
             mailbox.awaited_sync.store(awaited, SeqCst);
             if awaited <= shared.synced() {
                 due = now;
@@ -139,17 +142,18 @@ impl Reactor {
 
     fn read_letters(&mut self, mailbox: &Mailbox) {
         mailbox.take(&mut self.inbox);
-        let (mut inbox, now) = (std::mem::take(&mut self.inbox), self.shared.clock.now());
+        let mut inbox = std::mem::take(&mut self.inbox);
         for letter in inbox.drain(..) {
+            let now = self.shared.clock.now();
             match letter {
-                Letter::Call(arrival) => self.intake.call(now, arrival),
-                Letter::Mail(mail) => self.intake.mail(now, mail),
+                Letter::Call(arrival) => self.node.arrive(now, arrival),
+                Letter::Mail(mail) => self.node.mail(now, mail),
                 Letter::Connection(connection) => _ = self.links.adopt(*connection),
-                Letter::ClientClosed(id) => self.intake.closed(now, id),
+                Letter::ClientClosed(id) => self.node.closed(now, id),
                 // After the sockets, and so after what the peer sent before it died.
-                Letter::PeerClosed(peer) => self.intake.node.peer_closed(now, peer),
+                Letter::PeerClosed(peer) => self.node.peer_closed(now, peer),
                 Letter::PeerAppeared(peer) => self.peers.appeared(peer),
-                Letter::Visit(visit) => visit(&mut self.intake.node),
+                Letter::Visit(visit) => visit(&mut self.node),
                 Letter::Probe(probe) => _ = probe.send(self.report()),
             }
         }
@@ -158,8 +162,8 @@ impl Reactor {
 
     /// Before anything leaves that could make somebody count on it.
     fn publish(&mut self) {
-        if !self.intake.node.matches(&self.info) {
-            self.info = self.intake.node.info();
+        if !self.node.matches(&self.info) {
+            self.info = self.node.info();
             if self.number == 0 {
                 self.shared.set_node(self.info.clone());
             }
@@ -170,7 +174,7 @@ impl Reactor {
         let (now, outputs) = (self.shared.clock.now(), &mut self.outputs);
         for event in &outputs.events {
             let files = &self.shared.settings.cluster_files;
-            match (event, self.intake.node.map()) {
+            match (event, self.node.map()) {
                 (Event::Joined { .. } | Event::Map { .. }, Some(map)) => files.keep(map.name()),
                 (&Event::Admitted { cluster }, _) => files.keep(cluster),
                 _ => {}
@@ -186,7 +190,6 @@ impl Reactor {
         outputs.broadcasts.drain(..).for_each(|notice| self.sockets.broadcast(&notice));
         self.sockets.write(now)?;
         self.links.flush();
-        outputs.disconnected.drain(..).for_each(|caller| self.intake.ahead.forget(caller));
         outputs.events.drain(..).for_each(|event| crate::events::log(&event));
         Ok(())
     }
@@ -198,13 +201,12 @@ impl Reactor {
             let (ms, working) = ((now - began) / 1_000, hold_ups.worked() / 1_000);
             leasehold_service::limited!(warn, ms, working, "the node was held up");
         }
-        self.intake.after_round(now);
         Ok(self.sockets.after_round(began, now)?)
     }
 
     /// Transfers its groups' leaders, leaves receipts if the machine stops too, and waits for the other reactors to do the same.
     fn may_exit(&mut self, now: u64) -> bool {
-        let node = &mut self.intake.node;
+        let node = &mut self.node;
         let exit_at = self.exit_at.get_or_insert_with(|| {
             if self.number == 0 {
                 tracing::info!("transferring leaders before stopping");
@@ -225,7 +227,7 @@ impl Reactor {
     }
 
     fn report(&self) -> Report {
-        let map = self.intake.node.map().filter(|_| self.number == 0);
-        Report::new(self.intake.node.status(), map, &self.peers.reached(), &self.links, self.busy_micros)
+        let map = self.node.map().filter(|_| self.number == 0);
+        Report::new(self.node.status(), map, &self.peers.reached(), &self.links, self.busy_micros)
     }
 }

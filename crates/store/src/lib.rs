@@ -23,7 +23,7 @@ mod space;
 mod wal;
 
 pub use folder::OpenError;
-pub use lsm::{Held, ReadAhead, Ready};
+pub use lsm::ReadAhead;
 pub use meter::{Meter, Readings};
 pub use os::write_back;
 pub use report::Event;

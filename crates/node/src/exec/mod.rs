@@ -13,10 +13,11 @@ mod forwarded;
 pub(super) mod full_disks;
 mod lock_memory;
 mod notes;
-mod queue;
 mod serve;
 mod split;
 mod state;
+
+pub use serve::Stage;
 
 pub(super) use clock::Reading;
 pub(super) use serve::OVERLOAD_BYTES;

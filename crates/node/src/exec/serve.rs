@@ -2,28 +2,23 @@
 //!
 //! Invariant: a machine leads only on the state that the whole log so far produces.
 //!
-//! So a new leader first commits and applies an entry of its own term. Work that comes meanwhile waits.
-//!
-//! Once its reactor falls behind, new transactions and reads wait too, and all else passes them. So the queue of an
-//! overload delays no commit, no renewal and no handoff. A new leader's backlog is put in the same order.
-//!
-//! New reads have a line of their own. While the reactor is pressed, a round takes only a few of them for each transaction
-//! that begins. So a flood of reads fills its own line and is refused, while rounds stay short.
+//! So a new leader first commits and applies an entry of its own term. Work that comes meanwhile waits in the reactor's
+//! [queue](crate::inbound).
 
 use super::answers::Answers;
-use super::queue::Queue;
 use super::state::Replicated;
 use super::{Executor, State};
 use crate::Event;
+use crate::inbound::{Queued, Rank};
 use crate::io::Io;
 use crate::oracle_client::{Asker, Waiter};
 use crate::raft::Consensus;
 use crate::transport::message::{Leadership, Part, Work};
-use leasehold_machine::contract::{Batch, Caller, Context, Machine, Output, ReplyTo};
+use leasehold_machine::contract::{Batch, Caller, Context, Output, ReplyTo};
 use leasehold_machine::rows::StoreError;
 use leasehold_machine::timing::MS;
 use leasehold_meta::Meta;
-use leasehold_proto::shed::{Priority, Shed};
+use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
 use leasehold_shard::Shard;
 
@@ -33,17 +28,12 @@ pub const OVERLOAD_BYTES: usize = 32 << 20;
 /// And while more answers than this wait to become certain.
 const OVERLOAD_ANSWERS: usize = 20_000;
 
-/// How much of each queue a leader takes in one round. All at once could delay its heartbeats, and depose it.
-const QUEUED_IN_ROUND: usize = 32;
-
-/// So many refusals cost as much as a call that is served.
-const REFUSALS_FOR_ONE: usize = 16;
-
-/// While reads are rationed, a round takes one, and another for every so many transactions that have begun.
-const TRANSACTIONS_FOR_A_READ: usize = 3;
-
-/// Reads are rationed for no longer than this after a transaction has begun.
-const RATIONED_FOR: u64 = 100 * MS;
+/// Whether a call has been to the store's read-ahead.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    Unread,
+    Read,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -58,55 +48,12 @@ pub(super) struct Leader {
     /// The machine gets its tick after the round's input, so that no lease is judged while its renewal waits.
     tick_due: bool,
     answers: Answers,
-    /// What came while it was not serving.
-    queued: Queue,
-    newcomers: Queue,
-    readers: Queue,
-    /// The transactions that have begun and have yet to let a read in, and until when the last of them rations reads.
-    begun: usize,
-    rations_until: u64,
 }
 
 impl Leader {
     pub fn tick(&mut self) {
         self.tick_due = true;
     }
-
-    fn lines(&mut self) -> [&mut Queue; 3] {
-        [&mut self.queued, &mut self.newcomers, &mut self.readers]
-    }
-
-    fn is_behind(&self, io: &Io) -> bool {
-        io.admission.is_behind() || !self.queued.is_empty() || !self.newcomers.is_empty()
-    }
-
-    fn rations_reads(&self, io: &Io) -> bool {
-        io.admission.is_pressed() && io.now < self.rations_until
-    }
-
-    fn reads_in_round(&mut self, io: &Io) -> usize {
-        let earned = (self.begun / TRANSACTIONS_FOR_A_READ).min(self.readers.len());
-        self.begun = (self.begun - earned * TRANSACTIONS_FOR_A_READ).min(QUEUED_IN_ROUND);
-        if self.rations_reads(io) { 1 + earned } else { QUEUED_IN_ROUND.max(earned) }
-    }
-}
-
-fn is_heartbeat(work: &Work) -> bool {
-    matches!(work, Work::Call(_, Request::Heartbeat(_), _))
-}
-
-/// Of a call that begins a transaction at its primary, or a read. A lock on another shard never waits, since its rollback
-/// would pass it.
-fn newcomers_priority(work: &Work) -> Option<Priority> {
-    match work {
-        Work::Call(_, Request::Lock(Lock { open: None, .. }), _) => None,
-        Work::Call(from, request, _) => Priority::of_call(from.id, request),
-        _ => None,
-    }
-}
-
-fn is_refused(shed: Shed, work: &Work) -> bool {
-    newcomers_priority(work).is_some_and(|priority| shed.refuses(priority))
 }
 
 /// A lease cannot begin from an old reading. If the line is what has made it old, the coordinator must not just ask again,
@@ -115,28 +62,6 @@ fn has_outwaited_its_lease(work: &Work, waited: u64, clock: LeaseTime) -> bool {
     let Work::Call(_, Request::Lock(Lock { txn, open: Some(open), .. }), _) = work else { return false };
     let allowed = limits::heartbeat_interval_ms(txn.lease_ms) + limits::longest_round_trip_ms(txn.lease_ms);
     waited / MS > allowed * 3 / 4 && clock.saturating_sub(open.reading) > allowed * 15 / 16
-}
-
-/// Where work stands while there is a backlog.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    /// A lease or a handoff may wait for it.
-    Urgent,
-    Ordinary,
-    Newcomer,
-    Reader,
-}
-
-fn rank(machine: &dyn Machine, work: &Work) -> Rank {
-    match work {
-        Work::Call(_, request, _) if is_heartbeat(work) || machine.is_part_of_handoff(request) => Rank::Urgent,
-        Work::Call(..) => match newcomers_priority(work) {
-            Some(priority) if priority.is_read() => Rank::Reader,
-            Some(_) => Rank::Newcomer,
-            None => Rank::Ordinary,
-        },
-        _ => Rank::Urgent,
-    }
 }
 
 impl Executor {
@@ -179,12 +104,7 @@ impl Executor {
             (self.state.as_ref().map_or(0, State::backlog), OVERLOAD_BYTES),
             (self.leader.as_ref().map_or(0, |leader| leader.answers.count()), OVERLOAD_ANSWERS),
         ];
-        let shed = if io.refusing { Shed::ALL } else { io.admission.shed(backlogs) };
-        let Some(Leader { newcomers, readers, .. }) = &self.leader else { return shed };
-        [newcomers.excess().map(Shed::of), readers.excess().map(Shed::of_reads)]
-            .into_iter()
-            .flatten()
-            .fold(shed, Shed::max)
+        io.admission.shed(backlogs).max(io.inbound.shed())
     }
 
     /// Runs `act` if the replica is serving. After an error it gives up its store.
@@ -237,9 +157,8 @@ impl Executor {
 
     pub fn take_office(&mut self, now: u64, first_entry: u64) {
         self.flow_control.take_office(now);
-        let (tick_due, answers, queued, newcomers, readers, begun, rations_until) = Default::default();
-        let phase = Phase::Starting(first_entry);
-        self.leader = Some(Leader { phase, tick_due, answers, queued, newcomers, readers, begun, rations_until });
+        self.leader =
+            Some(Leader { phase: Phase::Starting(first_entry), tick_due: false, answers: Answers::default() });
     }
 
     /// Proposes what the machine has concluded, and keeps further work for the next leader.
@@ -253,14 +172,14 @@ impl Executor {
     /// Answers that are not certain are dropped, and their callers ask again.
     pub fn leave_office(&mut self, io: &mut Io, raft: &Consensus) {
         self.serving().into_iter().for_each(|state| state.machine.follow());
-        let Some(mut leader) = self.leader.take() else { return };
-        while let Some(work) = leader.lines().into_iter().find_map(Queue::pop) {
-            self.turn_away(io, raft, work);
+        if self.leader.take().is_some() {
+            io.inbound.withdraw(raft.group).into_iter().for_each(|queued| self.turn_away(io, raft, queued.work));
         }
     }
 
-    pub fn work(&mut self, io: &mut Io, raft: &mut Consensus, work: Work) {
-        let work = match work {
+    /// Work that has just come. It is served at once, or waits in the reactor's queue.
+    pub fn work(&mut self, io: &mut Io, raft: &mut Consensus, mut queued: Queued) {
+        queued.work = match queued.work {
             Work::Call(from, request, layout) if self.leader.is_some() => {
                 // It will refuse the call, and the map that it lacks may be too large for its links.
                 if layout as usize > io.map.shards.len() {
@@ -272,72 +191,56 @@ impl Executor {
             }
             work => work,
         };
-        let rank = self.is_serving().then(|| self.rank_now(io, raft, &work));
-        let Some(leader) = &mut self.leader else { return self.turn_away(io, raft, work) };
-        match rank {
-            Some(Rank::Urgent) => self.take_up(io, raft, work),
-            Some(Rank::Ordinary) if leader.queued.is_empty() => self.take_up(io, raft, work),
-            // Neither overflows, since a full one has all of its kind refused.
-            Some(Rank::Newcomer) => leader.newcomers.push(io.now, work),
-            Some(Rank::Reader) => leader.readers.push(io.now, work),
-            _ if leader.queued.is_full() => self.turn_away(io, raft, work),
-            _ => {
-                leader.queued.push(io.now, work);
-                // One for one, so that a serving leader's queue only shrinks.
-                self.take_up_queued(io, raft, |leader| &mut leader.queued, 1);
-            }
+        match self.place_in_line(io, raft, &queued) {
+            Some(rank) => io.inbound.push(rank, queued).into_iter().for_each(|it| self.turn_away(io, raft, it.work)),
+            None => _ = self.take_turn(io, raft, queued, Stage::Unread),
         }
     }
 
-    /// For a leader that serves. What is to be refused hears so at once.
-    fn rank_now(&self, io: &Io, raft: &Consensus, work: &Work) -> Rank {
-        let is_reader = || newcomers_priority(work).is_some_and(Priority::is_read);
-        let may_wait = |leader: &Leader| {
-            leader.is_behind(io) || (leader.rations_reads(io) || !leader.readers.is_empty()) && is_reader()
+    /// `None` if it need not wait for its turn. What is to be refused hears so at once.
+    fn place_in_line(&self, io: &mut Io, raft: &Consensus, queued: &Queued) -> Option<Rank> {
+        let state = self.state.as_ref().ok().filter(|_| self.is_serving())?;
+        let passes = io.inbound.lets_pass(io.now, queued.usual_rank(), &io.admission, io.tuning.calls_in_order);
+        if passes || queued.is_refused(|| self.shed(io, raft)) {
+            return None;
+        }
+        Some(queued.rank(&*state.machine)).filter(|&rank| rank != Rank::Urgent)
+    }
+
+    /// Serves or refuses the work, or has it wait for the disk or for the leader's start. Returns false if it was refused.
+    pub fn take_turn(&mut self, io: &mut Io, raft: &mut Consensus, queued: Queued, stage: Stage) -> bool {
+        if !self.is_serving() {
+            let unwanted = if self.leader.is_some() { io.inbound.hold(queued) } else { Some(queued) };
+            unwanted.into_iter().for_each(|queued| self.turn_away(io, raft, queued.work));
+            return false;
+        }
+        let waited = io.now - queued.arrived;
+        let is_late = has_outwaited_its_lease(&queued.work, waited, self.clock.now(io.now));
+        if is_late && waited > tolerance::BURST / 2 {
+            io.inbound.note_hopeless();
+        }
+        let is_refused = is_late || queued.is_refused(|| self.shed(io, raft));
+        let due = match stage {
+            Stage::Unread if !is_refused => io.inbound.park(io.now, queued, io.reservations.page_bytes()),
+            _ => Some(queued),
         };
-        match &self.state {
-            Ok(state) if self.leader.as_ref().is_some_and(may_wait) => {
-                if is_refused(self.shed(io, raft), work) {
-                    Rank::Urgent
-                } else {
-                    rank(&*state.machine, work)
-                }
-            }
-            _ => Rank::Urgent,
+        if let Some(queued) = due {
+            io.inbound.note_served(io.now, &queued);
+            self.take_up(io, raft, queued.work, is_late);
         }
+        !is_refused
     }
 
-    /// Serves so many, or their worth of refusals.
-    fn take_up_queued(&mut self, io: &mut Io, raft: &mut Consensus, queue: fn(&mut Leader) -> &mut Queue, most: usize) {
-        let (shed, mut cost) = (self.shed(io, raft), 0);
-        while cost < most * REFUSALS_FOR_ONE {
-            let (true, Some(leader)) = (self.is_serving(), &mut self.leader) else { return };
-            let waited = queue(leader).wait(io.now);
-            let Some(work) = queue(leader).pop() else { return };
-            let is_late = has_outwaited_its_lease(&work, waited, self.clock.now(io.now));
-            cost += if is_late || is_refused(shed, &work) { 1 } else { REFUSALS_FOR_ONE };
-            if is_late && waited > tolerance::BURST / 2 {
-                // Only such refusals keep the line from growing, so it is no backlog.
-                io.admission.lines_waited(2 * tolerance::BURST, 0);
-            }
-            let was_refusing = io.refusing;
-            io.refusing |= is_late;
-            self.take_up(io, raft, work);
-            io.refusing = was_refusing;
-        }
-        io.wake_at(io.now, raft.group);
-    }
-
-    fn take_up(&mut self, io: &mut Io, raft: &mut Consensus, work: Work) {
-        if let Some(leader) = self.leader.as_mut().filter(|_| newcomers_priority(&work).is_some_and(|it| !it.is_read()))
-        {
-            (leader.begun, leader.rations_until) = (leader.begun + 1, io.now + RATIONED_FOR);
-        }
+    /// Only the shard can tell whether work that `is_late` is new: a waiter repeats its first call for as long as it waits.
+    fn take_up(&mut self, io: &mut Io, raft: &mut Consensus, work: Work, is_late: bool) {
         match work {
             Work::Call(from, Request::Heartbeat(beat), _) => self.heartbeat(io, raft, from, beat),
             Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp, _) => {}
             Work::Call(from, request, layout) => {
-                _ = self.with_machine(io, raft, |machine, cx| machine.request(cx, from, request, layout))
+                self.with_machine(io, raft, |machine, cx| {
+                    let shed = if is_late { Shed::ALL } else { cx.shed };
+                    machine.request(&Context { shed, ..*cx }, from, request, layout)
+                });
             }
             Work::Message(_, message) => _ = self.with_machine(io, raft, |machine, cx| machine.message(cx, message)),
             Work::Receipt(question) => _ = self.with_machine(io, raft, |machine, cx| machine.witness(cx, *question)),
@@ -366,7 +269,6 @@ impl Executor {
 
     pub fn disconnected(&mut self, io: &mut Io, raft: &mut Consensus, caller: Caller) {
         self.flow_control.disconnected(caller);
-        self.leader.iter_mut().flat_map(Leader::lines).for_each(|line| line.forget(caller));
         self.with_machine(io, raft, |machine, cx| machine.disconnected(cx, caller));
     }
 
@@ -378,15 +280,9 @@ impl Executor {
     pub fn serve(&mut self, io: &mut Io, raft: &mut Consensus) {
         self.start_serving(io, raft);
         self.flow_control.serve(io, raft);
-        self.take_up_queued(io, raft, |leader| &mut leader.queued, QUEUED_IN_ROUND);
-        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.phase == Phase::Serving) {
-            let (newcomers, readers) = (leader.newcomers.outlook(io.now), leader.readers.outlook(io.now));
-            io.admission.lines_waited(newcomers, readers);
-            self.flow_control.line_waited(io.now, newcomers.max(readers));
-            let (reads, is_idle) = (leader.reads_in_round(io), leader.lines().iter().all(|line| line.is_empty()));
-            self.take_up_queued(io, raft, |leader| &mut leader.newcomers, QUEUED_IN_ROUND);
-            self.take_up_queued(io, raft, |leader| &mut leader.readers, reads);
-            self.flow_control.refuses(io.now, self.shed(io, raft), is_idle && !io.admission.is_pressed());
+        if self.is_serving() {
+            self.flow_control.line_waited(io.now, io.inbound.outlook());
+            self.flow_control.refuses(io.now, self.shed(io, raft), io.inbound.is_empty() && !io.admission.is_pressed());
         }
         if self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.tick_due)) {
             self.with_machine(io, raft, |machine, cx| machine.tick(cx));
@@ -408,7 +304,6 @@ impl Executor {
             return io.wake_at(io.now + MS, raft.group);
         }
         leader.phase = Phase::Serving;
-        let heartbeats = leader.queued.extract(is_heartbeat);
         let (group, term) = (raft.group, raft.term());
         self.clock.serve(io.now, term, state.machine.logged_clock());
         self.forwarded.collect(io.now, raft.voted_at());
@@ -420,12 +315,9 @@ impl Executor {
         io.elected.push(Leadership { group, term, leader: io.id });
         raft.send_heartbeats(io.now);
         self.forward_heartbeats(io, raft);
-        self.take_up_heartbeats(io, raft, heartbeats);
-        if let (Some(Leader { queued, newcomers, readers, .. }), Ok(state)) = (&mut self.leader, &self.state)
-            && queued.len() > QUEUED_IN_ROUND
-        {
-            *readers = queued.sort_and_split(|work| rank(&*state.machine, work), Rank::Reader);
-            *newcomers = queued.sort_and_split(|work| rank(&*state.machine, work), Rank::Newcomer);
+        if let Ok(state) = &self.state {
+            let heartbeats = io.inbound.release(group, &*state.machine);
+            self.take_up_heartbeats(io, raft, heartbeats);
         }
     }
 

@@ -74,20 +74,6 @@ impl PeerMessage {
     pub fn relayed(&self) -> impl Iterator<Item = (GroupId, &Request)> {
         self.parts.iter().filter_map(Part::relayed)
     }
-
-    /// The first of them.
-    pub fn relayed_mut(&mut self) -> Option<&mut Request> {
-        self.parts.iter_mut().find_map(|part| {
-            if let Part::ForLeader { work: Work::Call(_, request, _), .. } = part { Some(request) } else { None }
-        })
-    }
-
-    /// Moves each of those that is `chosen` into a message of its own.
-    pub fn split_off(&mut self, chosen: impl Fn(GroupId, &Request) -> bool) -> Vec<PeerMessage> {
-        let is_chosen = |part: &mut Part| part.relayed().is_some_and(|(group, request)| chosen(group, request));
-        let parts: Vec<_> = self.parts.extract_if(.., is_chosen).collect();
-        parts.into_iter().map(|part| PeerMessage { parts: vec![part], ..*self }).collect()
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -448,34 +434,6 @@ impl Part {
             Part::ForLeader { .. } | Part::Notice { .. } | Part::Closed { .. } => Lane::Work,
             Part::Trial { .. } | Part::Tried { .. } | Part::Piece { .. } | Part::Referral { .. } => Lane::Work,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use leasehold_machine::contract::Caller;
-
-    #[test]
-    fn only_the_chosen_calls_leave_a_message() {
-        let from = ReplyTo { caller: Caller { node: 2, connection: 16 }, id: 9 };
-        let call = |group| Part::ForLeader { group, hops: 0, work: Work::Call(from, Request::Activity, 0) };
-        let message = |parts| PeerMessage {
-            cluster: 7,
-            from: 2,
-            to: 1,
-            reactor: 0,
-            format: format::OLDEST,
-            epoch: 3,
-            recoveries: Digest::default(),
-            stamps: Stamps::default(),
-            relay: None,
-            issued: Issued::default(),
-            parts,
-        };
-        let mut mixed = message(vec![call(0), Part::AskTerm { id: 1 }, call(1), call(2)]);
-        assert_eq!(mixed.split_off(|group, _| group != 1), [message(vec![call(0)]), message(vec![call(2)])]);
-        assert_eq!(mixed, message(vec![Part::AskTerm { id: 1 }, call(1)]));
     }
 }
 

@@ -2,7 +2,6 @@
 
 use crate::callers::Clients;
 use crate::cluster_file::ClusterFiles;
-use crate::intake::Intake;
 use crate::io_threads::SocketSet;
 use crate::jobs::{Home, Jobs, Worker};
 use crate::metrics::Endpoints;
@@ -175,8 +174,10 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     });
     let sets: Arc<[SocketSet]> = sets.collect::<Result<_>>()?;
     let parts = polls.reactors.into_iter().zip(nodes).zip(read_aheads);
-    let reactors =
-        parts.map(|((poll, node), ahead)| Reactor::new(shared.clone(), poll, sets.clone(), Intake::new(node, ahead)));
+    let reactors = parts.map(|((poll, mut node), ahead)| {
+        node.read_ahead(Box::new(ahead));
+        Reactor::new(shared.clone(), poll, sets.clone(), node)
+    });
     run_all(&shared, reactors.collect::<Result<_>>()?, sets.iter().zip(polls.io_threads));
     shared.check()?;
     tracing::info!("stopped");

@@ -3,18 +3,14 @@
 use super::Medium;
 use super::store::{Spaces, value_at};
 use leasehold_machine::rows::{NEWEST, Rows, Space, StoreError};
-use leasehold_proto::{Bytes, Call, Timestamp};
-use leasehold_shard::{Tables, feed_start, prefetch_feed};
+use leasehold_proto::{Bytes, GroupId, Request, Timestamp};
+use leasehold_shard::{Tables, prefetch_feed};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 impl Medium {
-    /// Every other call is left to its shard, as when too many wait.
-    pub fn prefetch(&mut self, call: &mut Call) {
-        if feed_start(&call.request).is_some()
-            && call.id.is_multiple_of(2)
-            && let [only] = &Vec::from_iter(self.stores_of(call.group))[..]
-        {
-            prefetch_feed(&only.durable, &mut call.request, usize::MAX);
+    pub fn prefetch(&mut self, group: GroupId, request: &mut Request) {
+        if let [only] = &Vec::from_iter(self.stores_of(group))[..] {
+            prefetch_feed(&only.durable, request, usize::MAX);
         }
     }
 }

@@ -95,6 +95,7 @@ impl Story {
             ["history", _]
             | ["short", "logs"]
             | ["small", "slices"]
+            | ["cold", "rows"]
             | ["instant" | "sluggish", "disks"]
             | ["shuffled", "coordinators"]
             | ["own", "machines"]

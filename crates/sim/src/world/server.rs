@@ -22,6 +22,9 @@ const OWN: usize = u32::MAX as usize;
 /// A node that is back cannot know how far behind it is before it has heard a beat.
 const NEWS: Micros = 100 * MS;
 
+/// How many turns of its queue a round has time for.
+const TURNS: usize = 32;
+
 pub(super) struct Server {
     pub process: Process,
     pub processor: Processor,
@@ -35,7 +38,7 @@ pub(super) struct Server {
     /// A machine without power refuses no connection: it says nothing.
     pub powered: bool,
     pub clients: Vec<usize>,
-    cold_rows: ColdRows,
+    cold_rows: Vec<ColdRows>,
     /// How many stalls of the log are in force.
     pub stalls: u32,
     /// How long it tells its admission control that calls wait.
@@ -116,7 +119,7 @@ impl World {
             life: 0,
             powered: true,
             clients: Vec::new(),
-            cold_rows: ColdRows::default(),
+            cold_rows: Vec::new(),
             stalls: 0,
             call_wait: 0,
             syncing: false,
@@ -146,7 +149,12 @@ impl World {
         server.disk.medium().stopped = None;
         let node = Node::start(config, Box::new(server.disk.clone()), server.process.clock.read(now));
         server.node = Some(Reactors::new(node.unwrap_or_else(|error| panic!("n{id} cannot start: {error}"))));
-        (server.powered, server.cold_rows, server.processor) = (true, ColdRows::default(), Processor::default());
+        (server.powered, server.cold_rows, server.processor) = (true, Vec::new(), Processor::default());
+        server.node.as_mut().expect("it has started").each(|reactor| {
+            let cold_rows = ColdRows::new(server.disk.clone(), seed ^ reactor.reactor() as u64);
+            reactor.read_ahead(Box::new(cold_rows.clone()));
+            server.cold_rows.push(cold_rows);
+        });
         self.wake_soon(Host::Node(id));
     }
 
@@ -198,10 +206,7 @@ impl World {
         if let Some(sequence) = server.synced.take() {
             node.each(|reactor| reactor.synced(micros, sequence));
         }
-        while let Some((connection, call)) = server.cold_rows.pop(now) {
-            self.history.note_request(now, call.group, &call.request);
-            node.of_connection(connection).call(micros, connection as u64, call);
-        }
+        server.cold_rows.iter().for_each(|it| it.advance(now, self.setup.row_read));
         for packet in server.process.inbox.drain(..) {
             match packet.message {
                 Message::Peer(message) => {
@@ -209,31 +214,28 @@ impl World {
                     node.peer(micros, message);
                 }
                 Message::PeerClosed(peer) => node.each(|reactor| reactor.peer_closed(micros, peer)),
-                Message::Call(connection, call) if self.setup.row_read > 0 && ColdRows::holds(&call) => {
-                    server.cold_rows.hold(now + self.rng.random_range(0..self.setup.row_read), connection, call);
-                }
-                Message::Call(connection, mut call) => {
-                    server.disk.medium().prefetch(&mut call);
+                Message::Call(connection, call) => {
                     self.history.note_request(now, call.group, &call.request);
                     node.of_connection(connection).call(micros, connection as u64, call);
                 }
-                Message::Closed(connection) => {
-                    server.cold_rows.forget(connection);
-                    node.each(|reactor| reactor.closed(micros, connection as u64));
-                }
+                Message::Closed(connection) => node.each(|reactor| reactor.closed(micros, connection as u64)),
                 Message::Notice(..) => unreachable!("only nodes send notices"),
             }
         }
         let mut outputs = Outputs::default();
-        let deadline = node.poll(micros, &mut outputs);
         let wait = if self.setup.scale.is_some() { server.processor.wait } else { self.sick.hold_up(id) };
-        node.each(|reactor| reactor.waited(micros, server.call_wait.max(wait)));
+        node.each(|reactor| {
+            reactor.waited(micros, server.call_wait.max(wait));
+            (0..TURNS).take_while(|_| reactor.serve(micros)).for_each(drop);
+        });
+        let deadline = node.poll(micros, &mut outputs);
         let stopped = server.disk.medium().stopped.clone();
         if let Some(why) = stopped {
             // It says nothing more.
             return assert!(self.is_shut_out(id) && why.contains("finalized"), "node {id} has stopped: {why}");
         }
-        let deadline = server.process.clock.when(deadline).min(server.cold_rows.next_due());
+        let deadline =
+            server.cold_rows.iter().map(ColdRows::next_due).fold(server.process.clock.when(deadline), u64::min);
         let deadline = if server.processor.has_work() { now } else { deadline };
         self.setup.scale.into_iter().for_each(|scale| self.end_round(id, scale, &outputs));
         self.witness_writes(id);

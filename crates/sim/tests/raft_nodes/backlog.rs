@@ -1,6 +1,7 @@
 //! A leader with more calls than a round takes. Here each round lasts a millisecond.
 
 mod heartbeats;
+mod turns;
 
 use crate::cluster::{Cluster, SHARD};
 use leasehold_proto::*;
@@ -40,12 +41,16 @@ fn rush(cluster: &mut Cluster, node: NodeId) -> (u64, u64) {
     (last, first_lock(cluster, node, CROWD + 1, "seat"))
 }
 
-/// Tells the leader for so long that calls wait so long.
 fn lag(cluster: &mut Cluster, ms: u64, wait_ms: u64) {
+    lag_at(cluster, 1, ms, wait_ms);
+}
+
+/// Tells the node for so long that its input waits so long.
+pub fn lag_at(cluster: &mut Cluster, node: NodeId, ms: u64, wait_ms: u64) {
     for _ in 0..ms {
-        cluster.step();
         let micros = cluster.now_ms * 1_000;
-        cluster.node(1).waited(micros, wait_ms * 1_000);
+        cluster.node(node).waited(micros, wait_ms * 1_000);
+        cluster.step();
     }
 }
 

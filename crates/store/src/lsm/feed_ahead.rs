@@ -9,20 +9,19 @@ use super::Schedulers;
 use super::feed_share::FeedShare;
 use super::lookups;
 use super::part::Part;
-use super::read_ahead::Held;
-use super::reorder::{Reorder, Ticket};
+use super::read_ahead::Finish;
 use super::run::Run;
 use super::values::{Pointer, ValueReader};
 use super::version::Version;
 use super::workers::{Priority, Workers};
 use crate::error::Result;
 use bytes::Bytes;
-use leasehold_machine::contract::Caller;
+use leasehold_machine::read_ahead::Read;
 use leasehold_machine::rows::{Rows, Space};
 use leasehold_proto::{GroupId, Order, Request, Timestamp};
 use leasehold_shard::{Tables, feed_start, prefetch_feed};
 use std::cmp::Reverse;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Instant;
 
 const THREADS: usize = 8;
@@ -30,19 +29,11 @@ const THREADS: usize = 8;
 /// Each comes back with a page. Past this many, the reactor reads for itself.
 const MAX_HELD: usize = 128;
 
-pub(super) type Wake = Arc<dyn Fn() + Send + Sync>;
-
 /// Belongs to one reactor.
 pub(super) struct FeedAhead {
     schedulers: Schedulers,
     pub workers: Arc<Workers>,
-    wake: Wake,
-    finished: mpsc::Sender<(Ticket<Caller>, Held)>,
-    done: mpsc::Receiver<(Ticket<Caller>, Held)>,
-    lines: Reorder<Caller, Held>,
     held: usize,
-    /// To which the shards now cut their pages.
-    pub page_bytes: usize,
     pub share: FeedShare,
 }
 
@@ -51,19 +42,8 @@ impl FeedAhead {
         Ok(Workers::start("feed", THREADS, Priority::Low)?.into())
     }
 
-    pub fn new(workers: Arc<Workers>, schedulers: Schedulers, wake: Wake) -> FeedAhead {
-        let (finished, done) = mpsc::channel();
-        FeedAhead {
-            schedulers,
-            workers,
-            wake,
-            finished,
-            done,
-            lines: Reorder::default(),
-            held: 0,
-            page_bytes: usize::MAX,
-            share: FeedShare::new(Instant::now()),
-        }
+    pub fn new(workers: Arc<Workers>, schedulers: Schedulers) -> FeedAhead {
+        FeedAhead { schedulers, workers, held: 0, share: FeedShare::new(Instant::now()) }
     }
 
     /// Whether it is a call of the feed that begins in the tables.
@@ -73,39 +53,28 @@ impl FeedAhead {
         tables_of(&self.schedulers, group).is_some_and(|it| it.0.runs[Part::Verdicts as usize].iter().any(is_above))
     }
 
-    pub fn hold(&mut self, caller: Caller, held: Held) {
+    /// The shards now cut their pages to `page_bytes`.
+    pub fn begin(&mut self, call: Read, page_bytes: usize, finish: Finish) {
         self.held += 1;
-        let (ticket, mut held, page_bytes) = (self.lines.join(caller), Some(held), self.page_bytes);
-        let (schedulers, finished, wake) = (self.schedulers.clone(), self.finished.clone(), self.wake.clone());
-        let mut bill = self.share.bill(Instant::now());
+        let (schedulers, mut call, mut bill) = (self.schedulers.clone(), Some(call), self.share.bill(Instant::now()));
         self.workers.queue.push(Box::new(move || {
-            let mut held = held.take().expect("the task runs once");
+            let mut call = call.take().expect("the task runs once");
             let mut read = || {
-                if let Some(tables) = tables_of(&schedulers, held.request().0) {
-                    prefetch_feed(&tables, held.request_mut(), page_bytes);
+                if let Some(tables) = tables_of(&schedulers, call.group) {
+                    prefetch_feed(&tables, &mut call.request, page_bytes);
                 }
             };
             match bill.take() {
                 Some(bill) => bill.pay_for(read),
                 None => read(),
             }
-            let _ = finished.send((ticket, held));
-            wake();
+            finish(call);
             false
         }));
     }
 
-    pub fn forget(&mut self, caller: Caller) {
-        self.lines.abandon(caller, |_| self.held -= 1);
-    }
-
-    pub fn next_ready(&mut self) -> Option<Held> {
-        if self.held > 0 {
-            for (ticket, held) in self.done.try_iter() {
-                self.lines.finish(ticket, held, |_| self.held -= 1);
-            }
-        }
-        self.lines.next_due().inspect(|_| self.held -= 1)
+    pub fn note_return(&mut self) {
+        self.held -= 1;
     }
 }
 

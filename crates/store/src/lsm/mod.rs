@@ -32,7 +32,6 @@ mod purge;
 mod quarantine;
 mod ranges;
 mod read_ahead;
-mod reorder;
 mod reshaping;
 mod run;
 mod salvage;
@@ -70,7 +69,7 @@ use table::Caches;
 
 pub(crate) use meter::StoresMeter;
 pub(crate) use pacer::Pacer;
-pub use read_ahead::{Held, ReadAhead, Ready};
+pub use read_ahead::ReadAhead;
 pub(crate) use workers::{Priority, Workers};
 
 /// Deleting a store lets compactions go in between, this often.

@@ -3,9 +3,9 @@
 use crate::harness::*;
 use bytes::Bytes;
 use leasehold_machine::contract::Caller;
+use leasehold_machine::read_ahead::{Read, ReadAhead};
 use leasehold_machine::rows::{EXPIRES, Put, Space};
-use leasehold_proto::{Call, Key, ListWrites, Ranges, Request, Timestamp, TxnId};
-use leasehold_store::{Held, Ready};
+use leasehold_proto::{Key, ListWrites, Ranges, Request, Timestamp, TxnId};
 use std::ops::Range;
 
 fn commit(number: u64) -> (Timestamp, TxnId) {
@@ -43,9 +43,10 @@ fn a_consumer_that_is_behind_has_one_page_of_old_versions_read_for_it() {
     let mut read = |commits: Range<u64>, page| {
         let (txns, ranges) = (commits.map(commit).collect(), Ranges(vec![(Key::new(), None)]));
         let request = Request::ListWrites(ListWrites { txns, ranges, page, resume: None, prefetched: None });
-        ahead.admit(0, caller, 1, Call::new(1, STORE.group, request)).is_none().then(|| {
+        ahead.wants(0, STORE.group, &request).then(|| {
+            ahead.begin(Read { caller, ticket: 0, group: STORE.group, request }, usize::MAX);
             woken.recv_timeout(PATIENCE).unwrap();
-            let Some(Ready::Read(Held::Call(_, call))) = ahead.next_ready() else { panic!("it has not come back") };
+            let call = ahead.next_done().expect("it has come back");
             let Request::ListWrites(list) = call.request else { unreachable!() };
             Vec::from_iter(list.prefetched.unwrap().rows.iter().map(|(place, value)| (place.record, value.clone())))
         })

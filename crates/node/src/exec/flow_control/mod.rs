@@ -125,10 +125,6 @@ impl FlowControl {
         }
     }
 
-    pub fn expect(&mut self, call: ReplyTo) {
-        self.open.open(call);
-    }
-
     pub fn turned_away(&mut self, call: ReplyTo) {
         self.open.close(call);
     }
