@@ -107,6 +107,8 @@ pub(crate) struct Acquire {
     first: bool,
     /// It has been, after a rollback.
     has_started_over: bool,
+    /// It takes its next identity only once it has passed its primary's gate again.
+    awaits_turn: bool,
     /// The primary to choose if there are no keys. Without one, such a call does nothing.
     opens: Option<GroupId>,
     wants_values: bool,
@@ -124,6 +126,7 @@ impl Acquire {
             reading: Reading::new(world, Timestamp::NONE),
             first: txn.identity.is_none(),
             has_started_over: false,
+            awaits_turn: false,
             opens: None,
             wants_values: true,
             held_bytes: txn.locked_bytes,
@@ -345,7 +348,8 @@ impl Acquire {
         match txn.verdict().map(ended).or(self.reading.failure.take()) {
             // It has waited for too long to begin a lease, and would do so again.
             Some(Error::RolledBack(AbortReason::NeverOpened)) if self.first && admit::is_crowded_out(txn, world) => {
-                return Err(Error::Overloaded);
+                self.awaits_turn = true;
+                self.start_over(txn, world);
             }
             Some(error @ Error::RolledBack(_)) if self.first && !error.is_deliberate() => self.start_over(txn, world),
             Some(error) => {
@@ -364,6 +368,10 @@ impl Acquire {
                 Plan::First(plan) => plan.primary(world),
             };
             let Some(primary) = primary.or(self.opens) else { return Ok(Progress::Done(())) };
+            self.awaits_turn = self.awaits_turn && admit::holds_back_again(txn, world, primary)?;
+            if self.awaits_turn {
+                return pending(world, self.reading.give_up_at);
+            }
             // The new lease would count from now, though the application has been hung since before the last one ended.
             if self.has_started_over && world.heartbeats.hangs.since(txn.handle).is_some() {
                 pending::<()>(world, self.reading.give_up_at)?;

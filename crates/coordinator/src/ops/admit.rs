@@ -40,6 +40,14 @@ pub(super) fn is_crowded_out(txn: &Transaction, world: &World) -> bool {
     primary.is_some_and(|primary| world.router.is_window_full(primary))
 }
 
+/// Such a call goes back to the gate, where it needs no lease.
+pub(super) fn holds_back_again(txn: &Transaction, world: &mut World, primary: GroupId) -> Result<bool, Error> {
+    match world.router.turn_of(txn.handle) {
+        Some(Turn::IsRefused) => Err(Error::Overloaded),
+        _ => Ok(world.router.holds_back(txn.handle, &[primary], world.give_up_at())),
+    }
+}
+
 fn is_refused(op: &Op, shards: &[GroupId], txn: &mut Transaction, world: &mut World) -> bool {
     let priority = match op {
         Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_priority(),
