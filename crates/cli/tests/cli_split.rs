@@ -34,6 +34,17 @@ fn the_command_does_only_what_is_missing_and_gives_its_reason_for_refusing() {
 }
 
 #[test]
+fn status_names_the_split_that_lets_every_node_lead_until_it_is_done() {
+    let site = Site::start(3, 2);
+    let before = eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
+    let command = before["hints"][0]["advice"].as_str().unwrap().split('`').nth(1).unwrap();
+    assert_eq!(command, "leasehold split --to 8");
+    assert!(site.ok(&["status"]).contains(command));
+    site.ok(&Vec::from_iter(command.split(' ').skip(1)));
+    assert_eq!(site.report(&["status"])["hints"], json!([]));
+}
+
+#[test]
 fn status_shows_the_hot_tag_before_and_after_its_split_and_when_that_ended() {
     let site = Site::start(1, 1);
     let mut buyer = site.shell(&[]);

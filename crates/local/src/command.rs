@@ -20,7 +20,7 @@ pub struct Args {
     /// Number of nodes [default: 3]
     #[arg(long)]
     pub nodes: Option<usize>,
-    /// Number of shards [default: 12]
+    /// Number of shards [default: two for each node, and at least 12]
     #[arg(long)]
     pub shards: Option<u32>,
     /// The first node's port; the others follow it. 0 picks free ones [default: 7400]
@@ -48,9 +48,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut interrupts = runtime.block_on(async { Interrupts::catch() })?;
     let defaults = Options::new(&args.dir);
+    let nodes = args.nodes.unwrap_or(defaults.nodes);
     let mut cluster = Cluster::start(Options {
-        nodes: args.nodes.unwrap_or(defaults.nodes),
-        shards: args.shards.unwrap_or(defaults.shards),
+        nodes,
+        shards: args.shards.unwrap_or(leasehold_proto::default_shards(nodes)),
         port: Some(args.port.unwrap_or(DEFAULT_PORT)).filter(|&port| port != 0),
         gateway_port: Some(gateway_port(&args)?),
         history: args.history,

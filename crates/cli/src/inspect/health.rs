@@ -20,6 +20,8 @@ pub struct Health {
     /// It serves, and there is no problem.
     pub healthy: bool,
     pub problems: Vec<Problem>,
+    /// Splits that would help. They do not make it unhealthy.
+    pub hints: Vec<Problem>,
     pub nodes: Vec<Node>,
     pub old_clients: Vec<OldClient>,
     pub shards: Vec<Group>,
@@ -279,6 +281,7 @@ impl Health {
             serving,
             healthy: problems.is_empty(),
             problems,
+            hints: super::hints::of(&survey.map, &shards),
             nodes,
             shards,
             meta,

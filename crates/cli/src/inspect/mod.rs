@@ -6,6 +6,7 @@ mod disks;
 pub mod formats;
 mod growth;
 pub mod health;
+mod hints;
 pub mod locks;
 pub mod restore;
 pub mod status;

@@ -123,6 +123,10 @@ fn print(health: &Health) -> Result<()> {
         output::line(format!("\n{}", changes.join("\n")))?;
     }
 
+    for hint in &health.hints {
+        output::line(format!("\n{} {}", hint.what, hint.advice))?;
+    }
+
     print_format(health)?;
 
     let verdict = match (health.healthy, health.serving) {

@@ -7,16 +7,26 @@ use std::collections::{BTreeMap, HashMap};
 /// Each follower may change places with one of this many later shards.
 const SWAP_WINDOW: usize = 64;
 
+/// That a lost zone divides evenly counts for so much more than that two nodes share few shards.
+const INHERITANCE: i64 = 16;
+
 /// What fails as one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Site<'a> {
+pub(super) enum Site<'a> {
     Zone(&'a str),
     Node(NodeId),
 }
 
-/// For each two nodes, and each two zones, the shards that they share.
+/// For each two nodes, and each two zones, the shards that they share. And for each zone and node, the shards that the
+/// node follows and could inherit from that zone.
 #[derive(Default)]
-struct Pairs<'a>(HashMap<[Site<'a>; 2], i64>);
+struct Pairs<'a>(HashMap<[Site<'a>; 2], i64>, HashMap<(Site<'a>, NodeId), i64>);
+
+/// Adds to a count, and returns by how much that changes its square.
+fn raise(count: &mut i64, more: i64) -> i64 {
+    *count += more;
+    count.pow(2) - (*count - more).pow(2)
+}
 
 impl<'a> Pairs<'a> {
     /// Returns by how much that changes the sum of the counts' squares.
@@ -26,11 +36,13 @@ impl<'a> Pairs<'a> {
             for &other in &replicas[..at] {
                 for mut pair in [[one, other].map(Site::Node), [one, other].map(|id| map.site(id))] {
                     pair.sort();
-                    let count = self.0.entry(pair).or_default();
-                    change += (*count + more).pow(2) - count.pow(2);
-                    *count += more;
+                    change += raise(self.0.entry(pair).or_default(), more);
                 }
             }
+        }
+        if let zone @ Site::Zone(_) = map.site(replicas[0]) {
+            let heirs = replicas[1..].iter().map(|&id| raise(self.1.entry((zone, id)).or_default(), more));
+            change += INHERITANCE * heirs.sum::<i64>();
         }
         change
     }
@@ -98,19 +110,6 @@ impl ClusterMap {
         }
     }
 
-    /// The second replica takes over from a failed first. No one node should inherit all of another's shards, and the
-    /// oracle's should inherit last.
-    fn choose_heirs(&self, groups: &mut [Vec<NodeId>]) {
-        let (mut inherited, shards) = (HashMap::<[Site; 2], usize>::new(), groups.len());
-        for group in groups.iter_mut().filter(|group| group.len() > 1) {
-            let first = group[0];
-            let pairs = |id| [[first, id].map(Site::Node), [first, id].map(|id| self.site(id))];
-            let so_far = |id| pairs(id).map(|pair| inherited.get(&pair).copied().unwrap_or(0));
-            group[1..].sort_by_key(|&id| (self.handicap(id, shards), so_far(id)));
-            pairs(group[1]).into_iter().for_each(|pair| *inherited.entry(pair).or_default() += 1);
-        }
-    }
-
     /// The shards that a node counts as leading before it leads any. That keeps leaders off the meta group's nodes, or at
     /// least off the oracle's, if no other node must lead more for it than the most loaded would anyway.
     pub fn handicap(&self, node: NodeId, shards: usize) -> usize {
@@ -131,7 +130,7 @@ impl ClusterMap {
         exceeds(&|id| id == node, |_| 0) || exceeds(&|id| self.site(id) == self.site(node), |share| share / 4)
     }
 
-    fn site(&self, id: NodeId) -> Site<'_> {
+    pub(super) fn site(&self, id: NodeId) -> Site<'_> {
         self.node(id).filter(|node| !node.zone.is_empty()).map_or(Site::Node(id), |node| Site::Zone(&node.zone))
     }
 }
