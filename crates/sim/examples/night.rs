@@ -16,6 +16,9 @@ struct Args {
     /// Transactions a second, in place of the scene's
     #[arg(long)]
     rate: Option<u64>,
+    /// In place of the scene's
+    #[arg(long)]
+    shards: Option<u32>,
     /// Print every message, fault and operation
     #[arg(long)]
     trace: bool,
@@ -33,7 +36,8 @@ fn main() -> Result<(), String> {
             ("hot", _) => (Night { hot_percent: 40, ..Night::calm() }, args.seed),
             _ => return Err(format!("there is no scene {scene}")),
         };
-        let night = Night { rate: args.rate.unwrap_or(night.rate), ..night };
+        let night =
+            Night { rate: args.rate.unwrap_or(night.rate), shards: args.shards.unwrap_or(night.shards), ..night };
         let figures = night.play(seed, args.trace);
         print!("{}{scene}: {night:?}\n{figures}", figures.report.trace);
         figures.report.findings.violations.iter().take(3).for_each(|violation| println!("{violation:.400}"));

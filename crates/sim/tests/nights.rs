@@ -38,7 +38,7 @@ fn a_shard_that_is_merely_hot_does_not_wander() {
     assert!(night.refusals.is_empty() && night.changes.iter().all(|it| night.changes_of(it.group) == 1), "{night}");
 }
 
-/// This and the rest are an open bug: journal/a-cost-for-work.md.
+/// This and the others that should panic are an open bug: journal/a-cost-for-work.md.
 #[test]
 #[should_panic(expected = "the slow node is felt")]
 fn a_slow_node_refuses_nobody_and_is_soon_not_felt() {
@@ -48,7 +48,6 @@ fn a_slow_node_refuses_nobody_and_is_soon_not_felt() {
 }
 
 #[test]
-#[should_panic(expected = "the survivors lead unevenly")]
 fn a_lost_zone_refuses_nobody_and_its_shards_divide_evenly() {
     let night = play(Night::calm().with_lost_zone());
     assert!(night.refusals.is_empty() && night.slowest_ms() < 1_000, "{night}");
