@@ -1,0 +1,436 @@
+package leasehold;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import leasehold.LeaseholdException.AlreadyCommitted;
+import leasehold.LeaseholdException.Cancelled;
+import leasehold.LeaseholdException.CommitUnknown;
+import leasehold.LeaseholdException.Detached;
+import leasehold.LeaseholdException.Invalid;
+import leasehold.LeaseholdException.RolledBack;
+import leasehold.LeaseholdException.Unavailable;
+import leasehold.v1.Detach;
+import leasehold.v1.Empty;
+import leasehold.v1.Error;
+import leasehold.v1.FinishRequest;
+import leasehold.v1.GatewayGrpc;
+import leasehold.v1.Request;
+import leasehold.v1.Response;
+import leasehold.v1.Resumed;
+import leasehold.v1.Waited;
+import leasehold.v1.Write;
+
+/**
+ * How a transaction's calls go out, and how it ends. Its lock is held throughout each call, except while that waits.
+ *
+ * <p>Invariant: from when a commit is sent until its outcome is known, every failure is {@link CommitUnknown}. So {@link
+ * Cancelled} means that the transaction has not committed.
+ *
+ * <p>Invariant: no commit or detach that changes anything is sent without a token, with which any gateway can finish it.
+ */
+final class Session {
+    static final Empty EMPTY = Empty.getDefaultInstance();
+    /** The highest that the process has been told of, through any client and gateway. */
+    private static final AtomicLong LAST_COMMIT = new AtomicLong();
+    /** An outage must not cost a thread for each open transaction. The others are left to their leases. */
+    private static final Semaphore LATE_ROLLBACKS = new Semaphore(64);
+
+    private static final long GRACE_MS = 1000;
+
+    /** A transaction is open until it is committed or given up, even if it has failed. */
+    private enum State {
+        OPEN,
+        IN_DOUBT,
+        COMMITTED,
+        DETACHED,
+        ROLLED_BACK
+    }
+
+    final Link link;
+    private final Consumer<Session> onEnd;
+    private final ReentrantLock lock = new ReentrantLock();
+    private List<Write> writes = new ArrayList<>();
+    private boolean hasWritten;
+    private boolean isBusy;
+    private boolean isGivenUp;
+    /** A gateway has said that it has ended, so nothing is left to roll back. */
+    private boolean isDecided;
+    /** Why no gateway could tell what became of its commit. */
+    private String doubt = "";
+
+    private volatile State state = State.OPEN;
+    /** While it is open, why it cannot commit. Afterwards, why its commit failed. */
+    private volatile LeaseholdException failure;
+
+    private volatile CompletableFuture<Void> committing;
+    private volatile long commitTs;
+    private volatile String token = "";
+    private volatile Resumed resumed;
+    private volatile Waited waited;
+
+    Session(Link link, Consumer<Session> onEnd) {
+        this.link = link;
+        this.onEnd = onEnd;
+    }
+
+    static void noteCommit(long timestamp) {
+        LAST_COMMIT.accumulateAndGet(timestamp, Math::max);
+    }
+
+    String token() {
+        return token;
+    }
+
+    Resumed resumed() {
+        return resumed;
+    }
+
+    Waited waited() {
+        return waited;
+    }
+
+    boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    long leaseLeftMs() {
+        return isOpen() && failure == null ? link.leaseLeftMs() : 0;
+    }
+
+    Response call(Request.Builder request) {
+        return alone(() -> ask(request));
+    }
+
+    /** Calls are not queued: a lock call on another thread could then fail without stopping the commit. */
+    <T> T alone(Supplier<T> calls) {
+        return locked(() -> {
+            checkReady();
+            isBusy = true;
+            try {
+                return calls.get();
+            } finally {
+                isBusy = false;
+            }
+        });
+    }
+
+    /** Only within {@link #alone}. */
+    Response ask(Request.Builder request) {
+        if (Thread.currentThread().isInterrupted()) fail(new Cancelled());
+        checkOpen();
+        Response answer = check(exchange(request));
+        hasWritten |= request.hasTake();
+        return answer;
+    }
+
+    void write(Write write) {
+        locked(() -> {
+            if (!write.hasScan() || write.getScan().hasOpen()) checkReady();
+            hasWritten |= !write.hasScan();
+            return writes.add(write);
+        });
+    }
+
+    String detach(int ttlMs) {
+        return alone(() -> {
+            if (token.isEmpty()) ask(Request.newBuilder().setToken(EMPTY));
+            Response answer;
+            try {
+                answer = exchange(
+                        Request.newBuilder().setDetach(Detach.newBuilder().setTtlMs(ttlMs)));
+                if (Link.refusalOf(answer).getKind().equals("unavailable")) answer = lateHandleOr(answer);
+            } catch (LeaseholdException e) {
+                answer = lateHandleOr(null);
+                if (answer == null) throw e;
+            }
+            check(answer);
+            // A rollback that crossed the answer ends a first hold.
+            if (state != State.OPEN && resumed == null) checkOpen();
+            close(State.DETACHED, null);
+            return answer.getHandle();
+        });
+    }
+
+    private Response lateHandleOr(Response otherwise) {
+        try {
+            Response late = finish(FinishRequest.newBuilder().setDetach(EMPTY));
+            return late.hasHandle() ? late : otherwise;
+        } catch (LeaseholdException e) {
+            return otherwise;
+        }
+    }
+
+    /** Ends well only if the transaction has committed or detached, or the application has given it up. */
+    void complete() {
+        if (locked(() -> state == State.IN_DOUBT || (state != State.DETACHED && !isGivenUp))) commit();
+    }
+
+    /** Throws what its work's failure must give way to, lest that pass for a rollback or invite a retry. */
+    void review(Exception ofWork) {
+        if (state == State.IN_DOUBT && !(ofWork instanceof CommitUnknown)) {
+            CommitUnknown unknown = locked(() -> new CommitUnknown(token, doubt));
+            unknown.addSuppressed(ofWork);
+            throw unknown;
+        }
+        if (ofWork instanceof LeaseholdException own && (commitTs != 0 || state == State.DETACHED)) throw own.asFinal();
+    }
+
+    long commit() {
+        return locked(() -> {
+            if (committing != null) {
+                awaitCommit();
+            } else {
+                committing = new CompletableFuture<>();
+                try {
+                    if (state == State.OPEN) sendCommit();
+                    if (state == State.IN_DOUBT)
+                        conclude(finish(FinishRequest.newBuilder().setCommit(EMPTY)));
+                } catch (LeaseholdException e) {
+                    doubt = " (" + e.getMessage() + ")";
+                } finally {
+                    committing.complete(null);
+                    committing = null;
+                }
+            }
+            if (state == State.ROLLED_BACK && failure != null) throw failure;
+            if (state != State.COMMITTED) checkOpen();
+            return commitTs;
+        });
+    }
+
+    private void awaitCommit() {
+        CompletableFuture<Void> other = committing;
+        if (other != null) unlocked(other::join);
+    }
+
+    private void sendCommit() {
+        boolean isEmpty = !hasWritten && token.isEmpty();
+        try {
+            alone(() -> {
+                if (!isEmpty) return token.isEmpty() ? ask(Request.newBuilder().setToken(EMPTY)) : null;
+                // That only checks its reads, so a lost answer leaves nothing in doubt.
+                return link.options.getSerializable() ? ask(Request.newBuilder().setCommit(EMPTY)) : null;
+            });
+            if (Thread.currentThread().isInterrupted()) fail(new Cancelled());
+            checkOpen();
+        } catch (LeaseholdException e) {
+            giveBack();
+            close(State.ROLLED_BACK, e);
+            return;
+        }
+        if (isEmpty) {
+            close(State.COMMITTED, null);
+            return;
+        }
+        state = State.IN_DOUBT;
+        try {
+            conclude(exchange(Request.newBuilder().setCommit(EMPTY).setAfter(LAST_COMMIT.get())));
+        } catch (Cancelled e) {
+            fail(e);
+        } catch (LeaseholdException e) {
+            doubt = " (" + e.getMessage() + ")";
+        }
+        link.close();
+        onEnd.accept(this);
+    }
+
+    private void conclude(Response answer) {
+        Error refusal = Link.refusalOf(answer);
+        if (answer.hasCommitted()) {
+            noteCommit(answer.getCommitted().getTimestamp());
+            commitTs = answer.getCommitted().getTimestamp();
+            close(State.COMMITTED, null);
+        } else if (!refusal.getKind().isEmpty() && !refusal.getKind().equals("unknown")) {
+            close(State.ROLLED_BACK, failure != null ? failure : LeaseholdException.of(refusal));
+        }
+    }
+
+    void giveUp(boolean endsHold) {
+        locked(() -> {
+            isGivenUp = true;
+            if (endsHold && resumed != null) endHold();
+            else giveBack();
+            return null;
+        });
+    }
+
+    private void endHold() {
+        if (state == State.IN_DOUBT) awaitCommit();
+        if (state == State.COMMITTED) throw new AlreadyCommitted("the hold has committed");
+        if (state == State.DETACHED) checkOpen();
+        if (state != State.OPEN || !end(Request.newBuilder().setRollback(EMPTY))) {
+            Response answer;
+            try {
+                answer = finish(FinishRequest.newBuilder().setRollback(EMPTY));
+            } catch (LeaseholdException e) {
+                if (state == State.IN_DOUBT) checkOpen();
+                if (!(e instanceof Unavailable)) throw e;
+                throw new Unavailable("the hold may not have ended: " + e.getMessage()).asTransient(e.isTransient());
+            }
+            if (answer.getError().getKind().equals("detached")) close(State.DETACHED, null);
+            if (answer.hasDone() && state == State.IN_DOUBT)
+                close(State.ROLLED_BACK, new RolledBack("the hold has been rolled back"));
+            check(answer);
+        }
+        resumed = null;
+    }
+
+    /** Waits only for a moment, and then leaves it to the background, and in the end to the lease. */
+    private void giveBack() {
+        if (state != State.OPEN || end(Request.newBuilder().setGiveBack(EMPTY)) || token.isEmpty() || isDecided) return;
+        FinishRequest request = naming(FinishRequest.newBuilder().setGiveBack(EMPTY));
+        if (hastily(() -> finishWithin(request, hasteMs())) == null && LATE_ROLLBACKS.tryAcquire()) {
+            Threads.BACKGROUND.execute(() -> {
+                orNull(() -> finishWithin(request, link.pool.timeoutMs));
+                LATE_ROLLBACKS.release();
+            });
+        }
+    }
+
+    /** Says whether its own stream has soon done that. */
+    private boolean end(Request.Builder request) {
+        boolean mayAsk = !isBusy && failure == null && !token.isEmpty() && !isDecided;
+        state = State.ROLLED_BACK;
+        failure = null;
+        Response answer = mayAsk ? hastily(() -> link.exchange(List.of(), request, hasteMs())) : null;
+        boolean isDone = answer != null && answer.hasDone();
+        isDecided |= isDone;
+        link.close();
+        onEnd.accept(this);
+        return isDone;
+    }
+
+    /** How long a rollback waits for its own gateway, and then for the others. */
+    private long hasteMs() {
+        return Math.min(link.pool.timeoutMs / 2, GRACE_MS);
+    }
+
+    /** What a call gets, or has got unheard. It goes on for a moment after an interrupt. */
+    private Response finish(FinishRequest.Builder call) {
+        FinishRequest request = naming(call);
+        try {
+            return unlocked(() -> finishWithin(request, link.pool.timeoutMs));
+        } catch (Cancelled e) {
+            Response answer = hastily(() -> finishWithin(request, GRACE_MS));
+            if (answer == null) throw new Unavailable("no gateway had answered when the thread was interrupted");
+            return answer;
+        }
+    }
+
+    private FinishRequest naming(FinishRequest.Builder call) {
+        return (resumed == null ? call : call.setResumed(resumed))
+                .setToken(token)
+                .build();
+    }
+
+    private Response finishWithin(FinishRequest request, long limitMs) {
+        return link.pool.ask(GatewayGrpc.getFinishMethod(), request, limitMs, answer -> {});
+    }
+
+    /** For a brief call that cleans up, and whose failure does not matter. */
+    private Response hastily(Supplier<Response> call) {
+        return unlocked(() -> Countdown.despiteInterrupt(() -> orNull(call)));
+    }
+
+    private static <T> T orNull(Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (LeaseholdException e) {
+            return null;
+        }
+    }
+
+    private Response exchange(Request.Builder request) {
+        List<Write> buffered = writes;
+        writes = new ArrayList<>();
+        Response answer;
+        try {
+            answer = unlocked(() -> link.exchange(buffered, request, link.pool.timeoutMs));
+        } catch (LeaseholdException e) {
+            if (state == State.IN_DOUBT) throw e;
+            // A resumer would take this error for its hold's end.
+            if (state == State.ROLLED_BACK && resumed == null)
+                throw new RolledBack("the transaction was ended during this call");
+            fail(e);
+            checkOpen();
+            throw e;
+        }
+        if (!answer.getToken().isEmpty()) token = answer.getToken();
+        if (answer.hasResumed()) resumed = answer.getResumed();
+        waited = answer.hasWaited() ? answer.getWaited() : null;
+        isDecided |= answer.hasEnded();
+        return answer;
+    }
+
+    private Response check(Response answer) {
+        if (!answer.hasError() && !answer.hasEnded()) return answer;
+        LeaseholdException refusal = LeaseholdException.of(Link.refusalOf(answer));
+        if (answer.hasEnded()) fail(refusal);
+        throw refusal;
+    }
+
+    private void checkReady() {
+        checkOpen();
+        if (isBusy) throw new Invalid("a transaction takes one call at a time");
+    }
+
+    private void checkOpen() {
+        LeaseholdException refusal = switch (state) {
+            case OPEN -> failure;
+            case IN_DOUBT -> new CommitUnknown(token, doubt);
+            case DETACHED -> new Detached("the transaction has been detached, and only its handle can resume it");
+            case COMMITTED -> new Invalid("the transaction has ended: it has committed");
+            case ROLLED_BACK -> new Invalid("the transaction has ended");
+        };
+        if (refusal != null) throw refusal;
+    }
+
+    /** Breaks the stream. A commit or a detach that is under way then asks what became of it. */
+    void fail(LeaseholdException cause) {
+        locked(() -> {
+            if (state == State.OPEN || state == State.IN_DOUBT) {
+                if (failure == null) failure = cause;
+                link.close();
+            }
+            return null;
+        });
+    }
+
+    /** Waits for a commit that is under way. */
+    void awaitCommit(Countdown limit) {
+        CompletableFuture<Void> other = committing;
+        if (other != null) orNull(() -> Countdown.despiteInterrupt(() -> limit.await(other)));
+    }
+
+    private void close(State ended, LeaseholdException why) {
+        state = ended;
+        failure = why;
+        link.close();
+        onEnd.accept(this);
+    }
+
+    private <T> T locked(Supplier<T> work) {
+        lock.lock();
+        try {
+            return work.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private <T> T unlocked(Supplier<T> wait) {
+        int holds = lock.getHoldCount();
+        for (int hold = 0; hold < holds; hold++) lock.unlock();
+        try {
+            return wait.get();
+        } finally {
+            for (int hold = 0; hold < holds; hold++) lock.lock();
+        }
+    }
+}

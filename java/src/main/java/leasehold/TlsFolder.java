@@ -1,0 +1,251 @@
+package leasehold;
+
+import java.io.ByteArrayInputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.math.BigInteger;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.security.auth.x500.X500Principal;
+import leasehold.LeaseholdException.Invalid;
+
+/**
+ * A client folder from {@code leasehold certs}.
+ *
+ * <p>Invariant: a certificate that revoked.pem has listed stays refused, whatever becomes of the file.
+ */
+final class TlsFolder {
+    private static final Pattern BLOCK = Pattern.compile("-----BEGIN ([^-]+)-----([^-]+)-----END");
+
+    record Identity(X500Principal issuer, BigInteger serial) {}
+
+    /** Replaced whenever the files are. */
+    record Certificates(List<String> files, KeyManager own, X509ExtendedTrustManager authorities) {}
+
+    final Path path;
+    private final Set<Identity> revoked = ConcurrentHashMap.newKeySet();
+    private volatile Certificates certificates;
+    private String list;
+    private String failures = "";
+
+    TlsFolder(Path path) {
+        this.path = path.toAbsolutePath();
+        readCertificates();
+        readRevoked();
+    }
+
+    Certificates certificates() {
+        return certificates;
+    }
+
+    boolean isRevoked(Identity peer) {
+        return revoked.contains(peer);
+    }
+
+    /** Takes up the files that are usable. */
+    synchronized void refresh() {
+        StringBuilder found = new StringBuilder();
+        for (Runnable read : List.<Runnable>of(this::readCertificates, this::readRevoked)) {
+            try {
+                read.run();
+            } catch (Invalid e) {
+                found.append(": ").append(e.getMessage());
+            }
+        }
+        String before = failures;
+        failures = found.toString();
+        if (!failures.isEmpty() && !failures.equals(before)) {
+            String warning = "keeping the earlier TLS files" + failures;
+            Threads.BACKGROUND.execute(() -> System.getLogger("leasehold").log(Level.WARNING, warning));
+        }
+    }
+
+    /** Tells of each gateway that it accepts. */
+    TrustManager trust(Certificates with, Consumer<Identity> accepted) {
+        return new Trust(with.authorities(), accepted);
+    }
+
+    private synchronized void readCertificates() {
+        List<String> files = List.of(read("ca.pem"), read("cert.pem"), read("key.pem"));
+        if (certificates != null && certificates.files().equals(files)) return;
+        String at = "ca.pem";
+        try {
+            KeyStore store = KeyStore.getInstance("PKCS12");
+            store.load(null, null);
+            for (Certificate authority : certificatesIn(files.get(0)))
+                store.setCertificateEntry("ca " + store.size(), authority);
+            var authorities = TrustManagerFactory.getInstance("PKIX");
+            authorities.init(store);
+
+            at = "cert.pem and key.pem";
+            Certificate[] chain = certificatesIn(files.get(1));
+            store.setKeyEntry("own", keyOf(chain[0], files.get(2)), new char[0], chain);
+            var own = KeyManagerFactory.getInstance("SunX509");
+            own.init(store, new char[0]);
+            certificates = new Certificates(files, own.getKeyManagers()[0], (X509ExtendedTrustManager)
+                    authorities.getTrustManagers()[0]);
+        } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
+            throw unusable(at, e);
+        }
+    }
+
+    private synchronized void readRevoked() {
+        if (!Files.exists(path.resolve("revoked.pem"), LinkOption.NOFOLLOW_LINKS)) return;
+        String text = read("revoked.pem");
+        if (text.equals(list)) return;
+        try {
+            List<byte[]> lists = blocks(text, "X509 CRL");
+            if (lists.size() + 1 != text.split("-----BEGIN", -1).length)
+                throw new IllegalArgumentException("it must hold whole revocation lists");
+            for (byte[] der : lists) {
+                var one = (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(der));
+                if (one.getRevokedCertificates() == null) continue;
+                one.getRevokedCertificates()
+                        .forEach(entry ->
+                                revoked.add(new Identity(one.getIssuerX500Principal(), entry.getSerialNumber())));
+            }
+            list = text;
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw unusable("revoked.pem", e);
+        }
+    }
+
+    private static Certificate[] certificatesIn(String text) throws CertificateException {
+        List<Certificate> all = new ArrayList<>();
+        for (byte[] der : blocks(text, "CERTIFICATE"))
+            all.add(CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der)));
+        return all.toArray(Certificate[]::new);
+    }
+
+    /** A renewal copies one file after the other, and Java itself would not notice that they do not match. */
+    private static PrivateKey keyOf(Certificate certificate, String text) throws GeneralSecurityException {
+        String algorithm = certificate.getPublicKey().getAlgorithm();
+        PrivateKey key = KeyFactory.getInstance(algorithm)
+                .generatePrivate(
+                        new PKCS8EncodedKeySpec(blocks(text, "PRIVATE KEY").get(0)));
+        Signature proof = Signature.getInstance(
+                switch (algorithm) {
+                    case "EC" -> "SHA256withECDSA";
+                    case "RSA" -> "SHA256withRSA";
+                    default -> algorithm;
+                });
+        proof.initSign(key);
+        byte[] signed = proof.sign();
+        proof.initVerify(certificate.getPublicKey());
+        if (!proof.verify(signed)) throw new GeneralSecurityException("the key is not the certificate's");
+        return key;
+    }
+
+    private static List<byte[]> blocks(String text, String label) {
+        List<byte[]> found = BLOCK.matcher(text)
+                .results()
+                .filter(block -> block.group(1).equals(label))
+                .map(block -> Base64.getMimeDecoder().decode(block.group(2)))
+                .toList();
+        if (found.isEmpty())
+            throw new IllegalArgumentException("it has no whole block that begins with BEGIN " + label);
+        return found;
+    }
+
+    private String read(String name) {
+        // Unlike Files, this works on a thread that has been interrupted.
+        try (var file = new FileInputStream(path.resolve(name).toFile())) {
+            return new String(file.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw unusable(name, e);
+        }
+    }
+
+    private Invalid unusable(String files, Exception why) {
+        return new Invalid("cannot use " + files + " in " + path + " for TLS: "
+                + Objects.toString(why.getMessage(), why.toString()));
+    }
+
+    /** Java's own check of revocations would refuse every gateway of an authority that has no list yet. */
+    private final class Trust extends X509ExtendedTrustManager {
+        private final X509ExtendedTrustManager authorities;
+        private final Consumer<Identity> accepted;
+
+        Trust(X509ExtendedTrustManager authorities, Consumer<Identity> accepted) {
+            this.authorities = authorities;
+            this.accepted = accepted;
+        }
+
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+                throws CertificateException {
+            authorities.checkServerTrusted(chain, type, engine);
+            accept(chain[0]);
+        }
+
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
+                throws CertificateException {
+            authorities.checkServerTrusted(chain, type, socket);
+            accept(chain[0]);
+        }
+
+        private void accept(X509Certificate leaf) throws CertificateException {
+            Identity peer = new Identity(leaf.getIssuerX500Principal(), leaf.getSerialNumber());
+            refresh();
+            if (isRevoked(peer)) throw new CertificateException("it has been revoked");
+            accepted.accept(peer);
+        }
+
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
+            throw new CertificateException("the host cannot be checked");
+        }
+
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
+            throw new CertificateException("this is no server");
+        }
+
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
+                throws CertificateException {
+            checkClientTrusted(chain, type);
+        }
+
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+                throws CertificateException {
+            checkClientTrusted(chain, type);
+        }
+
+        @Override
+        public X509Certificate[] getAcceptedIssuers() {
+            return authorities.getAcceptedIssuers();
+        }
+    }
+}
