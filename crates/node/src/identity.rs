@@ -117,6 +117,7 @@ impl Node {
             issued: Default::default(),
             dead: Default::default(),
             restore_marker: Default::default(),
+            answering: Default::default(),
             stored: Default::default(),
             unvetted_heirs: Default::default(),
             stores: Default::default(),

@@ -42,6 +42,7 @@ pub(super) struct Io {
     pub next_transfer_at: u64,
     /// The node is shutting down.
     pub leaving: bool,
+    pub answering: super::answering::Answering,
     pub admission: Admission,
     pub inbound: Inbound,
 

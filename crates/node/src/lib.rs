@@ -22,6 +22,7 @@
 
 mod abandon;
 mod admission;
+mod answering;
 mod calls;
 mod config;
 mod exec;
@@ -141,6 +142,7 @@ impl Node {
     pub fn synced(&mut self, micros: u64, sequence: u64) {
         self.advance(micros);
         let io = &mut self.io;
+        io.answering.has_input |= io.wal.awaited().is_some_and(|awaited| awaited <= sequence);
         io.wal.age_of(io.now, sequence).into_iter().for_each(|took| io.health.vitals.synced(took));
         io.wal.sync(&io.disk, (io.map.cluster, io.id), sequence, &mut self.woken);
         while let Some((_, to)) = self.after_sync.pop_front_if(|(write, _)| io.wal.is_synced(*write)) {
@@ -174,6 +176,7 @@ impl Node {
         self.grant_reservations();
         let batch_due = self.relay.flush(&mut self.io);
         self.io.finish_round(outputs);
+        self.io.answering.has_input = false;
         let next = self.io.alarms.iter().map(|(at, _)| *at).fold(self.next_tick.min(batch_due), u64::min);
         if self.is_settled() && !self.has_backlog() { next } else { now }
     }
@@ -277,6 +280,7 @@ impl Node {
         self.io.health.steal.set_leads(self.replicas.values().filter(|it| it.raft.is_leader()).count());
         self.io.reservations.tick(now);
         self.tick_inbound();
+        self.review_answering();
         self.look_at_disk();
         let slots = self.replicas.values().flat_map(|replica| replica.sender.slots(self.io.now)).collect();
         self.io.throttle.recount(slots);

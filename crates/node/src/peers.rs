@@ -81,6 +81,7 @@ impl Node {
     }
 
     pub(super) fn receive(&mut self, delivery: Delivery) {
+        self.io.answering.has_input = true;
         let age = self.io.transport.accept(self.io.now, &delivery);
         delivery.parts.into_iter().for_each(|part| self.receive_part(delivery.from, age, part));
     }

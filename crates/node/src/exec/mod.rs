@@ -35,9 +35,6 @@ use leasehold_machine::rows::StoreError;
 use leasehold_proto::*;
 use serve::Leader;
 
-/// A replica applies about this much in a round, so that replaying a long log holds nothing else up.
-const APPLY_BYTES: usize = 64 << 10;
-
 /// For a follower that is catching up, a leader keeps this many times the usual log, and as much as its snapshot.
 const CATCH_UP_FACTOR: u64 = 32;
 
@@ -271,13 +268,18 @@ impl Executor {
         if next > committed || state.is_full() {
             return Ok(());
         }
+        let limit = io.apply_bytes(raft);
+        if limit == 0 {
+            io.wake_at(io.now, raft.group);
+            return Ok(());
+        }
         let mut old = Vec::new();
         if next < log.first_cached() {
-            let Some(entries) = self.replay.poll(io, raft.group, log, next, APPLY_BYTES)? else { return Ok(()) };
+            let Some(entries) = self.replay.poll(io, raft.group, log, next, limit)? else { return Ok(()) };
             old = entries;
         }
         let entries = old.iter().chain((next..).map_while(|index| log.cached(index)));
-        let has_split = state.apply(entries.take_while(|entry| entry.index <= committed), APPLY_BYTES)?;
+        let has_split = state.apply(entries.take_while(|entry| entry.index <= committed), limit)?;
         if state.applied() < committed {
             io.wake_at(io.now, raft.group);
         }

@@ -19,6 +19,7 @@ mod election;
 mod followers;
 mod incarnation;
 mod lag;
+mod last_follower;
 mod listed;
 mod log;
 mod logged_boot;
@@ -140,6 +141,7 @@ pub(super) struct Consensus {
     /// Its leader's log begins after this entry.
     leaders_base: u64,
     lag: Lag,
+    need: last_follower::Need,
     /// The term and the leader that last resigned. Its work may still be on its way, and must put off no election.
     resigned: (u64, NodeId),
     /// Until then it does not stand without a store.
@@ -192,6 +194,7 @@ impl Consensus {
             everyone: 0,
             leaders_base: 0,
             lag: Lag::default(),
+            need: Default::default(),
             resigned: (0, 0),
             aside_until: 0,
             later_term: 0,

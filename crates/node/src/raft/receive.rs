@@ -81,7 +81,9 @@ impl Consensus {
         match body {
             Body::Append { prev, commit, entries } => self.append(io, from, prev, commit, entries),
             Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round, silence }) => {
+                let term = self.term();
                 self.bonds.hear_silence(io.now, silence);
+                self.need.hear(term, everyone, committed, self.log_end().index);
                 self.lag.hear(io.now, committed, self.execution.applied.unwrap_or(0));
                 if commit.term != 0 {
                     self.raft.raft_log.maybe_commit(commit.index, commit.term);

@@ -51,6 +51,8 @@ pub enum Mishap {
     /// Its nodes stand still.
     SilentZone(u64),
     PowerOff(NodeId),
+    /// It is told that it will be stopped, and is not. So it transfers its groups, and leads none from then on.
+    Retires(NodeId),
 }
 
 impl Night {
@@ -97,6 +99,9 @@ impl Night {
         let mut play = Play { night: self, world, cues, open, figures };
         play.cues.push(FOUNDING, Cue::Arrive);
         for (span, mishap) in &self.mishaps {
+            if let Mishap::Retires(node) = *mishap {
+                play.cues.push(FOUNDING + span.start * MS, Cue::Retire(node));
+            }
             for fault in self.faults(*mishap) {
                 play.cues.push(FOUNDING + span.start * MS, Cue::Inflict(fault.clone()));
                 play.cues.push(FOUNDING + span.end * MS, Cue::Relieve(fault));
@@ -108,6 +113,7 @@ impl Night {
     fn faults(&self, mishap: Mishap) -> Vec<Fault> {
         match mishap {
             Mishap::Sick(node, sickness) => vec![Fault::Sick(node, sickness)],
+            Mishap::Retires(_) => Vec::new(),
             Mishap::PowerOff(node) => vec![Fault::Crash { node, power: true, damage: None }],
             Mishap::SilentZone(zone) => (1..=self.nodes)
                 .filter(|node| (node - 1) % self.zones == zone)
@@ -123,6 +129,7 @@ enum Cue {
     Paid(TxnIndex),
     Inflict(Fault),
     Relieve(Fault),
+    Retire(NodeId),
 }
 
 struct Buyer {
@@ -172,6 +179,7 @@ impl Play<'_> {
                     Some((_, Cue::Paid(txn))) => self.conclude(txn),
                     Some((_, Cue::Inflict(fault))) => self.world.inflict(&fault),
                     Some((_, Cue::Relieve(fault))) => self.world.relieve(&fault),
+                    Some((_, Cue::Retire(node))) => self.world.transfer_leaders(node),
                     None => return,
                 },
             }

@@ -1,0 +1,54 @@
+//! The follower that every commit waits for, while the other is away.
+
+use super::cluster::{Cluster, SHARD};
+use leasehold_proto::*;
+
+/// Node 1 leads the shard, and the meta group is elsewhere. Node 2 has room for so much log.
+fn cluster(max_cached_bytes: usize) -> Cluster {
+    let mut cluster = Cluster::unborn(3, 6, |tuning| tuning.max_cached_bytes = max_cached_bytes).founded(3, 1, 600_000);
+    cluster.pass(300);
+    assert_eq!((cluster.leader(SHARD), cluster.replica(2, META).is_some()), (Some(1), false));
+    cluster
+}
+
+/// A commit comes in every round, so node 2 never has one to spare. Returns how many entries it has yet to apply.
+fn flood(cluster: &mut Cluster, commits: u64) -> u64 {
+    cluster.replies.clear();
+    for _ in 0..commits {
+        let request = cluster.writing(&format!("seat{}", cluster.now_ms));
+        cluster.send(1, SHARD, request);
+        cluster.step();
+    }
+    assert!(cluster.replies.len() as u64 + 10 > commits, "only {} are answered", cluster.replies.len());
+    let follower = cluster.replica(2, SHARD).unwrap();
+    follower.committed - follower.applied
+}
+
+#[test]
+fn it_applies_only_when_it_has_nothing_to_answer() {
+    let mut cluster = cluster(1 << 20);
+    assert_eq!(flood(&mut cluster, 300), 0);
+    cluster.kill(3);
+    let behind = flood(&mut cluster, 500);
+    assert!(behind > 100, "it has applied all but {behind}");
+    cluster.pass(30);
+    assert_eq!(flood(&mut cluster, 0), 0);
+}
+
+#[test]
+fn it_applies_as_usual_once_the_other_has_caught_up() {
+    let mut cluster = cluster(1 << 20);
+    cluster.kill(3);
+    assert!(flood(&mut cluster, 300) > 0);
+    cluster.start(3);
+    assert_eq!(flood(&mut cluster, 1_500), 0);
+}
+
+#[test]
+fn it_never_puts_off_so_much_that_it_must_refuse_entries() {
+    let mut cluster = cluster(20_000);
+    cluster.kill(3);
+    let behind = Vec::from_iter((0..10).map(|_| flood(&mut cluster, 100)));
+    // It has room for about 130.
+    assert!((30..80).contains(behind.iter().max().unwrap()), "{behind:?}");
+}
