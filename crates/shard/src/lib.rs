@@ -189,6 +189,11 @@ impl Shard {
         self.step_surely(cx, |leader| leader.split(cx, child, founders))
     }
 
+    /// For a leader that flushes once more, and then follows.
+    pub fn wind_up(&mut self, cx: &Context) -> Result {
+        self.step_surely(cx, |leader| leader.wind_up(cx))
+    }
+
     fn free_some_garbage(&mut self) {
         self.garbage.retain_mut(|garbage| garbage.nth(GARBAGE_STEP).is_some());
     }

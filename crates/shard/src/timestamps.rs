@@ -8,6 +8,9 @@
 //! skip ahead, and meanwhile still grants, renews, expires and resolves. The ceiling never becomes
 //! `max_read_ts`: a commit above it would be hidden from the oracle's next timestamps. Clocks only decide
 //! how often a read fits under it.
+//!
+//! A leader that transfers its shard knows that it reads no more, and lowers the ceiling in its last entry. So the oracle
+//! skips nothing, and other shards' ceilings stay good.
 
 use super::table::state::Header;
 use leasehold_machine::contract::Context;

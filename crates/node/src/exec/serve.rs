@@ -164,6 +164,7 @@ impl Executor {
     /// Proposes what the machine has concluded, and keeps further work for the next leader.
     pub fn stop_serving(&mut self, io: &mut Io, raft: &mut Consensus) {
         self.leader.iter_mut().for_each(|leader| leader.answers.stop_pacing());
+        self.with_shard(io, raft, Shard::wind_up);
         self.flush(io, raft);
         self.serving().into_iter().for_each(|state| state.machine.follow());
         self.leader.iter_mut().for_each(|leader| leader.phase = Phase::Transferring);

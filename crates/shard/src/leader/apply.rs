@@ -277,6 +277,16 @@ impl Leader {
         }
     }
 
+    /// Its next flush is its last, so nothing waits for a later entry.
+    pub fn wind_up(&mut self, cx: &Context) {
+        let highest = self.timestamps.max_read_ts();
+        // An earlier leader may still read under its own ceiling, so this one must have passed that.
+        if cx.map.has(8) && self.timestamps.passed().is_some() && highest < self.state.header.read_ceiling {
+            self.emit(Effect::LowerCeiling(format::New(highest)));
+        }
+        self.out.hurry();
+    }
+
     /// Holds all further reads back until this leader has shown that it still leads. A primary that has no record
     /// of a transaction may have collected its verdict, if this leader is deposed and a successor has applied it.
     pub(super) fn confirm_before_reading(&mut self) {

@@ -94,6 +94,8 @@ pub enum Effect<'a> {
     Undated(New<8, Undated>),
     /// A restore of this loss has begun.
     Restoring(New<8, leasehold_proto::Loss>),
+    /// Lowers the read ceiling to this. No leader reads under the old one any more.
+    LowerCeiling(New<8, Timestamp>),
     #[cfg(feature = "next-format")]
     Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }

@@ -229,6 +229,7 @@ impl State {
             }
             Effect::Delivered { shard, ref txns } => self.carried.remove(shard, txns),
             Effect::ReadCeiling(ceiling) => header.read_ceiling = header.read_ceiling.max(ceiling),
+            Effect::LowerCeiling(New(ceiling)) => header.read_ceiling = ceiling,
             Effect::Fence { shard, unsafe_recovery, clock, since } => {
                 header.change_log.since = header.change_log.since.max(since);
                 self.unsafe_recoveries.fences.insert(shard, unsafe_recovery);

@@ -243,6 +243,21 @@ fn a_successor_commits_without_waiting_for_the_ceiling_to_pass() {
     assert!(hops <= 8 && matches!(answer, Response::Decided(Verdict::Committed(_))), "{hops} hops: {answer:?}");
 }
 
+#[test]
+fn a_transfer_makes_the_oracle_skip_nothing() {
+    let mut cluster = apart();
+    let leader = cluster.leader(SHARD).unwrap();
+    cluster.pass(400);
+    assert!(!cluster.has(leader, "seat"));
+    let (began, before) = (cluster.now_ms, timestamp(&mut cluster, 4).unwrap());
+    cluster.node(leader).transfer_leaders();
+    cluster.wait_for(100, |cluster| cluster.leader(SHARD).is_some_and(|it| it != leader));
+    let successor = cluster.leader(SHARD).unwrap();
+    let sold = commit(&mut cluster, successor, "seat");
+    let ms = (sold.tick() - before.tick()) / 1_000;
+    assert!(sold > before && ms <= cluster.now_ms - began, "the timestamps have gone on by {ms} ms");
+}
+
 fn seat_map(at: Timestamp) -> Request {
     Request::Scan(Scan { at, start: Key::new(), end: None, limit: 100, order: Order::Ascending })
 }
