@@ -16,6 +16,10 @@ fn may_have_yielded(history: &History, txn: &TxnRecord, Prelock { key, asked, ..
     let others = history.asked.iter().filter(|((id, _), _)| txn.identities.iter().all(|own| own.0 != *id));
     others.filter_map(|(_, rows)| rows.get(key)).flatten().any(|at| (*asked..=until).contains(at))
         || history.txns.iter().any(|other| other.began < until && other.added_to.contains(key))
+        // Its request may have come earlier, and waited for word of the last holder.
+        || history.txns.iter().any(|other| {
+            !std::ptr::eq(other, txn) && other.locks.iter().any(|(held, at)| held == key && (*asked..=until).contains(at))
+        })
 }
 
 pub fn check(history: &History, findings: &mut Findings) {
