@@ -13,6 +13,7 @@ mod implicit_prepares;
 mod large;
 mod lines;
 mod many_holds;
+mod published;
 mod splits;
 mod upkeep;
 mod version_1;

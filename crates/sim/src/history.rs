@@ -2,11 +2,12 @@
 
 use crate::claims::Claims;
 use crate::inherited::Inherited;
-use crate::time::{MS, Micros, NEVER};
+use crate::published::{Rows, Search};
+use crate::time::{MS, Micros, NEVER, SECOND};
 use leasehold_coordinator::{Committed, Error, HoldHandle, Strength};
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A transaction's writes. `None` deletes.
 pub type Writes = BTreeMap<Key, Option<Value>>;
@@ -34,6 +35,8 @@ pub struct History {
     pub asked: FxHashMap<(TxnId, GroupId), BTreeMap<Key, Vec<Micros>>>,
     /// When its coordinator first sent a rollback, as it does for a commit that fails.
     pub given_up: FxHashMap<TxnId, Micros>,
+    /// The same to any of its shards. The others are told even while its primary has no leader.
+    pub freed: FxHashMap<TxnId, Micros>,
     /// When a commit request first reached a node.
     pub commit_arrived: FxHashMap<TxnId, Micros>,
     /// When each request to resume a hold, or to detach, reached a node, in order. The first has its resumer.
@@ -67,8 +70,13 @@ pub struct History {
     pub listings: Vec<Listing>,
     pub feeds: Vec<FeedRecord>,
     pub waits: Vec<LockWait>,
-    /// The deletions of expired rows that were logged: by which shard, when, and of which keys.
-    pub expiries: BTreeMap<TxnId, (GroupId, Micros, Vec<Key>)>,
+    /// The shards' own commits that are on two disks, for expired and published rows: by which shard, and when they were logged.
+    pub expiries: BTreeMap<TxnId, (GroupId, Micros, Writes)>,
+    pub searches: Vec<Search>,
+    /// The start timestamp in each transaction's request to detach.
+    pub detached_at: FxHashMap<TxnId, Timestamp>,
+    /// When it was judged.
+    pub until: Micros,
     /// When a node first told a caller of each highest timestamp of the oracle.
     pub issued: Vec<(Micros, Timestamp)>,
     /// Each primary's stretches of commits without the oracle, with the lowest end that was logged.
@@ -121,6 +129,11 @@ pub struct TxnRecord {
     pub refused_resume: Option<(Error, Micros)>,
     pub inherited: Inherited,
     pub detach: Option<Detach>,
+    /// What its hold publishes, less the keys that it has unlocked.
+    pub published: Rows,
+    pub withdrawn: BTreeSet<Key>,
+    /// It stands for a shard's own commit.
+    pub is_shards: bool,
     /// Its identities, each with its primary. Only the last can have held what the application saw.
     pub identities: Vec<(TxnId, GroupId)>,
     pub reads: Vec<Read>,
@@ -201,7 +214,12 @@ pub struct Prelock {
 pub struct Detach {
     pub asked: Micros,
     pub ttl: Micros,
-    /// Both are `Some` once it has succeeded.
+    pub secret: u128,
+    /// The new and changed rows.
+    pub publish: Rows,
+    /// When it failed with an error that says that it has not been accepted.
+    pub refused: Option<Micros>,
+    /// Both are `Some` once it has succeeded, or somebody has found it.
     pub answered: Option<Micros>,
     pub handle: Option<HoldHandle>,
     /// The places in [`History::txns`] of those that resumed it.
@@ -286,21 +304,30 @@ pub struct Inspection {
 }
 
 impl History {
-    /// Those deletions, as the transactions that they are.
+    /// Those commits, as the transactions that they are.
     pub fn expiry_records(&self) -> impl Iterator<Item = TxnRecord> {
-        self.expiries.iter().map(|(&id, &(shard, began, ref keys))| {
-            let writes = keys.iter().map(|key| (key.clone(), None)).collect();
-            TxnRecord { began, identities: vec![(id, shard)], writes, ..TxnRecord::default() }
+        self.expiries.iter().map(|(&id, &(shard, began, ref writes))| {
+            let published = writes.iter().filter(|(_, value)| value.is_some());
+            let (ttls, writes) = (published.map(|(key, _)| (key.clone(), SECOND)).collect(), writes.clone());
+            TxnRecord { began, identities: vec![(id, shard)], writes, ttls, is_shards: true, ..TxnRecord::default() }
         })
     }
 
     /// The rows whose last commit so far has given them a ttl.
     pub fn yet_to_expire(&self) -> Vec<Key> {
+        self.last_written_with_a_ttl(|writer| !writer.is_shards)
+    }
+
+    pub fn still_published(&self) -> Vec<Key> {
+        self.last_written_with_a_ttl(|writer| writer.is_shards)
+    }
+
+    fn last_written_with_a_ttl(&self, counts: impl Fn(&TxnRecord) -> bool) -> Vec<Key> {
         let (expiries, mut last) = (Vec::from_iter(self.expiry_records()), BTreeMap::new());
         for (at, txn) in self.txns.iter().chain(&expiries).filter_map(|txn| Some((self.committed_at(txn)?, txn))) {
             for key in txn.writes.keys().chain(txn.deltas.keys()) {
                 let last: &mut (Timestamp, bool) = last.entry(key).or_default();
-                *last = (at, txn.ttls.contains_key(key)).max(*last);
+                *last = (at, txn.ttls.contains_key(key) && counts(txn)).max(*last);
             }
         }
         last.into_iter().filter(|(_, (_, has_ttl))| *has_ttl).map(|(key, _)| key.clone()).collect()
@@ -327,7 +354,10 @@ impl History {
             Request::Resume(resume) => {
                 return self.resumes_arrived.entry(resume.hold).or_default().push((resume.txn, now));
             }
-            Request::Detach(detach) => return self.detaches_arrived.entry(detach.txn.id).or_default().push(now),
+            Request::Detach(detach) => {
+                self.detached_at.insert(detach.txn.id, detach.start_ts);
+                return self.detaches_arrived.entry(detach.txn.id).or_default().push(now);
+            }
             Request::ExtendHold(restart) if restart.restarts.0 => {
                 return self.detaches_arrived.entry(restart.hold).or_default().push(now);
             }
@@ -418,6 +448,7 @@ impl TxnRecord {
             self.deltas.remove(key);
             self.inherited.locks.remove(key);
             self.inherited.blind_writes.remove(key);
+            self.withdrawn.extend(self.published.remove(key).map(|_| key.clone()));
         }
     }
 

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 pub struct Inherited {
     /// In order, each at its owner's last start timestamp.
     reads: Vec<Read>,
+    /// How many of those are sealed under a secret that a later owner lacked, as one that has found the hold does.
+    sealed: usize,
     /// The hold's rows, each with the start timestamp of the owner that locked it.
     pub locks: BTreeMap<Key, Timestamp>,
     /// The rows that a resumer, this one or an earlier, has written unseen after an earlier owner had read them.
@@ -33,6 +35,26 @@ impl Read {
     }
 }
 
+impl Inherited {
+    pub fn seal_reads(&mut self) {
+        self.sealed = self.reads.len();
+    }
+
+    /// Of a sealed read only the time is known, and not whether the row was there.
+    fn sighting(&self, key: &Key) -> Option<Sighting> {
+        let (place, sighting) =
+            self.reads.iter().enumerate().rev().find_map(|(at, it)| Some((at, it.sighting(key)?)))?;
+        Some(Sighting { was_present: sighting.was_present && place >= self.sealed, ..sighting })
+    }
+
+    /// Since when a row counts as read, if no open read has it.
+    fn sealed_since(&self, key: &Key) -> Option<Sighting> {
+        let (sealed, open) = self.reads.split_at(self.sealed);
+        let earliest = sealed.first().filter(|_| open.iter().all(|read| read.sighting(key).is_none()))?;
+        Some(Sighting { at: earliest.at, was_present: false })
+    }
+}
+
 impl TxnRecord {
     /// What its resumers inherit.
     pub fn bequest(&self) -> Inherited {
@@ -48,9 +70,9 @@ impl TxnRecord {
         let is_known = self.writes.contains_key(key)
             || self.locks.iter().any(|(held, _)| held == key)
             || self.reads.iter().any(|read| read.sighting(key).is_some());
-        if !is_known && let Some(sighting) = self.inherited.reads.iter().rev().find_map(|read| read.sighting(key)) {
-            self.inherited.blind_writes.insert(key.clone(), sighting);
-            self.inherited.own_blind_writes.insert(key.clone(), sighting);
-        }
+        let sighting = self.inherited.sighting(key).filter(|_| !is_known);
+        let guarded = self.inherited.sealed_since(key).filter(|_| !is_known).or(sighting);
+        self.inherited.blind_writes.extend(sighting.map(|it| (key.clone(), it)));
+        self.inherited.own_blind_writes.extend(guarded.map(|it| (key.clone(), it)));
     }
 }

@@ -15,6 +15,7 @@ pub mod night;
 #[cfg(test)]
 mod own_deltas;
 mod prelocks;
+mod published;
 pub mod story;
 pub mod swarm;
 pub mod tally;

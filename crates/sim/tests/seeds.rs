@@ -96,6 +96,26 @@ fn sales_in_which_features_meet_are_refused_only_for_a_cause() {
 }
 
 #[test]
+fn published_rows_follow_their_holds() {
+    let tally = run_all(Shape::Publishing, 0..24);
+    for what in [
+        "judged: first rows",
+        "judged: changed rows",
+        "judged: withdrawn rows",
+        "judged: rows of ended holds",
+        "judged: published rows gone on time",
+        "judged: sales of published rows",
+        "judged: holds found",
+        "judged: holds not found",
+        "judged: commits in a feed",
+        "splits",
+        "fault: disk full",
+    ] {
+        assert!(tally.get(what) > 0, "no seed has any of: {what}");
+    }
+}
+
+#[test]
 fn loads_break_no_promise() {
     let tally = run_all(Shape::Loading, 0..12);
     for what in ["judged: loads", "judged: loads that failed"] {

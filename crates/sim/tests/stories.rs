@@ -65,6 +65,11 @@ fn loads() {
 }
 
 #[test]
+fn published() {
+    tell_all("published");
+}
+
+#[test]
 fn power_cuts() {
     tell_all("power_cuts");
 }

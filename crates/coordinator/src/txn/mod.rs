@@ -28,7 +28,7 @@ pub(crate) use replan::Closed;
 use rustc_hash::FxHashMap;
 pub(crate) use saved::beyond_prefixes;
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use unheard::Unheard;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,6 +85,7 @@ pub(crate) struct Transaction {
     unheld_writes: usize,
     pub counters: BTreeMap<Key, Counter>,
     pub published: published::Rows,
+    withdrawn: BTreeSet<Key>,
     pub unheard: Unheard,
     pub met_holder: bool,
     /// In its commit's locks, so that a shard which lacks rows grants them.
@@ -139,6 +140,7 @@ impl Transaction {
             unheld_writes: 0,
             counters: BTreeMap::new(),
             published: BTreeMap::new(),
+            withdrawn: BTreeSet::new(),
             unheard: Unheard::default(),
             met_holder: false,
             says_it_is_blind: false,
@@ -235,10 +237,12 @@ impl Transaction {
         self.prelocks.remove(&key);
         let written = self.writes.contains_key(&key);
         let counter = self.delta(&key).map(|_| key.clone());
+        let withdrawn = self.withdrawn.get(&key).cloned();
         if self.held.insert(key, value).is_none() && written {
             self.unheld_writes -= 1;
         }
         counter.iter().for_each(|key| self.settle_delta(key));
+        withdrawn.into_iter().for_each(|key| self.hide_withdrawn(key));
     }
 
     /// What the transaction sees at `key` without asking a shard.

@@ -39,6 +39,18 @@ impl Transaction {
         committed.map_or(Ok(()), |key| Err(Error::Unexpected { key: key.clone() }))
     }
 
+    /// It has unlocked the key. The row stays until it detaches or commits.
+    pub(super) fn withdraw(&mut self, key: &Key) {
+        self.withdrawn.extend(self.published.remove_entry(key).map(|(key, _)| key));
+    }
+
+    /// It has locked such a key again, and so been told that the row is absent. Its scans must agree.
+    pub(super) fn hide_withdrawn(&mut self, key: Key) {
+        if !self.writes.contains_key(&key) {
+            self.set_write(key, Some(None));
+        }
+    }
+
     /// Once their keys are held.
     pub fn publish(&mut self, rows: &Rows) {
         for (key, value) in rows {

@@ -72,6 +72,7 @@ impl Transaction {
             // These belong to the owner, or are known to the record.
             locked_bytes: _,
             published: _,
+            withdrawn: _,
             share: _,
             handle: _,
             options: _,

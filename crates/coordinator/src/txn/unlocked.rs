@@ -17,7 +17,7 @@ impl Transaction {
     pub fn forget_key(&mut self, world: &mut World, key: &Key, read: Option<Value>) -> bool {
         self.counters.remove(key);
         self.ttls.remove(key);
-        self.published.remove(key);
+        self.withdraw(key);
         self.set_write(key.clone(), None);
         let Some(value) = self.held.remove(key) else { return false };
         self.set_locked_bytes(world, self.locked_bytes - value.as_ref().map_or(0, Value::len));

@@ -443,3 +443,14 @@ fn a_key_that_the_last_resumer_unlocks_is_no_guard_key() {
         }
     }
 }
+
+#[test]
+fn the_child_deletes_a_published_row_that_its_parent_owed() {
+    let mut rig = Rig::owing_a_deletion();
+    rig.begin_split();
+    rig.flush();
+    let mut child = rig.child();
+    assert!(child.shows(&SEAT) && rig.shard.applied.debts.is_empty());
+    child.advance(1_000);
+    assert!(!child.shows(&SEAT));
+}

@@ -114,7 +114,8 @@ impl<'a> Judge<'a> {
     /// Whether the key may have been held, kept for a waiter, or not as expected.
     fn may_be_taken(&self, txn: &TxnRecord, denial: &Denial, (key, expect): &(Key, Expect)) -> bool {
         let (has_put, versions) = self.candidates(denial, key);
-        let mut values = versions.iter().map(|it| it.value.as_deref()).chain((!has_put).then_some(None));
+        let mut values =
+            versions.iter().map(|it| it.as_locked().map(|value| &value[..])).chain((!has_put).then_some(None));
         let has_let_go =
             |(id, claim)| self.without_late_copy(id, claim).is_some_and(|it| self.has_let_go(it, claim, denial, key));
         values.any(|value| !expect.allows(value)) || !self.rivals(txn, denial, key).all(has_let_go)

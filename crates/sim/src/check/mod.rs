@@ -13,6 +13,7 @@ mod leases;
 mod named;
 mod order;
 mod outcomes;
+mod published;
 mod resumers;
 mod serial;
 mod service;
@@ -44,6 +45,8 @@ pub enum Promise {
     Service,
     /// The change feed gives every commit once, whole and in order.
     Feed,
+    /// A published row lives as long as its hold has the key, and `find_hold` is exact.
+    Published,
     NoPanic,
 }
 
@@ -60,6 +63,7 @@ impl fmt::Display for Promise {
             Promise::Recovery => "recovery",
             Promise::Service => "service",
             Promise::Feed => "feed",
+            Promise::Published => "published rows",
             Promise::NoPanic => "panic",
         })
     }
@@ -110,6 +114,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     strays::check(history, timeline, findings);
     leases::check(history, &strict.overlooking(Trouble::Congested).overlooking(Trouble::Stalled), findings);
     holds::check(history, strict, findings);
+    published::check(history, &versions, strict, findings);
     attempts::check(history, findings);
     deadlocks::check(history, timeline, findings);
     service::check(history, timeline, findings);

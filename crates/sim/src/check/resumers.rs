@@ -38,7 +38,8 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
 }
 
 fn lost_no_update(versions: &Versions, txn: &TxnRecord, committed: Timestamp, findings: &mut Findings) {
-    let replaced = |key| versions.of(key).iter().rfind(|version| version.at < committed);
+    let replaced =
+        |key| versions.of(key).iter().rfind(|version| version.at < committed && !version.is_of_hold(txn.hold));
     let blind = txn.inherited.blind_writes.iter().filter(|(key, _)| txn.writes.contains_key(*key));
     let blind = blind.inspect(|_| findings.tally.count("judged: blind writes of resumers"));
     // A row that has come and gone again may have left no trace.

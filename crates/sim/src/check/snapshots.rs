@@ -95,9 +95,10 @@ fn wrote_past_nobody(versions: &Versions, txn: &TxnRecord, committed: Timestamp,
     if start.is_some_and(|start| start >= committed) && txn.changes_rows() {
         findings.broken(Promise::Snapshots, format!("{} committed at {committed}, not above its start", name(txn)));
     }
+    let is_own = |it: &Version| std::ptr::eq(it.writer, txn) || it.is_of_hold(txn.hold) && it.at < committed;
     for key in txn.writes.keys().chain(txn.locks.iter().map(|(key, _)| key)) {
         let between = |at| at == committed || start.is_some_and(|start| start < at && at < committed);
-        if let Some(rival) = versions.of(key).iter().find(|it| between(it.at) && !std::ptr::eq(it.writer, txn)) {
+        if let Some(rival) = versions.of(key).iter().find(|it| between(it.at) && !is_own(it)) {
             let (rival, at, loser) = (name(rival.writer), rival.at, name(txn));
             let evidence = format!("{rival} wrote {key:?} at {at}, inside {loser}'s {start:?}..={committed}");
             findings.broken(Promise::Exclusion, evidence);
@@ -117,7 +118,7 @@ fn refused_rightly(
     let versions = versions.of(&refusal.key);
     let oldest = versions.iter().rposition(|it| it.writer.acknowledged().is_some_and(|when| when < txn.began));
     let decided = |it: &&Version| history.undecided_until(it.writer) <= refusal.answered;
-    let candidates = versions[oldest.unwrap_or(0)..].iter().filter(decided).map(|version| version.value.as_ref());
+    let candidates = versions[oldest.unwrap_or(0)..].iter().filter(decided).map(Version::as_locked);
     if candidates.chain(oldest.is_none().then_some(None)).all(|value| refusal.expected.allows(value.map(|it| &it[..])))
     {
         let Refusal { key, expected, answered } = refusal;

@@ -22,7 +22,8 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                 // A resumer that detaches again leaves its rows, and its shares in counters, to its hold.
                 let is_bequeathed = |heir: &TxnRecord| {
                     let has_detached = heir.hold == Some(identity) && history.detached_again(heir);
-                    has_detached && heir.locks.iter().chain(&heir.reservations).any(|(held, _)| held == key)
+                    let mut held = heir.locks.iter().chain(&heir.reservations);
+                    has_detached && (held.any(|(held, _)| held == key) || heir.basket(key).is_some())
                 };
                 let mut terms = history.terms.range((look.shard, 0)..=(look.shard, u64::MAX));
                 let is_well = |node| {

@@ -18,6 +18,7 @@
 //! | `cancel at answer` | Gives up the next call when it has just ended |
 //! | `outcome bob`, `settle bob` | Asks with the last token that Bob got |
 //! | `detach 30s`, `resume bob [attempt:2]`, `guess bob` | The last two begin anew, with Bob's last handle or with a wrong secret. Attempts share a nonce |
+//! | `detach 30s KEY=VALUE..`, `find KEY` | The first publishes those rows. What she finds becomes her last handle |
 //! | `extend bob 5m` | With his last handle |
 //! | `abort bob`, `announce bob to SHARD`, `held SHARD` | `announce` tells a shard of his verdict |
 //! | `date on SHARD` | Asks whether her snapshot shows later commits of that primary |
@@ -147,9 +148,12 @@ impl Story {
                 let token = self.cast[other].token.expect("a token");
                 if ask == "settle" { Op::Settle(token) } else { Op::Outcome(token) }
             }
-            ["detach", ttl] => {
-                Op::Detach { ttl: words::duration(ttl), secret: 1 + txn as u128, wait, publish: Default::default() }
+            ["detach", ttl, ref rows @ ..] => {
+                let rows = rows.iter().map(|row| row.split_once('=').expect("a key and a value"));
+                let publish = rows.map(|(name, value)| (key(name), Value::from(value.to_owned()))).collect();
+                Op::Detach { ttl: words::duration(ttl), secret: 1 + txn as u128, wait, publish }
             }
+            ["find", name] => Op::FindHold(key(name)),
             [verb @ ("resume" | "guess"), other, ..] => {
                 let other = self.character(other);
                 let handle = self.cast[other].handle.expect("a handle");
@@ -312,6 +316,11 @@ impl Story {
             (_, Ok(Answer::Detached(handle))) => {
                 self.cast[self.world.history.txns[txn].app].handle = Some(handle);
                 "detached".into()
+            }
+            (_, Ok(Answer::Found(None))) => "finds no hold".into(),
+            (_, Ok(Answer::Found(Some(found)))) => {
+                self.cast[self.world.history.txns[txn].app].handle = Some(found.handle);
+                format!("finds {}, {} s left", plain(&found.value), (found.left + SECOND / 2) / SECOND)
             }
             (_, Ok(Answer::Extended(left))) => format!("extended, {} s left", (left + SECOND / 2) / SECOND),
             (Op::Resume(_), Ok(_)) => "resumed".into(),

@@ -55,6 +55,10 @@ impl Run {
             let is_lost = |key: &Key| run.lost_ranges().iter().any(|it| it.0 == run.world.newest_map().shard_of(key));
             !run.mix.listing || run.world.history.yet_to_expire().iter().all(is_lost)
         })?;
+        // A lock whose verdict may be lost stays, and so does its row.
+        self.await_that("no published row is left", self.time_to_unlock(), |run| {
+            !run.mix.publishing || run.world.history.still_published().is_empty() || !run.lost_ranges().is_empty()
+        })?;
         let audit = self.audit()?;
         self.await_feeds()?;
         self.await_mended()?;

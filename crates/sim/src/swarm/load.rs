@@ -78,6 +78,9 @@ impl Run {
         }
         let Some(txn) = worker.txn else { return self.begin(index) };
         if let Some(op) = worker.running.take() {
+            if let Some(Action::Crash) = worker.steps.front() {
+                self.world.abandon_midway(txn);
+            }
             self.world.cancel(txn);
             self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect);
             if matches!(op, Op::Commit { .. } | Op::Rollback | Op::GiveBack | Op::Resume(_)) {
@@ -129,7 +132,12 @@ impl Run {
                     self.workers[index].repeated = None;
                     return self.open(index, Options { lease_ms: self.mix.lease_ms, ..Options::default() });
                 }
-                Some(Action::Begin) | None => break,
+                Some(Action::Basket(step)) => {
+                    let steps = self.spell_out(txn, step);
+                    steps.into_iter().rev().for_each(|step| self.workers[index].steps.push_front(step));
+                    continue;
+                }
+                Some(Action::Begin | Action::Crash) | None => break,
             };
             self.workers[index].running = Some(op.clone());
             patience.into_iter().for_each(|patience| self.cue_worker(index, patience));
@@ -230,6 +238,10 @@ impl Run {
                     self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect);
                 }
                 self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect);
+            }
+            (_, Ok(Answer::Found(found))) => {
+                worker.handle = found.map(|found| found.handle);
+                self.gossip.handles.extend(worker.handle);
             }
             (Op::Extend { ttl, .. }, Ok(_)) => self.cues.push(self.world.now + ttl + HANDOFF, Cue::Inspect),
             (Op::Get(_), Ok(_)) => self.gossip.timestamps.extend(self.world.history.txns[txn].start_ts()),

@@ -44,6 +44,9 @@ pub enum Shape {
     Loading,
     /// A listing run with counters and changing baskets, on keys that are new every half second. Shards miss many verdicts.
     Selling,
+    /// Baskets publish rows during a small, stormy, echoing, counting, splitting, listing or upgrading run. Shards may miss
+    /// many verdicts, and disks may fill.
+    Publishing,
     /// A small or stormy run whose nodes spare messages as hundreds would.
     Sparing,
     /// Nodes change between two builds during a small, stormy, echoing or splitting run, and then the cluster is finalized.
@@ -69,6 +72,7 @@ pub struct Mix {
     pub loads: bool,
     pub listing: bool,
     pub selling: bool,
+    pub publishing: bool,
     pub lease_ms: u32,
     /// The longest pause between a worker's transactions.
     pub think: Micros,
@@ -219,6 +223,15 @@ impl Mix {
                 let setup = Setup { shards: base.setup.shards.max(2), ..base.setup };
                 Mix { setup, kinds, keys: shows::keys(base.length), counting: true, selling: true, ..base }
             }
+            Shape::Publishing => {
+                use Shape::*;
+                let base =
+                    pick(rng, &[Small, Small, Stormy, Echoing, Echoing, Counting, Splitting, Listing, Upgrading]);
+                let base = Mix::draw(rng, base);
+                let shoppers = vec![Kind::Shopper; base.kinds.len() * pick(rng, &[1, 4, 12])];
+                let kinds = [&base.kinds[..], &shoppers, &[Kind::Webhook, Kind::Operator, Kind::Inquirer]].concat();
+                Mix { kinds, keys: keys(pick(rng, &[6, 12, 40]), 2), publishing: true, ..base }
+            }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,
@@ -295,6 +308,7 @@ impl Mix {
             loads: false,
             listing: false,
             selling: false,
+            publishing: false,
             lease_ms: pick(rng, &[2_000, 2_000, 2_000, 3_000, 5_000]),
             think: pick(rng, &[15, 60, 150]) * stretch * MS * (apps * workers_per_app) as u64,
             long_hold: pick(rng, &[0.0, 0.02, 0.15]),

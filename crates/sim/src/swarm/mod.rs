@@ -1,6 +1,7 @@
 //! One seed's run: a drawn load under drawn faults, then calm, then the checks.
 
 mod absences;
+mod baskets;
 mod finale;
 mod full_disks;
 mod full_hosts;
@@ -24,7 +25,7 @@ pub use mix::Shape;
 use crate::check::{ELECTION, Findings, HANDOFF, LAST_LOOK, Promise, TRANSFER};
 use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
-use crate::world::{Fault, Habits, Happening, TxnIndex, World};
+use crate::world::{Fault, Habits, Happening, TxnIndex, Upgrade, World};
 use leasehold_coordinator::{Answer, Error, FEED_PAUSE, Op, Options};
 use leasehold_node::Event;
 use leasehold_proto::{GroupId, Key, META, NodeId, Request, Timestamp, prefix_end};
@@ -164,15 +165,15 @@ impl Run {
             (*operated, Cue::Operate),
             (node_faults.contains(&nemesis::NodeFault::Rot), Cue::Rot),
             (self.mix.split_gap.is_some(), Cue::Split),
-            (shape == Shape::Filling, Cue::FillDisks),
+            (shape == Shape::Filling || self.mix.publishing && self.world.rng.random_ratio(1, 4), Cue::FillDisks),
             (shape == Shape::Stealing, Cue::FillHosts),
-            (shape == Shape::Upgrading, Cue::Upgrade),
+            (self.mix.setup.upgrade != Upgrade::None, Cue::Upgrade),
             (shape == Shape::Rebooting, Cue::Absence(None)),
         ];
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
             self.cues.push(self.world.now + self.world.rng.random_range(0..2 * SECOND), cue);
         }
-        if shape == Shape::Selling {
+        if shape == Shape::Selling || shape == Shape::Publishing && self.world.rng.random() {
             self.lose_verdicts();
         }
         if shape == Shape::Returning
@@ -185,11 +186,11 @@ impl Run {
         self.finale();
     }
 
-    /// A third of the runs have consumers of the change feed, which share one range among them. Half of those clusters
+    /// A third of the runs, and all that publish, have consumers of the change feed, which share one range among them. Half of those clusters
     /// are old: timestamps are past 2^53, and history is being collected.
     fn subscribe(&mut self) {
         let rng = &mut self.world.rng;
-        if !rng.random_ratio(1, 3) {
+        if !rng.random_ratio(1, 3) && !self.mix.publishing {
             return;
         }
         let key = self.mix.keys[rng.random_range(0..self.mix.keys.len())].clone();

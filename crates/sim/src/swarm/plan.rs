@@ -48,6 +48,8 @@ pub enum Kind {
     OnCall,
     /// One of the [sales](super::shows) of a show. Only one shape draws it.
     Sale,
+    /// Has to do with a [basket that publishes](super::baskets). Only one shape draws it.
+    Shopper,
 }
 
 impl Kind {
@@ -91,6 +93,9 @@ pub enum Action {
     Begin,
     /// The same, in one that resumes what this worker has last detached.
     Resume,
+    Basket(super::baskets::Step),
+    /// Like `Lose`, in place of cancelling the operation before it.
+    Crash,
 }
 
 /// What workers have learned, for later transactions to use.
@@ -101,6 +106,7 @@ pub struct Gossip {
     pub handles: Vec<HoldHandle>,
     pub timestamps: Vec<Timestamp>,
     pub named: Vec<String>,
+    pub published: Vec<Key>,
 }
 
 pub struct Planner<'a> {
@@ -154,6 +160,7 @@ impl Planner<'_> {
             }
             Kind::Archivist => return (options, self.archivist().into()),
             Kind::Sale => self.sale(&mut options),
+            Kind::Shopper => self.shopper(&mut options),
             Kind::OnCall => {
                 options.serializable = true;
                 self.on_call()
@@ -238,7 +245,7 @@ impl Planner<'_> {
         })
     }
 
-    fn anything(&mut self) -> Action {
+    pub(super) fn anything(&mut self) -> Action {
         if self.mix.counting && self.rng.random() {
             return self.count();
         }

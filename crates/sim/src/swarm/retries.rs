@@ -1,5 +1,6 @@
 //! Workers that repeat their work, as `run` does.
 
+use super::baskets::Step;
 use super::plan::Action;
 use crate::time::{Micros, SECOND};
 use leasehold_coordinator::{Answer, Error, Op, Options, Retry, Token};
@@ -34,7 +35,10 @@ impl Repeated {
     /// Some are lost in the middle of the work, with all that they hold.
     pub fn attempt(&mut self, rng: &mut SmallRng) -> (Options, VecDeque<Action>) {
         let mut steps = self.steps.clone();
-        let ends = |step: &Action| matches!(step, Action::Run(op) | Action::Impatiently(op, _) if matches!(op, Op::Commit { .. } | Op::Rollback | Op::Detach { .. }));
+        let ends = |step: &Action| {
+            matches!(step, Action::Basket(Step::Publish { .. }))
+                || matches!(step, Action::Run(op) | Action::Impatiently(op, _) if matches!(op, Op::Commit { .. } | Op::Rollback | Op::Detach { .. }))
+        };
         if self.retry.failures() + 1 < ATTEMPTS && rng.random_ratio(1, 3) {
             steps.truncate(rng.random_range(0..=steps.iter().position(ends).unwrap_or(steps.len())));
             steps.push_back(Action::Lose);

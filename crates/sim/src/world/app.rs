@@ -6,7 +6,7 @@ use crate::net::Host;
 use crate::trouble::Trouble;
 use leasehold_coordinator::{Config, Coordinator, Handle, Output, Stats};
 use leasehold_proto::wire::Lane;
-use leasehold_proto::{NodeId, Notice, Request, TxnId};
+use leasehold_proto::{AbortReason, NodeId, Notice, Request, TxnId, Verdict};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -115,6 +115,15 @@ impl World {
                     }
                     if let Request::Rollback { txn, .. } = call.request {
                         self.history.given_up.entry(txn).or_insert(self.now);
+                    }
+                    if let Request::Rollback { txn, .. }
+                    | Request::Resolve {
+                        txn,
+                        verdict: Verdict::RolledBack { reason: AbortReason::Requested, .. },
+                        ..
+                    } = call.request
+                    {
+                        self.history.freed.entry(txn).or_insert(self.now);
                     }
                     let connection = self.dial(app, node, lane);
                     self.send(Host::App(app), Host::Node(node), lane, Message::Call(connection, call));

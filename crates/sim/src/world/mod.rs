@@ -256,6 +256,7 @@ impl World {
         }
         self.nodes().for_each(|node| self.tally_node(node));
         self.history.txns.extend(Vec::from_iter(self.history.expiry_records()));
+        self.history.until = self.now;
         check::judge(&self.history, &self.timeline, &mut self.findings);
         self.history.txns.truncate(self.sessions.len());
         self.history.inspections = inspections;

@@ -5,7 +5,9 @@ use crate::claims::{Denial, Denied};
 use crate::history::{Asked, Grant, Listing, LockWait, Read, Refusal, Seen, Told, TxnRecord};
 use crate::time::{MS, Micros, NEVER};
 use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step};
-use leasehold_proto::{AbortReason, Key, Past, Request, Response, SnapshotCall, Timestamp, TxnId, Value, Verdict};
+use leasehold_proto::{
+    AbortReason, Expect, Key, Past, Request, Response, SnapshotCall, Timestamp, TxnId, Value, Verdict,
+};
 
 /// A transaction's place in [`crate::history::History::txns`].
 pub type TxnIndex = usize;
@@ -103,7 +105,7 @@ impl World {
             Op::Commit { .. } | Op::Rollback | Op::GiveBack => self.lets_go(txn),
             Op::Settle(token) => self.history.ends_asked.extend([token.hold.unwrap_or(token.txn)]),
             Op::Unlock(ref keys) => self.history.txns[txn].unlock(keys, self.now),
-            Op::Detach { ttl, .. } => self.detach_asked(txn, ttl),
+            Op::Detach { ttl, secret, ref publish, .. } => self.detach_asked(txn, ttl, secret, publish.clone()),
             Op::Resume(handle) => self.resume_asked(txn, handle),
             Op::StartAt(ref past) => {
                 let record = &mut self.history.txns[txn];
@@ -150,9 +152,10 @@ impl World {
             Op::LockFirst(groups) => groups.keys().cloned().collect(),
             Op::Take { key, .. } => vec![key],
             Op::Commit { .. } | Op::Detach { .. } => {
-                return record
-                    .asked
-                    .retain(|it| !record.writes.contains_key(&it.key) && !record.deltas.contains_key(&it.key));
+                let is_wanted = |key| {
+                    record.writes.contains_key(key) || record.deltas.contains_key(key) || record.basket(key).is_some()
+                };
+                return record.asked = record.asked.iter().filter(|it| !is_wanted(&it.key)).cloned().collect();
             }
             _ => return,
         };
@@ -235,6 +238,12 @@ impl World {
         self.coordinate(app, |coordinator, _| coordinator.abandon(handle));
     }
 
+    /// The same in the middle of an operation, whose caller hears nothing.
+    pub fn abandon_midway(&mut self, txn: TxnIndex) {
+        self.sessions[txn].cancels_at_answer = true;
+        self.abandon(txn);
+    }
+
     pub fn stop_at(&mut self, txn: TxnIndex, step: Step) {
         let Session { app, handle, .. } = self.sessions[txn];
         self.coordinate(app, |coordinator, _| coordinator.stop_at(handle, step));
@@ -281,13 +290,16 @@ impl World {
             answered: self.now,
             what,
         }));
+        let awaits_detach = matches!(&op, Op::FindHold(key) if self.history.was_detaching(key, started));
         let TxnRecord { writes, deltas, locks, prompt_calls, .. } = &mut self.history.txns[txn];
         let may_wait = match op {
             Op::Lock { wait, .. } | Op::Prelock { wait, .. } | Op::Take { wait, .. } => wait > 0,
             Op::Commit { wait } | Op::Detach { wait, .. } => {
-                wait > 0 && writes.keys().chain(deltas.keys()).any(|key| locks.iter().all(|(held, _)| held != key))
+                let published = if let Op::Detach { publish, .. } = &op { Some(publish.keys()) } else { None };
+                let mut keys = writes.keys().chain(deltas.keys()).chain(published.into_iter().flatten());
+                wait > 0 && keys.any(|key| locks.iter().all(|(held, _)| held != key))
             }
-            _ => false,
+            _ => awaits_detach,
         };
         prompt_calls.extend((!may_wait).then_some((started, self.now)));
         if let (Op::Resume(_), Err(error)) = (&op, &result) {
@@ -304,12 +316,17 @@ impl World {
             (op @ Op::Detach { .. }, _) => {
                 let stale = result.clone().err().filter(|error| matches!(error, Error::StaleWrite { .. }));
                 self.history.txns[txn].errors.extend(stale.map(|error| (error, self.now)));
+                if let Err(Error::Unexpected { key }) = &result {
+                    let refusal = Refusal { key: key.clone(), expected: Expect::Absent, answered: self.now };
+                    self.history.txns[txn].refusals.push(refusal);
+                }
                 // Its locks may have moved the start timestamp.
                 if result.is_ok() {
                     record(&mut self.history.txns[txn], self.now, status.start_ts, op, &result);
                 }
                 self.detach_answered(txn, status.lease, &result);
             }
+            (Op::FindHold(key), Ok(Answer::Found(found))) => self.searched(key, started, found.as_deref().cloned()),
             (Op::Resume(handle), Ok(_)) => self.resumed(txn, handle),
             (Op::Extend { handle, ttl }, Ok(_)) => self.extended(handle, started, ttl),
             (Op::Resume(handle) | Op::Extend { handle, .. }, &Err(Error::Committed { at })) => {
@@ -379,6 +396,7 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
         if !txn.locks.iter().any(|(held, _)| *held == key) {
             txn.locks.push((key.clone(), now));
             txn.grants.push(Grant { key: key.clone(), heard: now, start_ts: at });
+            txn.lock_withdrawn(&key);
         }
         Seen::Value(key, value.clone())
     };

@@ -2,10 +2,11 @@
 
 use super::{Event, Happening, World};
 use crate::check::{Promise, TRANSFER};
-use crate::history::Inspection;
-use crate::time::{MS, NEVER};
+use crate::history::{Inspection, Writes};
+use crate::time::{MS, Micros, NEVER};
 use leasehold_machine::contract::Machine;
 use leasehold_machine::range_set::RangeSet;
+use leasehold_machine::rows::{EXPIRES, HAS_TTL, HEADER_BYTES};
 use leasehold_machine::write_batch::WriteBatch;
 use leasehold_proto::*;
 use leasehold_shard::{Shard, verdict_in};
@@ -17,7 +18,15 @@ const SCAN: u64 = u64::MAX;
 /// A shard's log entry.
 pub(super) struct Logged {
     decides: Vec<(TxnId, Verdict)>,
+    /// The shard's own commits. A deposed leader may log another under the same id.
+    own: Vec<(TxnId, (GroupId, Micros, Writes))>,
     first_disk: Option<NodeId>,
+}
+
+/// Of a stored row.
+fn value_in(stored: &[u8]) -> Option<Value> {
+    let start = HEADER_BYTES + if stored[0] & HAS_TTL == 0 { 0 } else { size_of::<Ttl>() };
+    (stored[0] & EXPIRES == 0).then(|| Value::copy_from_slice(&stored[start..]))
 }
 
 impl World {
@@ -119,20 +128,22 @@ impl World {
                     *end = until.min(*end);
                 }
                 let decides = Vec::from_iter(puts.iter().filter_map(|put| verdict_in(&put.into())));
+                let mut own = Vec::new();
                 for (txn, at) in decides.iter().map(|(txn, verdict)| (*txn, verdict.timestamp())) {
                     if txn == TxnId::of_expiry(*group, at) {
                         let rows = puts.iter().filter(|put| put.space.version(put.value) == at);
-                        let keys = rows.map(|put| Key::copy_from_slice(put.key)).collect();
-                        self.history.expiries.insert(txn, (*group, self.now, keys));
+                        let writes = rows.map(|put| (Key::copy_from_slice(put.key), value_in(put.value))).collect();
+                        own.push((txn, (*group, self.now, writes)));
                     }
                 }
-                Logged { decides, first_disk: None }
+                Logged { decides, own, first_disk: None }
             });
         }
         for (group, entry) in synced {
             if let Some(logged) = self.entries.get_mut(&(group, entry.term, entry.index))
                 && *logged.first_disk.get_or_insert(node) != node
             {
+                self.history.expiries.extend(take(&mut logged.own));
                 for (txn, verdict) in take(&mut logged.decides) {
                     self.history.durable.entry(txn).or_default().push((verdict, self.now));
                 }
