@@ -251,6 +251,8 @@ impl World {
     /// Notes a true answer: the key is damaged on every replica but those that are away, or have only just come back.
     fn witness_damage(&mut self, shard: GroupId, key: &Option<Key>) {
         let covers = |hole: &Hole| match key {
+            // A scan names the start of the hole, which is drawn from the keys of either part.
+            Some(key) if hole.part != Part::Verdicts && hole.start == *key => true,
             Some(key) => hole.contains(Part::of(Space::Rows, key), key),
             None => hole.part == Part::Verdicts,
         };
