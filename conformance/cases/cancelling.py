@@ -9,7 +9,7 @@ from harness.world import LONG_MS, World, case, later
 
 @case()
 def a_commit_that_is_cancelled_while_it_waits_never_happens(w: World) -> None:
-    w.needs("cancel_commit")
+    w.needs("cancel_any")
     with w.db.transaction(lease_ms=LONG_MS) as holder:
         holder.lock([w.key])
         txn = w.client(lease_ms=LONG_MS, lock_wait_ms=LONG_MS).transaction()
@@ -24,7 +24,7 @@ def a_commit_that_is_cancelled_while_it_waits_never_happens(w: World) -> None:
 
 @case(can_ask=[False, True])
 def a_commit_that_is_cancelled_too_late_is_not_reported_as_cancelled(w: World, can_ask: bool) -> None:
-    w.needs("cancel_commit")
+    w.needs("cancel_any")
     txn = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=LONG_MS).transaction()
     txn.lock([w.key])
     txn.put(w.key, "ann")
@@ -48,7 +48,7 @@ def work_that_fails_after_an_unknown_commit_does_not_pass_for_a_rollback(w: Worl
         tries(txn.commit, "unknown")
         w.db.transaction().lock([""])
 
-    w.needs("cancel_commit")
+    w.needs("cancel_any")
     way = w.proxy()
     with fails("unknown", transient=False):
         w.client(way, lease_ms=LONG_MS, timeout_ms=4000).run(work)
@@ -95,3 +95,13 @@ def the_signal_comes_to_a_holder_that_is_cut_off_and_not_before(w: World, cut: s
     w.wait(0.5)
     with fails("expired", transient=True):
         signal.result(0)
+
+
+@case()
+def a_watch_leaves_a_paused_gateway_though_each_wait_is_cancelled(w: World) -> None:
+    w.needs("cancel_any")
+    paused = w.gateway()
+    watch = w.client(paused, w.proxy(), timeout_ms=4000).watch(prefix=w.key)
+    paused.pause()
+    w.db.put(w.key, "sold")
+    eventually(lambda: tries(lambda: watch.next(cancel_after_ms=1000), "cancelled", "unavailable"), 30)

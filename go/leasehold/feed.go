@@ -18,6 +18,8 @@ type source struct {
 	at       *connection
 	cancel   context.CancelFunc
 	messages chan *pb.Commits
+	// It runs on from one read to the next, since each may be cancelled sooner.
+	patience countdown
 	// Why messages was closed.
 	failure error
 	// Of a commit that is not whole yet.
@@ -48,7 +50,7 @@ func (w *Watch) subscribe(ctx context.Context) error {
 		}
 		from.failure = at.explain(err)
 	}()
-	w.source = from
+	w.source, from.patience = from, w.patience()
 	return nil
 }
 
@@ -62,12 +64,12 @@ func (w *Watch) read(ctx context.Context) error {
 				return err
 			}
 		}
-		// A message comes every half second.
-		from, patience := w.source, countDown(max(feeds.timeout, time.Second))
-		message, isHeard := receive(ctx, from.messages, &patience, &total)
+		from := w.source
+		message, isHeard := receive(ctx, from.messages, &from.patience, &total)
 		if message == nil && cmp.Or(ctx.Err(), w.open.Err()) != nil {
 			return cmp.Or(ctx.Err(), w.open.Err())
 		}
+		from.patience = w.patience()
 		if len(message.GetResume()) > 0 {
 			w.mu.Lock()
 			w.subscription.Resume = message.Resume
@@ -114,6 +116,9 @@ func (w *Watch) read(ctx context.Context) error {
 		}
 	}
 }
+
+// A message comes every half second.
+func (w *Watch) patience() countdown { return countDown(max(w.client.feeds.timeout, time.Second)) }
 
 func (w *Watch) drop() {
 	if w.source != nil {

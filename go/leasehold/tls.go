@@ -150,7 +150,6 @@ func (f *tlsFolder) secure(ctx context.Context, plain net.Conn, host string) (ne
 	raw, config := &securedConn{plain, f}, f.config.Load().Clone()
 	config.ServerName = host
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		f.refresh()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		leaf := state.PeerCertificates[0]

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import leasehold.LeaseholdException.Cancelled;
 import leasehold.LeaseholdException.Invalid;
@@ -31,8 +30,8 @@ public final class Client implements AutoCloseable {
             .lease(Duration.ofSeconds(5))
             .lockWait(Duration.ofSeconds(30))
             .attempts(10);
-    /** Counts from a secure draw, since the quicker generators may be alike in processes that start together. */
-    private static final AtomicLong RUN_IDS = new AtomicLong(new SecureRandom().nextLong());
+    /** The quicker generators may be alike in processes that start together. */
+    private static final SecureRandom RUN_IDS = new SecureRandom();
 
     /** What became of a transaction. */
     public enum Outcome {
@@ -377,7 +376,7 @@ public final class Client implements AutoCloseable {
         return options.over(defaults).set.toBuilder()
                 .setCommitDespiteErrors(true)
                 .setPingMs((int) (calls.timeoutMs / 4))
-                .setRunId(RUN_IDS.addAndGet(0x9e37_79b9_7f4a_7c15L));
+                .setRunId(RUN_IDS.nextLong());
     }
 
     private Session open(leasehold.v1.Options options, int firstAttempt) {
@@ -395,7 +394,7 @@ public final class Client implements AutoCloseable {
         try {
             return make.apply(session, session.call(first));
         } catch (LeaseholdException e) {
-            session.giveUp(false);
+            session.leave();
             throw e;
         }
     }

@@ -40,6 +40,8 @@ final class Connection {
     /** How long a call waits for a new connection if an older one would do. */
     private static final long DIAL_WAIT_MS = 1000;
 
+    private static final long DIAL_LIMIT_MS = 20_000;
+
     static final IntegerUnixChannelOption RTO_MAX_MS = new IntegerUnixChannelOption("TCP_RTO_MAX_MS", 6, 44);
     private static final Map<String, ?> SPREAD =
             Map.of("loadBalancingConfig", List.of(Map.of("pick_first", Map.of("shuffleAddressList", true))));
@@ -120,7 +122,9 @@ final class Connection {
 
     boolean isDialling() {
         ConnectivityState state = channel.getState(false);
-        return state == ConnectivityState.CONNECTING || (state == ConnectivityState.IDLE && !dialled.isDone());
+        // gRPC itself would wait for ever on a peer that accepts the connection and says nothing.
+        return ageMs() < DIAL_LIMIT_MS
+                && (state == ConnectivityState.CONNECTING || (state == ConnectivityState.IDLE && !dialled.isDone()));
     }
 
     long ageMs() {

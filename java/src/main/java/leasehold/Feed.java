@@ -26,6 +26,8 @@ final class Feed {
         final List<Row> rows = new ArrayList<>();
 
         boolean isInValue;
+        /** It runs on from one read to the next, since each may be interrupted sooner. Null after a message. */
+        Countdown patience;
 
         Source(Connection at, Subscription subscription) {
             this.at = at;
@@ -63,7 +65,9 @@ final class Feed {
             if (source == null) source = new Source(pool.acquire(), subscription.get());
             Source from = source;
             // A message comes every half second.
-            var event = isClosed ? null : new Countdown(Math.max(pool.timeoutMs, 1000)).poll(from.events, total);
+            if (from.patience == null) from.patience = new Countdown(Math.max(pool.timeoutMs, 1000));
+            var event = isClosed ? null : from.patience.poll(from.events, total);
+            from.patience = null;
             if (isClosed) {
                 drop();
                 throw new Invalid("the watch is closed");

@@ -48,7 +48,7 @@ public abstract sealed class Reader implements AutoCloseable permits Transaction
     /** Unless it has committed or detached, rolls it back, or leaves a resumed hold as it was. It never fails. */
     @Override
     public void close() {
-        session.giveUp(false);
+        session.leave();
     }
 
     final List<Response> callInParts(List<Bytes> keys, Function<List<ByteString>, Request.Builder> callOf) {

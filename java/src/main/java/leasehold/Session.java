@@ -251,11 +251,21 @@ final class Session {
         }
     }
 
-    void giveUp(boolean endsHold) {
+    void rollBack() {
         locked(() -> {
             isGivenUp = true;
-            if (endsHold && resumed != null) endHold();
+            if (resumed != null) endHold();
             else giveBack();
+            return null;
+        });
+    }
+
+    /** Unlike a rollback, it waits for another thread's commit. */
+    void leave() {
+        locked(() -> {
+            isGivenUp = true;
+            giveBack();
+            awaitCommit();
             return null;
         });
     }
@@ -359,6 +369,10 @@ final class Session {
                 throw new RolledBack("the transaction was ended during this call");
             fail(e);
             checkOpen();
+            throw e;
+        } catch (RuntimeException | VirtualMachineError e) {
+            // The writes are gone, so it must not commit without them.
+            fail(new RolledBack("a call has failed with " + e));
             throw e;
         }
         if (!answer.getToken().isEmpty()) token = answer.getToken();

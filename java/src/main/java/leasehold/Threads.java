@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The daemon threads that all clients share.
  *
- * <p>Invariant: the event loops and the timer run none of the application's code, and wait for no lock that its threads
- * take. So leases are renewed however busy its pools and its virtual threads' carriers are.
+ * <p>Invariant: the event loops run none of the application's code, and wait for no lock of this package that its
+ * threads take. So leases are renewed however busy its pools and its virtual threads' carriers are.
  */
 final class Threads {
     static final EventLoopGroup LOOPS = new MultiThreadIoEventLoopGroup(

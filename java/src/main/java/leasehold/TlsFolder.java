@@ -216,7 +216,6 @@ final class TlsFolder {
 
         private void accept(X509Certificate leaf) throws CertificateException {
             Identity peer = new Identity(leaf.getIssuerX500Principal(), leaf.getSerialNumber());
-            refresh();
             if (isRevoked(peer)) throw new CertificateException("it has been revoked");
             accepted.accept(peer);
         }

@@ -189,7 +189,7 @@ public final class Transaction extends Reader {
      * can fail, and then the hold has committed or still may.
      */
     public void rollback() {
-        session.giveUp(true);
+        session.rollBack();
     }
 
     private Duration lockWait() {

@@ -20,6 +20,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import leasehold.LeaseholdException.Cancelled;
 import leasehold.LeaseholdException.CommitUnknown;
@@ -152,6 +154,23 @@ class ClientTest {
             txn.commit();
         }
         assertEquals(Bytes.of("6"), db.get(key + "/2099"));
+    }
+
+    @Test
+    void closingWaitsForACommitThatAnotherThreadHasSent() throws Exception {
+        Transaction txn = db.begin();
+        var committing = new FutureTask<>(txn::commit);
+        var closing = new FutureTask<>(txn::close, true);
+        try (Transaction holder = db.begin()) {
+            holder.lock(key);
+            sell(txn, key + "mine");
+            txn.put(key, "ann");
+            new Thread(committing).start();
+            while (!txn.leaseLost()) Thread.sleep(1);
+            new Thread(closing).start();
+            assertThrows(TimeoutException.class, () -> closing.get(300, TimeUnit.MILLISECONDS));
+        }
+        assertTrue(closing.get() && committing.get() != 0);
     }
 
     @Test

@@ -1,0 +1,36 @@
+package leasehold
+
+import (
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestTCPIsToldToResendSoonAndNotToGiveUp(t *testing.T) {
+	endpoints, err := endpointsOf(os.Getenv("LEASEHOLD_GATEWAY"), nil, 12*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn, err := endpoints[0].dial(t.Context(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket, err := conn.(*net.TCPConn).File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for option, wanted := range map[int]int{unix.TCP_USER_TIMEOUT: 600_000, rtoMaxMs: 1500} {
+		got, err := unix.GetsockoptInt(int(socket.Fd()), unix.IPPROTO_TCP, option)
+		// Linux before 6.15 has no cap.
+		if got != wanted && (option != rtoMaxMs || !errors.Is(err, unix.ENOPROTOOPT)) {
+			t.Errorf("option %d is %d (%v), not %d", option, got, err, wanted)
+		}
+	}
+	if err := errors.Join(socket.Close(), conn.Close()); err != nil {
+		t.Fatal(err)
+	}
+}
