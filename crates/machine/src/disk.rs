@@ -203,6 +203,9 @@ pub trait Store: Rows + Holes + Send {
         self.write_batch(index, &WriteBatch::from_iter(puts));
     }
 
+    /// Reads may use this until the next offer. They give the same either way.
+    fn offer(&mut self, _rows: crate::rows::LookedUp) {}
+
     /// The log is durable and committed up to this entry. No write of a later one survives a crash, so a checkpoint or a reading out may wait for
     /// the next call. Before the first, nothing waits.
     fn set_logged(&mut self, end: LogEnd);

@@ -53,6 +53,22 @@ impl Part {
     }
 }
 
+/// What another thread has found in a store's tables for one call: the newest version of each of these keys.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LookedUp {
+    /// Names the tables as they were then.
+    pub tables: u64,
+    pub rows: Vec<(Space, Bytes, Option<Bytes>)>,
+}
+
+impl LookedUp {
+    /// What those tables give for a read, if that is known.
+    pub fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Option<&Option<Bytes>> {
+        let (.., newest) = self.rows.iter().find(|row| row.0 == space && row.1 == key)?;
+        newest.as_ref().is_none_or(|value| space.version(value) <= at).then_some(newest)
+    }
+}
+
 /// The keys of one part from `start` up to, and not including, `end`. See [`crate::holes`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Hole {

@@ -23,7 +23,7 @@ mod space;
 mod wal;
 
 pub use folder::OpenError;
-pub use lsm::ReadAhead;
+pub use lsm::{EarlyLookups, ReadAhead};
 pub use meter::{Meter, Readings};
 pub use os::write_back;
 pub use report::Event;
@@ -144,6 +144,10 @@ impl DataFolder {
     pub fn meter(&self, on_sync: impl Fn(Duration) + Send + Sync + 'static) -> Meter {
         self.wal.time_syncs(on_sync);
         Meter { stores: self.stores.meter(), stamp: self.folder.format.clone() }
+    }
+
+    pub fn early_lookups(&self) -> EarlyLookups {
+        self.stores.early_lookups()
     }
 
     /// For one reactor. `wake` is called from others when a call is ready, and must not block.

@@ -5,6 +5,7 @@ mod compactor;
 mod cursor;
 mod deletions;
 mod disk_waits;
+mod early_lookups;
 mod examiner;
 mod export;
 mod feed_ahead;
@@ -67,6 +68,7 @@ use std::time::{Duration, Instant};
 use store::TableStore;
 use table::Caches;
 
+pub use early_lookups::EarlyLookups;
 pub(crate) use meter::StoresMeter;
 pub(crate) use pacer::Pacer;
 pub use read_ahead::ReadAhead;
@@ -166,6 +168,10 @@ impl Stores {
 
     pub fn read_ahead(&self, wake: impl Fn() + Send + Sync + 'static) -> std::io::Result<ReadAhead> {
         ReadAhead::start(self.shared.schedulers.clone(), wake)
+    }
+
+    pub fn early_lookups(&self) -> EarlyLookups {
+        EarlyLookups::new(self.shared.schedulers.clone())
     }
 
     pub fn destroy(&mut self, id: StoreId) {

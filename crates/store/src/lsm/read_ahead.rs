@@ -98,7 +98,7 @@ impl leasehold_machine::read_ahead::ReadAhead for ReadAhead {
 }
 
 /// The rows that the request looks up. A row that is locked has been looked up already.
-fn keys(request: &Request) -> Vec<&Key> {
+pub(super) fn keys(request: &Request) -> Vec<&Key> {
     match request {
         Request::Lock(lock) => lock.keys.iter().map(|(key, _)| key).collect(),
         Request::Get(get) => get.keys.iter().collect(),
@@ -110,7 +110,7 @@ fn keys(request: &Request) -> Vec<&Key> {
 }
 
 /// The transaction whose verdict the request looks up, because it has no record yet.
-fn newcomer(request: &Request) -> Option<TxnId> {
+pub(super) fn newcomer(request: &Request) -> Option<TxnId> {
     match request {
         Request::Lock(Lock { txn, open: Some(_), .. }) | Request::Commit(Commit { txn, one_shot: true, .. }) => {
             Some(txn.id)

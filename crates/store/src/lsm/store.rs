@@ -27,7 +27,7 @@ use leasehold_machine::holes::{self, Batch, Batches, Holes, Scrub};
 use leasehold_machine::position::LogEnd;
 use leasehold_machine::range_set::RangeSet;
 use leasehold_machine::retention::Retention;
-use leasehold_machine::rows::{EXPIRES, Hole, NEWEST, Put, REPLACES, Rows, Space, StoreError, header};
+use leasehold_machine::rows::{EXPIRES, Hole, LookedUp, NEWEST, Put, REPLACES, Rows, Space, StoreError, header};
 use leasehold_machine::write_batch::WriteBatch;
 use leasehold_proto::{Order, Slots, Timestamp};
 use std::cell::{Cell, RefCell};
@@ -75,6 +75,8 @@ pub struct TableStore {
     erasures: Vec<u64>,
     /// For a fork of a store that had an erasure to make: what is visible until the fork has its own files.
     visible_at_fork: Option<u64>,
+    /// For the call that is being served.
+    looked_up: LookedUp,
 }
 
 impl TableStore {
@@ -98,6 +100,7 @@ impl TableStore {
             ingest: None,
             erasures: Vec::new(),
             visible_at_fork: None,
+            looked_up: LookedUp::default(),
         }
     }
 
@@ -168,14 +171,19 @@ impl TableStore {
 
     fn try_get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
         let part = Part::of(space, key);
-        self.indexed_until.set(self.flushes + INDEXED_FLUSHES);
         // The hash index's bucket comes from memory while the memtables are searched.
         let version = self.scheduler.tree.version();
         let place = version.place(part, key);
-        if let Some(value) = self.memtables[part as usize].borrow().iter().find_map(|it| it.get(space, key, at)) {
-            return Ok(Some(Bytes::copy_from_slice(value)));
+        if let Some(value) = self.in_memtables(space, key, at) {
+            return Ok(Some(value));
         }
         version.get_below(place.bound(), part, key, at)
+    }
+
+    fn in_memtables(&self, space: Space, key: &[u8], at: Timestamp) -> Option<Bytes> {
+        self.indexed_until.set(self.flushes + INDEXED_FLUSHES);
+        let memtables = self.memtables[Part::of(space, key) as usize].borrow();
+        memtables.iter().find_map(|it| it.get(space, key, at)).map(Bytes::copy_from_slice)
     }
 
     /// Names the place of a read that has met damage, and has that examined.
@@ -298,6 +306,11 @@ impl TableStore {
 
 impl Rows for TableStore {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
+        if let Some(stored) = self.looked_up.get(space, key, at)
+            && self.looked_up.tables == self.scheduler.tree.serial.load(SeqCst)
+        {
+            return Ok(self.in_memtables(space, key, at).or_else(|| stored.clone()));
+        }
         let found = disk_waits::timed(|| self.try_get(space, key, at));
         self.scheduler.reporter.check(found.map_err(|error| self.in_hole(Part::of(space, key), key, error)))
     }
@@ -455,6 +468,10 @@ impl Store for TableStore {
                 self.flush(None);
             }
         }
+    }
+
+    fn offer(&mut self, rows: LookedUp) {
+        self.looked_up = rows;
     }
 
     fn set_logged(&mut self, end: LogEnd) {

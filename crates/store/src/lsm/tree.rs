@@ -16,7 +16,7 @@ use bytes::Bytes;
 use leasehold_machine::rows::StoreError;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 /// A larger checkpoint is not kept in memory. If its file is damaged, the node is asked for a new one.
@@ -28,6 +28,8 @@ pub struct Tree {
     files: Mutex<Files>,
     /// That of the durable manifest. Held only to move the pointer, so the event loop never waits for the disk here.
     version: Mutex<Arc<Version>>,
+    /// That version's.
+    pub serial: AtomicU64,
     has_manifest: AtomicBool,
     pub lacks_checkpoint: AtomicBool,
 }
@@ -59,8 +61,8 @@ impl Tree {
     /// An empty tree. [`Tree::load`] or [`Tree::create`] must come next.
     pub fn new(site: Site) -> Tree {
         let version = Mutex::new(Arc::new(Version::new(site.caches.clone())));
-        let (files, has_manifest, lacks_checkpoint) = Default::default();
-        Tree { site, files, version, has_manifest, lacks_checkpoint }
+        let (files, serial, has_manifest, lacks_checkpoint) = Default::default();
+        Tree { site, files, version, serial, has_manifest, lacks_checkpoint }
     }
 
     /// Whether [`Tree::create`] has ever finished here.
@@ -199,7 +201,10 @@ impl Tree {
         Ok(in_use)
     }
 
-    fn publish(&self, version: Version) {
+    fn publish(&self, mut version: Version) {
+        static SERIALS: AtomicU64 = AtomicU64::new(1);
+        version.serial = SERIALS.fetch_add(1, SeqCst);
+        self.serial.store(version.serial, SeqCst);
         self.site.spares.fence.fetch_max(version.passes.purge.fence, SeqCst);
         let version = Arc::new(version);
         let _freed_after_unlocking = std::mem::replace(&mut *self.version.lock().unwrap(), version);

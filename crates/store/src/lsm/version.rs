@@ -28,6 +28,8 @@ const MAX_GAP_ROWS: u64 = 2_000_000;
 
 #[derive(Clone)]
 pub struct Version {
+    /// No other that has been published has it, in any store. Zero before that, when there are no tables.
+    pub serial: u64,
     pub runs: Runs,
     pub holes: [Holes; 3],
     /// Those that the tables point to.
@@ -51,6 +53,7 @@ pub struct Version {
 impl Version {
     pub fn new(caches: Arc<Caches>) -> Version {
         Version {
+            serial: 0,
             runs: Runs::default(),
             values: Arc::default(),
             gaps: Arc::default(),

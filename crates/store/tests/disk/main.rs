@@ -2,6 +2,7 @@
 
 mod damage;
 mod deleted;
+mod early_lookups;
 mod export;
 mod feed;
 mod folder;
