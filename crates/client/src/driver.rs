@@ -346,8 +346,7 @@ impl Driver {
                     if lane == Lane::Pulse {
                         self.dialer.pressure.keep_for(Duration::from_micros(state.coordinator.pressed_for()));
                     }
-                    let reactor = state.coordinator.reactor(node, call.group);
-                    wakeups.writers.extend(self.link(state, (node, lane, reactor)).push(&call));
+                    wakeups.writers.extend(self.link(state, (node, lane)).push(&call));
                 }
                 Output::Done { handle, result } => {
                     let result = result.map_err(|error| state.causes.explain(error));
@@ -379,7 +378,7 @@ impl Driver {
         self.update(|state, _| {
             for node in state.coordinator.map().replicas(group).to_vec() {
                 if !state.closed && !state.links.keys().any(|id| id.0 == node) {
-                    self.link(state, (node, Lane::Work, 0));
+                    self.link(state, (node, Lane::Work));
                 }
             }
         });

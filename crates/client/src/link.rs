@@ -35,8 +35,7 @@ const SHARING: Duration = Duration::from_secs(5);
 /// How often a client that has no connection dials although it has nothing to send.
 const RETURN: Duration = Duration::from_secs(1);
 
-/// With the number of the node's reactor.
-pub(crate) type LinkId = (NodeId, Lane, usize);
+pub(crate) type LinkId = (NodeId, Lane);
 
 pub(crate) struct Link {
     outbox: Arc<Mutex<Outbox>>,
@@ -113,7 +112,7 @@ impl Drop for Link {
 }
 
 /// Has the link send on one that the node has already accepted, if there is any. A client would otherwise lose a node that
-/// it is connected to, as soon as it needs another lane or reactor there.
+/// it is connected to, as soon as it needs another lane there.
 fn share_another(state: &mut State, id: LinkId) -> bool {
     let usable = |(other, link): &(&LinkId, &Link)| other.0 == id.0 && link.is_connected();
     let Some(shared) = state.links.iter().find(usable).map(|(_, link)| link.outbox.clone()) else { return false };
@@ -134,7 +133,7 @@ async fn serve(
     cluster: u64,
     outbox: Arc<Mutex<Outbox>>,
 ) -> io::Result<()> {
-    let hello = Hello { callee: Some((id.0, address.clone())), reactor: id.2 as u8, ..Hello::new(cluster, None, id.1) };
+    let hello = Hello { callee: Some((id.0, address.clone())), ..Hello::new(cluster, None, id.1) };
     let (dial, is_pressed) = (|| driver.dialer.dial(&address, hello.clone()), || driver.dialer.pressure.is_on(id.1));
     loop {
         let (frames, writer) = match dial().await {
@@ -143,11 +142,8 @@ async fn serve(
             dialled => dialled?,
         };
         outbox.lock().connected = true;
-        let (reactors, credential) = (frames.reactors, frames.credential.clone());
-        driver.post_urgent(move |state, now| {
-            state.coordinator.set_reactors(id.0, reactors);
-            note(state, now, |causes| causes.connected(id.0));
-        });
+        let credential = frames.credential.clone();
+        driver.post_urgent(move |state, now| note(state, now, |causes| causes.connected(id.0)));
         let handover = frames.handover.clone();
         let exchange = exchange(driver.clone(), id, outbox.clone(), (frames, writer));
         let ended = tokio::select! {
@@ -269,7 +265,7 @@ mod tests {
         dialer.pressure.keep_for(pressure);
         let driver = Driver::new(Config::new(1), map, dialer.into(), Vec::new(), own, Default::default()).unwrap();
         driver.start();
-        let mut link = Link::open(&driver, (1, Lane::Pulse, 0), address, 1);
+        let mut link = Link::open(&driver, (1, Lane::Pulse), address, 1);
         let calls = async {
             while !link.task.is_finished() {
                 link.push(&Call::new(1, 0, Request::Probe)).into_iter().for_each(Waker::wake);

@@ -38,9 +38,9 @@ pub struct Hello {
     /// The number and advertised address of the node that was dialled, unless any will do.
     pub callee: Option<(NodeId, String)>,
     pub purpose: Purpose,
-    /// From the side that dials: the node's reactor that should have the connection, modulo their number. From the node:
-    /// how many a client should spread its calls over.
-    /// Any reactor takes any message, but one for a group of another costs a hop between threads.
+    /// From a node that dials: the other's reactor that should have the connection, modulo their number. Any reactor takes
+    /// any message, but one for a group of another costs a hop between threads.
+    /// From the node that was dialled: 1. A client of format 7 or before spreads its calls over so many connections.
     pub reactor: u8,
     /// From a node that was dialled, and now closes the connection.
     pub refusal: Option<Refusal>,
@@ -116,15 +116,11 @@ impl Hello {
     }
 }
 
-pub const MAX_REACTORS: usize = 17;
-
-/// On a node with this many reactors the first has no shard, and is free to serve clients' sockets for the others.
-pub const REACTORS_WITH_FRONT: usize = 5;
+pub const MAX_REACTORS: usize = 16;
 
 /// The reactor that runs `group` on a node that has so many.
 pub fn reactor_of(group: GroupId, reactors: usize) -> usize {
-    let front = usize::from(reactors >= REACTORS_WITH_FRONT);
-    if group == META { 0 } else { front + group as usize % (reactors - front) }
+    if group == META { 0 } else { group as usize % reactors }
 }
 
 /// What a client connects for. A node keeps room for the later ones when the earlier ones have filled theirs.

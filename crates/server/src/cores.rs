@@ -1,6 +1,6 @@
-//! How many reactors a node has, where they run, and at what priority.
+//! How many threads a node has, where they run, and at what priority.
 
-use leasehold_proto::wire::{MAX_REACTORS, REACTORS_WITH_FRONT};
+use leasehold_proto::wire::MAX_REACTORS;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::fs;
 use std::path::Path;
@@ -11,11 +11,15 @@ const CORES_FOR_EACH_AVOIDED: u32 = 8;
 /// Shards get fewer than half the cores: the rest is for the WAL, compaction and the kernel's networking.
 pub fn reactors(cores: usize) -> usize {
     // A power of two shares no factor with three, the period in which shards' leaders go round the nodes.
-    let for_shards = 1 << ((cores - 1) / 2).clamp(1, MAX_REACTORS).ilog2();
-    for_shards + usize::from(for_shards + 1 >= REACTORS_WITH_FRONT)
+    1 << ((cores - 1) / 2).clamp(1, MAX_REACTORS).ilog2()
 }
 
-/// For a reactor's thread. Neither step is needed for a right answer, so each may fail.
+/// With hundreds of clients, sockets take about twice as long as the shards. Two cores have none to spare for them.
+pub fn io_threads(cores: usize) -> usize {
+    cores.saturating_sub(2).min(reactors(cores) + 1)
+}
+
+/// For a reactor or an I/O thread. Neither step is needed for a right answer, so each may fail.
 pub fn settle_in() {
     let allowed = sched_getaffinity(None).ok();
     if let Some(cores) = allowed.and_then(|allowed| without(allowed, &disk_interrupt_cores(Path::new("/")))) {
@@ -63,8 +67,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn shards_have_under_half_the_cores_and_a_large_node_has_a_front() {
-        assert_eq!([1, 4, 5, 13, 32, 256].map(reactors), [1, 1, 2, 5, 9, 17]);
+    fn shards_have_under_half_the_cores_and_a_small_node_has_no_io_thread() {
+        assert_eq!([1, 4, 5, 13, 32, 256].map(reactors), [1, 1, 2, 4, 8, 16]);
+        assert_eq!([1, 2, 3, 4, 13, 32].map(io_threads), [0, 0, 1, 2, 5, 9]);
     }
 
     #[test]

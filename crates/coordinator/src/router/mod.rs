@@ -321,7 +321,7 @@ impl Router {
         call.reserving = reservation.is_some();
         call.tries += u32::from(!call.reserving);
         self.stats.resends += u64::from(!call.reserving && call.tries > 1);
-        self.pick_up(way, group);
+        self.pick_up(way);
         let request = reservation.unwrap_or_else(|| call.request.clone());
         let message = Call { layout: call.layout, ..Call::new(id, group, request) };
         if call.target == Target::AnyNode {

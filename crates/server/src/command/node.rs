@@ -113,7 +113,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     let _log = logging::start();
     security::watch(tls.clone())?;
     let cores = args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get();
-    let (reactors, io_threads) = (cores::reactors(cores), if args.shuffle_sockets { 2 } else { 0 });
+    let (reactors, io_threads) = (cores::reactors(cores), cores::io_threads(cores).max(args.shuffle_sockets.into()));
     let (routes, buffer_bytes) = (Routes::from_env()?, (memory_bytes / 4).max(128 << 20));
     let (shared, polls) = Shared::new(Settings {
         reactors,
