@@ -6,6 +6,7 @@ use super::oracle_client::{FEW_NODES, Waiter};
 use super::transport::message::{Part, Work};
 use super::{Mail, Node};
 use leasehold_machine::contract::{Caller, ReplyTo};
+use leasehold_machine::rows::LookedUp;
 use leasehold_proto::*;
 use leasehold_shard::frozen::{Frozen, Settled};
 use std::task::Poll;
@@ -23,11 +24,12 @@ pub struct Arrival {
     pub call: Call,
     /// About what it takes in memory, or zero if that is not known.
     pub bytes: usize,
+    pub rows: LookedUp,
 }
 
 impl Arrival {
     pub fn new(arrived: u64, connection: u64, call: Call, frame_bytes: usize) -> Arrival {
-        Arrival { arrived, connection, call, bytes: size_of::<Arrival>() + frame_bytes }
+        Arrival { arrived, connection, call, bytes: size_of::<Arrival>() + frame_bytes, rows: LookedUp::default() }
     }
 }
 

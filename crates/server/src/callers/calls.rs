@@ -17,6 +17,7 @@ use crate::stopwatch::Stopwatch;
 use leasehold_node::{Arrival, NodeInfo, reactor_for};
 use leasehold_proto::format::New;
 use leasehold_proto::{Call, Command, Notice, Reply, Request, Response};
+use leasehold_store::EarlyLookups;
 use std::io;
 use std::sync::Arc;
 
@@ -41,10 +42,11 @@ pub struct Calls {
     stopwatch: Stopwatch,
     pairs: Pairs,
     jobs: Jobs,
+    lookups: EarlyLookups,
 }
 
 impl Calls {
-    pub fn new(shared: Arc<Shared>, jobs: Jobs) -> Calls {
+    pub fn new(shared: Arc<Shared>, jobs: Jobs, lookups: EarlyLookups) -> Calls {
         Calls {
             node: shared.node(),
             letters: shared.mailboxes.iter().map(|_| Vec::new()).collect(),
@@ -52,6 +54,7 @@ impl Calls {
             stopwatch: Stopwatch::new(shared.histograms.clone()),
             pairs: Pairs::default(),
             jobs,
+            lookups,
             shared,
         }
     }
@@ -138,7 +141,11 @@ impl Reader for Calls {
         }
         self.stopwatch.start(id, &call, now);
         let reactor = reactor_for(&call, self.letters.len());
-        let arrival = Arrival::new(connection.arrived, id, call, bytes);
+        let mut arrival = Arrival::new(connection.arrived, id, call, bytes);
+        // A call that is to be relayed is for another node's store.
+        if self.shared.uses_io_threads() && !arrival.call.relay {
+            arrival.rows = self.lookups.look_up(now, arrival.call.group, &arrival.call.request);
+        }
         self.backlog += arrival.bytes;
         self.letters[reactor].push(Letter::Call(arrival));
         Ok(true)

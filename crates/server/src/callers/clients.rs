@@ -13,7 +13,6 @@ use super::greeting::Greeter;
 use crate::clock::Clock;
 use crate::doorbell::poll_for;
 use crate::frames::invalid;
-use crate::jobs::Jobs;
 use crate::link::Link;
 use crate::mailbox::Letter;
 use crate::outbox::ToClients;
@@ -50,7 +49,12 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(number: usize, shared: Arc<Shared>, mut listener: Option<TcpListener>, jobs: Jobs) -> io::Result<Self> {
+    pub fn new(
+        number: usize,
+        shared: Arc<Shared>,
+        mut listener: Option<TcpListener>,
+        calls: Calls,
+    ) -> io::Result<Self> {
         let poll = Poll::new()?;
         if let Some(listener) = &mut listener {
             poll.registry().register(listener, LISTENER, Interest::READABLE)?;
@@ -62,7 +66,7 @@ impl Clients {
             listener,
             is_accepting: false,
             connections: Connections::new(poll.registry().try_clone()?, CLOSE_BYTES, (number, shared.outboxes.len())),
-            calls: Calls::new(shared.clone(), jobs),
+            calls,
             outgoing: Vec::new(),
             next_sweep: 0,
             poll,

@@ -12,6 +12,7 @@ mod pairs;
 mod peer_links;
 mod sealed_messages;
 
+pub use calls::Calls;
 pub use clients::Clients;
 pub use connection::Connection;
 pub use connection_limits::ConnectionLimits;

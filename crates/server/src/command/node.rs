@@ -1,6 +1,6 @@
 //! `leasehold node`.
 
-use crate::callers::Clients;
+use crate::callers::{Calls, Clients};
 use crate::cluster_file::ClusterFiles;
 use crate::io_threads::SocketSet;
 use crate::jobs::{Home, Jobs, Worker};
@@ -140,6 +140,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     };
     let mut read_aheads = vec![disk.read_ahead(waker(0))?];
     (1..reactors).for_each(|reactor| read_aheads.push(read_aheads[0].sibling(waker(reactor))));
+    let lookups = disk.early_lookups();
     let remembered = shared.settings.cluster_files.read().map_or(Expected::None, Expected::Remembered);
     let expected = args.cluster.map_or(remembered, Expected::Required);
     let config = config(&args, &address, expected, reactors);
@@ -169,8 +170,8 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     shared.set_node(nodes[0].info());
     let home = Arc::new(Home { advertised: address, bound, shared: shared.clone() });
     let sets = (0..shared.outboxes.len()).map(|number| {
-        let jobs = Jobs::new(home.clone(), worker);
-        Ok(SocketSet::new(number, Clients::new(number, shared.clone(), listener.take(), jobs)?))
+        let calls = Calls::new(shared.clone(), Jobs::new(home.clone(), worker), lookups.clone());
+        Ok(SocketSet::new(number, Clients::new(number, shared.clone(), listener.take(), calls)?))
     });
     let sets: Arc<[SocketSet]> = sets.collect::<Result<_>>()?;
     let parts = polls.reactors.into_iter().zip(nodes).zip(read_aheads);
