@@ -62,6 +62,10 @@ pub struct LookedUp {
 }
 
 impl LookedUp {
+    pub fn bytes(&self) -> usize {
+        self.rows.iter().map(|row| size_of_val(row) + row.2.as_ref().map_or(0, Bytes::len)).sum()
+    }
+
     /// What those tables give for a read, if that is known.
     pub fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Option<&Option<Bytes>> {
         let (.., newest) = self.rows.iter().find(|row| row.0 == space && row.1 == key)?;

@@ -1,10 +1,10 @@
 //! Takes clients' calls to the replica or the node that can answer them.
 
+use super::Node;
 use super::inbound::Queued;
 use super::io::{Helpers, Io};
 use super::oracle_client::{FEW_NODES, Waiter};
 use super::transport::message::{Part, Work};
-use super::{Mail, Node};
 use leasehold_machine::contract::{Caller, ReplyTo};
 use leasehold_machine::rows::LookedUp;
 use leasehold_proto::*;
@@ -24,6 +24,7 @@ pub struct Arrival {
     pub call: Call,
     /// About what it takes in memory, or zero if that is not known.
     pub bytes: usize,
+    /// What an I/O thread has found for it.
     pub rows: LookedUp,
 }
 
@@ -36,14 +37,16 @@ impl Arrival {
 impl Node {
     /// A call that has not waited.
     pub fn call(&mut self, micros: u64, connection: u64, call: Call) {
-        self.arrive(micros, Arrival { arrived: micros, connection, call, bytes: 0 });
+        self.arrive(micros, Arrival { arrived: micros, connection, call, bytes: 0, rows: LookedUp::default() });
     }
 
-    pub fn arrive(&mut self, micros: u64, Arrival { arrived, connection, call, bytes }: Arrival) {
+    pub fn arrive(&mut self, micros: u64, Arrival { arrived, connection, call, bytes, rows }: Arrival) {
         self.advance(micros.max(arrived));
-        if let Some(owner) = self.other_reactor_for(&call) {
-            return self.io.outputs.mail.push((owner, Mail::Call(connection, call)));
-        }
+        debug_assert_eq!(
+            super::reactor_for(&call, self.io.place.reactors),
+            self.reactor(),
+            "a call for another reactor"
+        );
         let Call { id, group, relay, issued, layout, recoveries, request } = call;
         self.io.traffic.calls += 1;
         let from = ReplyTo { caller: self.io.caller(connection), id };
@@ -109,7 +112,7 @@ impl Node {
                 Response::NotLeader { leader: self.leader_of(group), epoch: self.io.map.epoch }
             }
             request => {
-                let queued = Queued { arrived, group, work: Work::Call(from, request, layout), bytes };
+                let queued = Queued { arrived, group, work: Work::Call(from, request, layout), bytes, rows };
                 return self.give_or_pass_on(group, u8::from(relay), queued);
             }
         };

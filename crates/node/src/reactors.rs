@@ -1,6 +1,6 @@
 //! Shares a node's groups out among its reactors, which the server runs on a thread each.
 //!
-//! Invariant: only one reactor has a group's replica, and any other passes that group's input on to it.
+//! Invariant: only one reactor has a group's replica, and any other passes that group's messages on to it.
 //!
 //! The first reactor also has the meta group. It decides who the node is, adopts maps, greets other nodes and asks the
 //! oracle. The others start with nothing and learn the rest from its [`Mail`]. So what must be durable for the whole node
@@ -21,8 +21,6 @@ use std::sync::Arc;
 /// From one reactor to another of the same node. It must arrive in order.
 #[derive(Debug)]
 pub enum Mail {
-    /// With its connection. It may be lost.
-    Call(u64, Call),
     /// It may be lost.
     Peer(PeerMessage),
     Sibling(Sibling),
@@ -125,14 +123,8 @@ impl Node {
         self.io.place.number
     }
 
-    /// The reactor that serves the call, unless that is this one.
-    pub(super) fn other_reactor_for(&self, call: &Call) -> Option<usize> {
-        Some(reactor_for(call, self.io.place.reactors)).filter(|&owner| owner != self.reactor())
-    }
-
     pub fn mail(&mut self, micros: u64, mail: Mail) {
         let Sibling(issued, order) = match mail {
-            Mail::Call(connection, call) => return self.call(micros, connection, call),
             Mail::Peer(message) => return self.peer(micros, message),
             Mail::Sibling(sibling) => sibling,
         };

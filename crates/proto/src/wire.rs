@@ -116,11 +116,15 @@ impl Hello {
     }
 }
 
-pub const MAX_REACTORS: usize = 16;
+pub const MAX_REACTORS: usize = 17;
+
+/// On a node with this many reactors the first has only the meta group.
+pub const REACTORS_WITH_META_APART: usize = 5;
 
 /// The reactor that runs `group` on a node that has so many.
 pub fn reactor_of(group: GroupId, reactors: usize) -> usize {
-    if group == META { 0 } else { group as usize % reactors }
+    let first = usize::from(reactors >= REACTORS_WITH_META_APART);
+    if group == META { 0 } else { first + group as usize % (reactors - first) }
 }
 
 /// What a client connects for. A node keeps room for the later ones when the earlier ones have filled theirs.

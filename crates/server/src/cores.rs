@@ -1,6 +1,6 @@
 //! How many threads a node has, where they run, and at what priority.
 
-use leasehold_proto::wire::MAX_REACTORS;
+use leasehold_proto::wire::{MAX_REACTORS, REACTORS_WITH_META_APART};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::fs;
 use std::path::Path;
@@ -8,15 +8,19 @@ use std::path::Path;
 /// Reactors give up at most one core in this many.
 const CORES_FOR_EACH_AVOIDED: u32 = 8;
 
-/// Shards get fewer than half the cores: the rest is for the WAL, compaction and the kernel's networking.
-pub fn reactors(cores: usize) -> usize {
+/// Shards get fewer than half the cores: the rest is for sockets, the WAL, compaction and the kernel's networking.
+fn shard_reactors(cores: usize) -> usize {
     // A power of two shares no factor with three, the period in which shards' leaders go round the nodes.
     1 << ((cores - 1) / 2).clamp(1, MAX_REACTORS).ilog2()
 }
 
-/// With hundreds of clients, sockets take about twice as long as the shards. Two cores have none to spare for them.
+pub fn reactors(cores: usize) -> usize {
+    shard_reactors(cores) + usize::from(shard_reactors(cores) + 1 >= REACTORS_WITH_META_APART)
+}
+
+/// With hundreds of clients, their sockets take about as long as the shards. Two cores have none to spare for them.
 pub fn io_threads(cores: usize) -> usize {
-    cores.saturating_sub(2).min(reactors(cores) + 1)
+    cores.saturating_sub(2).min(shard_reactors(cores).max(2))
 }
 
 /// For a reactor or an I/O thread. Neither step is needed for a right answer, so each may fail.
@@ -68,8 +72,8 @@ mod tests {
 
     #[test]
     fn shards_have_under_half_the_cores_and_a_small_node_has_no_io_thread() {
-        assert_eq!([1, 4, 5, 13, 32, 256].map(reactors), [1, 1, 2, 4, 8, 16]);
-        assert_eq!([1, 2, 3, 4, 13, 32].map(io_threads), [0, 0, 1, 2, 5, 9]);
+        assert_eq!([1, 4, 5, 13, 32, 256].map(reactors), [1, 1, 2, 5, 9, 17]);
+        assert_eq!([1, 2, 3, 4, 13, 32].map(io_threads), [0, 0, 1, 2, 4, 8]);
     }
 
     #[test]

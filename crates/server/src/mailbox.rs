@@ -2,7 +2,8 @@
 //!
 //! Invariant: letters from one sender come out in order, and no client's call is dropped.
 //!
-//! Calls are bounded at their sockets instead, which are not read while the [backlog](Mailbox::backlog) is too large.
+//! Calls are bounded at their sockets instead, which are not read while [too many](Mailbox::call_bytes) lie here, or while
+//! the reactor says that they have [backed up](Mailbox::backed_up).
 
 use crate::callers::Connection;
 use crate::doorbell::Doorbell;
@@ -12,7 +13,7 @@ use leasehold_proto::NodeId;
 use leasehold_proto::frames::Size;
 use mio::Poll;
 use std::io;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
 
 /// Past this, what came from other nodes is dropped, as the network may. Calls do not count.
@@ -52,7 +53,6 @@ impl Letter {
 struct Queue {
     letters: Vec<Letter>,
     droppable_bytes: usize,
-    call_bytes: usize,
 }
 
 pub struct Mailbox {
@@ -61,13 +61,22 @@ pub struct Mailbox {
     /// The oldest WAL write that the reactor waits for.
     pub awaited_sync: AtomicU64,
     /// It changes only under the queue's lock.
-    backlog: AtomicUsize,
+    call_bytes: AtomicUsize,
+    backed_up: Mutex<Vec<u64>>,
+    has_backed_up: AtomicBool,
 }
 
 impl Mailbox {
     pub fn new(poll: &Poll) -> io::Result<Mailbox> {
-        let (queue, backlog) = Default::default();
-        Ok(Mailbox { queue, backlog, doorbell: Doorbell::new(poll)?, awaited_sync: u64::MAX.into() })
+        let (queue, call_bytes, backed_up, has_backed_up) = Default::default();
+        Ok(Mailbox {
+            queue,
+            call_bytes,
+            backed_up,
+            has_backed_up,
+            doorbell: Doorbell::new(poll)?,
+            awaited_sync: u64::MAX.into(),
+        })
     }
 
     /// Moves the letters here in order, and wakes the reactor if there were any.
@@ -83,8 +92,7 @@ impl Mailbox {
         } else {
             queue.droppable_bytes += droppable_bytes;
         }
-        queue.call_bytes += call_bytes;
-        self.backlog.fetch_add(call_bytes, SeqCst);
+        self.call_bytes.fetch_add(call_bytes, SeqCst);
         append(&mut queue.letters, letters);
         drop(queue);
         self.wake();
@@ -94,18 +102,27 @@ impl Mailbox {
     pub fn take(&self, empty: &mut Vec<Letter>) {
         let mut queue = self.queue();
         std::mem::swap(&mut queue.letters, empty);
-        (queue.droppable_bytes, queue.call_bytes) = (0, 0);
+        queue.droppable_bytes = 0;
+        self.call_bytes.store(0, SeqCst);
     }
 
-    /// The bytes of the calls that the reactor has yet to serve.
-    pub fn backlog(&self) -> usize {
-        self.backlog.load(SeqCst)
+    pub fn call_bytes(&self) -> usize {
+        self.call_bytes.load(SeqCst)
     }
 
-    /// Of the calls that the reactor has taken out, so many bytes are left.
-    pub fn set_unserved(&self, bytes: usize) {
-        let queue = self.queue();
-        self.backlog.store(queue.call_bytes + bytes, SeqCst);
+    /// Adds the connections that have too much in the reactor's queue.
+    pub fn backed_up(&self, to: &mut impl Extend<u64>) {
+        if self.has_backed_up.load(SeqCst) {
+            to.extend(self.backed_up.lock().expect("nothing panics under this lock").iter().copied());
+        }
+    }
+
+    pub fn set_backed_up(&self, connections: impl Iterator<Item = u64>) {
+        let connections = Vec::from_iter(connections);
+        if !connections.is_empty() || self.has_backed_up.load(SeqCst) {
+            self.has_backed_up.store(!connections.is_empty(), SeqCst);
+            *self.backed_up.lock().expect("nothing panics under this lock") = connections;
+        }
     }
 
     /// To be called after leaving the news where the reactor looks for it.
@@ -129,7 +146,7 @@ mod tests {
     use leasehold_proto::{Call, Request};
 
     #[test]
-    fn a_full_mailbox_keeps_calls_and_closes_in_order_and_calls_count_until_they_are_served() {
+    fn a_full_mailbox_keeps_calls_and_closes_in_order() {
         let mailbox = Mailbox::new(&Poll::new().unwrap()).unwrap();
         let probe = || Letter::Probe(tokio::sync::oneshot::channel().0);
         mailbox.queue().droppable_bytes = MAX_BYTES;
@@ -139,6 +156,7 @@ mod tests {
             mailbox.post(&mut letters);
             assert!(letters.is_empty());
         }
+        assert!(mailbox.call_bytes() > 3 * MAX_BYTES);
         let mut letters = Vec::new();
         mailbox.take(&mut letters);
         let number = |letter| match letter {
@@ -146,8 +164,6 @@ mod tests {
             _ => 0,
         };
         assert_eq!(Vec::from_iter(letters.into_iter().map(number)), [0, 1, 10, 2, 20, 3, 30]);
-        assert!(mailbox.backlog() > 3 * MAX_BYTES);
-        mailbox.set_unserved(7);
-        assert_eq!(mailbox.backlog(), 7);
+        assert_eq!(mailbox.call_bytes(), 0);
     }
 }

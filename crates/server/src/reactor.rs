@@ -115,7 +115,7 @@ impl Reactor {
             while node.serve(clock.now()) && clock.now() < until {}
             node.synced(clock.now(), shared.synced());
             due = node.poll(clock.now(), &mut self.outputs);
-            mailbox.set_unserved(node.backlog_bytes());
+            mailbox.set_backed_up(node.backed_up());
             // The node cannot tell a failing disk from a damaged replica, so nothing that it concluded may leave.
             shared.check()?;
             self.publish();

@@ -227,6 +227,9 @@ impl Executor {
         };
         if let Some(queued) = due {
             io.inbound.note_served(io.now, &queued);
+            if let Some(state) = self.state() {
+                state.store.offer(queued.rows);
+            }
             self.take_up(io, raft, queued.work, is_late);
         }
         !is_refused

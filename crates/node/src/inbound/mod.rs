@@ -21,6 +21,7 @@ use crate::admission::{Admission, excess};
 use crate::transport::encoded_size;
 use crate::transport::message::Work;
 use leasehold_machine::contract::{Caller, Machine};
+use leasehold_machine::rows::LookedUp;
 use leasehold_machine::timing::MS;
 use leasehold_proto::shed::{Priority, Shed};
 use leasehold_proto::{GroupId, Lock, Request};
@@ -48,13 +49,14 @@ pub(crate) struct Queued {
     pub arrived: u64,
     pub group: GroupId,
     pub work: Work,
+    pub rows: LookedUp,
     /// In memory. If the driver has not said, it is zero until the work has to wait.
     pub bytes: usize,
 }
 
 impl Queued {
     pub fn new(arrived: u64, group: GroupId, work: Work) -> Queued {
-        Queued { arrived, group, work, bytes: 0 }
+        Queued { arrived, group, work, bytes: 0, rows: LookedUp::default() }
     }
 
     /// All work from other groups counts as one connection's.

@@ -2,8 +2,8 @@
 //!
 //! Invariant: a call reaches a reactor only if its certificate allows it, and in its connection's order.
 //!
-//! No call is dropped. While a reactor is far behind, first the connections that send much are not read, then all that
-//! bring work, and only long after that those that bring heartbeats.
+//! No call is dropped. A connection is not read while it has too much in a reactor's queue. While a reactor does not take its
+//! calls at all, no connection for work is read, but those for heartbeats go on.
 
 use super::connection::{Class, Connection};
 use super::connections::Reader;
@@ -18,6 +18,7 @@ use leasehold_node::{Arrival, NodeInfo, reactor_for};
 use leasehold_proto::format::New;
 use leasehold_proto::{Call, Command, Notice, Reply, Request, Response};
 use leasehold_store::EarlyLookups;
+use rustc_hash::FxHashSet;
 use std::io;
 use std::sync::Arc;
 
@@ -26,10 +27,8 @@ const PAUSE_BYTES: usize = 4 << 20;
 /// Past this, its reads are refused instead of answered.
 const REFUSE_BYTES: usize = 32 << 20;
 
-/// The backlogs at which those three kinds of connection are held back. Small calls are refused long before.
-const BACKLOG_BYTES: [usize; 3] = [16 << 20, 64 << 20, 128 << 20];
-/// A connection sends much if one read has brought more than this.
-const LITTLE_BYTES: usize = 4 << 10;
+/// With this much in a mailbox, no work is read.
+const CROWDED_BYTES: usize = 16 << 20;
 
 pub struct Calls {
     shared: Arc<Shared>,
@@ -37,8 +36,9 @@ pub struct Calls {
     pub node: NodeInfo,
     /// For each reactor.
     letters: Vec<Vec<Letter>>,
-    /// The longest of the reactors', with the letters that are still here.
-    backlog: usize,
+    /// The calls in the fullest mailbox, with those that are still here.
+    mailed_bytes: usize,
+    backed_up: FxHashSet<u64>,
     stopwatch: Stopwatch,
     pairs: Pairs,
     jobs: Jobs,
@@ -50,7 +50,8 @@ impl Calls {
         Calls {
             node: shared.node(),
             letters: shared.mailboxes.iter().map(|_| Vec::new()).collect(),
-            backlog: 0,
+            mailed_bytes: 0,
+            backed_up: FxHashSet::default(),
             stopwatch: Stopwatch::new(shared.histograms.clone()),
             pairs: Pairs::default(),
             jobs,
@@ -63,7 +64,9 @@ impl Calls {
     pub fn post(&mut self) {
         let mailboxes = &self.shared.mailboxes;
         mailboxes.iter().zip(&mut self.letters).for_each(|(to, letters)| to.post(letters));
-        self.backlog = mailboxes.iter().map(Mailbox::backlog).max().unwrap_or(0);
+        self.mailed_bytes = mailboxes.iter().map(Mailbox::call_bytes).max().unwrap_or(0);
+        self.backed_up.clear();
+        mailboxes.iter().for_each(|mailbox| mailbox.backed_up(&mut self.backed_up));
     }
 
     pub fn closed(&mut self, id: u64) {
@@ -145,19 +148,17 @@ impl Reader for Calls {
         // A call that is to be relayed is for another node's store.
         if self.shared.uses_io_threads() && !arrival.call.relay {
             arrival.rows = self.lookups.look_up(now, arrival.call.group, &arrival.call.request);
+            arrival.bytes += arrival.rows.bytes();
         }
-        self.backlog += arrival.bytes;
+        self.mailed_bytes += arrival.bytes;
         self.letters[reactor].push(Letter::Call(arrival));
         Ok(true)
     }
 
-    fn holds_back(&self, connection: &Connection) -> bool {
-        let [much, work, heartbeats] = BACKLOG_BYTES;
-        let limit = match connection.class {
-            Class::ClientPulse => heartbeats,
-            _ if connection.last_read > LITTLE_BYTES => much,
-            _ => work,
-        };
-        self.backlog > limit || connection.link.unsent() > PAUSE_BYTES
+    fn holds_back(&self, id: u64, connection: &Connection) -> bool {
+        // Each set may add a whole frame before it notices, and heartbeats must have room after that.
+        let spare_frames = if connection.class == Class::ClientPulse { self.shared.outboxes.len() + 2 } else { 0 };
+        let limit = CROWDED_BYTES + spare_frames * Limit::CALL.bytes;
+        self.mailed_bytes > limit || self.backed_up.contains(&id) || connection.link.unsent() > PAUSE_BYTES
     }
 }

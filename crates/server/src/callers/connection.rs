@@ -52,8 +52,6 @@ pub struct Connection {
     pub ready: bool,
     /// It is in `Connections::dirty`.
     pub dirty: bool,
-    /// The bytes that its last read brought.
-    pub last_read: usize,
     /// It counts in [`crate::outbox::Outbox::working`].
     pub is_working: bool,
     /// It waits for its replies to drain, or for a reactor to take its calls.
@@ -82,7 +80,6 @@ impl Connection {
             arrived: now,
             ready: false,
             dirty: false,
-            last_read: 0,
             is_working: false,
             paused: false,
             heard: false,

@@ -35,7 +35,7 @@ pub trait Reader {
     fn take(&mut self, id: u64, connection: &mut Connection, now: u64) -> io::Result<bool>;
 
     /// Whether the connection should not be read from for now.
-    fn holds_back(&self, _: &Connection) -> bool {
+    fn holds_back(&self, _id: u64, _: &Connection) -> bool {
         false
     }
 }
@@ -148,7 +148,7 @@ impl Connections {
     pub fn resume(&mut self, reader: &impl Reader) {
         self.paused.retain(|&id| {
             let Some(connection) = self.all.get_mut(&id) else { return false };
-            if !reader.holds_back(connection) {
+            if !reader.holds_back(id, connection) {
                 // It has waited for itself, and not for the thread.
                 let now = Clock.now();
                 (connection.paused, connection.readable_since, connection.arrived) = (false, now, now);
@@ -224,7 +224,7 @@ impl Connections {
     fn turn(&mut self, id: u64, reader: &mut impl Reader) -> io::Result<()> {
         let Some(connection) = self.all.get_mut(&id) else { return Ok(()) };
         connection.ready = false;
-        if reader.holds_back(connection) {
+        if reader.holds_back(id, connection) {
             connection.paused = true;
             self.paused.push(id);
             return Ok(());
@@ -237,8 +237,8 @@ impl Connections {
                 if now > start + TURN_MICROS {
                     break true;
                 }
-            } else if !filled && let count @ 1.. = connection.link.fill(&mut self.scratch)? {
-                (filled, connection.heard, connection.last_read, now) = (true, true, count, Clock.now());
+            } else if !filled && connection.link.fill(&mut self.scratch)? > 0 {
+                (filled, connection.heard, now) = (true, true, Clock.now());
                 connection.arrived = connection.readable_since;
                 // What a client has left in its socket delays only itself. A peer's is the calls of many.
                 if connection.class != Class::Peer {

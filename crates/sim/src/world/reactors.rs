@@ -1,7 +1,7 @@
 //! A node's reactors, which take their rounds in turn. Mail waits for the receiver's next round.
 
-use leasehold_node::{Mail, Node, Outputs, PeerMessage};
-use leasehold_proto::{ClusterMap, NodeStatus};
+use leasehold_node::{Mail, Node, Outputs, PeerMessage, reactor_for};
+use leasehold_proto::{Call, ClusterMap, NodeStatus};
 
 pub(super) struct Reactors(Vec<(Node, Vec<Mail>)>);
 
@@ -28,15 +28,15 @@ impl Reactors {
         self.0.iter_mut().map(|(reactor, _)| reactor).for_each(act);
     }
 
-    /// The reactor that has a client's connection.
-    pub fn of_connection(&mut self, connection: usize) -> &mut Node {
-        let reactors = self.0.len();
-        &mut self.0[connection % reactors].0
+    pub fn call(&mut self, micros: u64, connection: usize, call: Call) {
+        let reactor = reactor_for(&call, self.0.len());
+        self.0[reactor].0.call(micros, connection as u64, call);
     }
 
     /// Any reactor takes any message.
     pub fn peer(&mut self, micros: u64, message: PeerMessage) {
-        self.of_connection(message.from as usize).peer(micros, message);
+        let reactor = message.from as usize % self.0.len();
+        self.0[reactor].0.peer(micros, message);
     }
 
     pub fn poll(&mut self, micros: u64, outputs: &mut Outputs) -> u64 {

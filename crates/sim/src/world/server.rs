@@ -216,7 +216,7 @@ impl World {
                 Message::PeerClosed(peer) => node.each(|reactor| reactor.peer_closed(micros, peer)),
                 Message::Call(connection, call) => {
                     self.history.note_request(now, call.group, &call.request);
-                    node.of_connection(connection).call(micros, connection as u64, call);
+                    node.call(micros, connection, call);
                 }
                 Message::Closed(connection) => node.each(|reactor| reactor.closed(micros, connection as u64)),
                 Message::Notice(..) => unreachable!("only nodes send notices"),

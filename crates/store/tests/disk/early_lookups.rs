@@ -3,7 +3,7 @@
 use crate::harness::*;
 use crate::model::*;
 use bytes::Bytes;
-use leasehold_machine::disk::{Disk, Store, StoreId};
+use leasehold_machine::disk::{Store, StoreId};
 use leasehold_machine::holes::Batch;
 use leasehold_machine::retention::Retention;
 use leasehold_machine::rows::{Hole, LookedUp, NEWEST, Part, Put, Space};
