@@ -266,6 +266,9 @@ class Client(Rows):
     def extend(self, handle: str, ttl_ms: int) -> float:
         return float(self.call("extend", handle=handle, ttl_ms=ttl_ms))
 
+    def available(self, key: str) -> int:
+        return int(self.call("available", key=key))
+
     def held(self, prefix: str) -> Any:
         return self.call("held", prefix=prefix)
 

@@ -78,7 +78,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{41, 0}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // At most 16 MiB. The gateway acts on the fields in the order of their numbers.
@@ -3240,6 +3240,103 @@ func (x *HoldExtended) GetLeftMs() uint32 {
 	return 0
 }
 
+type GetAvailableRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAvailableRequest) Reset() {
+	*x = GetAvailableRequest{}
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAvailableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAvailableRequest) ProtoMessage() {}
+
+func (x *GetAvailableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAvailableRequest.ProtoReflect.Descriptor instead.
+func (*GetAvailableRequest) Descriptor() ([]byte, []int) {
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *GetAvailableRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type Available struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The row's value, less all that is reserved or being subtracted, or else zero. It is no part of any snapshot.
+	Amount        uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Available) Reset() {
+	*x = Available{}
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Available) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Available) ProtoMessage() {}
+
+func (x *Available) ProtoReflect() protoreflect.Message {
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Available.ProtoReflect.Descriptor instead.
+func (*Available) Descriptor() ([]byte, []int) {
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Available) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Available) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type GetOutcomeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -3251,7 +3348,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[40]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3360,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[40]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3373,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetOutcomeRequest) GetToken() string {
@@ -3306,7 +3403,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[41]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3415,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[41]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3428,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -3395,7 +3492,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[42]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3407,7 +3504,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[42]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3420,7 +3517,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Subscription) GetStart() []byte {
@@ -3574,7 +3671,7 @@ type Commits struct {
 
 func (x *Commits) Reset() {
 	*x = Commits{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[43]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3683,7 @@ func (x *Commits) String() string {
 func (*Commits) ProtoMessage() {}
 
 func (x *Commits) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[43]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3696,7 @@ func (x *Commits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commits.ProtoReflect.Descriptor instead.
 func (*Commits) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Commits) GetCommits() []*Commit {
@@ -3683,7 +3780,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[44]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3792,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[44]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3805,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Commit) GetCommitTs() uint64 {
@@ -3757,7 +3854,7 @@ type AdvanceRequest struct {
 
 func (x *AdvanceRequest) Reset() {
 	*x = AdvanceRequest{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[45]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3866,7 @@ func (x *AdvanceRequest) String() string {
 func (*AdvanceRequest) ProtoMessage() {}
 
 func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[45]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3879,7 @@ func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRequest) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AdvanceRequest) GetSubscription() *Subscription {
@@ -3814,7 +3911,7 @@ type Advanced struct {
 
 func (x *Advanced) Reset() {
 	*x = Advanced{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[46]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3923,7 @@ func (x *Advanced) String() string {
 func (*Advanced) ProtoMessage() {}
 
 func (x *Advanced) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[46]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3936,7 @@ func (x *Advanced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advanced.ProtoReflect.Descriptor instead.
 func (*Advanced) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Advanced) GetError() *Error {
@@ -3892,7 +3989,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[47]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4001,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[47]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4014,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchRequest) GetStart() []byte {
@@ -4052,7 +4149,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[48]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4161,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[48]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4174,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AcknowledgeRequest) GetWatch() *WatchRequest {
@@ -4113,7 +4210,7 @@ type Acknowledged struct {
 
 func (x *Acknowledged) Reset() {
 	*x = Acknowledged{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[49]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +4222,7 @@ func (x *Acknowledged) String() string {
 func (*Acknowledged) ProtoMessage() {}
 
 func (x *Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[49]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4235,7 @@ func (x *Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledged.ProtoReflect.Descriptor instead.
 func (*Acknowledged) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Acknowledged) GetError() *Error {
@@ -4181,7 +4278,7 @@ type Stall struct {
 
 func (x *Stall) Reset() {
 	*x = Stall{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[50]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4290,7 @@ func (x *Stall) String() string {
 func (*Stall) ProtoMessage() {}
 
 func (x *Stall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[50]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4303,7 @@ func (x *Stall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stall.ProtoReflect.Descriptor instead.
 func (*Stall) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Stall) GetWaitedMs() uint64 {
@@ -4468,7 +4565,12 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\"R\n" +
 	"\fHoldExtended\x12)\n" +
 	"\x05error\x18\x01 \x01(\v2\x13.leasehold.v1.ErrorR\x05error\x12\x17\n" +
-	"\aleft_ms\x18\x02 \x01(\rR\x06leftMs\"A\n" +
+	"\aleft_ms\x18\x02 \x01(\rR\x06leftMs\"'\n" +
+	"\x13GetAvailableRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"R\n" +
+	"\tAvailable\x12)\n" +
+	"\x05error\x18\x01 \x01(\v2\x13.leasehold.v1.ErrorR\x05error\x12\x1a\n" +
+	"\x06amount\x18\x02 \x01(\x04B\x020\x01R\x06amount\"A\n" +
 	"\x11GetOutcomeRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06settle\x18\x02 \x01(\bR\x06settle\"\xe5\x01\n" +
@@ -4560,14 +4662,15 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x05Stall\x12\x1b\n" +
 	"\twaited_ms\x18\x01 \x01(\x04R\bwaitedMs\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1b\n" +
-	"\tsilent_ms\x18\x03 \x01(\x04R\bsilentMs2\xc2\x06\n" +
+	"\tsilent_ms\x18\x03 \x01(\x04R\bsilentMs2\x8e\a\n" +
 	"\aGateway\x12=\n" +
 	"\bTransact\x12\x15.leasehold.v1.Request\x1a\x16.leasehold.v1.Response(\x010\x01\x12A\n" +
 	"\tMultiplex\x12\x17.leasehold.v1.Fragments\x1a\x17.leasehold.v1.Responses(\x010\x01\x12A\n" +
 	"\tKeepAlive\x12\x17.leasehold.v1.GroupEcho\x1a\x17.leasehold.v1.GroupPing(\x010\x01\x12=\n" +
 	"\x06Finish\x12\x1b.leasehold.v1.FinishRequest\x1a\x16.leasehold.v1.Response\x12I\n" +
 	"\n" +
-	"ExtendHold\x12\x1f.leasehold.v1.ExtendHoldRequest\x1a\x1a.leasehold.v1.HoldExtended\x12D\n" +
+	"ExtendHold\x12\x1f.leasehold.v1.ExtendHoldRequest\x1a\x1a.leasehold.v1.HoldExtended\x12J\n" +
+	"\fGetAvailable\x12!.leasehold.v1.GetAvailableRequest\x1a\x17.leasehold.v1.Available\x12D\n" +
 	"\n" +
 	"GetOutcome\x12\x1f.leasehold.v1.GetOutcomeRequest\x1a\x15.leasehold.v1.Outcome\x12B\n" +
 	"\rListSnapshots\x12\x13.leasehold.v1.Empty\x1a\x1c.leasehold.v1.NamedSnapshots\x12P\n" +
@@ -4591,7 +4694,7 @@ func file_leasehold_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_leasehold_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_leasehold_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_leasehold_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_leasehold_v1_gateway_proto_goTypes = []any{
 	(Outcome_State)(0),          // 0: leasehold.v1.Outcome.State
 	(*Request)(nil),             // 1: leasehold.v1.Request
@@ -4634,19 +4737,21 @@ var file_leasehold_v1_gateway_proto_goTypes = []any{
 	(*Holder)(nil),              // 38: leasehold.v1.Holder
 	(*ExtendHoldRequest)(nil),   // 39: leasehold.v1.ExtendHoldRequest
 	(*HoldExtended)(nil),        // 40: leasehold.v1.HoldExtended
-	(*GetOutcomeRequest)(nil),   // 41: leasehold.v1.GetOutcomeRequest
-	(*Outcome)(nil),             // 42: leasehold.v1.Outcome
-	(*Subscription)(nil),        // 43: leasehold.v1.Subscription
-	(*Commits)(nil),             // 44: leasehold.v1.Commits
-	(*Commit)(nil),              // 45: leasehold.v1.Commit
-	(*AdvanceRequest)(nil),      // 46: leasehold.v1.AdvanceRequest
-	(*Advanced)(nil),            // 47: leasehold.v1.Advanced
-	(*WatchRequest)(nil),        // 48: leasehold.v1.WatchRequest
-	(*AcknowledgeRequest)(nil),  // 49: leasehold.v1.AcknowledgeRequest
-	(*Acknowledged)(nil),        // 50: leasehold.v1.Acknowledged
-	(*Stall)(nil),               // 51: leasehold.v1.Stall
-	nil,                         // 52: leasehold.v1.Fragments.PongsEntry
-	nil,                         // 53: leasehold.v1.GroupPing.LeasesEntry
+	(*GetAvailableRequest)(nil), // 41: leasehold.v1.GetAvailableRequest
+	(*Available)(nil),           // 42: leasehold.v1.Available
+	(*GetOutcomeRequest)(nil),   // 43: leasehold.v1.GetOutcomeRequest
+	(*Outcome)(nil),             // 44: leasehold.v1.Outcome
+	(*Subscription)(nil),        // 45: leasehold.v1.Subscription
+	(*Commits)(nil),             // 46: leasehold.v1.Commits
+	(*Commit)(nil),              // 47: leasehold.v1.Commit
+	(*AdvanceRequest)(nil),      // 48: leasehold.v1.AdvanceRequest
+	(*Advanced)(nil),            // 49: leasehold.v1.Advanced
+	(*WatchRequest)(nil),        // 50: leasehold.v1.WatchRequest
+	(*AcknowledgeRequest)(nil),  // 51: leasehold.v1.AcknowledgeRequest
+	(*Acknowledged)(nil),        // 52: leasehold.v1.Acknowledged
+	(*Stall)(nil),               // 53: leasehold.v1.Stall
+	nil,                         // 54: leasehold.v1.Fragments.PongsEntry
+	nil,                         // 55: leasehold.v1.GroupPing.LeasesEntry
 }
 var file_leasehold_v1_gateway_proto_depIdxs = []int32{
 	14, // 0: leasehold.v1.Request.options:type_name -> leasehold.v1.Options
@@ -4667,7 +4772,7 @@ var file_leasehold_v1_gateway_proto_depIdxs = []int32{
 	7,  // 15: leasehold.v1.Request.snapshot:type_name -> leasehold.v1.Snapshot
 	8,  // 16: leasehold.v1.Request.keep:type_name -> leasehold.v1.Keep
 	4,  // 17: leasehold.v1.Fragments.fragments:type_name -> leasehold.v1.Fragment
-	52, // 18: leasehold.v1.Fragments.pongs:type_name -> leasehold.v1.Fragments.PongsEntry
+	54, // 18: leasehold.v1.Fragments.pongs:type_name -> leasehold.v1.Fragments.PongsEntry
 	29, // 19: leasehold.v1.Responses.responses:type_name -> leasehold.v1.Response
 	10, // 20: leasehold.v1.NamedSnapshots.snapshots:type_name -> leasehold.v1.NamedSnapshot
 	2,  // 21: leasehold.v1.FinishRequest.commit:type_name -> leasehold.v1.Empty
@@ -4676,7 +4781,7 @@ var file_leasehold_v1_gateway_proto_depIdxs = []int32{
 	2,  // 24: leasehold.v1.FinishRequest.detach:type_name -> leasehold.v1.Empty
 	25, // 25: leasehold.v1.FinishRequest.resumed:type_name -> leasehold.v1.Resumed
 	15, // 26: leasehold.v1.Options.member:type_name -> leasehold.v1.Member
-	53, // 27: leasehold.v1.GroupPing.leases:type_name -> leasehold.v1.GroupPing.LeasesEntry
+	55, // 27: leasehold.v1.GroupPing.leases:type_name -> leasehold.v1.GroupPing.LeasesEntry
 	19, // 28: leasehold.v1.Write.scan:type_name -> leasehold.v1.ScanMark
 	22, // 29: leasehold.v1.ScanMark.open:type_name -> leasehold.v1.Scan
 	28, // 30: leasehold.v1.Lock.keys:type_name -> leasehold.v1.LockKey
@@ -4695,47 +4800,50 @@ var file_leasehold_v1_gateway_proto_depIdxs = []int32{
 	38, // 43: leasehold.v1.Error.holder:type_name -> leasehold.v1.Holder
 	37, // 44: leasehold.v1.Error.retry:type_name -> leasehold.v1.Retry
 	36, // 45: leasehold.v1.HoldExtended.error:type_name -> leasehold.v1.Error
-	0,  // 46: leasehold.v1.Outcome.state:type_name -> leasehold.v1.Outcome.State
-	36, // 47: leasehold.v1.Outcome.cause:type_name -> leasehold.v1.Error
-	45, // 48: leasehold.v1.Commits.commits:type_name -> leasehold.v1.Commit
-	36, // 49: leasehold.v1.Commits.ended:type_name -> leasehold.v1.Error
-	36, // 50: leasehold.v1.Commits.stalled:type_name -> leasehold.v1.Error
-	51, // 51: leasehold.v1.Commits.stall:type_name -> leasehold.v1.Stall
-	34, // 52: leasehold.v1.Commit.writes:type_name -> leasehold.v1.Row
-	43, // 53: leasehold.v1.AdvanceRequest.subscription:type_name -> leasehold.v1.Subscription
-	36, // 54: leasehold.v1.Advanced.error:type_name -> leasehold.v1.Error
-	48, // 55: leasehold.v1.AcknowledgeRequest.watch:type_name -> leasehold.v1.WatchRequest
-	36, // 56: leasehold.v1.Acknowledged.error:type_name -> leasehold.v1.Error
-	31, // 57: leasehold.v1.GroupPing.LeasesEntry.value:type_name -> leasehold.v1.Lease
-	1,  // 58: leasehold.v1.Gateway.Transact:input_type -> leasehold.v1.Request
-	3,  // 59: leasehold.v1.Gateway.Multiplex:input_type -> leasehold.v1.Fragments
-	16, // 60: leasehold.v1.Gateway.KeepAlive:input_type -> leasehold.v1.GroupEcho
-	13, // 61: leasehold.v1.Gateway.Finish:input_type -> leasehold.v1.FinishRequest
-	39, // 62: leasehold.v1.Gateway.ExtendHold:input_type -> leasehold.v1.ExtendHoldRequest
-	41, // 63: leasehold.v1.Gateway.GetOutcome:input_type -> leasehold.v1.GetOutcomeRequest
-	2,  // 64: leasehold.v1.Gateway.ListSnapshots:input_type -> leasehold.v1.Empty
-	11, // 65: leasehold.v1.Gateway.DropSnapshot:input_type -> leasehold.v1.DropSnapshotRequest
-	43, // 66: leasehold.v1.Gateway.Subscribe:input_type -> leasehold.v1.Subscription
-	46, // 67: leasehold.v1.Gateway.Advance:input_type -> leasehold.v1.AdvanceRequest
-	48, // 68: leasehold.v1.Gateway.Watch:input_type -> leasehold.v1.WatchRequest
-	49, // 69: leasehold.v1.Gateway.Acknowledge:input_type -> leasehold.v1.AcknowledgeRequest
-	29, // 70: leasehold.v1.Gateway.Transact:output_type -> leasehold.v1.Response
-	5,  // 71: leasehold.v1.Gateway.Multiplex:output_type -> leasehold.v1.Responses
-	17, // 72: leasehold.v1.Gateway.KeepAlive:output_type -> leasehold.v1.GroupPing
-	29, // 73: leasehold.v1.Gateway.Finish:output_type -> leasehold.v1.Response
-	40, // 74: leasehold.v1.Gateway.ExtendHold:output_type -> leasehold.v1.HoldExtended
-	42, // 75: leasehold.v1.Gateway.GetOutcome:output_type -> leasehold.v1.Outcome
-	9,  // 76: leasehold.v1.Gateway.ListSnapshots:output_type -> leasehold.v1.NamedSnapshots
-	12, // 77: leasehold.v1.Gateway.DropSnapshot:output_type -> leasehold.v1.SnapshotDropped
-	44, // 78: leasehold.v1.Gateway.Subscribe:output_type -> leasehold.v1.Commits
-	47, // 79: leasehold.v1.Gateway.Advance:output_type -> leasehold.v1.Advanced
-	44, // 80: leasehold.v1.Gateway.Watch:output_type -> leasehold.v1.Commits
-	50, // 81: leasehold.v1.Gateway.Acknowledge:output_type -> leasehold.v1.Acknowledged
-	70, // [70:82] is the sub-list for method output_type
-	58, // [58:70] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	36, // 46: leasehold.v1.Available.error:type_name -> leasehold.v1.Error
+	0,  // 47: leasehold.v1.Outcome.state:type_name -> leasehold.v1.Outcome.State
+	36, // 48: leasehold.v1.Outcome.cause:type_name -> leasehold.v1.Error
+	47, // 49: leasehold.v1.Commits.commits:type_name -> leasehold.v1.Commit
+	36, // 50: leasehold.v1.Commits.ended:type_name -> leasehold.v1.Error
+	36, // 51: leasehold.v1.Commits.stalled:type_name -> leasehold.v1.Error
+	53, // 52: leasehold.v1.Commits.stall:type_name -> leasehold.v1.Stall
+	34, // 53: leasehold.v1.Commit.writes:type_name -> leasehold.v1.Row
+	45, // 54: leasehold.v1.AdvanceRequest.subscription:type_name -> leasehold.v1.Subscription
+	36, // 55: leasehold.v1.Advanced.error:type_name -> leasehold.v1.Error
+	50, // 56: leasehold.v1.AcknowledgeRequest.watch:type_name -> leasehold.v1.WatchRequest
+	36, // 57: leasehold.v1.Acknowledged.error:type_name -> leasehold.v1.Error
+	31, // 58: leasehold.v1.GroupPing.LeasesEntry.value:type_name -> leasehold.v1.Lease
+	1,  // 59: leasehold.v1.Gateway.Transact:input_type -> leasehold.v1.Request
+	3,  // 60: leasehold.v1.Gateway.Multiplex:input_type -> leasehold.v1.Fragments
+	16, // 61: leasehold.v1.Gateway.KeepAlive:input_type -> leasehold.v1.GroupEcho
+	13, // 62: leasehold.v1.Gateway.Finish:input_type -> leasehold.v1.FinishRequest
+	39, // 63: leasehold.v1.Gateway.ExtendHold:input_type -> leasehold.v1.ExtendHoldRequest
+	41, // 64: leasehold.v1.Gateway.GetAvailable:input_type -> leasehold.v1.GetAvailableRequest
+	43, // 65: leasehold.v1.Gateway.GetOutcome:input_type -> leasehold.v1.GetOutcomeRequest
+	2,  // 66: leasehold.v1.Gateway.ListSnapshots:input_type -> leasehold.v1.Empty
+	11, // 67: leasehold.v1.Gateway.DropSnapshot:input_type -> leasehold.v1.DropSnapshotRequest
+	45, // 68: leasehold.v1.Gateway.Subscribe:input_type -> leasehold.v1.Subscription
+	48, // 69: leasehold.v1.Gateway.Advance:input_type -> leasehold.v1.AdvanceRequest
+	50, // 70: leasehold.v1.Gateway.Watch:input_type -> leasehold.v1.WatchRequest
+	51, // 71: leasehold.v1.Gateway.Acknowledge:input_type -> leasehold.v1.AcknowledgeRequest
+	29, // 72: leasehold.v1.Gateway.Transact:output_type -> leasehold.v1.Response
+	5,  // 73: leasehold.v1.Gateway.Multiplex:output_type -> leasehold.v1.Responses
+	17, // 74: leasehold.v1.Gateway.KeepAlive:output_type -> leasehold.v1.GroupPing
+	29, // 75: leasehold.v1.Gateway.Finish:output_type -> leasehold.v1.Response
+	40, // 76: leasehold.v1.Gateway.ExtendHold:output_type -> leasehold.v1.HoldExtended
+	42, // 77: leasehold.v1.Gateway.GetAvailable:output_type -> leasehold.v1.Available
+	44, // 78: leasehold.v1.Gateway.GetOutcome:output_type -> leasehold.v1.Outcome
+	9,  // 79: leasehold.v1.Gateway.ListSnapshots:output_type -> leasehold.v1.NamedSnapshots
+	12, // 80: leasehold.v1.Gateway.DropSnapshot:output_type -> leasehold.v1.SnapshotDropped
+	46, // 81: leasehold.v1.Gateway.Subscribe:output_type -> leasehold.v1.Commits
+	49, // 82: leasehold.v1.Gateway.Advance:output_type -> leasehold.v1.Advanced
+	46, // 83: leasehold.v1.Gateway.Watch:output_type -> leasehold.v1.Commits
+	52, // 84: leasehold.v1.Gateway.Acknowledge:output_type -> leasehold.v1.Acknowledged
+	72, // [72:85] is the sub-list for method output_type
+	59, // [59:72] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_leasehold_v1_gateway_proto_init() }
@@ -4800,22 +4908,22 @@ func file_leasehold_v1_gateway_proto_init() {
 	file_leasehold_v1_gateway_proto_msgTypes[32].OneofWrappers = []any{}
 	file_leasehold_v1_gateway_proto_msgTypes[33].OneofWrappers = []any{}
 	file_leasehold_v1_gateway_proto_msgTypes[37].OneofWrappers = []any{}
-	file_leasehold_v1_gateway_proto_msgTypes[42].OneofWrappers = []any{
+	file_leasehold_v1_gateway_proto_msgTypes[44].OneofWrappers = []any{
 		(*Subscription_Cursor)(nil),
 		(*Subscription_After)(nil),
 	}
-	file_leasehold_v1_gateway_proto_msgTypes[47].OneofWrappers = []any{
+	file_leasehold_v1_gateway_proto_msgTypes[49].OneofWrappers = []any{
 		(*WatchRequest_Cursor)(nil),
 		(*WatchRequest_After)(nil),
 	}
-	file_leasehold_v1_gateway_proto_msgTypes[48].OneofWrappers = []any{}
+	file_leasehold_v1_gateway_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasehold_v1_gateway_proto_rawDesc), len(file_leasehold_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

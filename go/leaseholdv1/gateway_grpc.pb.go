@@ -26,6 +26,7 @@ const (
 	Gateway_KeepAlive_FullMethodName     = "/leasehold.v1.Gateway/KeepAlive"
 	Gateway_Finish_FullMethodName        = "/leasehold.v1.Gateway/Finish"
 	Gateway_ExtendHold_FullMethodName    = "/leasehold.v1.Gateway/ExtendHold"
+	Gateway_GetAvailable_FullMethodName  = "/leasehold.v1.Gateway/GetAvailable"
 	Gateway_GetOutcome_FullMethodName    = "/leasehold.v1.Gateway/GetOutcome"
 	Gateway_ListSnapshots_FullMethodName = "/leasehold.v1.Gateway/ListSnapshots"
 	Gateway_DropSnapshot_FullMethodName  = "/leasehold.v1.Gateway/DropSnapshot"
@@ -63,6 +64,8 @@ type GatewayClient interface {
 	Finish(ctx context.Context, in *FinishRequest, opts ...grpc.CallOption) (*Response, error)
 	// Gives a detached transaction more time, under the same handle. Any gateway will do, any number of times.
 	ExtendHold(ctx context.Context, in *ExtendHoldRequest, opts ...grpc.CallOption) (*HoldExtended, error)
+	// What a new transaction could take from a counter now. Any gateway will do, any number of times.
+	GetAvailable(ctx context.Context, in *GetAvailableRequest, opts ...grpc.CallOption) (*Available, error)
 	// What became of a transaction. Any gateway of the cluster can say.
 	// A malformed token is INVALID_ARGUMENT. A cluster that does not answer is UNAVAILABLE.
 	// `forbidden` is PERMISSION_DENIED here, and `incompatible` is FAILED_PRECONDITION.
@@ -142,6 +145,16 @@ func (c *gatewayClient) ExtendHold(ctx context.Context, in *ExtendHoldRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HoldExtended)
 	err := c.cc.Invoke(ctx, Gateway_ExtendHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *gatewayClient) GetAvailable(ctx context.Context, in *GetAvailableRequest, opts ...grpc.CallOption) (*Available, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Available)
+	err := c.cc.Invoke(ctx, Gateway_GetAvailable_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -264,6 +277,8 @@ type GatewayServer interface {
 	Finish(context.Context, *FinishRequest) (*Response, error)
 	// Gives a detached transaction more time, under the same handle. Any gateway will do, any number of times.
 	ExtendHold(context.Context, *ExtendHoldRequest) (*HoldExtended, error)
+	// What a new transaction could take from a counter now. Any gateway will do, any number of times.
+	GetAvailable(context.Context, *GetAvailableRequest) (*Available, error)
 	// What became of a transaction. Any gateway of the cluster can say.
 	// A malformed token is INVALID_ARGUMENT. A cluster that does not answer is UNAVAILABLE.
 	// `forbidden` is PERMISSION_DENIED here, and `incompatible` is FAILED_PRECONDITION.
@@ -304,6 +319,9 @@ func (UnimplementedGatewayServer) Finish(context.Context, *FinishRequest) (*Resp
 }
 func (UnimplementedGatewayServer) ExtendHold(context.Context, *ExtendHoldRequest) (*HoldExtended, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExtendHold not implemented")
+}
+func (UnimplementedGatewayServer) GetAvailable(context.Context, *GetAvailableRequest) (*Available, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetAvailable not implemented")
 }
 func (UnimplementedGatewayServer) GetOutcome(context.Context, *GetOutcomeRequest) (*Outcome, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOutcome not implemented")
@@ -400,6 +418,24 @@ func _Gateway_ExtendHold_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(GatewayServer).ExtendHold(ctx, req.(*ExtendHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Gateway_GetAvailable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetAvailableRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayServer).GetAvailable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateway_GetAvailable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayServer).GetAvailable(ctx, req.(*GetAvailableRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -530,6 +566,10 @@ var Gateway_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExtendHold",
 			Handler:    _Gateway_ExtendHold_Handler,
+		},
+		{
+			MethodName: "GetAvailable",
+			Handler:    _Gateway_GetAvailable_Handler,
 		},
 		{
 			MethodName: "GetOutcome",

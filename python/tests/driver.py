@@ -160,8 +160,8 @@ def answer(request: dict[str, Any]) -> None:
         options = {name.removesuffix("_ms"): from_json(name, value) for name, value in request["with"].items()}
         cancel_after = options.pop("cancel_after", None)
         result = finish(lambda: perform(number, request["on"], request["call"], options), cancel_after)
-        is_timestamp = result and request["call"] in ("commit", "start_ts", "timestamp")
-        say(id=number, ok=str(result) if is_timestamp else 1000 * result if type(result) is float else result)
+        is_digits = result is not None and request["call"] in ("commit", "start_ts", "timestamp", "available")
+        say(id=number, ok=str(result) if is_digits else 1000 * result if type(result) is float else result)
     except Exception as error:
         errors[number] = error
         fields = {name: getattr(error, name, None) for name in ("transient", "keys", "holder", "holder_name", "token")}
@@ -171,6 +171,6 @@ def answer(request: dict[str, Any]) -> None:
 
 threading.Thread(target=loop.run_forever, daemon=True).start()
 optional = ["multiplex", "keep_alive", *["event_loop"] * IS_ASYNC]
-say(features=["stall", "reuse", *["cancel"] * IS_ASYNC, *optional])
+say(features=["available", "stall", "reuse", *["cancel"] * IS_ASYNC, *optional])
 for line in sys.stdin:
     threading.Thread(target=answer, args=[json.loads(line)], daemon=True).start()

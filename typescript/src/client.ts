@@ -152,10 +152,14 @@ export class Client {
   async extend(handle: string, ttlMs: number, options: CallOptions = {}): Promise<number> {
     checkOptions(options, ["signal"]);
     const request = { handle: text("a handle", handle), ttlMs: milliseconds("ttlMs", ttlMs) };
-    const check = ({ error }: pb.HoldExtended): void => {
-      if (error) throw errorOf(error);
-    };
     return (await this.#gateways.ask(pb.GatewayService.extendHold, request, { ...options, check })).leftMs;
+  }
+
+  /** What a new transaction could `take` from a counter now: its value, less all that is reserved. */
+  async available(key: Data, options: CallOptions = {}): Promise<bigint> {
+    checkOptions(options, ["signal"]);
+    const request = { key: keyOf(key) };
+    return (await this.#gateways.ask(pb.GatewayService.getAvailable, request, { ...options, check })).amount;
   }
 
   /** Reads the latest committed value. */
@@ -274,4 +278,9 @@ export class Client {
 function checkWork(work: unknown, options: unknown, known: string[]): void {
   if (typeof work !== "function") refuse("the work", "a function", work);
   checkOptions(options, known);
+}
+
+/** For the answers that carry their own error. */
+function check({ error }: { error?: pb.Error | undefined }): void {
+  if (error) throw errorOf(error);
 }

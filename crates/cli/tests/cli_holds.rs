@@ -166,3 +166,13 @@ fn a_scripts_rollback_ends_no_hold_that_it_was_not_meant_for() {
     shell.ok(&[&format!("resume {ann}"), "lock-first sold", "rollback"]);
     assert_eq!(shell.ask(&format!("resume {ann}"))["kind"], "rolled_back");
 }
+
+#[test]
+fn a_shell_shrinks_a_reservation_and_sees_what_is_available() {
+    let site = Site::start(1, 2);
+    let mut shell = site.shell(&[]);
+    let handle = shell.ok(&["add left 10", "begin", "take left 8", "detach 5m"])["handle"].as_str().unwrap().to_owned();
+    assert_eq!(shell.ok(&[&format!("resume {handle}"), "add left 6", "available left"])["available"], 2);
+    assert_eq!(shell.ok(&["detach 5m", "available left"])["available"], 8);
+    assert_eq!(shell.ask("available")["error"], "usage: available KEY");
+}

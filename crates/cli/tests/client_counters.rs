@@ -148,3 +148,38 @@ async fn a_take_that_is_dropped_with_its_answer_ready_is_not_paid_for() {
     ann.commit().await.unwrap();
     assert_eq!(store.get("left").await, some("5"));
 }
+
+/// The manual's recipe for a limit of four tickets a buyer.
+async fn fill_basket(db: &leasehold::Client, tickets: u64) -> Result<leasehold::HoldHandle, Error> {
+    let mut first = db.begin().await?;
+    match first.lock_if([("quota/ann", leasehold::Expect::Absent)]).no_wait().await {
+        Ok(_) => {
+            first.put("quota/ann", "4");
+            first.commit().await?;
+        }
+        Err(Error::Locked { .. } | Error::Unexpected { .. }) => drop(first),
+        Err(error) => return Err(error),
+    }
+    let mut txn = db.begin().await?;
+    txn.take("quota/ann", tickets).await?;
+    txn.take("left", tickets).await?;
+    txn.detach(std::time::Duration::from_secs(300)).await
+}
+
+#[tokio::test]
+async fn a_buyers_baskets_share_her_limit_also_when_they_are_her_first() {
+    let store = Store::replicated().await;
+    let db = &store.db;
+    store.put("left", "100").await;
+    let racing = std::iter::repeat_n(db.clone(), 12).map(|db| async move { fill_basket(&db, 1).await });
+    let (mut baskets, refused): (Vec<_>, Vec<_>) =
+        JoinSet::from_iter(racing).join_all().await.into_iter().partition(Result::is_ok);
+    assert_eq!(refused, vec![Err(Error::Insufficient { key: "quota/ann".into() }); 8]);
+    assert_eq!(db.available("left").await, Ok(96));
+
+    db.resume(baskets.pop().unwrap().unwrap()).await.unwrap().commit().await.unwrap();
+    assert!(fill_basket(db, 1).await.is_err());
+    db.resume(baskets.pop().unwrap().unwrap()).await.unwrap().rollback().await.unwrap();
+    while db.available("quota/ann").await.unwrap() == 0 {}
+    assert!(fill_basket(db, 2).await.is_err() && fill_basket(db, 1).await.is_ok());
+}

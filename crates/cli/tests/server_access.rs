@@ -81,6 +81,7 @@ fn reads(key: &'static str) -> Vec<Request> {
             at,
             ranges: Ranges(vec![(start.clone(), prefix_end(&start))]),
         })),
+        Request::Available(leasehold_proto::format::New(format!("{key}0").into())),
         Request::Locks { prefix: start, limit: 1 },
     ]
 }
@@ -166,6 +167,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             write_bytes: 0,
             ttl_ms: 1,
             publish: Default::default(),
+            nets: Default::default(),
         }),
         Request::Question { shard: 0, number: 1, txns: vec![txn.id] },
         Request::Answer(Box::new(CarriedAnswer {

@@ -28,6 +28,13 @@ impl Client {
         ask!(self.session()?, Op::Restart(handle), Extended).map(drop)
     }
 
+    /// What a new transaction could [take](crate::Transaction::take) from a counter now: its value, less all that is reserved
+    /// or being subtracted. It counts every commit that has been acknowledged, and is no part of any snapshot.
+    pub async fn available(&self, key: impl AsRef<[u8]>) -> Result<u64> {
+        self.has_format_8().await?;
+        ask!(self.session()?, Op::Available(Key::copy_from_slice(key.as_ref())), Available)
+    }
+
     /// The first `limit` keys of the range that are locked, in key order. A range inside one `{tag}` costs one round trip.
     ///
     /// This is advice, and not part of any snapshot. For a seat map, ask this first and scan afterwards: a seat that is sold

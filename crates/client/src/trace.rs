@@ -113,7 +113,7 @@ impl Trace {
             Op::FindHold(_) => "find_hold",
             Op::Resume(_) => "resume",
             Op::Settle(_) => "settle",
-            Op::Extend { .. } | Op::Restart(_) | Op::Outcome(_) | Op::Raw { .. } => "call",
+            Op::Available(_) | Op::Extend { .. } | Op::Restart(_) | Op::Outcome(_) | Op::Raw { .. } => "call",
         });
         self.waited = None;
         if let Some(log) = &mut self.log {

@@ -164,6 +164,8 @@ pub enum Op {
     Extend { handle: HoldHandle, ttl: Micros },
     /// Starts the ttl of any hold's last detach again, for a caller that has only now heard of it: [`Answer::Extended`].
     Restart(HoldHandle),
+    /// What another transaction could take from a counter now: [`Answer::Available`].
+    Available(Key),
     /// Asks about any transaction: [`Answer::Outcome`].
     Outcome(Token),
     /// Rolls any transaction back unless it has a verdict: [`Answer::Outcome`], never undecided.
@@ -200,6 +202,7 @@ pub enum Answer {
     Found(Option<Box<FoundHold>>),
     /// The time that the hold has left.
     Extended(Micros),
+    Available(u64),
     Outcome(Outcome),
     Reply(Box<Reply>),
 }

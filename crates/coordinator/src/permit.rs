@@ -10,6 +10,7 @@ pub(crate) fn check(op: &Op, permissions: &Permissions) -> Result<(), Forbidden>
     match op {
         // Each write was judged as it was buffered.
         Op::StartTs | Op::StartAt(_) | Op::Commit { wait: _ } | Op::Rollback | Op::GiveBack => Ok(()),
+        Op::Available(key) => permissions.read(key),
         Op::Get(keys) => keys.iter().try_for_each(|key| permissions.read(key)),
         Op::Scan { start, end, limit: _, order: _ } | Op::Page { start, end, limit: _, order: _ } => {
             permissions.read_range(start, end.as_deref())

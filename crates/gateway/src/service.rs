@@ -229,6 +229,17 @@ impl Gateway for Methods {
         }))
     }
 
+    async fn get_available(
+        &self,
+        request: tonic::Request<api::GetAvailableRequest>,
+    ) -> Result<tonic::Response<api::Available>, Status> {
+        let db = self.on_behalf_of(&request)?.db;
+        Ok(tonic::Response::new(match db.available(request.into_inner().key).await {
+            Ok(amount) => api::Available { error: None, amount },
+            Err(error) => api::Available { error: Some(error.into()), amount: 0 },
+        }))
+    }
+
     async fn list_snapshots(
         &self,
         request: tonic::Request<api::Empty>,

@@ -164,6 +164,8 @@ pub enum Request {
     /// To the key's shard: [`Response::Publisher`].
     Publisher(format::New<8, Key>),
     FindHold(format::New<8, Box<FindHold>>),
+    /// To a counter's shard: [`Response::Available`], with what a new transaction could take from it.
+    Available(format::New<8, Key>),
     /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
     #[cfg(feature = "next-format")]
     Mark(format::New<{ format::NEXT }, u64>),
@@ -189,6 +191,7 @@ impl Request {
             Lock(lock) => !lock.keys.is_empty(),
             Release(_) | Prewrite(_) | Commit(_) | Resolve { .. } | Prepare(_) | Replay(_) | Lost(_) => true,
             Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Locks { .. } | Held { .. } => true,
+            Available(_) => true,
             // Its answer must not be taken for a child's too.
             Undated(_) | Publisher(_) => true,
             _ => false,
@@ -517,6 +520,7 @@ pub enum Response {
     Publisher(format::New<8, Option<Txn>>),
     /// `None` if the hold has ended, or does not publish the key.
     Found(format::New<8, Option<Box<Basket>>>),
+    Available(format::New<8, u64>),
 }
 
 impl Notice {

@@ -48,6 +48,8 @@ pub struct Prepare {
     pub write_bytes: u32,
     pub ttl_ms: u32,
     pub publish: Since<8, Option<Box<Publish>>>,
+    /// What is saved counts on no reservation beyond each delta's debit, so the hold keeps no more than that.
+    pub nets: Since<8, bool>,
 }
 
 /// Rows that a shard is to show for as long as the hold has their keys. A first detach is answered once they are written.

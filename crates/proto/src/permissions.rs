@@ -134,6 +134,7 @@ impl Permissions {
             Request::Subscribe(subscriber, _) => self.read_range(&subscriber.start, subscriber.end.as_deref()),
             // A name belongs to one owner, and gives others only a timestamp.
             Request::Snapshot(..) | Request::Undated(_) => Ok(()),
+            Request::Available(key) => self.read(&key.0),
             Request::Held { start, end, limit: _ } => self.read_range(start, end.as_deref()),
             Request::Locks { prefix, limit: _ } => self.read_range(prefix, prefix_end(prefix).as_deref()),
             Request::Lock(Lock { txn, keys, seq: _, open: _, start_ts: _, pinned: _, wait: _, yielding: _, terms }) => {
@@ -147,7 +148,7 @@ impl Permissions {
                 self.act_on(txn, terms, writes.iter().map(|write| &write.key))
             }
             Request::Prepare(prepare) => {
-                let Prepare { txn, terms, rows, publish: _, writes: _, write_bytes: _, ttl_ms: _ } = prepare;
+                let Prepare { txn, terms, rows, publish: _, writes: _, write_bytes: _, ttl_ms: _, nets: _ } = prepare;
                 let published = prepare.published().iter().map(|(key, _)| key);
                 self.act_on(txn, terms, rows.iter().map(|row| &row.key).chain(published))
             }
@@ -288,6 +289,7 @@ impl Permissions {
             | Response::Extended { .. }
             | Response::BeyondPrefixes
             | Response::Held { .. }
+            | Response::Available(_)
             | Response::Unexpected { .. }
             | Response::Insufficient { .. }
             | Response::Conflict { .. }

@@ -33,6 +33,7 @@ impl Priority {
             Request::Get(Get { at: Timestamp::NONE, .. }) | Request::Scan(Scan { at: Timestamp::NONE, .. }) => {
                 Some(Priority::of_read(id))
             }
+            Request::Available(_) => Some(Priority::of_read(id)),
             _ => None,
         }
     }

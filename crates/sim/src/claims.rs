@@ -63,6 +63,8 @@ pub struct Denial {
 pub enum Denied {
     /// So much of a counter, beyond what the transaction itself adds to it.
     Take(Key, i128),
+    /// More than so much of a counter, by `available`.
+    Beyond(Key, u64),
     /// A negative add, for others' reservations.
     Add(Key),
     /// Keys that a call which does not wait wanted together.
@@ -83,6 +85,7 @@ impl Denied {
             (Op::Take { key, amount, .. }, Err(Error::Insufficient { .. })) if !knows(key) => {
                 vec![Denied::Take(key.clone(), i128::from(*amount) - i128::from(*txn.deltas.get(key).unwrap_or(&0)))]
             }
+            (Op::Available(key), Ok(Answer::Available(left))) => vec![Denied::Beyond(key.clone(), *left)],
             (Op::Commit { .. } | Op::Detach { .. }, Err(Error::Insufficient { key })) => vec![Denied::Add(key.clone())],
             (Op::Lock { .. } | Op::SkipLocked { .. } | Op::LockFirst(_), Err(Error::Conflict { .. })) => {
                 vec![Denied::Move]

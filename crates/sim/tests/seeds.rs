@@ -116,6 +116,14 @@ fn published_rows_follow_their_holds() {
 }
 
 #[test]
+fn reservations_shrink_and_grow_beside_rivals_who_see_what_is_available() {
+    let tally = run_all(Shape::Resizing, 0..20);
+    for what in ["judged: available, exactly, beside a hold", "judged: refused takes"] {
+        assert!(tally.get(what) > 0, "no seed has any of: {what}");
+    }
+}
+
+#[test]
 fn loads_break_no_promise() {
     let tally = run_all(Shape::Loading, 0..12);
     for what in ["judged: loads", "judged: loads that failed"] {

@@ -382,6 +382,7 @@ class Client:
     delete = _of_client(aio.Client.delete)
     add = _of_client(aio.Client.add)
     extend = _of_client(aio.Client.extend)
+    available = _of_client(aio.Client.available)
     held = _of_client(aio.Client.held)
     outcome = _of_client(aio.Client.outcome)
     settle = _of_client(aio.Client.settle)

@@ -222,7 +222,14 @@ class Gateways:
         task.add_done_callback(self._settling.discard)
         return task
 
-    async def ask(self, name: str, request: Message, kind: type[Answer], patience: float = math.inf) -> Answer:
+    async def ask(
+        self,
+        name: str,
+        request: Message,
+        kind: type[Answer],
+        patience: float = math.inf,
+        check: Callable[[Answer], None] = lambda _: None,
+    ) -> Answer:
         """Asks each gateway in turn until the timeout. All but the last of a round get half of what is left.
 
         None gets more than `patience`, which doubles with each that has used it up.
@@ -234,7 +241,7 @@ class Gateways:
                 await self.moved()
                 channel, seconds = self.current(), min((deadline - now()) / (2 if others else 1), patience)
                 try:
-                    answer = await channel.ask(name, request, kind, seconds)
+                    check(answer := await channel.ask(name, request, kind, seconds))
                     if channel.silent:
                         self.failed(channel)
                     return answer

@@ -12,13 +12,18 @@ from leasehold._gateways import Gateways, endpoints_of
 from leasehold._retry import Retries
 from leasehold._snapshot import At, NamedSnapshot, Snapshot, snapshot_of
 from leasehold._transaction import Transaction
-from leasehold._values import Data, Outcome, add_of, delete_of, milliseconds, put_of, scan_of
+from leasehold._values import Data, Outcome, add_of, delete_of, encode, milliseconds, put_of, scan_of
 from leasehold._watch import Watch, subscription_of
 from leasehold.v1 import gateway_pb2 as pb
 
 __all__ = ["Client", "Snapshot", "Transaction", "Watch"]
 
 T = TypeVar("T")
+
+
+def _check(answer: pb.Available) -> None:
+    if answer.HasField("error"):
+        raise errors._from_message(answer.error)
 
 
 class Client:
@@ -131,6 +136,11 @@ class Client:
         Gives the seconds that it has left. Those are well under `ttl` only if its `max_hold` ends sooner.
         """
         return await self._gateways.extend(handle, milliseconds(ttl))
+
+    async def available(self, key: Data) -> int:
+        """What a new transaction could `take` from a counter now: its value, less all that is reserved."""
+        request = pb.GetAvailableRequest(key=encode(key))
+        return (await self._gateways.ask("GetAvailable", request, pb.Available, check=_check)).amount
 
     async def held(
         self, start: Data = b"", end: Data | None = None, *, prefix: Data | None = None, limit: int | None = None

@@ -184,6 +184,7 @@ fn as_json(answer: &Answer) -> serde_json::Value {
         }
         Answer::Detached(handle) => json!({ "ok": true, "handle": handle.to_string() }),
         Answer::Extended(left) => json!({ "ok": true, "left_ms": left.as_millis() as u64 }),
+        Answer::Available(amount) => json!({ "ok": true, "available": amount }),
         Answer::Help(text) => json!({ "ok": true, "value": text }),
     }
 }
@@ -201,6 +202,7 @@ fn as_text(answer: &Answer) -> String {
         Answer::Keys(keys) if keys.is_empty() => "(no keys)".into(),
         Answer::Keys(keys) | Answer::Group(_, keys) => keys.iter().map(|key| word(key)).collect::<Vec<_>>().join("\n"),
         Answer::Detached(handle) => handle.to_string(),
+        Answer::Available(amount) => amount.to_string(),
         Answer::Help(text) => (*text).into(),
     }
 }

@@ -26,6 +26,7 @@ pub enum Answer {
     Group(Option<usize>, Vec<Key>),
     Detached(HoldHandle),
     Extended(std::time::Duration),
+    Available(u64),
     Help(&'static str),
 }
 
@@ -117,6 +118,7 @@ impl Session {
             (Statement::Begin { pinned, serializable }, _) => self.begin(pinned, serializable).await,
             (Statement::Resume(handle), _) => self.resume(&handle).await,
             (Statement::Extend(handle, ttl), _) => Ok(Answer::Extended(self.db.extend(handle.parse()?, ttl).await?)),
+            (Statement::Available(key), _) => Ok(Answer::Available(self.db.available(key).await?)),
             (Statement::Held(start, end), _) => held(&self.db, Range { start, end }).await,
             (Statement::Commit | Statement::Rollback | Statement::Detach(_), State::Idle)
             | (Statement::Lock(_) | Statement::LockFirst(_) | Statement::Unlock(_), State::Idle) => {

@@ -18,6 +18,7 @@ put KEY VALUE ttl TIME
 delete KEY         delete a row
 add KEY N          add N to a number at the commit, without a lock; an absent row is 0
 take KEY N         reserve N of a number now, unless it could fall below 0; the commit subtracts it
+available KEY      show how much of a number another could take now
 scan START [END]   show the rows from START up to, but not including, END
 rscan START [END]  the same rows, highest key first
 held START [END]   show which keys of that range are locked, by anybody
@@ -36,7 +37,7 @@ Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslas
 
 /// `start` is none of the shell's, but SQL's.
 const OPENING_VERBS: [&str; 3] = ["begin", "start", "resume"];
-const OTHER_VERBS: [&str; 16] = [
+const OTHER_VERBS: [&str; 17] = [
     "lock",
     "lock-first",
     "unlock",
@@ -45,6 +46,7 @@ const OTHER_VERBS: [&str; 16] = [
     "delete",
     "add",
     "take",
+    "available",
     "scan",
     "rscan",
     "held",
@@ -72,6 +74,7 @@ pub enum Statement {
     Delete(Bytes),
     Add(Bytes, i64),
     Take(Bytes, u64),
+    Available(Bytes),
     Scan(Bytes, Option<Bytes>),
     ReverseScan(Bytes, Option<Bytes>),
     Held(Bytes, Option<Bytes>),
@@ -166,6 +169,7 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("delete", [key]) => Statement::Delete(key.clone()),
         ("add", [key, amount]) => Statement::Add(key.clone(), number(amount, "a whole number of 64 bits")?),
         ("take", [key, amount]) => Statement::Take(key.clone(), number(amount, "a whole number from 0 up")?),
+        ("available", [key]) => Statement::Available(key.clone()),
         ("scan", [start]) => Statement::Scan(start.clone(), None),
         ("scan", [start, end]) => Statement::Scan(start.clone(), Some(end.clone())),
         ("rscan", [start]) => Statement::ReverseScan(start.clone(), None),
@@ -188,7 +192,7 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("help" | "?", _) => bail!("usage: help"),
         ("lock" | "unlock", _) => bail!("usage: {verb} KEY..."),
         ("lock-first", _) => bail!("usage: lock-first KEY... | KEY..."),
-        ("get" | "delete", _) => bail!("usage: {verb} KEY"),
+        ("get" | "delete" | "available", _) => bail!("usage: {verb} KEY"),
         ("put", _) => bail!("usage: put KEY VALUE [ttl TIME] (quote a value that has spaces)"),
         ("add" | "take", _) => bail!("usage: {verb} KEY N"),
         ("scan" | "rscan" | "held", _) => bail!("usage: {verb} START [END]"),

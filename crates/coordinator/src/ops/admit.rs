@@ -50,7 +50,7 @@ pub(super) fn holds_back_again(txn: &Transaction, world: &mut World, primary: Gr
 
 fn is_refused(op: &Op, shards: &[GroupId], txn: &mut Transaction, world: &mut World) -> bool {
     let priority = match op {
-        Op::Get(_) | Op::Scan { .. } | Op::Page { .. } => world.router.next_priority(),
+        Op::Get(_) | Op::Scan { .. } | Op::Page { .. } | Op::Available(_) => world.router.next_priority(),
         _ => Priority::of(*txn.admitted_as.get_or_insert_with(|| world.next_txn(&txn.options))),
     };
     world.router.turn_of(txn.handle) == Some(Turn::IsRefused)
@@ -72,7 +72,7 @@ fn shards_to_enter(op: &Op, txn: &Transaction, World { router, .. }: &World) -> 
         Op::Prelock { keys, .. } => keys.iter().map(at).collect(),
         Op::SkipLocked { keys, limit } => keys.iter().take(*limit).map(|(key, _)| at(key)).collect(),
         Op::LockFirst(offers) => offers.group(0).map(|(key, _)| at(key)).collect(),
-        Op::Take { key, .. } => vec![at(key)],
+        Op::Take { key, .. } | Op::Available(key) => vec![at(key)],
         Op::Commit { .. } if let Some(rows) = &txn.packed => {
             Vec::from_iter(rows.keys().next().map(|key| router.map.shard_of(key)))
         }

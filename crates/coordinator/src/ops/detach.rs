@@ -49,6 +49,8 @@ pub(crate) struct Detaching {
     secret: Secret,
     /// The new and changed rows.
     publish: published::Rows,
+    /// As in [`Prepare::nets`].
+    nets: bool,
     stage: Stage,
     /// A shard has split before it had answered. What is saved then names another shard too.
     pub must_prepare_again: bool,
@@ -99,6 +101,7 @@ impl Detaching {
             ttl_ms,
             secret,
             publish,
+            nets: world.router.map.has(8) && txn.deltas().next().is_some(),
             stage,
             must_prepare_again,
             saved,
@@ -171,6 +174,9 @@ impl Detaching {
             Stage::Restarting(_) => unreachable!("it has advanced above"),
             Stage::Locking(_) | Stage::Locked | Stage::Preparing => {
                 txn.publish(&self.publish);
+                if self.nets {
+                    txn.net_reservations();
+                }
                 self.saved = txn.save(self.secret);
                 self.prepare(txn, world);
                 return Ok(progress);
@@ -204,7 +210,7 @@ impl Detaching {
 
     fn prepare(&mut self, txn: &mut Transaction, world: &mut World) {
         (self.stage, self.must_prepare_again) = (Stage::Preparing, false);
-        let (id, terms) = (txn.identity().txn, txn.terms());
+        let (id, terms, nets) = (txn.identity().txn, txn.terms(), format::Since(self.nets));
         let row = |key: &Key, delta| Mutation { key: key.clone(), value: None, delta, held: true, ttl: None };
         // The hold is to get a resumer's own locks, so none may have been lost.
         let held = txn.held.keys().filter(|key| terms.resumes.is_some() && txn.delta(key).is_none());
@@ -219,7 +225,7 @@ impl Detaching {
             for rows in chunk::all(rows).chain(rows.is_empty().then_some(rows)) {
                 let publish = published.remove(&shard).map(|rows| Publish { start_ts: txn.start_ts, rows }.into());
                 let (rows, ttl_ms, publish) = (rows.into(), self.ttl_ms, format::Since(publish));
-                let prepare = Prepare { txn: id, terms, rows, writes, write_bytes, ttl_ms, publish };
+                let prepare = Prepare { txn: id, terms, rows, writes, write_bytes, ttl_ms, publish, nets };
                 txn.call_shard(world, shard, Request::Prepare(prepare));
             }
         }

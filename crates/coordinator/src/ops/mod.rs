@@ -7,6 +7,7 @@
 mod acquire;
 pub(crate) mod admit;
 mod ask;
+mod available;
 mod commit;
 mod detach;
 mod extend;
@@ -31,6 +32,7 @@ use crate::world::World;
 use crate::*;
 use acquire::Acquire;
 use ask::Ask;
+use available::Counting;
 use commit::Committing;
 use detach::{Detaching, Resuming};
 use extend::Extending;
@@ -122,6 +124,7 @@ pub(crate) fn by_shard<T>(
 
 pub(crate) enum Running {
     Ask(Ask),
+    Available(Box<Counting>),
     Read(Read),
     Scan(Merge),
     /// With the keys as they were asked for.
@@ -169,6 +172,7 @@ impl Running {
         Ok(match op {
             Op::StartTs => Running::Ask(Ask::start_ts(txn, world)),
             Op::StartAt(past) => Running::Ask(Ask::start_at(txn, world, past)?),
+            Op::Available(key) => Running::Available(Counting::new(world, key)?.into()),
             Op::Get(keys) => Running::Read(Read::new(txn, world, keys)?),
             Op::Scan { start, end, limit, order } => {
                 Running::Scan(Merge::new(world, (start, end), order, limit, usize::MAX)?)
@@ -253,6 +257,7 @@ impl Running {
         }
         match self {
             Running::Ask(ask) => ask.reply(reply),
+            Running::Available(count) => count.reply(reply.response),
             Running::Read(read) => read.reply(txn, world, reply),
             Running::Scan(merge) => merge.reply(txn, world, reply),
             Running::Lock(..) | Running::Skip(_) | Running::First(_) | Running::Take(..) | Running::Token(_) => {}
@@ -285,7 +290,7 @@ impl Running {
             Running::Ask(_) | Running::Lock(..) | Running::Skip(_) | Running::First(_) => {}
             Running::Prelock(_) | Running::Take(..) | Running::Token(_) => {}
             // It asks again when it has no call.
-            Running::Find(_) => {}
+            Running::Find(_) | Running::Available(_) => {}
         }
     }
 
@@ -299,6 +304,7 @@ impl Running {
             | Running::Prelock(acquire)
             | Running::Token(acquire) => Some(acquire),
             Running::Commit(commit) => commit.locking(),
+            Running::Available(_) => None,
             Running::Detach(detach) => detach.locking(),
             Running::Ask(_) | Running::Read(_) | Running::Scan(_) | Running::Resume(_) | Running::Stamp(_) => None,
             Running::Unlock(_) | Running::Extend(_) | Running::Find(_) | Running::Locate(_) => None,
@@ -309,6 +315,7 @@ impl Running {
         let value = |txn: &Transaction, key: &Key| txn.known(key).flatten();
         let progress = match self {
             Running::Ask(ask) => ask.advance(txn, world)?,
+            Running::Available(count) => count.advance(txn, world)?.map(Answer::Available),
             Running::Read(read) => read.advance(txn, world)?.map(|values| {
                 read.remember(txn, world, &values);
                 Answer::Values(read.with_deltas(txn, values))
@@ -370,6 +377,7 @@ impl Running {
             | Running::Take(acquire, ..)
             | Running::Prelock(acquire)
             | Running::Token(acquire) => acquire.undo(txn, world),
+            Running::Available(_) => {}
             Running::Commit(_) => txn.abort(world),
             Running::Detach(detach) => detach.undo(txn, world),
             Running::Resume(resume) => resume.undo(txn, world),

@@ -60,6 +60,15 @@ impl Transaction {
         self.add(key, -amount)
     }
 
+    /// A hold keeps of each reservation only what its commit would subtract.
+    pub fn net_reservations(&mut self) {
+        for counter in self.counters.values_mut() {
+            if let Counter { delta: Some(delta), reserved: Some(reserved) } = counter {
+                *reserved = (*delta).min(0).unsigned_abs().min(*reserved);
+            }
+        }
+    }
+
     fn sum(&self, key: &Key, amount: i64) -> Result<Sum, Error> {
         self.options.permissions().write([key])?;
         self.check_usable()?;

@@ -229,6 +229,7 @@ impl Night {
                         write_bytes,
                         ttl_ms,
                         publish: Default::default(),
+                        nets: Default::default(),
                     };
                     self.call(shard, id, Request::Prepare(prepare));
                 }

@@ -10,11 +10,14 @@
 //! A floor is above every verdict that the shard has seen, so a debit commits above the credits that covered it.
 
 use super::lock::await_word_of;
-use super::{Act, Effects, Snapshot, invalid, validate};
+use super::read::await_writers;
+use super::{Act, Effects, OVERLOADED, Snapshot, invalid, validate};
 use crate::table::counters::{Counter, Share};
 use crate::table::effect::{Change, Delta, Number};
 use crate::waits::{Call, Until};
+use leasehold_proto::format::{New, Since};
 use leasehold_proto::limits::MAX_COUNTERS;
+use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
 use std::borrow::Cow;
 
@@ -61,24 +64,43 @@ fn shares_with_hold(s: &Snapshot, counter: &Counter, txn: TxnId) -> [Share; 2] {
 
 /// How much more the counter would need to have. An add that only goes below zero needs nothing.
 fn shortfall(s: &Snapshot, claim: Claim, counter: &Counter, txn: TxnId) -> i128 {
-    let (holds, [own, kept]) = (&s.state.holds, shares_with_hold(s, counter, txn));
+    let [own, kept] = shares_with_hold(s, counter, txn);
     let (covered, reserved) = (own.debit().max(kept.debit()), i128::from(own.reserved) + i128::from(kept.reserved));
     let debit = match claim {
         Claim::Reserve(amount) => amount,
         Claim::Add(amount) if -i128::from(amount) > covered && counter.reserved() > reserved => -i128::from(amount),
         Claim::Join | Claim::Add(_) => return 0,
     };
-    let shortfall = debit - covered - counter.available();
-    // What both a hold and its resumer have reserved is subtracted once at most.
-    let twice = |&txn: &TxnId| {
-        let [own, kept] = shares_with_hold(s, counter, txn);
-        own.debit().min(kept.debit())
-    };
-    match shortfall {
-        ..=0 => shortfall,
-        _ if holds.resumers().len() < counter.shares().len() => shortfall - holds.resumers().map(twice).sum::<i128>(),
-        _ => shortfall - counter.shares().map(|(txn, _)| twice(txn)).sum::<i128>(),
+    match debit - covered - counter.available() {
+        enough @ ..=0 => enough,
+        shortfall => shortfall - counted_twice(s, counter),
     }
+}
+
+/// The resumers that have a share, with that and their holds'.
+fn resumers<'s>(s: &'s Snapshot, counter: &'s Counter) -> impl Iterator<Item = (TxnId, [Share; 2])> + 's {
+    let holds = &s.state.holds;
+    let are_few = holds.resumers().len() < counter.shares().len();
+    let sharers = (!are_few).then(|| counter.shares().map(|(txn, _)| txn)).into_iter().flatten();
+    let either = are_few.then(|| holds.resumers()).into_iter().flatten().chain(sharers);
+    let both = either.filter(|&&txn| holds.hold_of(txn).is_some() && counter.share(txn).is_some());
+    both.map(|&txn| (txn, shares_with_hold(s, counter, txn)))
+}
+
+/// What both a hold and its resumer have reserved is subtracted once at most.
+fn counted_twice(s: &Snapshot, counter: &Counter) -> i128 {
+    resumers(s, counter).map(|(_, [own, kept])| own.debit().min(kept.debit())).sum()
+}
+
+/// The resumers whose detach frees some of the counter. It may have been acknowledged already.
+fn shrinkers<'s>(s: &'s Snapshot, counter: &'s Counter) -> impl Iterator<Item = TxnId> + 's {
+    let frees = |[own, kept]: &[Share; 2]| own.debit() < kept.debit() || own.reserved < kept.reserved;
+    resumers(s, counter).filter(move |(_, shares)| shares[0].replaces_holds.0 && frees(shares)).map(|(txn, _)| txn)
+}
+
+/// What a commit would free. A resumer's ends its hold's share too, which may keep more than it subtracts.
+fn gain([own, kept]: [Share; 2]) -> i128 {
+    own.credit() + (kept.debit() - own.debit()).max(0)
 }
 
 /// The share of the hold that `txn` resumes.
@@ -86,10 +108,10 @@ fn kept_share(s: &Snapshot, txn: TxnId, key: &[u8]) -> Option<Share> {
     s.graph().share(s.state.holds.hold_of(txn)?, key)
 }
 
-/// For a key that nobody is in the way of. Gives the row's number if it is not a counter yet.
-pub fn judge<'a>(s: &Snapshot, txn: TxnId, key: &'a Key, claim: Claim, fx: &mut Effects<'a>) -> Act<Option<Number>> {
+/// With the row's number, if it is not a counter yet.
+fn find<'s>(s: &Snapshot<'s>, key: &Key) -> Act<(Cow<'s, Counter>, Option<Number>)> {
     super::replay::admit_keys(s, [key].into_iter(), leasehold_machine::rows::NEWEST)?;
-    let (counter, stored) = match s.state.counters.get(key) {
+    Ok(match s.state.counters.get(key) {
         Some(counter) => (Cow::Borrowed(counter), None),
         None => {
             super::publish::admit_counter(s, key)?;
@@ -101,7 +123,32 @@ pub fn judge<'a>(s: &Snapshot, txn: TxnId, key: &'a Key, claim: Claim, fx: &mut 
             let stored = Number { value, version: row.map_or(Timestamp::NONE, |row| row.version) };
             (Cow::Owned(Counter::new(stored)), Some(stored))
         }
-    };
+    })
+}
+
+/// What a new transaction could take. Like a take, it first waits for the verdicts that may have been acknowledged, and that
+/// would make it more. A locked row counts as it was last committed.
+pub fn available<'a>(s: &Snapshot, call: &Call, key: &'a Key, fx: &mut Effects<'a>) -> Act {
+    let is_turned_away = || s.cx.shed.refuses(Priority::of_read(call.from.id)) || s.parked.is_crowded(true);
+    if s.out.is_full() || call.fresh.is_none() && is_turned_away() {
+        return Err(OVERLOADED);
+    }
+    let (at, open) = (call.fresh.unwrap_or(Share::HIGHEST_FLOOR), s.state.counters.get(key));
+    let writer = s.state.table.find(key).filter(|held| held.is_in_doubt()).map(|held| held.holder.txn.id);
+    let creditors = open.map(|it| it.in_doubt(at).filter(|&txn| gain(shares_with_hold(s, it, txn)) > 0));
+    let awaited = await_writers(s, writer.into_iter(), creditors.into_iter().flatten(), at);
+    awaited.map_err(|wait| if call.fresh.is_some() { wait } else { Until::Timestamp.into() })?;
+    let (counter, _) = find(s, key)?;
+    await_word_of(s, call, shrinkers(s, &counter))?;
+    let left = (counter.available() + counted_twice(s, &counter)).clamp(0, i64::MAX.into()) as u64;
+    // Whoever is told so will not try a take, which would have the shard ask about the reservations.
+    fx.short_of = (left == 0).then_some(key);
+    Ok(Response::Available(New(left)).into())
+}
+
+/// For a key that nobody is in the way of. Gives the row's number if it is not a counter yet.
+pub fn judge<'a>(s: &Snapshot, txn: TxnId, key: &'a Key, claim: Claim, fx: &mut Effects<'a>) -> Act<Option<Number>> {
+    let (counter, stored) = find(s, key)?;
     let is_new = counter.share(txn).is_none();
     if is_new && s.state.table.get(txn).is_some_and(|holder| holder.counters.len() >= MAX_COUNTERS) {
         return Err(invalid(counter::too_many()));
@@ -152,11 +199,13 @@ pub fn prewrite<'a>(s: &Snapshot, txn: Txn, deltas: &[Delta<'a>], min_commit: Ti
     }
 }
 
-/// Gives a transaction that is being detached shares that cover these deltas.
-pub fn keep<'a>(s: &Snapshot, txn: TxnId, deltas: &[Delta<'a>], fx: &mut Effects<'a>) {
+/// Gives a transaction that is being detached shares that cover these deltas, and with `nets` nothing more.
+pub fn keep<'a>(s: &Snapshot, txn: TxnId, deltas: &[Delta<'a>], nets: bool, fx: &mut Effects<'a>) {
     for &Delta { key, amount, stored } in deltas {
-        let share = s.graph().share(txn, key).unwrap_or_default().keeping(0, amount);
-        fx.change(txn, Change::Share { key, stored, share });
+        let (own, kept) = (s.graph().share(txn, key).unwrap_or_default(), kept_share(s, txn, key));
+        let reserved = own.reserved.max(kept.unwrap_or_default().reserved);
+        let net = Share { replaces_holds: Since(kept.is_some()), ..Share::net(reserved, amount) };
+        fx.change(txn, Change::Share { key, stored, share: if nets { net } else { own.keeping(0, amount) } });
     }
 }
 
@@ -171,18 +220,38 @@ pub fn await_credits(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
     }
 }
 
-/// Whether [`await_credits`] would hold back a request that has stood in line. Those ahead of it have taken more since.
+/// The same for the verdicts of detaches that shrink a reservation, but only for a moment.
+pub fn await_shrinkers(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
+    if s.state.holds.resumers().len() == 0 {
+        return Ok(());
+    }
+    await_word_of(
+        s,
+        call,
+        short_of(s, claims(&call.request), txn).flat_map(|it| shrinkers(s, it)).filter(|&it| it != txn),
+    )
+}
+
+/// Whether either would hold back a request that has stood in line. Those ahead of it have taken more since.
 pub fn awaits_credits(s: &Snapshot, lock: &Lock) -> bool {
     !creditors(s, reservations(&lock.keys), lock.txn.id, Share::HIGHEST_FLOOR).is_empty()
+        || short_of(s, reservations(&lock.keys), lock.txn.id).any(|it| shrinkers(s, it).next().is_some())
+}
+
+/// The counters that have too little for their claims.
+fn short_of<'s, 'k>(
+    s: &'s Snapshot,
+    claims: impl Iterator<Item = (&'k Key, Claim)>,
+    txn: TxnId,
+) -> impl Iterator<Item = &'s Counter> {
+    claims.filter_map(move |(key, claim)| s.state.counters.get(key).filter(|it| shortfall(s, claim, it, txn) > 0))
 }
 
 /// Those who may have committed by `at`, and so have made room for a claim that is short.
 fn creditors<'k>(s: &Snapshot, claims: impl Iterator<Item = (&'k Key, Claim)>, txn: TxnId, at: Timestamp) -> Vec<Txn> {
     let mut creditors = Vec::new();
     for (counter, claim) in claims.filter_map(|(key, claim)| Some((s.state.counters.get(key)?, claim))) {
-        // A resumer's commit ends its hold's share too, which may keep more than it subtracts.
         let shares = |other| shares_with_hold(s, counter, other);
-        let gain = |[own, kept]: [Share; 2]| own.credit() + (kept.debit() - own.debit()).max(0);
         let (shortfall, is_add) = (shortfall(s, claim, counter, txn), matches!(claim, Claim::Add(_)));
         if shortfall > 0 && (is_add || shortfall <= counter.in_doubt(at).map(shares).map(gain).sum()) {
             let matters = |shares: [Share; 2]| gain(shares) > 0 || is_add && shares.iter().any(|it| it.reserved > 0);
@@ -204,7 +273,6 @@ pub fn await_couriers(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
 
 /// Those who are subtracting from a counter that has too little for the request.
 pub fn debtors(s: &Snapshot, request: &Request, txn: TxnId) -> impl Iterator<Item = TxnId> {
-    let short =
-        move |(key, claim): (&Key, Claim)| s.state.counters.get(key).filter(|it| shortfall(s, claim, it, txn) > 0);
-    claims(request).filter_map(short).flat_map(Counter::shares).filter(|(_, it)| it.debit() > 0).map(|(&it, _)| it)
+    let shares = short_of(s, claims(request), txn).flat_map(Counter::shares);
+    shares.filter(|(_, it)| it.debit() > 0).map(|(&it, _)| it)
 }

@@ -29,7 +29,7 @@ pub fn prepare<'a>(
     slot: Option<&Slot>,
     fx: &mut Effects<'a>,
 ) -> Act {
-    let (&Prepare { txn, terms, ref rows, writes, write_bytes, ttl_ms, publish: _ }, table) = (prepare, &s.state.table);
+    let (&Prepare { txn, terms, ref rows, writes, write_bytes, ttl_ms, nets, .. }, table) = (prepare, &s.state.table);
     if txn.primary == s.shard {
         verdict::status_of(s, txn.id, slot)?.require_open()?;
     }
@@ -59,7 +59,7 @@ pub fn prepare<'a>(
             fx.change(txn.id, Change::Resumes { hold: hold.id, turn: turn.number, nonce: None });
         }
     }
-    counter::keep(s, txn.id, &deltas, fx);
+    counter::keep(s, txn.id, &deltas, nets.0, fx);
     publishes.into_iter().for_each(|change| fx.change(txn.id, change));
     fx.change(txn.id, Change::Prepare(Prepared { bytes: reserved(txn) + more, ttl_ms }));
     if txn.primary != s.shard {

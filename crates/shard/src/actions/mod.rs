@@ -219,6 +219,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         Request::FindHold(find) => publish::find(s, &find.0),
         Request::Get(get) => read::get(s, call, get, waited, fx),
         Request::Scan(scan) => read::scan(s, call, scan, waited, fx),
+        Request::Available(key) => counter::available(s, call, &key.0, fx),
         Request::Verify(verify) => verify::verify(s, call, verify, fx),
         Request::ListCommits(list) => feed::list_commits(s, call, list, waited, fx),
         Request::ListWrites(list) => feed::list_writes(s, list, waited, fx),
@@ -292,6 +293,7 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
     publish::await_debts(s, request)?;
     prelock::hold_deltas_back(s, call, fx)?;
     txn.map_or(Ok(()), |txn| counter::await_credits(s, call, txn.id))?;
+    txn.map_or(Ok(()), |txn| counter::await_shrinkers(s, call, txn.id))?;
     txn.map_or(Ok(()), |txn| counter::await_couriers(s, call, txn.id))?;
     Ok(slot)
 }

@@ -131,6 +131,7 @@ pub fn request(request: &Request, shard: GroupId, map: &ClusterMap, layout: Layo
         Request::ExtendHold(extend) => ttl(extend.ttl_ms),
         Request::Publisher(published) => key(&published.0),
         Request::Get(get) => get.keys.iter().try_for_each(key),
+        Request::Available(wanted) => key(&wanted.0),
         Request::Leases { txns } => at_most("transactions", txns.len(), MAX_ITEMS),
         Request::Verify(verify) => at_most("ranges", verify.ranges.0.len(), MAX_RANGES),
         Request::ListCommits(list) => at_most("ranges", list.ranges.0.len(), MAX_RANGES),
@@ -203,6 +204,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::Replay(replay) => replay.0.owner.max(replay.0.ended_at.unwrap_or_default()),
         // The leader has unwrapped it.
         Request::Restoring(_) => Timestamp::NONE,
+        Request::Available(_) => Timestamp::NONE,
         Request::Restores(_) | Request::Lost(_) => Timestamp::NONE,
         Request::Verify(verify) => verify.start_ts.max(verify.at),
         Request::Commit(commit) => commit.start_ts.max(commit.min_commit),

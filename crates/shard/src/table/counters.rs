@@ -8,6 +8,7 @@ use super::Blob;
 use super::effect::{Delta, Number};
 use crate::mvcc::versions::Puts;
 use imbl::{OrdMap, OrdSet};
+use leasehold_proto::format::Since;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
 use std::ops::{Bound, Deref};
@@ -35,6 +36,8 @@ pub struct Share {
     pub delta: Option<i64>,
     /// It commits at or above this. `NONE` without a delta, and at its primary, where the timestamp is yet to be chosen.
     pub floor: Timestamp,
+    /// A resumer's: once it is known to have detached, its hold needs only this.
+    pub replaces_holds: Since<8, bool>,
 }
 
 impl Share {
@@ -65,7 +68,13 @@ impl Share {
             debit if debit > reserved && highest <= 0 => (reserved, Some(lowest)),
             debit => (reserved.max(debit), Some(highest)),
         };
-        Share { seq: u32::MAX, reserved, delta, floor: Share::KEPT }
+        Share { seq: u32::MAX, reserved, delta, replaces_holds: Since(false), floor: Share::KEPT }
+    }
+
+    /// A hold's share that covers just this delta. Of what was `reserved`, it keeps no more than that subtracts.
+    pub fn net(reserved: u64, amount: i64) -> Share {
+        let reserved = reserved.min(amount.min(0).unsigned_abs());
+        Share { delta: Some(amount), ..Share::default().keeping(reserved, 0) }
     }
 }
 

@@ -284,7 +284,8 @@ impl State {
     }
 
     /// Gives the hold its resumer's locks, kept shares and reserved memory. However many those are, it takes one step.
-    fn bequeath(&mut self, resumer: TxnId, hold: TxnId, prepared: Prepared) {
+    /// Unless it `has_detached` for certain, the hold also keeps all that it had.
+    fn bequeath(&mut self, resumer: TxnId, hold: TxnId, prepared: Prepared, has_detached: bool) {
         let (Some(from), Some(to)) = (self.table.get(resumer), self.table.get(hold)) else { return };
         let own = || from.locks.from(0).map(|(_, lock)| lock).filter(|lock| !lock.is_released());
         let mut new: FxHashSet<&[u8]> = own().map(|lock| &*lock.key).collect();
@@ -303,9 +304,15 @@ impl State {
             locks.into_iter().for_each(|lock| edit.push(lock));
             for key in keys.iter() {
                 let share = |txn| counters.get(key).and_then(|counter| counter.share(txn)).copied().unwrap_or_default();
-                if let Share { reserved, delta: Some(amount), floor: Share::KEPT, .. } = share(resumer)
-                    && counters.share(hold, key, None, share(hold).keeping(reserved, amount))
-                {
+                let Share { reserved, delta: Some(amount), floor: Share::KEPT, replaces_holds, .. } = share(resumer)
+                else {
+                    continue;
+                };
+                let kept = match has_detached && replaces_holds.0 {
+                    true => Share::net(reserved, amount),
+                    false => share(hold).keeping(reserved, amount),
+                };
+                if counters.share(hold, key, None, kept) {
                     edit.txn.counters.insert(key);
                 }
             }
@@ -338,10 +345,11 @@ impl State {
             && bequeaths(verdict)
             && let Some((hold, prepared)) = self.heir_of(id)
         {
-            if let Verdict::RolledBack { reason: AbortReason::Detached, .. } = verdict {
+            let has_detached = matches!(verdict, Verdict::RolledBack { reason: AbortReason::Detached, .. });
+            if has_detached {
                 self.disinherit(id, hold);
             }
-            self.bequeath(id, hold, prepared);
+            self.bequeath(id, hold, prepared, has_detached);
         }
         self.follow_publishers(id, change);
         let (high, table, counters) = (&mut self.header.high, &mut self.table, &mut self.counters);

@@ -24,6 +24,7 @@ impl Rig {
                     write_bytes: 0,
                     ttl_ms: 3_600_000,
                     publish: Default::default(),
+                    nets: Default::default(),
                 }),
             );
             if number % 1_000 == 0 {

@@ -162,6 +162,7 @@ impl Rig {
                 write_bytes,
                 ttl_ms: 60_000,
                 publish: Default::default(),
+                nets: Default::default(),
             }),
         );
     }
@@ -358,8 +359,16 @@ fn a_late_lock_takes_nothing_for_a_hold_that_has_given_its_key_back() {
     let ([mut rig, _], ann) = (Rig::new().halves(), txn(1, 1));
     let lock = Lock { seq: 1, ..rig.lock_request(ann, vec![(STAYS, Expect::Any)], Wait::No) };
     let (terms, rows) = Default::default();
-    let prepare =
-        Prepare { txn: ann, terms, rows, writes: 0, write_bytes: 0, ttl_ms: 60_000, publish: Default::default() };
+    let prepare = Prepare {
+        txn: ann,
+        terms,
+        rows,
+        writes: 0,
+        write_bytes: 0,
+        ttl_ms: 60_000,
+        publish: Default::default(),
+        nets: Default::default(),
+    };
     let release = Release { txn: ann, seq: 2, keys: vec![STAYS], shares: Vec::new(), unlock: None };
     for request in [Request::Lock(lock.clone()), Request::Release(release), Request::Prepare(prepare)] {
         rig.send_under(AFTER, 1, request);

@@ -166,7 +166,7 @@ impl Call {
         use Request::*;
         matches!(
             self.request,
-            Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Held { .. } | Locks { .. }
+            Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Held { .. } | Locks { .. } | Available(_)
         )
     }
 }

@@ -1,4 +1,5 @@
 //! Nobody is told "sold out" beside a free seat: a take is refused, a key passed over or a lock in conflict only for a cause.
+//! Nor does `available` show less than is surely left, or more than can be.
 //!
 //! What was rolled back, or never granted, may stay on a shard for a while, and is always taken for a cause. So these checks
 //! bite on keys that are new, as those of [`crate::swarm::Shape::Selling`] are.
@@ -24,19 +25,37 @@ struct Judge<'a> {
     txns: FxHashMap<TxnId, &'a TxnRecord>,
     /// By their families.
     committers: FxHashMap<TxnId, &'a TxnRecord>,
+    /// The same for all who have asked to detach.
+    detachers: FxHashMap<TxnId, Vec<&'a TxnRecord>>,
 }
 
 pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
     let txns = history.txns.iter().filter_map(|txn| Some((txn.identities.last()?.0, txn))).collect();
     let committers = history.txns.iter().filter(|txn| history.committed_at(txn).is_some());
     let committers = committers.filter_map(|txn| Some((txn.family()?, txn))).collect();
-    let judge = Judge { history, versions, txns, committers };
+    let mut detachers = FxHashMap::<_, Vec<_>>::default();
+    for txn in history.txns.iter().filter(|txn| txn.detach.is_some()) {
+        txn.family().into_iter().for_each(|hold| detachers.entry(hold).or_default().push(txn));
+    }
+    let judge = Judge { history, versions, txns, committers, detachers };
     for denial in
         history.claims.denials.iter().filter(|it| history.unsafe_recoveries.iter().all(|&(from, _)| it.answered < from))
     {
         let txn = &history.txns[denial.txn];
         let (kind, has_cause) = match &denial.what {
             Denied::Take(key, amount) => ("judged: refused takes", judge.least_left(txn, denial, key) < Some(*amount)),
+            &Denied::Beyond(ref key, left) => {
+                let (least, most) = (judge.least_left(txn, denial, key), judge.most_left(denial, key));
+                if most.is_some_and(|most| i128::from(left) > most.max(0)) {
+                    let evidence = format!("{left} of {key:?} was called available at {}", At(denial.answered));
+                    findings.broken(Promise::Exclusion, format!("{evidence}, where at most {most:?} was"));
+                }
+                let is_exact = least == most && left > 0 && judge.surely_kept(denial, key) > 0;
+                (
+                    if is_exact { "judged: available, exactly, beside a hold" } else { "judged: available" },
+                    least <= Some(left.into()),
+                )
+            }
             Denied::Add(key) => ("judged: refused adds", judge.debits(txn, denial, key) > 0),
             Denied::Keys(keys) => (
                 "judged: keys passed over",
@@ -64,7 +83,7 @@ impl<'a> Judge<'a> {
         };
         let least =
             || self.history.claims.on(key).filter(may_be_own).min_by_key(|(_, claim)| claim.debit).map(|(id, _)| id);
-        let own = denial.identity.or_else(least);
+        let own = denial.identity.or_else(least).filter(|_| !matches!(denial.what, Denied::Beyond(..)));
         self.history.claims.on(key).filter(move |&(id, claim)| Some(id) != own && claim.first <= denial.answered)
     }
 
@@ -94,21 +113,60 @@ impl<'a> Judge<'a> {
             let commit = self.without_late_copy(id, claim).and_then(|rival| self.commit_of(rival, denial));
             commit.is_some_and(|commit| commit.deltas.contains_key(key))
         };
-        self.rivals(txn, denial, key).filter(|rival| !has_ended(rival)).map(|(_, claim)| claim.debit).sum()
+        let left = self.rivals(txn, denial, key).filter(|rival| !has_ended(rival));
+        left.map(|(id, claim)| self.net_of(id, claim, denial, key).unwrap_or(claim.debit)).sum()
+    }
+
+    /// The last of a hold's owners whose detach was acknowledged before the call.
+    fn last_detacher(&self, hold: Option<TxnId>, denial: &Denial) -> Option<&'a TxnRecord> {
+        let has_detached = |it: &&TxnRecord| detach_answered(it).is_some_and(|answered| answered <= denial.asked);
+        self.detachers.get(&hold?)?.iter().copied().filter(has_detached).max_by_key(|it| detach_asked(it))
+    }
+
+    /// What is left of a claim once its owner has detached: the net debit if that is the last detach, and otherwise nothing.
+    fn net_of(&self, id: TxnId, claim: Claim, denial: &Denial, key: &Key) -> Option<i128> {
+        let owner = self.without_late_copy(id, claim).filter(|it| it.is_handed_on())?;
+        let last =
+            self.last_detacher(owner.family(), denial).filter(|last| detach_asked(owner) <= detach_asked(last))?;
+        let is_heard = owner.hold.is_none() && std::ptr::eq(owner, last) || denial.answered < denial.asked + PATIENCE;
+        let is_netted = self.history.logs_undated && is_heard && last.deltas.contains_key(key);
+        is_netted.then(|| if std::ptr::eq(owner, last) { debit(last, key) } else { 0 })
+    }
+
+    /// What the holds that were open throughout the call must have kept, whichever of their later detaches took effect.
+    fn surely_kept(&self, denial: &Denial, key: &Key) -> i128 {
+        let open = self.detachers.iter().filter(|&(&hold, _)| self.history.durable_from(hold) > denial.answered);
+        let kept = |(&hold, all): (&TxnId, &Vec<&TxnRecord>)| {
+            let since = detach_asked(self.last_detacher(Some(hold), denial)?);
+            all.iter().filter(|it| (since..=denial.answered).contains(&detach_asked(it))).map(|it| debit(it, key)).min()
+        };
+        open.filter_map(kept).sum()
+    }
+
+    /// The most that anybody can have taken from the counter, unless it may have held no number.
+    fn most_left(&self, denial: &Denial, key: &Key) -> Option<i128> {
+        Some(self.sums(denial, key, |delta| delta > 0)?.into_iter().max()? - self.surely_kept(denial, key))
     }
 
     /// The least that the counter can have had for the transaction, unless it may have held no number.
     fn least_left(&self, txn: &TxnRecord, denial: &Denial, key: &Key) -> Option<i128> {
+        Some(self.sums(denial, key, |delta| delta < 0)?.into_iter().min()? - self.debits(txn, denial, key))
+    }
+
+    /// From each put that may have been the last. Of the deltas that were not acknowledged, it has those that `count`.
+    fn sums(&self, denial: &Denial, key: &Key, count: fn(i64) -> bool) -> Option<Vec<i128>> {
         let (has_put, versions) = self.candidates(denial, key);
         let mut sums = Vec::from_iter((!has_put).then_some(0));
         for version in versions {
             match version.delta {
                 None => sums.push(number(version.value.as_ref())?.into()),
-                Some(delta) if delta < 0 || is_acknowledged(version, denial) => *sums.last_mut()? += i128::from(delta),
+                Some(delta) if count(delta) || is_acknowledged(version, denial) => {
+                    *sums.last_mut()? += i128::from(delta)
+                }
                 Some(_) => {}
             }
         }
-        Some(sums.into_iter().min()? - self.debits(txn, denial, key))
+        Some(sums)
     }
 
     /// Whether the key may have been held, kept for a waiter, or not as expected.
@@ -156,4 +214,16 @@ impl<'a> Judge<'a> {
 
 fn is_acknowledged(version: &Version, denial: &Denial) -> bool {
     version.writer.acknowledged().is_some_and(|when| when <= denial.asked)
+}
+
+fn detach_asked(txn: &TxnRecord) -> Micros {
+    txn.detach.as_ref().map_or(0, |detach| detach.asked)
+}
+
+fn detach_answered(txn: &TxnRecord) -> Option<Micros> {
+    txn.detach.as_ref()?.answered
+}
+
+fn debit(txn: &TxnRecord, key: &Key) -> i128 {
+    -i128::from(txn.deltas.get(key).map_or(0, |&delta| delta.min(0)))
 }

@@ -10,6 +10,7 @@
 //! | `take N of KEY..` | Skips locked rows |
 //! | `first of KEY.. or KEY..`, `unlock KEY..` | The first locks the first free group |
 //! | `add N to KEY`, `take N from KEY` | Change a counter |
+//! | `available KEY` | Asks what another could take |
 //! | `get KEY..`, `scan [SHARD]`, `put KEY VALUE [ttl:5s]`, `delete KEY` | The value `a page` has 2,000 bytes, and `N bytes` so many |
 //! | `reverse [SHARD] [limit:2]` | Scans from the highest key down |
 //! | `load KEY[=VALUE].. [within:3s]` | Commits them as packed rows. A key with no value is deleted. The deadline counts from the last verdict |
@@ -159,6 +160,7 @@ impl Story {
                 let handle = self.cast[other].handle.expect("a handle");
                 Op::Resume(if verb == "guess" { handle.with_secret(0) } else { handle })
             }
+            ["available", name] => Op::Available(key(name)),
             ["extend", other, ttl] => {
                 let other = self.character(other);
                 Op::Extend { handle: self.cast[other].handle.expect("a handle"), ttl: words::duration(ttl) }
@@ -323,6 +325,7 @@ impl Story {
                 format!("finds {}, {} s left", plain(&found.value), (found.left + SECOND / 2) / SECOND)
             }
             (_, Ok(Answer::Extended(left))) => format!("extended, {} s left", (left + SECOND / 2) / SECOND),
+            (_, Ok(Answer::Available(left))) => format!("could take {left}"),
             (Op::Resume(_), Ok(_)) => "resumed".into(),
             (Op::Raw { request: Request::Undated(at), .. }, Ok(Answer::Reply(ref reply)))
                 if let Response::Undated(all) = &reply.response =>

@@ -47,6 +47,8 @@ pub enum Shape {
     /// Baskets publish rows during a small, stormy, echoing, counting, splitting, listing or upgrading run. Shards may miss
     /// many verdicts, and disks may fill.
     Publishing,
+    /// A selling run in which holds shrink and grow their reservations, while rivals take and ask what is available.
+    Resizing,
     /// A small or stormy run whose nodes spare messages as hundreds would.
     Sparing,
     /// Nodes change between two builds during a small, stormy, echoing or splitting run, and then the cluster is finalized.
@@ -231,6 +233,11 @@ impl Mix {
                 let shoppers = vec![Kind::Shopper; base.kinds.len() * pick(rng, &[1, 4, 12])];
                 let kinds = [&base.kinds[..], &shoppers, &[Kind::Webhook, Kind::Operator, Kind::Inquirer]].concat();
                 Mix { kinds, keys: keys(pick(rng, &[6, 12, 40]), 2), publishing: true, ..base }
+            }
+            Shape::Resizing => {
+                let base = Mix::draw(rng, Shape::Selling);
+                let resizing = vec![Kind::Resizing; base.kinds.len() * pick(rng, &[1, 9])];
+                Mix { kinds: [&base.kinds[..], &resizing].concat(), ..base }
             }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },

@@ -173,7 +173,7 @@ impl Run {
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
             self.cues.push(self.world.now + self.world.rng.random_range(0..2 * SECOND), cue);
         }
-        if shape == Shape::Selling || shape == Shape::Publishing && self.world.rng.random() {
+        if self.mix.selling || shape == Shape::Publishing && self.world.rng.random() {
             self.lose_verdicts();
         }
         if shape == Shape::Returning

@@ -50,6 +50,8 @@ pub enum Kind {
     Sale,
     /// Has to do with a [basket that publishes](super::baskets). Only one shape draws it.
     Shopper,
+    /// A sale of standing tickets whose number changes, or its rival. Only one shape draws it.
+    Resizing,
 }
 
 impl Kind {
@@ -159,6 +161,7 @@ impl Planner<'_> {
                 vec![self.read(), self.read()]
             }
             Kind::Archivist => return (options, self.archivist().into()),
+            Kind::Resizing => self.resizing(&mut options),
             Kind::Sale => self.sale(&mut options),
             Kind::Shopper => self.shopper(&mut options),
             Kind::OnCall => {
@@ -345,7 +348,7 @@ impl Planner<'_> {
         self.run(op)
     }
 
-    fn nap(&mut self) -> Action {
+    pub(super) fn nap(&mut self) -> Action {
         Action::Sleep(self.rng.random_range(0..400 * MS) >> self.rng.random_range(0..8))
     }
 

@@ -102,6 +102,37 @@ impl Planner<'_> {
         .concat()
     }
 
+    /// Stocks the show, takes tickets, and changes their number with each detach. After each step somebody looks at what is left.
+    pub(super) fn resizing(&mut self, options: &mut Options) -> Vec<Action> {
+        use Action::*;
+        options.serializable = false;
+        let (left, order) = (pick(self.rng, &self.keys[LEFT]), pick(self.rng, &self.keys[ORDERS]));
+        let (commit, count) = (Run(Op::Commit { wait: WAIT }), Run(Op::Available(left.clone())));
+        let take = |amount| Run(Op::Take { key: left.clone(), amount, wait: WAIT });
+        if self.rng.random_ratio(1, 3) {
+            return vec![count.clone(), self.nap(), count, take(self.rng.random_range(1..9)), self.finish()];
+        }
+        let mut steps = vec![Add(left.clone(), 10), commit.clone(), Begin, count.clone(), lock(&order), take(8)];
+        for _ in 0..self.rng.random_range(1..5) {
+            for _ in 0..self.rng.random_range(0..3) {
+                let more =
+                    if self.rng.random_ratio(3, 4) { take(self.rng.random_range(1..4)) } else { Add(left.clone(), -1) };
+                steps.push(if self.rng.random() { more } else { Add(left.clone(), self.rng.random_range(1..7)) });
+            }
+            steps.extend([
+                Run(Op::Detach { ttl: SECOND, secret: self.rng.random(), wait: WAIT, publish: [].into() }),
+                Begin,
+            ]);
+            if self.rng.random_ratio(1, 4) {
+                steps.extend([take(self.rng.random_range(3..9)), commit.clone(), Begin]);
+            }
+            steps.extend([count.clone(), Resume]);
+        }
+        let last = if self.rng.random() { take(1) } else { Add(left.clone(), self.rng.random_range(0..3)) };
+        steps.extend([last, if self.rng.random_ratio(1, 4) { Run(Op::GiveBack) } else { commit }, Begin, count]);
+        steps
+    }
+
     /// Lists the last rows of earlier shows, and after a while wants a key of this one.
     fn latecomer(&mut self) -> Vec<Action> {
         let (end, limit) = (Some(self.keys[GUARD].clone()), pick(self.rng, &[2, 3, 100]));

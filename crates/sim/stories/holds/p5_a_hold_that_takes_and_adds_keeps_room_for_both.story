@@ -1,4 +1,6 @@
 # Ann's changes come to three more, so Bob may not fill the counter. Nor may Cat have what Ann took.
+# Until the upgrade is finalized, a hold keeps all that it took.
+old builds
 boss: add 5 to seat/left
 boss: commit
 ann: take 2 from seat/left

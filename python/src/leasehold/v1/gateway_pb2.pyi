@@ -476,6 +476,20 @@ class HoldExtended(_message.Message):
     left_ms: int
     def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., left_ms: _Optional[int] = ...) -> None: ...
 
+class GetAvailableRequest(_message.Message):
+    __slots__ = ("key",)
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    def __init__(self, key: _Optional[bytes] = ...) -> None: ...
+
+class Available(_message.Message):
+    __slots__ = ("error", "amount")
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    AMOUNT_FIELD_NUMBER: _ClassVar[int]
+    error: Error
+    amount: int
+    def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., amount: _Optional[int] = ...) -> None: ...
+
 class GetOutcomeRequest(_message.Message):
     __slots__ = ("token", "settle")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
