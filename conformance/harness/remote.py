@@ -200,8 +200,9 @@ class Transaction(Rows):
     def token(self) -> str:
         return str(self.call("token"))
 
-    def detach(self, ttl_ms: int = 600_000) -> str:
-        return str(self.call("detach", ttl_ms=ttl_ms))
+    def detach(self, ttl_ms: int = 600_000, publish: Mapping[str, str] | None = None, **options: object) -> str:
+        rows = {} if publish is None else {"publish": list(publish.items())}
+        return str(self.call("detach", ttl_ms=ttl_ms, **rows, **options))
 
     def commit(self) -> int:
         """Zero if there was nothing to commit."""
@@ -265,6 +266,9 @@ class Client(Rows):
 
     def extend(self, handle: str, ttl_ms: int) -> float:
         return float(self.call("extend", handle=handle, ttl_ms=ttl_ms))
+
+    def find_hold(self, key: str) -> Any:
+        return self.call("find_hold", key=key)
 
     def available(self, key: str) -> int:
         return int(self.call("available", key=key))

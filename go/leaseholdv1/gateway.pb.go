@@ -78,7 +78,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{43, 0}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // At most 16 MiB. The gateway acts on the fields in the order of their numbers.
@@ -1983,7 +1983,13 @@ func (x *Held) GetLimit() uint64 {
 type Detach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For how long, unless the transaction is resumed. At most a day, which is 86,400,000.
-	TtlMs         uint32 `protobuf:"varint,1,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint32 `protobuf:"varint,1,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Rows that everybody sees for as long as the hold has their keys, which it locks. They must have no committed row.
+	// A hold has at most 1,024, of 256 KiB. A resumer gives only new and changed ones, and withdraws one with `Unlock`.
+	//
+	// Others can find such a hold, and buy it. So if a first detach with rows gets no answer, or the error `unknown`, cancel the
+	// stream and do not call `Finish`.
+	Publish       []*Row `protobuf:"bytes,2,rep,name=publish,proto3" json:"publish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2023,6 +2029,13 @@ func (x *Detach) GetTtlMs() uint32 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *Detach) GetPublish() []*Row {
+	if x != nil {
+		return x.Publish
+	}
+	return nil
 }
 
 type Resumed struct {
@@ -2926,7 +2939,7 @@ type Error struct {
 	// already_resumed  another stream has resumed the handle, and may yet commit or give it back: try again later
 	// replaced      the hold has been detached again, and only its latest handle works
 	// committed     the transaction to resume has committed
-	// unknown       the commit may have happened: call `Finish` before doing the work again
+	// unknown       the commit may have happened: call `Finish` before doing the work again. Or see `Detach.publish`
 	// detached      only from `Finish`: the resumer has detached the hold again, and its `next_handle` works
 	//
 	// After a commit fails with any kind but `unknown`, the transaction never commits.
@@ -3240,6 +3253,121 @@ func (x *HoldExtended) GetLeftMs() uint32 {
 	return 0
 }
 
+type FindHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindHoldRequest) Reset() {
+	*x = FindHoldRequest{}
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindHoldRequest) ProtoMessage() {}
+
+func (x *FindHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindHoldRequest.ProtoReflect.Descriptor instead.
+func (*FindHoldRequest) Descriptor() ([]byte, []int) {
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *FindHoldRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type FoundHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// What the hold publishes under the key. Unset if no open hold does.
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// Zero if only a resumer keeps it.
+	LeftMs uint32 `protobuf:"varint,3,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	// It works for as long as the one that the detach gave, but is spelled differently.
+	Handle        string `protobuf:"bytes,4,opt,name=handle,proto3" json:"handle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundHold) Reset() {
+	*x = FoundHold{}
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundHold) ProtoMessage() {}
+
+func (x *FoundHold) ProtoReflect() protoreflect.Message {
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundHold.ProtoReflect.Descriptor instead.
+func (*FoundHold) Descriptor() ([]byte, []int) {
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *FoundHold) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *FoundHold) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *FoundHold) GetLeftMs() uint32 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
+func (x *FoundHold) GetHandle() string {
+	if x != nil {
+		return x.Handle
+	}
+	return ""
+}
+
 type GetAvailableRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3249,7 +3377,7 @@ type GetAvailableRequest struct {
 
 func (x *GetAvailableRequest) Reset() {
 	*x = GetAvailableRequest{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[40]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3389,7 @@ func (x *GetAvailableRequest) String() string {
 func (*GetAvailableRequest) ProtoMessage() {}
 
 func (x *GetAvailableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[40]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3402,7 @@ func (x *GetAvailableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAvailableRequest.ProtoReflect.Descriptor instead.
 func (*GetAvailableRequest) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetAvailableRequest) GetKey() []byte {
@@ -3295,7 +3423,7 @@ type Available struct {
 
 func (x *Available) Reset() {
 	*x = Available{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[41]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3435,7 @@ func (x *Available) String() string {
 func (*Available) ProtoMessage() {}
 
 func (x *Available) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[41]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3448,7 @@ func (x *Available) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Available.ProtoReflect.Descriptor instead.
 func (*Available) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Available) GetError() *Error {
@@ -3348,7 +3476,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[42]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3488,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[42]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3501,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetOutcomeRequest) GetToken() string {
@@ -3403,7 +3531,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[43]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3543,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[43]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3556,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -3492,7 +3620,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[44]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3632,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[44]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3645,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Subscription) GetStart() []byte {
@@ -3671,7 +3799,7 @@ type Commits struct {
 
 func (x *Commits) Reset() {
 	*x = Commits{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[45]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3811,7 @@ func (x *Commits) String() string {
 func (*Commits) ProtoMessage() {}
 
 func (x *Commits) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[45]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3824,7 @@ func (x *Commits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commits.ProtoReflect.Descriptor instead.
 func (*Commits) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Commits) GetCommits() []*Commit {
@@ -3780,7 +3908,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[46]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3920,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[46]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3933,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Commit) GetCommitTs() uint64 {
@@ -3854,7 +3982,7 @@ type AdvanceRequest struct {
 
 func (x *AdvanceRequest) Reset() {
 	*x = AdvanceRequest{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[47]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3994,7 @@ func (x *AdvanceRequest) String() string {
 func (*AdvanceRequest) ProtoMessage() {}
 
 func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[47]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4007,7 @@ func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRequest) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AdvanceRequest) GetSubscription() *Subscription {
@@ -3911,7 +4039,7 @@ type Advanced struct {
 
 func (x *Advanced) Reset() {
 	*x = Advanced{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[48]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +4051,7 @@ func (x *Advanced) String() string {
 func (*Advanced) ProtoMessage() {}
 
 func (x *Advanced) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[48]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4064,7 @@ func (x *Advanced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advanced.ProtoReflect.Descriptor instead.
 func (*Advanced) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Advanced) GetError() *Error {
@@ -3989,7 +4117,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[49]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4129,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[49]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4142,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WatchRequest) GetStart() []byte {
@@ -4149,7 +4277,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[50]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4289,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[50]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4302,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AcknowledgeRequest) GetWatch() *WatchRequest {
@@ -4210,7 +4338,7 @@ type Acknowledged struct {
 
 func (x *Acknowledged) Reset() {
 	*x = Acknowledged{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[51]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4350,7 @@ func (x *Acknowledged) String() string {
 func (*Acknowledged) ProtoMessage() {}
 
 func (x *Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[51]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4363,7 @@ func (x *Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledged.ProtoReflect.Descriptor instead.
 func (*Acknowledged) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{51}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Acknowledged) GetError() *Error {
@@ -4278,7 +4406,7 @@ type Stall struct {
 
 func (x *Stall) Reset() {
 	*x = Stall{}
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[52]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4418,7 @@ func (x *Stall) String() string {
 func (*Stall) ProtoMessage() {}
 
 func (x *Stall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasehold_v1_gateway_proto_msgTypes[52]
+	mi := &file_leasehold_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4431,7 @@ func (x *Stall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stall.ProtoReflect.Descriptor instead.
 func (*Stall) Descriptor() ([]byte, []int) {
-	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_leasehold_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Stall) GetWaitedMs() uint64 {
@@ -4478,9 +4606,10 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x19\n" +
 	"\x05limit\x18\x03 \x01(\x04H\x01R\x05limit\x88\x01\x01B\x06\n" +
 	"\x04_endB\b\n" +
-	"\x06_limit\"\x1f\n" +
+	"\x06_limit\"L\n" +
 	"\x06Detach\x12\x15\n" +
-	"\x06ttl_ms\x18\x01 \x01(\rR\x05ttlMs\"Y\n" +
+	"\x06ttl_ms\x18\x01 \x01(\rR\x05ttlMs\x12+\n" +
+	"\apublish\x18\x02 \x03(\v2\x11.leasehold.v1.RowR\apublish\"Y\n" +
 	"\aResumed\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\rR\aleaseMs\x12\x1f\n" +
 	"\vnext_handle\x18\x02 \x01(\tR\n" +
@@ -4565,7 +4694,15 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\"R\n" +
 	"\fHoldExtended\x12)\n" +
 	"\x05error\x18\x01 \x01(\v2\x13.leasehold.v1.ErrorR\x05error\x12\x17\n" +
-	"\aleft_ms\x18\x02 \x01(\rR\x06leftMs\"'\n" +
+	"\aleft_ms\x18\x02 \x01(\rR\x06leftMs\"#\n" +
+	"\x0fFindHoldRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"\x8c\x01\n" +
+	"\tFoundHold\x12)\n" +
+	"\x05error\x18\x01 \x01(\v2\x13.leasehold.v1.ErrorR\x05error\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x17\n" +
+	"\aleft_ms\x18\x03 \x01(\rR\x06leftMs\x12\x16\n" +
+	"\x06handle\x18\x04 \x01(\tR\x06handleB\b\n" +
+	"\x06_value\"'\n" +
 	"\x13GetAvailableRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"R\n" +
 	"\tAvailable\x12)\n" +
@@ -4662,14 +4799,15 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x05Stall\x12\x1b\n" +
 	"\twaited_ms\x18\x01 \x01(\x04R\bwaitedMs\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1b\n" +
-	"\tsilent_ms\x18\x03 \x01(\x04R\bsilentMs2\x8e\a\n" +
+	"\tsilent_ms\x18\x03 \x01(\x04R\bsilentMs2\xd2\a\n" +
 	"\aGateway\x12=\n" +
 	"\bTransact\x12\x15.leasehold.v1.Request\x1a\x16.leasehold.v1.Response(\x010\x01\x12A\n" +
 	"\tMultiplex\x12\x17.leasehold.v1.Fragments\x1a\x17.leasehold.v1.Responses(\x010\x01\x12A\n" +
 	"\tKeepAlive\x12\x17.leasehold.v1.GroupEcho\x1a\x17.leasehold.v1.GroupPing(\x010\x01\x12=\n" +
 	"\x06Finish\x12\x1b.leasehold.v1.FinishRequest\x1a\x16.leasehold.v1.Response\x12I\n" +
 	"\n" +
-	"ExtendHold\x12\x1f.leasehold.v1.ExtendHoldRequest\x1a\x1a.leasehold.v1.HoldExtended\x12J\n" +
+	"ExtendHold\x12\x1f.leasehold.v1.ExtendHoldRequest\x1a\x1a.leasehold.v1.HoldExtended\x12B\n" +
+	"\bFindHold\x12\x1d.leasehold.v1.FindHoldRequest\x1a\x17.leasehold.v1.FoundHold\x12J\n" +
 	"\fGetAvailable\x12!.leasehold.v1.GetAvailableRequest\x1a\x17.leasehold.v1.Available\x12D\n" +
 	"\n" +
 	"GetOutcome\x12\x1f.leasehold.v1.GetOutcomeRequest\x1a\x15.leasehold.v1.Outcome\x12B\n" +
@@ -4694,7 +4832,7 @@ func file_leasehold_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_leasehold_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_leasehold_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_leasehold_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_leasehold_v1_gateway_proto_goTypes = []any{
 	(Outcome_State)(0),          // 0: leasehold.v1.Outcome.State
 	(*Request)(nil),             // 1: leasehold.v1.Request
@@ -4737,21 +4875,23 @@ var file_leasehold_v1_gateway_proto_goTypes = []any{
 	(*Holder)(nil),              // 38: leasehold.v1.Holder
 	(*ExtendHoldRequest)(nil),   // 39: leasehold.v1.ExtendHoldRequest
 	(*HoldExtended)(nil),        // 40: leasehold.v1.HoldExtended
-	(*GetAvailableRequest)(nil), // 41: leasehold.v1.GetAvailableRequest
-	(*Available)(nil),           // 42: leasehold.v1.Available
-	(*GetOutcomeRequest)(nil),   // 43: leasehold.v1.GetOutcomeRequest
-	(*Outcome)(nil),             // 44: leasehold.v1.Outcome
-	(*Subscription)(nil),        // 45: leasehold.v1.Subscription
-	(*Commits)(nil),             // 46: leasehold.v1.Commits
-	(*Commit)(nil),              // 47: leasehold.v1.Commit
-	(*AdvanceRequest)(nil),      // 48: leasehold.v1.AdvanceRequest
-	(*Advanced)(nil),            // 49: leasehold.v1.Advanced
-	(*WatchRequest)(nil),        // 50: leasehold.v1.WatchRequest
-	(*AcknowledgeRequest)(nil),  // 51: leasehold.v1.AcknowledgeRequest
-	(*Acknowledged)(nil),        // 52: leasehold.v1.Acknowledged
-	(*Stall)(nil),               // 53: leasehold.v1.Stall
-	nil,                         // 54: leasehold.v1.Fragments.PongsEntry
-	nil,                         // 55: leasehold.v1.GroupPing.LeasesEntry
+	(*FindHoldRequest)(nil),     // 41: leasehold.v1.FindHoldRequest
+	(*FoundHold)(nil),           // 42: leasehold.v1.FoundHold
+	(*GetAvailableRequest)(nil), // 43: leasehold.v1.GetAvailableRequest
+	(*Available)(nil),           // 44: leasehold.v1.Available
+	(*GetOutcomeRequest)(nil),   // 45: leasehold.v1.GetOutcomeRequest
+	(*Outcome)(nil),             // 46: leasehold.v1.Outcome
+	(*Subscription)(nil),        // 47: leasehold.v1.Subscription
+	(*Commits)(nil),             // 48: leasehold.v1.Commits
+	(*Commit)(nil),              // 49: leasehold.v1.Commit
+	(*AdvanceRequest)(nil),      // 50: leasehold.v1.AdvanceRequest
+	(*Advanced)(nil),            // 51: leasehold.v1.Advanced
+	(*WatchRequest)(nil),        // 52: leasehold.v1.WatchRequest
+	(*AcknowledgeRequest)(nil),  // 53: leasehold.v1.AcknowledgeRequest
+	(*Acknowledged)(nil),        // 54: leasehold.v1.Acknowledged
+	(*Stall)(nil),               // 55: leasehold.v1.Stall
+	nil,                         // 56: leasehold.v1.Fragments.PongsEntry
+	nil,                         // 57: leasehold.v1.GroupPing.LeasesEntry
 }
 var file_leasehold_v1_gateway_proto_depIdxs = []int32{
 	14, // 0: leasehold.v1.Request.options:type_name -> leasehold.v1.Options
@@ -4772,7 +4912,7 @@ var file_leasehold_v1_gateway_proto_depIdxs = []int32{
 	7,  // 15: leasehold.v1.Request.snapshot:type_name -> leasehold.v1.Snapshot
 	8,  // 16: leasehold.v1.Request.keep:type_name -> leasehold.v1.Keep
 	4,  // 17: leasehold.v1.Fragments.fragments:type_name -> leasehold.v1.Fragment
-	54, // 18: leasehold.v1.Fragments.pongs:type_name -> leasehold.v1.Fragments.PongsEntry
+	56, // 18: leasehold.v1.Fragments.pongs:type_name -> leasehold.v1.Fragments.PongsEntry
 	29, // 19: leasehold.v1.Responses.responses:type_name -> leasehold.v1.Response
 	10, // 20: leasehold.v1.NamedSnapshots.snapshots:type_name -> leasehold.v1.NamedSnapshot
 	2,  // 21: leasehold.v1.FinishRequest.commit:type_name -> leasehold.v1.Empty
@@ -4781,69 +4921,73 @@ var file_leasehold_v1_gateway_proto_depIdxs = []int32{
 	2,  // 24: leasehold.v1.FinishRequest.detach:type_name -> leasehold.v1.Empty
 	25, // 25: leasehold.v1.FinishRequest.resumed:type_name -> leasehold.v1.Resumed
 	15, // 26: leasehold.v1.Options.member:type_name -> leasehold.v1.Member
-	55, // 27: leasehold.v1.GroupPing.leases:type_name -> leasehold.v1.GroupPing.LeasesEntry
+	57, // 27: leasehold.v1.GroupPing.leases:type_name -> leasehold.v1.GroupPing.LeasesEntry
 	19, // 28: leasehold.v1.Write.scan:type_name -> leasehold.v1.ScanMark
 	22, // 29: leasehold.v1.ScanMark.open:type_name -> leasehold.v1.Scan
-	28, // 30: leasehold.v1.Lock.keys:type_name -> leasehold.v1.LockKey
-	2,  // 31: leasehold.v1.LockKey.absent:type_name -> leasehold.v1.Empty
-	32, // 32: leasehold.v1.Response.ping:type_name -> leasehold.v1.Ping
-	33, // 33: leasehold.v1.Response.rows:type_name -> leasehold.v1.Rows
-	2,  // 34: leasehold.v1.Response.done:type_name -> leasehold.v1.Empty
-	35, // 35: leasehold.v1.Response.committed:type_name -> leasehold.v1.Committed
-	36, // 36: leasehold.v1.Response.error:type_name -> leasehold.v1.Error
-	36, // 37: leasehold.v1.Response.ended:type_name -> leasehold.v1.Error
-	25, // 38: leasehold.v1.Response.resumed:type_name -> leasehold.v1.Resumed
-	31, // 39: leasehold.v1.Response.lease:type_name -> leasehold.v1.Lease
-	30, // 40: leasehold.v1.Response.waited:type_name -> leasehold.v1.Waited
-	38, // 41: leasehold.v1.Waited.holder:type_name -> leasehold.v1.Holder
-	34, // 42: leasehold.v1.Rows.rows:type_name -> leasehold.v1.Row
-	38, // 43: leasehold.v1.Error.holder:type_name -> leasehold.v1.Holder
-	37, // 44: leasehold.v1.Error.retry:type_name -> leasehold.v1.Retry
-	36, // 45: leasehold.v1.HoldExtended.error:type_name -> leasehold.v1.Error
-	36, // 46: leasehold.v1.Available.error:type_name -> leasehold.v1.Error
-	0,  // 47: leasehold.v1.Outcome.state:type_name -> leasehold.v1.Outcome.State
-	36, // 48: leasehold.v1.Outcome.cause:type_name -> leasehold.v1.Error
-	47, // 49: leasehold.v1.Commits.commits:type_name -> leasehold.v1.Commit
-	36, // 50: leasehold.v1.Commits.ended:type_name -> leasehold.v1.Error
-	36, // 51: leasehold.v1.Commits.stalled:type_name -> leasehold.v1.Error
-	53, // 52: leasehold.v1.Commits.stall:type_name -> leasehold.v1.Stall
-	34, // 53: leasehold.v1.Commit.writes:type_name -> leasehold.v1.Row
-	45, // 54: leasehold.v1.AdvanceRequest.subscription:type_name -> leasehold.v1.Subscription
-	36, // 55: leasehold.v1.Advanced.error:type_name -> leasehold.v1.Error
-	50, // 56: leasehold.v1.AcknowledgeRequest.watch:type_name -> leasehold.v1.WatchRequest
-	36, // 57: leasehold.v1.Acknowledged.error:type_name -> leasehold.v1.Error
-	31, // 58: leasehold.v1.GroupPing.LeasesEntry.value:type_name -> leasehold.v1.Lease
-	1,  // 59: leasehold.v1.Gateway.Transact:input_type -> leasehold.v1.Request
-	3,  // 60: leasehold.v1.Gateway.Multiplex:input_type -> leasehold.v1.Fragments
-	16, // 61: leasehold.v1.Gateway.KeepAlive:input_type -> leasehold.v1.GroupEcho
-	13, // 62: leasehold.v1.Gateway.Finish:input_type -> leasehold.v1.FinishRequest
-	39, // 63: leasehold.v1.Gateway.ExtendHold:input_type -> leasehold.v1.ExtendHoldRequest
-	41, // 64: leasehold.v1.Gateway.GetAvailable:input_type -> leasehold.v1.GetAvailableRequest
-	43, // 65: leasehold.v1.Gateway.GetOutcome:input_type -> leasehold.v1.GetOutcomeRequest
-	2,  // 66: leasehold.v1.Gateway.ListSnapshots:input_type -> leasehold.v1.Empty
-	11, // 67: leasehold.v1.Gateway.DropSnapshot:input_type -> leasehold.v1.DropSnapshotRequest
-	45, // 68: leasehold.v1.Gateway.Subscribe:input_type -> leasehold.v1.Subscription
-	48, // 69: leasehold.v1.Gateway.Advance:input_type -> leasehold.v1.AdvanceRequest
-	50, // 70: leasehold.v1.Gateway.Watch:input_type -> leasehold.v1.WatchRequest
-	51, // 71: leasehold.v1.Gateway.Acknowledge:input_type -> leasehold.v1.AcknowledgeRequest
-	29, // 72: leasehold.v1.Gateway.Transact:output_type -> leasehold.v1.Response
-	5,  // 73: leasehold.v1.Gateway.Multiplex:output_type -> leasehold.v1.Responses
-	17, // 74: leasehold.v1.Gateway.KeepAlive:output_type -> leasehold.v1.GroupPing
-	29, // 75: leasehold.v1.Gateway.Finish:output_type -> leasehold.v1.Response
-	40, // 76: leasehold.v1.Gateway.ExtendHold:output_type -> leasehold.v1.HoldExtended
-	42, // 77: leasehold.v1.Gateway.GetAvailable:output_type -> leasehold.v1.Available
-	44, // 78: leasehold.v1.Gateway.GetOutcome:output_type -> leasehold.v1.Outcome
-	9,  // 79: leasehold.v1.Gateway.ListSnapshots:output_type -> leasehold.v1.NamedSnapshots
-	12, // 80: leasehold.v1.Gateway.DropSnapshot:output_type -> leasehold.v1.SnapshotDropped
-	46, // 81: leasehold.v1.Gateway.Subscribe:output_type -> leasehold.v1.Commits
-	49, // 82: leasehold.v1.Gateway.Advance:output_type -> leasehold.v1.Advanced
-	46, // 83: leasehold.v1.Gateway.Watch:output_type -> leasehold.v1.Commits
-	52, // 84: leasehold.v1.Gateway.Acknowledge:output_type -> leasehold.v1.Acknowledged
-	72, // [72:85] is the sub-list for method output_type
-	59, // [59:72] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	34, // 30: leasehold.v1.Detach.publish:type_name -> leasehold.v1.Row
+	28, // 31: leasehold.v1.Lock.keys:type_name -> leasehold.v1.LockKey
+	2,  // 32: leasehold.v1.LockKey.absent:type_name -> leasehold.v1.Empty
+	32, // 33: leasehold.v1.Response.ping:type_name -> leasehold.v1.Ping
+	33, // 34: leasehold.v1.Response.rows:type_name -> leasehold.v1.Rows
+	2,  // 35: leasehold.v1.Response.done:type_name -> leasehold.v1.Empty
+	35, // 36: leasehold.v1.Response.committed:type_name -> leasehold.v1.Committed
+	36, // 37: leasehold.v1.Response.error:type_name -> leasehold.v1.Error
+	36, // 38: leasehold.v1.Response.ended:type_name -> leasehold.v1.Error
+	25, // 39: leasehold.v1.Response.resumed:type_name -> leasehold.v1.Resumed
+	31, // 40: leasehold.v1.Response.lease:type_name -> leasehold.v1.Lease
+	30, // 41: leasehold.v1.Response.waited:type_name -> leasehold.v1.Waited
+	38, // 42: leasehold.v1.Waited.holder:type_name -> leasehold.v1.Holder
+	34, // 43: leasehold.v1.Rows.rows:type_name -> leasehold.v1.Row
+	38, // 44: leasehold.v1.Error.holder:type_name -> leasehold.v1.Holder
+	37, // 45: leasehold.v1.Error.retry:type_name -> leasehold.v1.Retry
+	36, // 46: leasehold.v1.HoldExtended.error:type_name -> leasehold.v1.Error
+	36, // 47: leasehold.v1.FoundHold.error:type_name -> leasehold.v1.Error
+	36, // 48: leasehold.v1.Available.error:type_name -> leasehold.v1.Error
+	0,  // 49: leasehold.v1.Outcome.state:type_name -> leasehold.v1.Outcome.State
+	36, // 50: leasehold.v1.Outcome.cause:type_name -> leasehold.v1.Error
+	49, // 51: leasehold.v1.Commits.commits:type_name -> leasehold.v1.Commit
+	36, // 52: leasehold.v1.Commits.ended:type_name -> leasehold.v1.Error
+	36, // 53: leasehold.v1.Commits.stalled:type_name -> leasehold.v1.Error
+	55, // 54: leasehold.v1.Commits.stall:type_name -> leasehold.v1.Stall
+	34, // 55: leasehold.v1.Commit.writes:type_name -> leasehold.v1.Row
+	47, // 56: leasehold.v1.AdvanceRequest.subscription:type_name -> leasehold.v1.Subscription
+	36, // 57: leasehold.v1.Advanced.error:type_name -> leasehold.v1.Error
+	52, // 58: leasehold.v1.AcknowledgeRequest.watch:type_name -> leasehold.v1.WatchRequest
+	36, // 59: leasehold.v1.Acknowledged.error:type_name -> leasehold.v1.Error
+	31, // 60: leasehold.v1.GroupPing.LeasesEntry.value:type_name -> leasehold.v1.Lease
+	1,  // 61: leasehold.v1.Gateway.Transact:input_type -> leasehold.v1.Request
+	3,  // 62: leasehold.v1.Gateway.Multiplex:input_type -> leasehold.v1.Fragments
+	16, // 63: leasehold.v1.Gateway.KeepAlive:input_type -> leasehold.v1.GroupEcho
+	13, // 64: leasehold.v1.Gateway.Finish:input_type -> leasehold.v1.FinishRequest
+	39, // 65: leasehold.v1.Gateway.ExtendHold:input_type -> leasehold.v1.ExtendHoldRequest
+	41, // 66: leasehold.v1.Gateway.FindHold:input_type -> leasehold.v1.FindHoldRequest
+	43, // 67: leasehold.v1.Gateway.GetAvailable:input_type -> leasehold.v1.GetAvailableRequest
+	45, // 68: leasehold.v1.Gateway.GetOutcome:input_type -> leasehold.v1.GetOutcomeRequest
+	2,  // 69: leasehold.v1.Gateway.ListSnapshots:input_type -> leasehold.v1.Empty
+	11, // 70: leasehold.v1.Gateway.DropSnapshot:input_type -> leasehold.v1.DropSnapshotRequest
+	47, // 71: leasehold.v1.Gateway.Subscribe:input_type -> leasehold.v1.Subscription
+	50, // 72: leasehold.v1.Gateway.Advance:input_type -> leasehold.v1.AdvanceRequest
+	52, // 73: leasehold.v1.Gateway.Watch:input_type -> leasehold.v1.WatchRequest
+	53, // 74: leasehold.v1.Gateway.Acknowledge:input_type -> leasehold.v1.AcknowledgeRequest
+	29, // 75: leasehold.v1.Gateway.Transact:output_type -> leasehold.v1.Response
+	5,  // 76: leasehold.v1.Gateway.Multiplex:output_type -> leasehold.v1.Responses
+	17, // 77: leasehold.v1.Gateway.KeepAlive:output_type -> leasehold.v1.GroupPing
+	29, // 78: leasehold.v1.Gateway.Finish:output_type -> leasehold.v1.Response
+	40, // 79: leasehold.v1.Gateway.ExtendHold:output_type -> leasehold.v1.HoldExtended
+	42, // 80: leasehold.v1.Gateway.FindHold:output_type -> leasehold.v1.FoundHold
+	44, // 81: leasehold.v1.Gateway.GetAvailable:output_type -> leasehold.v1.Available
+	46, // 82: leasehold.v1.Gateway.GetOutcome:output_type -> leasehold.v1.Outcome
+	9,  // 83: leasehold.v1.Gateway.ListSnapshots:output_type -> leasehold.v1.NamedSnapshots
+	12, // 84: leasehold.v1.Gateway.DropSnapshot:output_type -> leasehold.v1.SnapshotDropped
+	48, // 85: leasehold.v1.Gateway.Subscribe:output_type -> leasehold.v1.Commits
+	51, // 86: leasehold.v1.Gateway.Advance:output_type -> leasehold.v1.Advanced
+	48, // 87: leasehold.v1.Gateway.Watch:output_type -> leasehold.v1.Commits
+	54, // 88: leasehold.v1.Gateway.Acknowledge:output_type -> leasehold.v1.Acknowledged
+	75, // [75:89] is the sub-list for method output_type
+	61, // [61:75] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_leasehold_v1_gateway_proto_init() }
@@ -4908,22 +5052,23 @@ func file_leasehold_v1_gateway_proto_init() {
 	file_leasehold_v1_gateway_proto_msgTypes[32].OneofWrappers = []any{}
 	file_leasehold_v1_gateway_proto_msgTypes[33].OneofWrappers = []any{}
 	file_leasehold_v1_gateway_proto_msgTypes[37].OneofWrappers = []any{}
-	file_leasehold_v1_gateway_proto_msgTypes[44].OneofWrappers = []any{
+	file_leasehold_v1_gateway_proto_msgTypes[41].OneofWrappers = []any{}
+	file_leasehold_v1_gateway_proto_msgTypes[46].OneofWrappers = []any{
 		(*Subscription_Cursor)(nil),
 		(*Subscription_After)(nil),
 	}
-	file_leasehold_v1_gateway_proto_msgTypes[49].OneofWrappers = []any{
+	file_leasehold_v1_gateway_proto_msgTypes[51].OneofWrappers = []any{
 		(*WatchRequest_Cursor)(nil),
 		(*WatchRequest_After)(nil),
 	}
-	file_leasehold_v1_gateway_proto_msgTypes[50].OneofWrappers = []any{}
+	file_leasehold_v1_gateway_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasehold_v1_gateway_proto_rawDesc), len(file_leasehold_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

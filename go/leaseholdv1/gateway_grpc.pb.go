@@ -26,6 +26,7 @@ const (
 	Gateway_KeepAlive_FullMethodName     = "/leasehold.v1.Gateway/KeepAlive"
 	Gateway_Finish_FullMethodName        = "/leasehold.v1.Gateway/Finish"
 	Gateway_ExtendHold_FullMethodName    = "/leasehold.v1.Gateway/ExtendHold"
+	Gateway_FindHold_FullMethodName      = "/leasehold.v1.Gateway/FindHold"
 	Gateway_GetAvailable_FullMethodName  = "/leasehold.v1.Gateway/GetAvailable"
 	Gateway_GetOutcome_FullMethodName    = "/leasehold.v1.Gateway/GetOutcome"
 	Gateway_ListSnapshots_FullMethodName = "/leasehold.v1.Gateway/ListSnapshots"
@@ -41,7 +42,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type GatewayClient interface {
 	// One transaction. Send a call, read its answer, and go on until `commit` or `rollback`.
-	// A stream that ends in any other way rolls the transaction back, unless its commit got there first.
+	// A stream that ends in any other way rolls the transaction back, unless its commit, or a detach that publishes, got there first.
 	// If it has resumed a hold, it gives that back instead.
 	//
 	// Keep reading between calls too, and answer each `Ping`: that is what renews the lease.
@@ -64,6 +65,8 @@ type GatewayClient interface {
 	Finish(ctx context.Context, in *FinishRequest, opts ...grpc.CallOption) (*Response, error)
 	// Gives a detached transaction more time, under the same handle. Any gateway will do, any number of times.
 	ExtendHold(ctx context.Context, in *ExtendHoldRequest, opts ...grpc.CallOption) (*HoldExtended, error)
+	// The open hold that publishes a key. Any gateway will do, any number of times.
+	FindHold(ctx context.Context, in *FindHoldRequest, opts ...grpc.CallOption) (*FoundHold, error)
 	// What a new transaction could take from a counter now. Any gateway will do, any number of times.
 	GetAvailable(ctx context.Context, in *GetAvailableRequest, opts ...grpc.CallOption) (*Available, error)
 	// What became of a transaction. Any gateway of the cluster can say.
@@ -145,6 +148,16 @@ func (c *gatewayClient) ExtendHold(ctx context.Context, in *ExtendHoldRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HoldExtended)
 	err := c.cc.Invoke(ctx, Gateway_ExtendHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *gatewayClient) FindHold(ctx context.Context, in *FindHoldRequest, opts ...grpc.CallOption) (*FoundHold, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundHold)
+	err := c.cc.Invoke(ctx, Gateway_FindHold_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -254,7 +267,7 @@ func (c *gatewayClient) Acknowledge(ctx context.Context, in *AcknowledgeRequest,
 // for forward compatibility.
 type GatewayServer interface {
 	// One transaction. Send a call, read its answer, and go on until `commit` or `rollback`.
-	// A stream that ends in any other way rolls the transaction back, unless its commit got there first.
+	// A stream that ends in any other way rolls the transaction back, unless its commit, or a detach that publishes, got there first.
 	// If it has resumed a hold, it gives that back instead.
 	//
 	// Keep reading between calls too, and answer each `Ping`: that is what renews the lease.
@@ -277,6 +290,8 @@ type GatewayServer interface {
 	Finish(context.Context, *FinishRequest) (*Response, error)
 	// Gives a detached transaction more time, under the same handle. Any gateway will do, any number of times.
 	ExtendHold(context.Context, *ExtendHoldRequest) (*HoldExtended, error)
+	// The open hold that publishes a key. Any gateway will do, any number of times.
+	FindHold(context.Context, *FindHoldRequest) (*FoundHold, error)
 	// What a new transaction could take from a counter now. Any gateway will do, any number of times.
 	GetAvailable(context.Context, *GetAvailableRequest) (*Available, error)
 	// What became of a transaction. Any gateway of the cluster can say.
@@ -319,6 +334,9 @@ func (UnimplementedGatewayServer) Finish(context.Context, *FinishRequest) (*Resp
 }
 func (UnimplementedGatewayServer) ExtendHold(context.Context, *ExtendHoldRequest) (*HoldExtended, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExtendHold not implemented")
+}
+func (UnimplementedGatewayServer) FindHold(context.Context, *FindHoldRequest) (*FoundHold, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindHold not implemented")
 }
 func (UnimplementedGatewayServer) GetAvailable(context.Context, *GetAvailableRequest) (*Available, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAvailable not implemented")
@@ -418,6 +436,24 @@ func _Gateway_ExtendHold_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(GatewayServer).ExtendHold(ctx, req.(*ExtendHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Gateway_FindHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayServer).FindHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateway_FindHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayServer).FindHold(ctx, req.(*FindHoldRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -566,6 +602,10 @@ var Gateway_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExtendHold",
 			Handler:    _Gateway_ExtendHold_Handler,
+		},
+		{
+			MethodName: "FindHold",
+			Handler:    _Gateway_FindHold_Handler,
 		},
 		{
 			MethodName: "GetAvailable",

@@ -48,6 +48,8 @@ def to_json(value: Any) -> object:
         return dataclasses.asdict(value) | {"commit_ts": str(value.commit_ts)}
     if isinstance(value, leasehold.NamedSnapshot):
         return {"name": value.name, "timestamp": str(value.timestamp), "left_ms": 1000 * value.left, "lost": value.lost}
+    if isinstance(value, leasehold.FoundHold):
+        return dataclasses.asdict(value) | {"left_ms": 1000 * value.left}
     if isinstance(value, leasehold.Waited):
         return dataclasses.asdict(value) | {"ms": round(1000 * value.seconds)}
     objects[name := next(names)] = value
@@ -68,6 +70,8 @@ def from_json(name: str, value: Any) -> Any:
         case "expected":
             special = {True: leasehold.ANY, False: leasehold.ABSENT}
             return {key.encode("latin-1"): special.get(one) or one.encode("latin-1") for key, one in value}
+        case "publish":
+            return dict(from_json("keys", row) for row in value)
         case "groups":
             return [from_json("expected", group) for group in value]
         case "amount":
@@ -171,6 +175,6 @@ def answer(request: dict[str, Any]) -> None:
 
 threading.Thread(target=loop.run_forever, daemon=True).start()
 optional = ["multiplex", "keep_alive", *["event_loop"] * IS_ASYNC]
-say(features=["available", "stall", "reuse", *["cancel"] * IS_ASYNC, *optional])
+say(features=["available", "publish", "stall", "reuse", *["cancel"] * IS_ASYNC, *optional])
 for line in sys.stdin:
     threading.Thread(target=answer, args=[json.loads(line)], daemon=True).start()

@@ -23,6 +23,15 @@ import {
 import type { Data, PutOptions, ScanOptions } from "./values.js";
 import { Watch, type WatchOptions } from "./watch.js";
 
+/** An open hold, and what it publishes under a key. */
+export interface FoundHold {
+  value: Buffer;
+  /** Zero if only a resumer keeps it. */
+  leftMs: number;
+  /** It works for as long as the one that the detach gave, but is spelled differently. */
+  handle: string;
+}
+
 export interface CallOptions {
   signal?: AbortSignal;
 }
@@ -153,6 +162,14 @@ export class Client {
     checkOptions(options, ["signal"]);
     const request = { handle: text("a handle", handle), ttlMs: milliseconds("ttlMs", ttlMs) };
     return (await this.#gateways.ask(pb.GatewayService.extendHold, request, { ...options, check })).leftMs;
+  }
+
+  /** The open hold that publishes the key. After its end, or once it has withdrawn the row, `null`. */
+  async findHold(key: Data, options: CallOptions = {}): Promise<FoundHold | null> {
+    checkOptions(options, ["signal"]);
+    const request = { key: keyOf(key) };
+    const found = await this.#gateways.ask(pb.GatewayService.findHold, request, { ...options, check });
+    return found.value ? { value: found.value, leftMs: found.leftMs, handle: found.handle } : null;
   }
 
   /** What a new transaction could `take` from a counter now: its value, less all that is reserved. */

@@ -27,6 +27,11 @@ export interface WaitOptions {
   waitMs?: number;
 }
 
+export interface DetachOptions {
+  /** Rows that everybody sees for as long as the hold has their keys, which must have no committed row. */
+  publish?: Readonly<Record<string, Data>> | ReadonlyMap<Data, Data>;
+}
+
 /** A call's wait in line. */
 export interface Waited {
   ms: number;
@@ -36,8 +41,11 @@ export interface Waited {
   holderName: string | undefined;
 }
 
-/** A transaction is `open` until it is committed or given up, even if it has failed. */
-type State = "open" | "inDoubt" | "committed" | "detached" | "rolledBack";
+/**
+ * A transaction is `open` until it is committed or given up, even if it has failed.
+ * It `mayBeFound` once a first detach that publishes has been sent. Somebody may buy that hold, so nothing here ends it.
+ */
+type State = "open" | "inDoubt" | "mayBeFound" | "committed" | "detached" | "rolledBack";
 
 /** Reads see the committed state at one timestamp, and the transaction's own writes. It takes one call at a time. */
 export class Transaction {
@@ -175,11 +183,16 @@ export class Transaction {
   /**
    * Keeps the locks and the writes for `ttlMs`, with no process to renew them, and gives the handle to resume.
    * It first locks the rows that are written, and fails as a commit would. What it accepts can commit.
+   *
+   * Others can find a hold that publishes, so such a first detach is not rolled back if it gets no answer. It fails
+   * with `CommitUnknown`.
    */
-  async detach(ttlMs: number): Promise<string> {
-    const detach = { ttlMs: values.milliseconds("ttlMs", ttlMs) };
+  async detach(ttlMs: number, options: DetachOptions = {}): Promise<string> {
+    values.checkOptions(options, ["publish"]);
+    const detach = { ttlMs: values.milliseconds("ttlMs", ttlMs), publish: values.publishedOf(options.publish) };
     return this.#alone(async () => {
       if (!this.#link.token) await this.#call({ token: {} });
+      if (detach.publish.length > 0 && !this.#link.resumed) return this.#publish(detach);
       const recover = async (): Promise<Answer | undefined> => {
         const late = await this.#link.finish("detach").catch(() => undefined);
         return late?.handle === undefined ? undefined : late;
@@ -241,7 +254,7 @@ export class Transaction {
     gateways.users.add(user);
     try {
       const result = await work();
-      if (this.#state === "inDoubt" || !(this.#state === "detached" || this.#isGivenUp)) await this.commit();
+      if (this.#isUnknown || !(this.#state === "detached" || this.#isGivenUp)) await this.commit();
       return result;
     } catch (error) {
       await this.#giveBack();
@@ -259,7 +272,31 @@ export class Transaction {
 
   /** @internal */
   get mayRunAgain(): boolean {
-    return this.#commitTs === null && this.#state !== "inDoubt" && this.#state !== "detached";
+    return this.#commitTs === null && !this.#isUnknown && this.#state !== "detached";
+  }
+
+  get #isUnknown(): boolean {
+    return this.#state === "inDoubt" || this.#state === "mayBeFound";
+  }
+
+  /** A first detach with rows. */
+  async #publish(detach: pb.Detach): Promise<string> {
+    this.#checkOpen();
+    this.#state = "mayBeFound";
+    const answer = await this.#exchange({ detach }).catch((cause: unknown): undefined => {
+      if (cause instanceof Error) this.#doubt = cause.message;
+    });
+    if (!answer || answer.error?.kind === "unknown") {
+      this.#close("mayBeFound");
+      throw new CommitUnknown(this.#link.token, this.#doubt);
+    }
+    if (answer.handle !== undefined || answer.error?.kind === "committed") {
+      this.#close("detached");
+    } else {
+      this.#state = "open";
+      if (this.#isGivenUp) await this.#giveBack();
+    }
+    return this.#check(answer).handle ?? "";
   }
 
   async #commit(): Promise<void> {
@@ -404,7 +441,7 @@ export class Transaction {
     try {
       return await this.#link.exchange([...messages, last]);
     } catch (error) {
-      if (this.#state === "inDoubt") throw error;
+      if (this.#isUnknown) throw error;
       this.#fail(error);
       // The application may have ended it meanwhile, or aborted it. A resumer would take this error for its hold's end.
       if (this.#state === "rolledBack" && !this.#link.resumed) {
@@ -434,6 +471,7 @@ export class Transaction {
         if (this.#failure) throw this.#failure.error;
         return;
       case "inDoubt":
+      case "mayBeFound":
         throw new CommitUnknown(this.#link.token, this.#doubt);
       case "detached":
         throw new Detached("the transaction has been detached, and only its handle can resume it");
@@ -444,7 +482,7 @@ export class Transaction {
 
   /** Breaks the stream. A commit or a detach that is under way then asks what became of it. */
   #fail(error: unknown): void {
-    if (this.#state !== "open" && this.#state !== "inDoubt") return;
+    if (this.#state !== "open" && !this.#isUnknown) return;
     this.#failure ??= { error };
     this.#link.close();
   }

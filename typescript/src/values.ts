@@ -42,6 +42,7 @@ export interface PutOptions {
 // The gateway ends a transaction that writes more, so such a write must not get there.
 const MAX_KEY_BYTES = 4 << 10;
 const MAX_VALUE_BYTES = 1 << 20;
+const MAX_PUBLISHED_BYTES = 256 << 10;
 const MAX_UINT32 = 2 ** 32 - 1;
 
 /** @internal */
@@ -133,15 +134,23 @@ export function keysOf(given: unknown): Buffer[] {
   return isList(given) ? Array.from(given, keyOf) : refuse("the keys", "an array or a Set", given);
 }
 
+function pairsOf(what: string, given: unknown): Iterable<[unknown, unknown]> {
+  if (given instanceof Map) return given as Map<unknown, unknown>;
+  if (isPlainObject(given) && !(Symbol.iterator in given)) return Object.entries(given);
+  return refuse(what, "an object or a Map from keys to values", given);
+}
+
+/** @internal */
+export function publishedOf(given: unknown = {}): pb.Row[] {
+  const rows = Array.from(pairsOf("publish", given), ([key, value]) => ({ key: keyOf(key), value: valueOf(value) }));
+  const size = rows.reduce((sum, { key, value }) => sum + key.length + value.length, 0);
+  if (size <= MAX_PUBLISHED_BYTES) return rows;
+  throw new Invalid(`a set of published rows of ${size} bytes is over the limit of ${MAX_PUBLISHED_BYTES}`);
+}
+
 /** @internal */
 export function expectationsOf(given: unknown): pb.LockKey[] {
-  const pairs: Iterable<[unknown, unknown]> =
-    given instanceof Map
-      ? given
-      : isPlainObject(given) && !(Symbol.iterator in given)
-        ? Object.entries(given)
-        : refuse("the expectations", "an object or a Map from keys to values", given);
-  return Array.from(pairs, ([name, expected]) => {
+  return Array.from(pairsOf("the expectations", given), ([name, expected]) => {
     const key = keyOf(name);
     if (expected === ANY) return { key };
     if (expected === ABSENT) return { key, absent: {} };

@@ -50,6 +50,7 @@ function toJson(value: unknown): unknown {
 function fromJson(name: string, value: unknown): unknown {
   if (["key", "value", "start", "end", "prefix"].includes(name)) return bytes(value);
   if (name === "keys") return (value as string[]).map(bytes);
+  if (name === "publish") return new Map((value as Pairs).map(([key, one]) => [bytes(key), bytes(one)]));
   if (name === "groups") return (value as Pairs[]).map((group) => fromJson("expected", group));
   if (name === "amount" || (["since", "at"].includes(name) && /^\d+$/.test(value as string)))
     return BigInt(value as string);
@@ -154,6 +155,6 @@ async function answer(request: { id: number; on: string; call: string; with: Opt
   }
 }
 
-say({ features: ["available", "stall", "reuse", "cancel", "event_loop", "multiplex", "keep_alive"] });
+say({ features: ["available", "publish", "stall", "reuse", "cancel", "event_loop", "multiplex", "keep_alive"] });
 for await (const line of createInterface(process.stdin)) void answer(JSON.parse(line) as never);
 process.exit();

@@ -176,3 +176,19 @@ fn a_shell_shrinks_a_reservation_and_sees_what_is_available() {
     assert_eq!(shell.ok(&["detach 5m", "available left"])["available"], 8);
     assert_eq!(shell.ask("available")["error"], "usage: available KEY");
 }
+
+#[test]
+fn a_shell_publishes_a_basket_and_another_finds_and_buys_it() {
+    let site = Site::start(1, 2);
+    let (mut ann, mut hook) = (site.shell(&[]), site.shell(&[]));
+    for line in ["detach 5m publish", "detach 5m publish seat", "detach publish seat held"] {
+        assert!(ann.ask(line)["error"].as_str().unwrap().starts_with("usage: detach"), "{line}");
+    }
+    ann.ok(&["begin", "put seat sold", "detach 4m 60s PUBLISH seat held basket 'one seat'"]);
+    assert_eq!(site.ok(&["scan"]), "basket\tone seat\nseat\theld\n");
+    let found = hook.ok(&["find-hold basket"]);
+    assert!(found["value"] == "one seat" && found["left_ms"].as_u64().unwrap() > 240_000, "{found}");
+    hook.ok(&[&format!("resume {}", found["handle"].as_str().unwrap()), "commit"]);
+    assert_eq!(hook.ok(&["find-hold basket"]), json!({ "ok": true, "value": null }));
+    assert_eq!(site.ok(&["scan"]), "seat\tsold\n");
+}

@@ -412,6 +412,44 @@ async fn a_resume_brings_a_limited_application_nothing_beyond_its_limits() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_publishes_finds_and_counts_only_within_the_applications_limits() {
+    let shop = Shop::open();
+    let (seats, unlimited) = (shop.client("seats").await, shop.client("client").await);
+    let published =
+        async |db: &Client, seat: &str| db.begin().await?.detach_publishing(PATIENCE, [(seat, "held")]).await;
+    published(&seats, "seat/ours").await.unwrap();
+    published(&unlimited, "seat/theirs").await.unwrap();
+    let mut txn = unlimited.resume(published(&seats, "seat/smuggled").await.unwrap()).await.unwrap();
+    txn.detach_publishing(PATIENCE, [("account/bob", "secret")]).await.unwrap();
+
+    let forbidden = Some("forbidden");
+    for (name, key, finding, counting) in [
+        ("client", "seat/smuggled", None, None),
+        ("seats", "seat/ours", None, None),
+        ("seats", "seat/theirs", forbidden, None),
+        ("seats", "seat/smuggled", forbidden, None),
+        ("seats", "account/bob", forbidden, forbidden),
+        ("reader", "seat/ours", forbidden, None),
+        ("map", "account/bob", forbidden, forbidden),
+    ] {
+        let mut gateway = shop.gateway(name).await;
+        let found = gateway.find_hold(api::FindHoldRequest { key: key.into() }).await.unwrap().into_inner();
+        assert_eq!(found.error.map(|error| error.kind).as_deref(), finding, "{name}: {key}");
+        assert_eq!((found.value.is_some(), found.handle.is_empty()), (finding.is_none(), finding.is_some()));
+        let counted = gateway.get_available(api::GetAvailableRequest { key: format!("{key}/left").into() }).await;
+        assert_eq!(counted.unwrap().into_inner().error.map(|error| error.kind).as_deref(), counting, "{name}: {key}");
+    }
+    for (name, key, error) in
+        [("seats", "seat/9", None), ("seats", "account/9", forbidden), ("reader", "seat/8", forbidden)]
+    {
+        let publish = vec![api::Row { key: key.into(), value: Some("held".into()) }];
+        let detach =
+            api::Request { call: Some(Grpc::Detach(api::Detach { ttl_ms: 1_000, publish })), ..Default::default() };
+        assert_eq!(transact(&mut shop.gateway(name).await, detach).await.0.as_deref(), error, "{name}: {key}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_sends_a_limited_resumer_no_key_beyond_its_limits() {
     let shop = Shop::open();
     let client = async |name| {

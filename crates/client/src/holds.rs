@@ -2,7 +2,7 @@
 
 use crate::driver::micros;
 use crate::session::ask;
-use crate::{Called, Client, Error, HoldHandle, Holder, Key, Portion, Range, Result};
+use crate::{Called, Client, Error, HoldHandle, Holder, Key, Portion, Range, Result, Value};
 use leasehold_coordinator::Op;
 use leasehold_proto::{Request, Response};
 use std::time::Duration;
@@ -11,7 +11,26 @@ use tokio::task::JoinSet;
 /// An error waits no longer than this for its holder's name.
 const NAME_PATIENCE: Duration = Duration::from_millis(200);
 
+/// An open hold, as [`Client::find_hold`] gives it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct FoundHold {
+    /// What it publishes under the key.
+    pub value: Value,
+    /// Zero if only a resumer keeps it.
+    pub left: Duration,
+    /// It works for as long as the one that the detach gave, but is not equal to that.
+    pub handle: HoldHandle,
+}
+
 impl Client {
+    /// The open hold that [publishes](crate::Transaction::detach_publishing) this key. `None` for a row that has shown means
+    /// that the hold has ended, or has withdrawn the row.
+    pub async fn find_hold(&self, key: impl AsRef<[u8]>) -> Result<Option<FoundHold>> {
+        self.has_format_8().await?;
+        let found = ask!(self.session()?, Op::FindHold(Key::copy_from_slice(key.as_ref())), Found)?;
+        Ok(found.map(|it| FoundHold { left: Duration::from_micros(it.left), handle: it.handle, value: it.value }))
+    }
+
     /// Keeps a detached transaction for at least `ttl` from now, at most a day, under the same handle. It never shortens the
     /// time, and works while a resumer has the hold. Fails as [`Client::resume`] does once the hold has ended.
     ///

@@ -43,6 +43,7 @@ mod watchdog;
 
 pub use builder::ClientBuilder;
 pub use client::Client;
+pub use holds::FoundHold;
 pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Outcome, Stats, Token};
 #[doc(hidden)]
 pub use leasehold_coordinator::{Doubt, Retry};

@@ -107,7 +107,10 @@ impl Client {
             },
             Err(error) => {
                 let cause = txn.failures.cause_of(&error);
-                commit_error().map_or(Failure { error, cause }, failed)
+                // A detach that publishes leaves the transaction also when nobody knows whether it has happened.
+                let is_in_doubt = matches!(cause, Some(Error::Unknown { .. }));
+                let ended = commit_error().filter(|ended| !(is_in_doubt && *ended == Error::Detached));
+                ended.map_or(Failure { error, cause }, failed)
             }
         };
         *last = txn.session.status().and_then(|status| status.token);

@@ -338,9 +338,28 @@ impl Transaction {
     /// It first locks the rows that are written and not yet held, and fails as a commit would. What it accepts can commit.
     /// After [`Error::Invalid`] or a wait for a lock the transaction is as it was. After any other error it may have been rolled back.
     pub async fn detach(&mut self, ttl: Duration) -> Result<HoldHandle> {
+        self.detach_publishing(ttl, None::<(Key, Value)>).await
+    }
+
+    /// Like [`Transaction::detach`], and everybody sees these rows for as long as the hold has their keys. It locks those,
+    /// and they must have no committed row. The hold's commit overwrites or deletes them, and any other end deletes them.
+    /// A resumer gives only new and changed rows, and withdraws one by [`Transaction::unlock`].
+    ///
+    /// Others can [find](Client::find_hold) such a hold. So a first detach that gets no answer is not rolled back: it fails as
+    /// [`Error::Unknown`], and may also have happened if this future is dropped.
+    pub async fn detach_publishing(
+        &mut self,
+        ttl: Duration,
+        rows: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
+    ) -> Result<HoldHandle> {
+        let publish =
+            std::collections::BTreeMap::from_iter(rows.into_iter().map(|(key, value)| (owned(key), owned(value))));
+        if !publish.is_empty() {
+            self.session.client.has_format_8().await?;
+        }
         self.token().await?;
         let secret = self.resumed.map_or_else(crate::runtime::random, |(_, secret)| secret);
-        let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait), publish: Default::default() };
+        let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait), publish };
         let result = ask!(self.session, op, Detached);
         let result = self.session.client.name_holder(result).await;
         self.note(result)

@@ -57,8 +57,10 @@ pub async fn execute(
             rows.extend(keys.into_iter().map(|key| (key, None))).await;
             rows.finish()
         }
-        Call::Detach(api::Detach { ttl_ms }) => {
-            Kind::Handle(txn.detach(Duration::from_millis(ttl_ms.into())).await?.to_string()).into()
+        Call::Detach(api::Detach { ttl_ms, publish }) => {
+            let rows = publish.into_iter().map(|row| Some((row.key, row.value?))).collect::<Option<Vec<_>>>();
+            let rows = rows.ok_or_else(|| Error::Invalid("a published row needs a value".into()))?;
+            Kind::Handle(txn.detach_publishing(Duration::from_millis(ttl_ms.into()), rows).await?.to_string()).into()
         }
         Call::Resume(_) => return Err(Error::Invalid("a resume belongs in a stream's first message".into())),
         Call::Rerun(_) => return Err(Error::Invalid("a rerun must be a stream's first call, with no writes".into())),

@@ -229,6 +229,20 @@ impl Gateway for Methods {
         }))
     }
 
+    async fn find_hold(
+        &self,
+        request: tonic::Request<api::FindHoldRequest>,
+    ) -> Result<tonic::Response<api::FoundHold>, Status> {
+        let db = self.on_behalf_of(&request)?.db;
+        Ok(tonic::Response::new(match db.find_hold(request.into_inner().key).await {
+            Ok(Some(leasehold::FoundHold { value, left, handle })) => {
+                let (value, left_ms) = (Some(value), left.as_millis() as u32);
+                api::FoundHold { error: None, value, left_ms, handle: handle.to_string() }
+            }
+            none => api::FoundHold { error: none.err().map(Into::into), ..Default::default() },
+        }))
+    }
+
     async fn get_available(
         &self,
         request: tonic::Request<api::GetAvailableRequest>,

@@ -89,6 +89,10 @@ async fn run(
 ) -> Option<Response> {
     let Service { db, metrics, write_room, turns, .. } = service;
     let ended = |error: api::Error| Some(Kind::Ended(metrics.failure(error)).into());
+    let unknown = |message: &str| {
+        let error = api::Error { kind: "unknown".into(), message: message.into(), ..api::Error::default() };
+        Some(Kind::Error(metrics.failure(error)).into())
+    };
     let mut asked = first.options.take().unwrap_or_default();
     if asked.lease_ms == 0 {
         asked.lease_ms = DEFAULT_LEASE_MS;
@@ -194,9 +198,7 @@ async fn run(
             }
             Call::Commit(_) => {
                 let Ok(result) = link.during(commit(service, &mut txn, after)).await else {
-                    let message = "the stream failed during the commit; ask for its outcome".into();
-                    let error = api::Error { kind: "unknown".into(), message, ..api::Error::default() };
-                    return Some(Kind::Error(metrics.failure(error)).into());
+                    return unknown("the stream failed during the commit; ask for its outcome");
                 };
                 if result.is_ok() {
                     metrics.commits.observe(started.elapsed().as_secs_f64());
@@ -206,15 +208,20 @@ async fn run(
             _ => {
                 let is_lock = matches!(call, Call::Lock(_));
                 let may_wait = is_lock || matches!(call, Call::Take(_) | Call::Detach(_));
+                // No later message may say that it can never commit.
+                let may_be_found = !resumes && matches!(&call, Call::Detach(detach) if !detach.publish.is_empty());
                 let result = match link.during(calls::execute(db, &mut txn, call, outbox, &mut kept, &mut scans)).await
                 {
                     Ok(result) => result,
+                    Err(_) if may_be_found => return unknown("the stream failed during the detach; look for the hold"),
                     Err(why) => return gone(why),
                 };
                 let waited = if may_wait { calls::waited(&txn) } else { None };
                 let answer =
                     |result| if waited.is_some() { Response { waited, ..answer(result) } } else { answer(result) };
-                if let Ok(Response { kind: Some(Kind::Handle(_)), .. }) = result {
+                if matches!(result, Ok(Response { kind: Some(Kind::Handle(_)), .. }))
+                    || may_be_found && matches!(result, Err(Error::Unknown { .. } | Error::Committed { .. }))
+                {
                     return Some(answer(result));
                 }
                 if is_lock {

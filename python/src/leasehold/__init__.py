@@ -10,7 +10,7 @@
 from leasehold import aio
 from leasehold._blocking import Client, Snapshot, Transaction, Watch
 from leasehold._snapshot import NamedSnapshot
-from leasehold._values import ABSENT, ANY, Data, Expect, Outcome, Waited
+from leasehold._values import ABSENT, ANY, Data, Expect, FoundHold, Outcome, Waited
 from leasehold._watch import Committed
 from leasehold.errors import (
     AlreadyCommitted,
@@ -55,6 +55,7 @@ __all__ = [
     "Expect",
     "Expired",
     "Forbidden",
+    "FoundHold",
     "HandleReplaced",
     "Incompatible",
     "Insufficient",

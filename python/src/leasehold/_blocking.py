@@ -9,7 +9,7 @@ import contextlib
 import functools
 import os
 import queue
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -17,7 +17,7 @@ from leasehold import _background, aio, errors
 from leasehold._retry import Retries
 from leasehold._scan import PagedScan
 from leasehold._transaction import Transaction as _Inner
-from leasehold._values import Data, Waited, evaluated, scan_of
+from leasehold._values import Data, Key, Waited, evaluated, scan_of
 from leasehold._watch import Committed
 
 T = TypeVar("T")
@@ -174,14 +174,17 @@ class Transaction:
     token = _blocking(_Inner.token)
     commit = _blocking(_Inner.commit)
 
-    def detach(self, ttl: float) -> str:
+    def detach(self, ttl: float, *, publish: Mapping[Key, Data] | None = None) -> str:
         """Keeps the locks and the writes for `ttl` seconds, with no process to renew them. Gives the handle to resume.
 
         It first locks the rows that are written, and fails as a commit would. What it accepts can commit.
         From then on every call raises `Detached`, and leaving the `with` block does nothing.
+
+        Everybody sees the rows of `publish` for as long as the hold has their keys, which must have no committed row.
+        Others can find such a hold, so a first detach that gets no answer is not rolled back: it is `CommitUnknown`.
         """
         self._inner._check_open()
-        return _finish(self._inner.detach(ttl), self._inner, detaches=True)
+        return _finish(self._inner.detach(ttl, publish=evaluated(publish)), self._inner, detaches=True)
 
     def rollback(self) -> None:
         """Frees the locks, through another gateway if need be. It does not undo a commit.
@@ -382,6 +385,7 @@ class Client:
     delete = _of_client(aio.Client.delete)
     add = _of_client(aio.Client.add)
     extend = _of_client(aio.Client.extend)
+    find_hold = _of_client(aio.Client.find_hold)
     available = _of_client(aio.Client.available)
     held = _of_client(aio.Client.held)
     outcome = _of_client(aio.Client.outcome)

@@ -35,6 +35,7 @@ from leasehold._values import (
     lock_groups,
     lock_keys,
     milliseconds,
+    published_of,
     put_of,
     scan_of,
 )
@@ -70,7 +71,12 @@ class _State(enum.Enum):
     IN_DOUBT = enum.auto()
     COMMITTED = enum.auto()
     DETACHED = enum.auto()
+    MAY_BE_FOUND = enum.auto()
+    """A first detach that publishes has been sent. Somebody may buy that hold, so nothing here ends it."""
     ROLLED_BACK = enum.auto()
+
+
+_UNKNOWN = (_State.IN_DOUBT, _State.MAY_BE_FOUND)
 
 
 class Transaction:
@@ -84,6 +90,8 @@ class Transaction:
         self._link = Link(gateways, options)
         self._writes: list[pb.Write] = []
         self._wrote = False
+        self._has_published = False
+        """Its first detach has published rows, or may have."""
         self._scans = 0
         self._state = _State.OPEN
         self._busy = False
@@ -106,7 +114,7 @@ class Transaction:
     ) -> None:
         if error is not None:
             await self._give_back()
-        elif self._state is _State.IN_DOUBT or not (self._state is _State.DETACHED or self._given_up):
+        elif self._state in _UNKNOWN or not (self._state is _State.DETACHED or self._given_up):
             await self.commit()
 
     async def get(self, key: Data) -> bytes | None:
@@ -201,14 +209,19 @@ class Transaction:
             await self._call(pb.Request(token=pb.Empty()))
         return self._link.token
 
-    async def detach(self, ttl: float) -> str:
+    async def detach(self, ttl: float, *, publish: Mapping[Key, Data] | None = None) -> str:
         """Keeps the locks and the writes for `ttl` seconds, with no process to renew them. Gives the handle to resume.
 
         It first locks the rows that are written, and fails as a commit would. What it accepts can commit.
         From then on every call raises `Detached`, and leaving the `with` block does nothing.
+
+        Everybody sees the rows of `publish` for as long as the hold has their keys, which must have no committed row.
+        Others can find such a hold, so a first detach that gets no answer is not rolled back: it is `CommitUnknown`.
         """
         self._check_open()
-        request = pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl)))
+        request = pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl), publish=published_of(publish)))
+        if request.detach.publish and not self._link.resumed:
+            return await self._publish(request)
         if self._wrote:
             # If the answer is lost, only a token can free the rows.
             await self.token()
@@ -335,6 +348,36 @@ class Transaction:
             failure = errors._from_message(answer.error if answer.HasField("error") else answer.ended)
             self._close(_State.ROLLED_BACK, failure)
 
+    async def _publish(self, request: pb.Request) -> str:
+        """A first detach with rows."""
+        await self.token()
+        self._check_open()
+        self._link.gateways.enter()
+        self._link.gateways.check_open()
+        self._state, self._has_published = _State.MAY_BE_FOUND, True
+        try:
+            answer = (await self._exchange(request))[0]
+        except BaseException as error:
+            self._close(_State.MAY_BE_FOUND)
+            if isinstance(error, errors.Error):
+                self._doubt = str(error)
+                self._check_open()
+            raise
+        if answer.HasField("handle"):
+            self._close(_State.DETACHED)
+        elif answer.error.kind == "unknown":
+            self._close(_State.MAY_BE_FOUND)
+            self._check_open()
+        elif answer.error.kind == "committed":
+            self._close(_State.DETACHED)
+        else:
+            self._state, self._has_published = _State.OPEN, False
+            if answer.HasField("ended"):
+                self._fail(errors._from_message(answer.ended))
+            if self._given_up:
+                await self._give_back()
+        return _check(answer).handle
+
     async def _finish_detach(self, error: errors.Unavailable) -> pb.Response:
         """Only a resumer knows the new handle without the answer."""
         if self._link.resumed:
@@ -362,6 +405,8 @@ class Transaction:
 
     def _lose_handle(self) -> None:
         """A detach may have happened whose handle the application will not get. A resumer's leaves the hold there."""
+        if self._has_published:
+            return self._close(_State.MAY_BE_FOUND)
         if self._state is _State.DETACHED:
             self._state = _State.OPEN
         self._link.give_back_later()
@@ -379,7 +424,7 @@ class Transaction:
 
     @property
     def _may_run_again(self) -> bool:
-        return self._commit_ts is None and self._state not in (_State.IN_DOUBT, _State.DETACHED)
+        return self._commit_ts is None and self._state not in (*_UNKNOWN, _State.DETACHED)
 
     async def _held(self, scan: pb.Scan) -> list[bytes]:
         end, limit = scan.end if scan.HasField("end") else None, scan.limit if scan.HasField("limit") else None
@@ -473,7 +518,7 @@ class Transaction:
                 raise errors.Invalid("a transaction takes one call at a time")
         elif self._state is _State.DETACHED:
             raise errors.Detached("the transaction has been detached, and only its handle can resume it")
-        elif self._state is _State.IN_DOUBT:
+        elif self._state in _UNKNOWN:
             raise errors.CommitUnknown(self._link.token, self._doubt)
         else:
             raise errors.Invalid(f"the transaction has ended{': it has committed' if self._commit_ts else ''}")

@@ -50,6 +50,17 @@ class Waited:
     holder_name: str | None
 
 
+@dataclasses.dataclass(frozen=True)
+class FoundHold:
+    """An open hold, and what it publishes under a key."""
+
+    value: bytes
+    left: float
+    """In seconds. Zero if only a resumer keeps it."""
+    handle: str = dataclasses.field(repr=False)
+    """It works for as long as the one that the detach gave, but is spelled differently."""
+
+
 def waited_of(waited: pb.Waited) -> Waited:
     name = waited.holder.name if waited.holder.HasField("name") else None
     return Waited(waited.ms / 1000, waited.key, waited.holder.transaction, name)
@@ -72,6 +83,16 @@ def evaluated(argument: Any) -> Any:
     if isinstance(argument, Mapping):
         return {key: evaluated(value) for key, value in argument.items()}
     return [evaluated(item) for item in argument]
+
+
+def published_of(rows: Mapping[Key, Data] | None) -> list[pb.Row]:
+    if not isinstance(rows, Mapping | None):
+        raise TypeError(f"publish must map keys to values, and cannot be a {type(rows).__name__}")
+    published = [pb.Row(key=_written_key(key), value=encode(value)) for key, value in (rows or {}).items()]
+    # The gateway takes no message of any size.
+    if (size := sum(len(row.key) + len(row.value) for row in published)) > 256 << 10:
+        raise Invalid(f"a set of published rows of {size} bytes is over the limit of {256 << 10}")
+    return published
 
 
 def _written_key(key: Data) -> bytes:

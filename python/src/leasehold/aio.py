@@ -12,7 +12,7 @@ from leasehold._gateways import Gateways, endpoints_of
 from leasehold._retry import Retries
 from leasehold._snapshot import At, NamedSnapshot, Snapshot, snapshot_of
 from leasehold._transaction import Transaction
-from leasehold._values import Data, Outcome, add_of, delete_of, encode, milliseconds, put_of, scan_of
+from leasehold._values import Data, FoundHold, Outcome, add_of, delete_of, encode, milliseconds, put_of, scan_of
 from leasehold._watch import Watch, subscription_of
 from leasehold.v1 import gateway_pb2 as pb
 
@@ -21,7 +21,7 @@ __all__ = ["Client", "Snapshot", "Transaction", "Watch"]
 T = TypeVar("T")
 
 
-def _check(answer: pb.Available) -> None:
+def _check(answer: pb.Available | pb.FoundHold) -> None:
     if answer.HasField("error"):
         raise errors._from_message(answer.error)
 
@@ -136,6 +136,11 @@ class Client:
         Gives the seconds that it has left. Those are well under `ttl` only if its `max_hold` ends sooner.
         """
         return await self._gateways.extend(handle, milliseconds(ttl))
+
+    async def find_hold(self, key: Data) -> FoundHold | None:
+        """The open hold that publishes the key. After its end, or once it has withdrawn the row, `None`."""
+        found = await self._gateways.ask("FindHold", pb.FindHoldRequest(key=encode(key)), pb.FoundHold, check=_check)
+        return FoundHold(found.value, found.left_ms / 1000, found.handle) if found.HasField("value") else None
 
     async def available(self, key: Data) -> int:
         """What a new transaction could `take` from a counter now: its value, less all that is reserved."""

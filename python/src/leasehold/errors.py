@@ -127,7 +127,10 @@ class HandleReplaced(AlreadyResumed):
 
 
 class CommitUnknown(Error):
-    """The commit may have happened. Ask `Client.outcome(error.token)` before doing the work again."""
+    """The commit may have happened. Ask `Client.outcome(error.token)` before doing the work again.
+
+    Or a detach that publishes may have, which `Client.find_hold` tells.
+    """
 
     def __init__(self, token: str, why: str = "") -> None:
         super().__init__(token)

@@ -135,7 +135,7 @@ async fn execute(
     interrupts: &mut Interrupts,
 ) -> (Result<Answer>, Option<Interrupt>) {
     let may_commit = statement == Statement::Commit || !session.in_transaction() && statement.writes();
-    let detaches = matches!(statement, Statement::Detach(_));
+    let detaches = matches!(statement, Statement::Detach(..));
     let next_handle = session.next_handle().filter(|_| detaches);
     let (answer, interrupt) = {
         let mut running = std::pin::pin!(session.execute(statement));
@@ -185,6 +185,11 @@ fn as_json(answer: &Answer) -> serde_json::Value {
         Answer::Detached(handle) => json!({ "ok": true, "handle": handle.to_string() }),
         Answer::Extended(left) => json!({ "ok": true, "left_ms": left.as_millis() as u64 }),
         Answer::Available(amount) => json!({ "ok": true, "available": amount }),
+        Answer::Found(None) => json!({ "ok": true, "value": null }),
+        Answer::Found(Some(leasehold::FoundHold { value, left, handle })) => {
+            let left_ms = left.as_millis() as u64;
+            json!({ "ok": true, "value": spell(value), "left_ms": left_ms, "handle": handle.to_string() })
+        }
         Answer::Help(text) => json!({ "ok": true, "value": text }),
     }
 }
@@ -203,6 +208,10 @@ fn as_text(answer: &Answer) -> String {
         Answer::Keys(keys) | Answer::Group(_, keys) => keys.iter().map(|key| word(key)).collect::<Vec<_>>().join("\n"),
         Answer::Detached(handle) => handle.to_string(),
         Answer::Available(amount) => amount.to_string(),
+        Answer::Found(None) => "(no hold)".into(),
+        Answer::Found(Some(hold)) => {
+            format!("{}\t{:.1} s left\t{}", word(&hold.value), hold.left.as_secs_f64(), hold.handle)
+        }
         Answer::Help(text) => (*text).into(),
     }
 }

@@ -27,6 +27,7 @@ pub enum Answer {
     Detached(HoldHandle),
     Extended(std::time::Duration),
     Available(u64),
+    Found(Option<leasehold::FoundHold>),
     Help(&'static str),
 }
 
@@ -49,6 +50,8 @@ pub struct Session {
     resumed: bool,
     /// It has begun a detach, which may have given such a hold another handle.
     detaching: bool,
+    /// Its token, during a first detach that publishes. Giving that up may not roll it back.
+    publishing: Option<leasehold::Token>,
     /// A script has gone on to another transaction, so its `rollback` is not meant for this one.
     outlived: bool,
 }
@@ -63,6 +66,7 @@ impl Session {
             unlocked: BTreeSet::new(),
             resumed: false,
             detaching: false,
+            publishing: None,
             outlived: false,
         }
     }
@@ -119,8 +123,9 @@ impl Session {
             (Statement::Resume(handle), _) => self.resume(&handle).await,
             (Statement::Extend(handle, ttl), _) => Ok(Answer::Extended(self.db.extend(handle.parse()?, ttl).await?)),
             (Statement::Available(key), _) => Ok(Answer::Available(self.db.available(key).await?)),
+            (Statement::FindHold(key), _) => Ok(Answer::Found(self.db.find_hold(key).await?)),
             (Statement::Held(start, end), _) => held(&self.db, Range { start, end }).await,
-            (Statement::Commit | Statement::Rollback | Statement::Detach(_), State::Idle)
+            (Statement::Commit | Statement::Rollback | Statement::Detach(..), State::Idle)
             | (Statement::Lock(_) | Statement::LockFirst(_) | Statement::Unlock(_), State::Idle) => {
                 bail!("no transaction is open: begin one first")
             }
@@ -172,13 +177,19 @@ impl Session {
             (Statement::ReverseScan(start, end), State::Open(txn)) => {
                 scan(txn, Range { start, end }, Order::Descending).await
             }
-            (Statement::Detach(ttl), State::Open(txn)) => {
+            (Statement::Detach(ttl, rows), State::Open(txn)) => {
                 let is_whole = !self.incomplete && self.unlocked.is_empty();
                 ensure!(is_whole, "the transaction was not detached, because one of its lines was refused");
                 self.detaching = true;
-                let handle = txn.detach(ttl).await?;
-                self.state = State::Idle;
-                Ok(Answer::Detached(handle))
+                self.publishing = if rows.is_empty() || self.resumed { None } else { Some(txn.token().await?) };
+                let result = txn.detach_publishing(ttl, rows).await;
+                let may_be_found = self.publishing.take().is_some();
+                if result.is_ok()
+                    || may_be_found && matches!(result, Err(Error::Unknown { .. } | Error::Committed { .. }))
+                {
+                    self.state = State::Idle;
+                }
+                Ok(Answer::Detached(result?))
             }
             (Statement::LockFirst(mut groups), State::Open(txn)) => {
                 let offers = groups.iter().map(|group| group.iter().map(|key| (key, Expect::Absent)));
@@ -243,6 +254,12 @@ impl Session {
 
     /// The answer to a statement that has been given up.
     pub async fn cut_short(&mut self) -> Result<Answer> {
+        if let (Some(token), State::Open(txn)) = (self.publishing.take(), &mut self.state)
+            && let Err(Error::Detached | Error::Unknown { .. } | Error::Committed { .. }) = txn.token().await
+        {
+            self.state = State::Idle;
+            return Err(anyhow::Error::from(Error::Unknown { token }).context("interrupted"));
+        }
         let Some(mut txn) = self.committing.take() else { bail!("interrupted") };
         // Any call after a commit fails at once, with what is known of that.
         match txn.token().await {

@@ -23,6 +23,9 @@ scan START [END]   show the rows from START up to, but not including, END
 rscan START [END]  the same rows, highest key first
 held START [END]   show which keys of that range are locked, by anybody
 detach TIME        keep the transaction for TIME without this shell, and show its handle
+detach TIME publish KEY VALUE...
+                   the same, and everybody sees these rows for as long as it has their keys
+find-hold KEY      show the value, the time left and the handle of the hold that publishes KEY
 resume HANDLE      take over a detached transaction
 extend HANDLE TIME keep a detached transaction for at least TIME from now
 commit             commit the transaction
@@ -37,7 +40,7 @@ Quote a word that has spaces or is empty. Write any byte as \xNN, and a backslas
 
 /// `start` is none of the shell's, but SQL's.
 const OPENING_VERBS: [&str; 3] = ["begin", "start", "resume"];
-const OTHER_VERBS: [&str; 17] = [
+const OTHER_VERBS: [&str; 18] = [
     "lock",
     "lock-first",
     "unlock",
@@ -51,6 +54,7 @@ const OTHER_VERBS: [&str; 17] = [
     "rscan",
     "held",
     "detach",
+    "find-hold",
     "extend",
     "commit",
     "rollback",
@@ -78,7 +82,9 @@ pub enum Statement {
     Scan(Bytes, Option<Bytes>),
     ReverseScan(Bytes, Option<Bytes>),
     Held(Bytes, Option<Bytes>),
-    Detach(Duration),
+    /// With the rows to publish.
+    Detach(Duration, Vec<(Bytes, Bytes)>),
+    FindHold(Bytes),
     /// Whatever follows the verb. A bad handle must fail as a resume, or the lines after it would commit one by one.
     Resume(String),
     Extend(String, Duration),
@@ -176,7 +182,8 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("rscan", [start, end]) => Statement::ReverseScan(start.clone(), Some(end.clone())),
         ("held", [start]) => Statement::Held(start.clone(), None),
         ("held", [start, end]) => Statement::Held(start.clone(), Some(end.clone())),
-        ("detach", [_, ..]) => Statement::Detach(leasehold_flags::duration(&rest()).map_err(anyhow::Error::msg)?),
+        ("detach", [_, ..]) => detach(arguments)?,
+        ("find-hold", [key]) => Statement::FindHold(key.clone()),
         ("extend", [_, _, ..]) => {
             let rest = rest();
             let (handle, ttl) = rest.split_once(' ').unwrap_or_default();
@@ -192,7 +199,7 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("help" | "?", _) => bail!("usage: help"),
         ("lock" | "unlock", _) => bail!("usage: {verb} KEY..."),
         ("lock-first", _) => bail!("usage: lock-first KEY... | KEY..."),
-        ("get" | "delete" | "available", _) => bail!("usage: {verb} KEY"),
+        ("get" | "delete" | "available" | "find-hold", _) => bail!("usage: {verb} KEY"),
         ("put", _) => bail!("usage: put KEY VALUE [ttl TIME] (quote a value that has spaces)"),
         ("add" | "take", _) => bail!("usage: {verb} KEY N"),
         ("scan" | "rscan" | "held", _) => bail!("usage: {verb} START [END]"),
@@ -200,6 +207,16 @@ pub fn parse(line: &str) -> Result<Option<Statement>> {
         ("detach", _) => bail!("usage: detach TIME, such as detach 30s"),
         _ => bail!("unknown statement \"{verb:.40}\": try help"),
     }))
+}
+
+fn detach(arguments: &[Bytes]) -> Result<Statement> {
+    let mut parts = arguments.splitn(2, |word| word.eq_ignore_ascii_case(b"publish"));
+    let (ttl, rows) = (parts.next().unwrap_or_default(), parts.next());
+    let are_pairs = rows.is_none_or(|words| !words.is_empty() && words.len().is_multiple_of(2));
+    ensure!(are_pairs && !ttl.is_empty(), "usage: detach TIME [publish KEY VALUE...] (quote a value that has spaces)");
+    let ttl =
+        leasehold_flags::duration(&Vec::from_iter(ttl.iter().map(spell)).join(" ")).map_err(anyhow::Error::msg)?;
+    Ok(Statement::Detach(ttl, rows.unwrap_or_default().chunks(2).map(|row| (row[0].clone(), row[1].clone())).collect()))
 }
 
 /// Whether a word has a verb right behind a semicolon, which may have ended the word before.

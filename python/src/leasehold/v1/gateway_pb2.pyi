@@ -295,10 +295,12 @@ class Held(_message.Message):
     def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class Detach(_message.Message):
-    __slots__ = ("ttl_ms",)
+    __slots__ = ("ttl_ms", "publish")
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    PUBLISH_FIELD_NUMBER: _ClassVar[int]
     ttl_ms: int
-    def __init__(self, ttl_ms: _Optional[int] = ...) -> None: ...
+    publish: _containers.RepeatedCompositeFieldContainer[Row]
+    def __init__(self, ttl_ms: _Optional[int] = ..., publish: _Optional[_Iterable[_Union[Row, _Mapping]]] = ...) -> None: ...
 
 class Resumed(_message.Message):
     __slots__ = ("lease_ms", "next_handle", "turn")
@@ -475,6 +477,24 @@ class HoldExtended(_message.Message):
     error: Error
     left_ms: int
     def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., left_ms: _Optional[int] = ...) -> None: ...
+
+class FindHoldRequest(_message.Message):
+    __slots__ = ("key",)
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    def __init__(self, key: _Optional[bytes] = ...) -> None: ...
+
+class FoundHold(_message.Message):
+    __slots__ = ("error", "value", "left_ms", "handle")
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    LEFT_MS_FIELD_NUMBER: _ClassVar[int]
+    HANDLE_FIELD_NUMBER: _ClassVar[int]
+    error: Error
+    value: bytes
+    left_ms: int
+    handle: str
+    def __init__(self, error: _Optional[_Union[Error, _Mapping]] = ..., value: _Optional[bytes] = ..., left_ms: _Optional[int] = ..., handle: _Optional[str] = ...) -> None: ...
 
 class GetAvailableRequest(_message.Message):
     __slots__ = ("key",)
