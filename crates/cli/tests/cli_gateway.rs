@@ -265,7 +265,7 @@ async fn resumed_holds_stay_within_a_few_times_the_gateways_memory() {
         let options = Some(api::Options { lease_ms: 600_000, ..Default::default() });
         let mut ann = App::open(&mut ample, Request { options: options.clone(), call, ..Default::default() }).await;
         while matches!(ann.answer().await, Kind::Rows(page) if page.more) {}
-        let answer = ann.call(Call::Detach(api::Detach { ttl_ms: 600_000 })).await;
+        let answer = ann.call(Call::Detach(api::Detach { ttl_ms: 600_000, publish: Vec::new() })).await;
         let Kind::Handle(handle) = answer else { panic!("{answer:?}") };
         Request { options, call: Some(Call::Resume(handle)), ..Default::default() }
     };

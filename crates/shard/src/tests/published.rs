@@ -10,7 +10,19 @@ impl Rig {
         let publish = Publish { start_ts: self.timestamp(), rows: vec![(key, "held".into())] };
         let (terms, rows, publish) =
             (Terms::default(), Vec::new(), leasehold_proto::format::Since(Some(publish.into())));
-        self.send(1, Request::Prepare(Prepare { txn, terms, rows, writes: 1, write_bytes: 16, ttl_ms, publish }));
+        self.send(
+            1,
+            Request::Prepare(Prepare {
+                txn,
+                terms,
+                rows,
+                writes: 1,
+                write_bytes: 16,
+                ttl_ms,
+                publish,
+                nets: Default::default(),
+            }),
+        );
     }
 
     /// The seat's hold has lapsed, and the shard has yet to get a timestamp for the deletion.
