@@ -169,10 +169,10 @@ func TestALoopThatLeavesAScanClosesIt(t *testing.T) {
 		for _, err := range rows {
 			is(t, err, lh.ErrInvalid)
 		}
-		// A scan that was still open would have this row read, and the commit conflict.
+		// A scan that was still open would have this row read, and the lock conflict.
 		ok(t, db.Put(ctx, key+"/1099", []byte("5")))
 		ok(t, txn.Add(key+"/1099", 1))
-		_, err := txn.Get(ctx, key)
+		_, err := txn.Lock(ctx, []string{key + "/1099"})
 		return err
 	}))
 }

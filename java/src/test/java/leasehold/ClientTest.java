@@ -147,10 +147,10 @@ class ClientTest {
             try (Scan rows = txn.scanIter(Range.prefix(key))) {
                 assertEquals(key + "/1000", rows.next().key().toString());
             }
-            // A scan that was still open would have this row read, and the commit conflict.
+            // A scan that was still open would have this row read, and the lock conflict.
             db.put(key + "/2099", "5");
             txn.add(Bytes.of(key + "/2099"), 1);
-            assertNull(txn.get(key));
+            txn.lock(key + "/2099");
             txn.commit();
         }
         assertEquals(Bytes.of("6"), db.get(key + "/2099"));
