@@ -45,6 +45,15 @@ const (
 	Undecided  Outcome = "undecided"
 )
 
+// FoundHold is an open hold, and what it publishes under a key.
+type FoundHold struct {
+	Value []byte
+	// Left is zero if only a resumer keeps it.
+	Left time.Duration
+	// Handle works for as long as the one that the detach gave, but is spelled differently.
+	Handle string
+}
+
 // Open returns a client, which connects at its first call. Separate the gateways' addresses with commas.
 // With none, it takes LEASEHOLD_GATEWAY, or else 127.0.0.1:7500.
 func Open(gateways string, options ...ClientOption) (*Client, error) {
@@ -137,9 +146,31 @@ func (c *Client) Extend(ctx context.Context, handle string, ttl time.Duration) (
 	if err = cmp.Or(err, checkText("a handle", handle)); err != nil {
 		return 0, err
 	}
-	refusal := func(answer *pb.HoldExtended) error { return errorOf(answer.Error) }
-	answer, err := ask(ctx, c.calls, &pb.ExtendHoldRequest{Handle: handle, TtlMs: ms}, (*connection).ExtendHold, refusal)
+	answer, err := ask(ctx, c.calls, &pb.ExtendHoldRequest{Handle: handle, TtlMs: ms}, (*connection).ExtendHold, errorIn)
 	return duration(answer.GetLeftMs()), err
+}
+
+// FindHold returns the open hold that publishes a key, or nil.
+func (c *Client) FindHold(ctx context.Context, key string) (*FoundHold, error) {
+	own, err := keyOf(key)
+	if err != nil {
+		return nil, err
+	}
+	found, err := ask(ctx, c.calls, &pb.FindHoldRequest{Key: own}, (*connection).FindHold, errorIn)
+	if found.GetValue() == nil {
+		return nil, err
+	}
+	return &FoundHold{found.Value, duration(found.LeftMs), found.Handle}, nil
+}
+
+// Available is what a new transaction could take from a counter now: its value, less all that is reserved.
+func (c *Client) Available(ctx context.Context, key string) (int64, error) {
+	own, err := keyOf(key)
+	if err != nil {
+		return 0, err
+	}
+	answer, err := ask(ctx, c.calls, &pb.GetAvailableRequest{Key: own}, (*connection).GetAvailable, errorIn)
+	return int64(answer.GetAmount()), err
 }
 
 // Get reads the latest committed value. It returns nil only if there is no such row.
@@ -261,7 +292,7 @@ func (c *Client) perform(txn *Txn, work Work) (err error) {
 		txn.mu.Lock()
 		defer txn.mu.Unlock()
 		txn.giveBack()
-		if txn.state == inDoubt && err != nil && !errors.Is(err, ErrUnknown) {
+		if txn.state.isUnknown() && err != nil && !errors.Is(err, ErrUnknown) {
 			// Or the work's own error, such as its context's, would pass for a rollback.
 			err = txn.checkOpen()
 		} else if txn.commitTS != 0 || txn.state == detached {

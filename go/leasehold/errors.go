@@ -34,7 +34,7 @@ const (
 	ErrAlreadyResumed Kind = "already_resumed" // Another resumer has the hold, and may give it back.
 	ErrCommitted      Kind = "committed"       // The hold has committed.
 	ErrReplaced       Kind = "replaced"        // The hold has been detached again, under a new handle.
-	ErrUnknown        Kind = "unknown"         // The commit may have happened. Settle Error.Token before a retry.
+	ErrUnknown        Kind = "unknown"         // A commit, or a detach that publishes, may have happened. See Error.Token.
 )
 
 // Error is any failure but that of a context or of your own work. Get at it with [errors.As].
@@ -102,6 +102,10 @@ func errorOf(given *pb.Error) error {
 		err.Keys = append(err.Keys, string(key))
 	}
 	return err
+}
+
+func errorIn[Answer interface{ GetError() *pb.Error }](answer Answer) error {
+	return errorOf(answer.GetError())
 }
 
 // mayBeTheGateways says whether another gateway may do better. The nodes may refuse one's certificate or version.

@@ -23,10 +23,14 @@ type state int
 const (
 	open state = iota
 	inDoubt
+	// A first detach that publishes has been sent. Somebody may buy that hold, so nothing here ends it.
+	mayBeFound
 	committed
 	detached
 	rolledBack
 )
+
+func (s state) isUnknown() bool { return s == inDoubt || s == mayBeFound }
 
 // lastCommit is the highest that the process has been told of, through any client and gateway.
 var lastCommit atomic.Uint64
@@ -49,16 +53,25 @@ func (t *Txn) Commit(ctx context.Context) (Timestamp, error) {
 
 // Detach keeps the locks and the writes for ttl, with no process to renew them, and returns the handle to resume.
 // It first locks the rows that are written, and fails as a commit would. What it accepts can commit.
-func (t *Txn) Detach(ctx context.Context, ttl time.Duration) (handle string, _ error) {
-	ms, err := millis("a ttl", ttl, 0)
-	if err != nil {
+//
+// Everybody sees the rows to publish for as long as the hold has their keys, which must have no committed row.
+// Others can find such a hold, so its first detach is not rolled back if it gets no answer, but fails as [ErrUnknown].
+func (t *Txn) Detach(ctx context.Context, ttl time.Duration, publish ...Row) (handle string, _ error) {
+	ms, badTTL := millis("a ttl", ttl, 0)
+	rows, err := publishedOf(publish)
+	if err = cmp.Or(badTTL, err); err != nil {
 		return "", err
 	}
-	err = t.alone(func() error {
-		if err := t.getToken(ctx); err != nil {
+	request := &pb.Request{Call: &pb.Request_Detach{Detach: &pb.Detach{TtlMs: ms, Publish: rows}}}
+	err = t.alone(func() (err error) {
+		if err = cmp.Or(t.getToken(ctx), t.checkWanted(ctx)); err != nil {
 			return err
 		}
-		answer, err := t.exchange(ctx, &pb.Request{Call: &pb.Request_Detach{Detach: &pb.Detach{TtlMs: ms}}})
+		if len(rows) > 0 && t.resumed == nil {
+			handle, err = t.publish(ctx, request)
+			return err
+		}
+		answer, err := t.exchange(ctx, request)
 		if err != nil || Kind(refusalOf(answer).GetKind()) == ErrUnavailable {
 			if late, _ := t.finish(ctx, &pb.FinishRequest{Call: &pb.FinishRequest_Detach{}}); late.GetHandle() != "" {
 				answer, err = late, nil
@@ -76,6 +89,24 @@ func (t *Txn) Detach(ctx context.Context, ttl time.Duration) (handle string, _ e
 		return nil
 	})
 	return handle, err
+}
+
+func (t *Txn) publish(ctx context.Context, detach *pb.Request) (string, error) {
+	t.state = mayBeFound
+	answer, err := t.exchange(ctx, detach)
+	switch kind := Kind(answer.GetError().GetKind()); {
+	case err != nil || kind == ErrUnknown:
+		t.doubt = " (" + cmp.Or(t.failure, err, errorOf(answer.GetError())).Error() + ")"
+		t.close(mayBeFound, nil)
+		return "", t.checkOpen()
+	case answer.GetHandle() != "" || kind == ErrCommitted:
+		t.close(detached, nil)
+	default:
+		if t.state = open; t.isGivenUp {
+			t.giveBack()
+		}
+	}
+	return answer.GetHandle(), t.check(answer)
 }
 
 // Rollback frees the locks. It does not undo a commit.
@@ -114,7 +145,7 @@ func (t *Txn) GiveBack() {
 
 // complete ends well only if the transaction has committed or detached, or the application has given it up.
 func (t *Txn) complete() (err error) {
-	if t.state == inDoubt || (t.state != detached && !t.isGivenUp) {
+	if t.state.isUnknown() || (t.state != detached && !t.isGivenUp) {
 		_, err = t.commit(t.block)
 	}
 	return err
@@ -267,10 +298,7 @@ func (t *Txn) finish(ctx context.Context, request *pb.FinishRequest) (*pb.Respon
 }
 
 func (t *Txn) ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	if err := ctx.Err(); err != nil {
-		t.fail(err)
-	}
-	if err := t.checkOpen(); err != nil {
+	if err := t.checkWanted(ctx); err != nil {
 		return nil, err
 	}
 	answer, err := t.exchange(ctx, request)
@@ -294,7 +322,7 @@ func (t *Txn) exchange(ctx context.Context, request *pb.Request) (*pb.Response, 
 		t.token, t.waited = cmp.Or(answer.Token, t.token), answer.Waited
 		t.resumed, t.isDecided = cmp.Or(t.resumed, answer.GetResumed()), t.isDecided || answer.GetEnded() != nil
 		return answer, nil
-	case t.state == inDoubt:
+	case t.state.isUnknown():
 		return nil, err
 	case t.state == rolledBack && t.resumed == nil:
 		// A resumer would take this error for its hold's end.
@@ -312,6 +340,13 @@ func (t *Txn) check(answer *pb.Response) error {
 	return err
 }
 
+func (t *Txn) checkWanted(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		t.fail(err)
+	}
+	return t.checkOpen()
+}
+
 func (t *Txn) checkReady() error {
 	if err := t.checkOpen(); err != nil || !t.isBusy {
 		return err
@@ -327,8 +362,8 @@ func (t *Txn) checkOpen() error {
 			t.fail(err)
 		}
 		return t.failure
-	case inDoubt:
-		err := lasting(ErrUnknown, "the commit's outcome is unknown%s; ask for the outcome of %s", t.doubt, t.token)
+	case inDoubt, mayBeFound:
+		err := lasting(ErrUnknown, "the outcome is unknown%s; ask for the outcome of %s", t.doubt, t.token)
 		err.Token = t.token
 		return err
 	case detached:
@@ -348,7 +383,7 @@ func (t *Txn) interrupt(cause error) {
 
 // fail breaks the stream. A commit or a detach that is under way then asks what became of it.
 func (t *Txn) fail(cause error) {
-	if t.state == open || t.state == inDoubt {
+	if t.state == open || t.state.isUnknown() {
 		t.failure = cmp.Or(t.failure, cause)
 		t.link.close()
 	}

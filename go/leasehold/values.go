@@ -3,6 +3,7 @@ package leasehold
 // What the application passes in is checked and copied here, before any of it reaches a transaction.
 
 import (
+	"cmp"
 	"time"
 
 	pb "leasehold.example/leasehold.git/go/leaseholdv1"
@@ -10,9 +11,10 @@ import (
 
 // The gateway ends a transaction that writes more, so such a write must not get there.
 const (
-	maxKeyBytes   = 4 << 10
-	maxValueBytes = 1 << 20
-	maxTTL        = 3650 * 24 * time.Hour
+	maxKeyBytes       = 4 << 10
+	maxValueBytes     = 1 << 20
+	maxPublishedBytes = 256 << 10
+	maxTTL            = 3650 * 24 * time.Hour
 )
 
 const (
@@ -125,6 +127,16 @@ func putOf(key string, value []byte, options []PutOption) (write *pb.Write, err 
 	}
 	write.Key, err = keyOf(key)
 	return write, err
+}
+
+func publishedOf(rows []Row) ([]*pb.Row, error) {
+	size := 0
+	published, err := convert(rows, func(row Row) (*pb.Row, error) {
+		size += len(row.Key) + len(row.Value)
+		write, err := putOf(row.Key, row.Value, nil)
+		return &pb.Row{Key: write.GetKey(), Value: write.GetValue()}, err
+	})
+	return published, cmp.Or(err, checkSize("the set of published rows", size, maxPublishedBytes))
 }
 
 func (e Expect) lockKey() (*pb.LockKey, error) {

@@ -26,6 +26,13 @@ func (a args) key(name string) string { return decode(a[name]) }
 
 func (a args) keys(name string) []string { return each(a[name].([]any), decode) }
 
+func (a args) rows(name string) []leasehold.Row {
+	pairs, _ := a[name].([]any)
+	return each(pairs, func(pair any) leasehold.Row {
+		return leasehold.Row{Key: decode(pair.([]any)[0]), Value: []byte(decode(pair.([]any)[1]))}
+	})
+}
+
 func (a args) amount() int64 { amount, _ := strconv.ParseInt(a.text("amount"), 10, 64); return amount }
 
 func (a args) timestamp(name string) leasehold.Timestamp {

@@ -49,7 +49,7 @@ var (
 )
 
 func main() {
-	say(object{"features": []string{"cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"}})
+	say(object{"features": []string{"available", "publish", "cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"}})
 	input := json.NewDecoder(os.Stdin)
 	for {
 		var next request
@@ -170,6 +170,15 @@ func onClient(ctx context.Context, db *leasehold.Client, r request) (any, error)
 		return db.DropSnapshot(ctx, with.text("name"))
 	case "extend":
 		return db.Extend(ctx, with.text("handle"), with.duration("ttl_ms"))
+	case "available":
+		amount, err := db.Available(ctx, with.key("key"))
+		return strconv.FormatInt(amount, 10), err
+	case "find_hold":
+		found, err := db.FindHold(ctx, with.key("key"))
+		if found == nil {
+			return nil, err
+		}
+		return object{"value": toJSON(found.Value), "left_ms": toJSON(found.Left), "handle": found.Handle}, nil
 	case "held":
 		return db.Held(ctx, with.keyRange())
 	case "outcome":
@@ -238,9 +247,8 @@ func onTxn(ctx context.Context, txn *leasehold.Txn, call string, with args) (any
 		return nil, txn.Put(with.key("key"), with.value(), with.ttl()...)
 	case "put_all":
 		var err error
-		for _, row := range with["rows"].([]any) {
-			pair := row.([]any)
-			err = cmp.Or(err, txn.Put(decode(pair[0]), []byte(decode(pair[1]))))
+		for _, row := range with.rows("rows") {
+			err = cmp.Or(err, txn.Put(row.Key, row.Value))
 		}
 		return nil, err
 	case "delete":
@@ -269,7 +277,7 @@ func onTxn(ctx context.Context, txn *leasehold.Txn, call string, with args) (any
 		txn.GiveBack()
 		return nil, nil
 	case "detach":
-		return txn.Detach(ctx, with.duration("ttl_ms"))
+		return txn.Detach(ctx, with.duration("ttl_ms"), with.rows("publish")...)
 	case "start_ts":
 		return txn.StartTS(ctx)
 	case "token":

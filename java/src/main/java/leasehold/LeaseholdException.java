@@ -248,12 +248,12 @@ public class LeaseholdException extends RuntimeException {
         }
     }
 
-    /** The commit may have happened. Ask {@link Client#settle} before doing the work again. */
+    /** A commit, or a detach that publishes, may have happened. Settle it before doing the work again. */
     public static final class CommitUnknown extends LeaseholdException {
         private final String token;
 
         CommitUnknown(String token, String why) {
-            super("unknown", "the commit's outcome is unknown" + why + "; ask for the outcome of " + token);
+            super("unknown", "the outcome is unknown" + why + "; ask for the outcome of " + token);
             this.token = token;
         }
 

@@ -47,6 +47,8 @@ final class Session {
     private enum State {
         OPEN,
         IN_DOUBT,
+        /** A first detach that publishes has been sent. Somebody may buy that hold, so nothing here ends it. */
+        MAY_BE_FOUND,
         COMMITTED,
         DETACHED,
         ROLLED_BACK
@@ -99,6 +101,11 @@ final class Session {
         return state == State.OPEN;
     }
 
+    private boolean isUnknown() {
+        State now = state;
+        return now == State.IN_DOUBT || now == State.MAY_BE_FOUND;
+    }
+
     long leaseLeftMs() {
         return isOpen() && failure == null ? link.leaseLeftMs() : 0;
     }
@@ -122,8 +129,7 @@ final class Session {
 
     /** Only within {@link #alone}. */
     Response ask(Request.Builder request) {
-        if (Thread.currentThread().isInterrupted()) fail(new Cancelled());
-        checkOpen();
+        checkWanted();
         Response answer = check(exchange(request));
         hasWritten |= request.hasTake();
         return answer;
@@ -137,13 +143,14 @@ final class Session {
         });
     }
 
-    String detach(int ttlMs) {
+    String detach(Detach detach) {
         return alone(() -> {
             if (token.isEmpty()) ask(Request.newBuilder().setToken(EMPTY));
+            checkWanted();
+            if (detach.getPublishCount() > 0 && resumed == null) return publish(detach);
             Response answer;
             try {
-                answer = exchange(
-                        Request.newBuilder().setDetach(Detach.newBuilder().setTtlMs(ttlMs)));
+                answer = exchange(Request.newBuilder().setDetach(detach));
                 if (Link.refusalOf(answer).getKind().equals("unavailable")) answer = lateHandleOr(answer);
             } catch (LeaseholdException e) {
                 answer = lateHandleOr(null);
@@ -157,6 +164,26 @@ final class Session {
         });
     }
 
+    private String publish(Detach detach) {
+        state = State.MAY_BE_FOUND;
+        Response answer;
+        try {
+            answer = exchange(Request.newBuilder().setDetach(detach));
+            if (answer.getError().getKind().equals("unknown")) check(answer);
+        } catch (LeaseholdException e) {
+            doubt = " (" + e.getMessage() + ")";
+            close(State.MAY_BE_FOUND, null);
+            throw new CommitUnknown(token, doubt);
+        }
+        if (answer.hasHandle() || answer.getError().getKind().equals("committed")) {
+            close(State.DETACHED, null);
+        } else {
+            state = State.OPEN;
+            if (isGivenUp) giveBack();
+        }
+        return check(answer).getHandle();
+    }
+
     private Response lateHandleOr(Response otherwise) {
         try {
             Response late = finish(FinishRequest.newBuilder().setDetach(EMPTY));
@@ -168,12 +195,12 @@ final class Session {
 
     /** Ends well only if the transaction has committed or detached, or the application has given it up. */
     void complete() {
-        if (locked(() -> state == State.IN_DOUBT || (state != State.DETACHED && !isGivenUp))) commit();
+        if (locked(() -> isUnknown() || (state != State.DETACHED && !isGivenUp))) commit();
     }
 
     /** Throws what its work's failure must give way to, lest that pass for a rollback or invite a retry. */
     void review(Exception ofWork) {
-        if (state == State.IN_DOUBT && !(ofWork instanceof CommitUnknown)) {
+        if (isUnknown() && !(ofWork instanceof CommitUnknown)) {
             CommitUnknown unknown = locked(() -> new CommitUnknown(token, doubt));
             unknown.addSuppressed(ofWork);
             throw unknown;
@@ -217,8 +244,7 @@ final class Session {
                 // That only checks its reads, so a lost answer leaves nothing in doubt.
                 return link.options.getSerializable() ? ask(Request.newBuilder().setCommit(EMPTY)) : null;
             });
-            if (Thread.currentThread().isInterrupted()) fail(new Cancelled());
-            checkOpen();
+            checkWanted();
         } catch (LeaseholdException e) {
             giveBack();
             close(State.ROLLED_BACK, e);
@@ -363,7 +389,7 @@ final class Session {
         try {
             answer = unlocked(() -> link.exchange(buffered, request, link.pool.timeoutMs));
         } catch (LeaseholdException e) {
-            if (state == State.IN_DOUBT) throw e;
+            if (isUnknown()) throw e;
             // A resumer would take this error for its hold's end.
             if (state == State.ROLLED_BACK && resumed == null)
                 throw new RolledBack("the transaction was ended during this call");
@@ -389,6 +415,11 @@ final class Session {
         throw refusal;
     }
 
+    private void checkWanted() {
+        if (Thread.currentThread().isInterrupted()) fail(new Cancelled());
+        checkOpen();
+    }
+
     private void checkReady() {
         checkOpen();
         if (isBusy) throw new Invalid("a transaction takes one call at a time");
@@ -397,7 +428,7 @@ final class Session {
     private void checkOpen() {
         LeaseholdException refusal = switch (state) {
             case OPEN -> failure;
-            case IN_DOUBT -> new CommitUnknown(token, doubt);
+            case IN_DOUBT, MAY_BE_FOUND -> new CommitUnknown(token, doubt);
             case DETACHED -> new Detached("the transaction has been detached, and only its handle can resume it");
             case COMMITTED -> new Invalid("the transaction has ended: it has committed");
             case ROLLED_BACK -> new Invalid("the transaction has ended");
@@ -408,7 +439,7 @@ final class Session {
     /** Breaks the stream. A commit or a detach that is under way then asks what became of it. */
     void fail(LeaseholdException cause) {
         locked(() -> {
-            if (state == State.OPEN || state == State.IN_DOUBT) {
+            if (state == State.OPEN || isUnknown()) {
                 if (failure == null) failure = cause;
                 link.close();
             }

@@ -3,10 +3,12 @@ package leasehold;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import leasehold.LeaseholdException.Invalid;
+import leasehold.v1.Detach;
 import leasehold.v1.Lock;
 import leasehold.v1.Request;
 import leasehold.v1.Response;
@@ -24,6 +26,7 @@ import leasehold.v1.Write;
  */
 public final class Transaction extends Reader {
     private static final Duration MAX_TTL = Duration.ofDays(3650);
+    private static final int MAX_PUBLISHED_BYTES = 256 << 10;
 
     /** A call's wait in line. The holder was in the way at first, and is named as {@code leasehold locks} shows it. */
     public record Waited(Duration length, Bytes key, String holder, String holderName) {}
@@ -171,7 +174,24 @@ public final class Transaction extends Reader {
      * locks the rows that are written, and fails as a commit would. What it accepts can commit.
      */
     public String detach(Duration ttl) {
-        return session.detach(Checks.millis32("a ttl", ttl, 0));
+        return detach(ttl, Map.of());
+    }
+
+    /**
+     * Everybody sees these rows for as long as the hold has their keys, which must have no committed row. Others can find
+     * such a hold, so its first detach is not rolled back if it gets no answer, but fails as unknown.
+     */
+    public String detach(Duration ttl, Map<Bytes, Bytes> publish) {
+        long size = publish.entrySet().stream()
+                .mapToLong(row -> (long) row.getKey().size() + row.getValue().size())
+                .sum();
+        if (size > MAX_PUBLISHED_BYTES)
+            throw new Invalid(
+                    "the set of published rows has " + size + " bytes, and the limit is " + MAX_PUBLISHED_BYTES);
+        Detach.Builder detach = Detach.newBuilder().setTtlMs(Checks.millis32("a ttl", ttl, 0));
+        publish.forEach((key, value) ->
+                detach.addPublishBuilder().setKey(Checks.key(key)).setValue(value.raw));
+        return session.detach(detach.build());
     }
 
     /**

@@ -59,9 +59,9 @@ record Arguments(JsonObject all) {
         return each(all.get(name), Arguments::bytes);
     }
 
-    List<Row> rows() {
+    List<Row> rows(String name) {
         return each(
-                all.get("rows"),
+                all.get(name),
                 row -> new Row(
                         bytes(row.getAsJsonArray().get(0)),
                         bytes(row.getAsJsonArray().get(1))));

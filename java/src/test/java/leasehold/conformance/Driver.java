@@ -45,6 +45,8 @@ public final class Driver {
         final CompletableFuture<Exception> ending = new CompletableFuture<>();
         /** An application would then not go on to commit. */
         volatile boolean isEndedByWork;
+        /** Nor would it take a rollback for the end of such a hold. */
+        volatile boolean mayBeFound;
 
         Block(Reader reader) {
             this.reader = reader;
@@ -54,8 +56,9 @@ public final class Driver {
     private Driver() {}
 
     public static void main(String[] args) throws IOException {
-        OUTPUT.println(JSON.toJson(
-                Map.of("features", List.of("cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"))));
+        OUTPUT.println(JSON.toJson(Map.of(
+                "features",
+                List.of("available", "publish", "cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"))));
         var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String line = input.readLine(); line != null; line = input.readLine()) {
             var request = JsonParser.parseString(line).getAsJsonObject();
@@ -175,7 +178,8 @@ public final class Driver {
                 try (Transaction txn = with.has("handle")
                         ? db.resume(with.text("handle"), with.options())
                         : db.begin(with.options())) {
-                    if (!enter(id, txn).isEndedByWork) txn.commit();
+                    Block block = enter(id, txn);
+                    if (!block.isEndedByWork || block.mayBeFound) txn.commit();
                 }
             }
             case "snapshot" -> {
@@ -207,6 +211,11 @@ public final class Driver {
                                 .toList();
                     case "drop_snapshot" -> db.dropSnapshot(with.text("name"));
                     case "extend" -> db.extend(with.text("handle"), with.duration("ttl_ms"));
+                    case "available" -> String.valueOf(db.available(with.key("key")));
+                    case "find_hold" ->
+                        db.findHold(with.key("key"))
+                                .map(one -> fields("value", one.value(), "left_ms", one.left(), "handle", one.handle()))
+                                .orElse(null);
                     case "held" -> db.held(with.range());
                     case "outcome" -> db.outcome(with.text("token"));
                     case "settle" -> db.settle(with.text("token"));
@@ -267,9 +276,16 @@ public final class Driver {
                 txn.lockFirst(with.groups()).stream().boxed().findAny().orElse(null);
             case "commit" -> txn.commit();
             case "detach" -> {
-                String handle = txn.detach(with.duration("ttl_ms"));
-                block.isEndedByWork = true;
-                yield handle;
+                Map<Bytes, Bytes> publish = new HashMap<>();
+                if (with.has("publish")) with.rows("publish").forEach(row -> publish.put(row.key(), row.value()));
+                try {
+                    String handle = txn.detach(with.duration("ttl_ms"), publish);
+                    block.isEndedByWork = true;
+                    yield handle;
+                } catch (LeaseholdException.CommitUnknown e) {
+                    block.mayBeFound = true;
+                    throw e;
+                }
             }
             case "start_ts" -> txn.startTs();
             case "token" -> txn.token();
@@ -311,7 +327,7 @@ public final class Driver {
                 if (with.has("ttl_ms")) txn.put(with.key("key"), with.key("value"), with.duration("ttl_ms"));
                 else txn.put(with.key("key"), with.key("value"));
             }
-            case "put_all" -> with.rows().forEach(row -> txn.put(row.key(), row.value()));
+            case "put_all" -> with.rows("rows").forEach(row -> txn.put(row.key(), row.value()));
             case "delete" -> txn.delete(with.key("key"));
             case "add" -> txn.add(with.key("key"), with.amount());
             case "take" -> txn.take(with.key("key"), with.amount());
