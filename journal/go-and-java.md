@@ -19,8 +19,8 @@ Each shared 16 cores with the gateway and three nodes, whose data was in memory,
 | Go, each holding for 1.2 s | 15,000 | 9,723, 9,657, 9,571 | 435–656 |
 | Java 25, each holding for 1.2 s | 15,000 | 10,035, 8,417, 10,298 | 411–1,350 |
 
-- Go took 190–245 µs of processor time for a checkout, and 360–410 with a hold, which adds a ping and an echo each second. Java took 340–590, and 560–620 with a hold, compiling included.
-- Java's figures follow a warm-up of the same length, which ran at 40–70% of the rate, with a p99 of up to 3 s.
+- Go took 215–245 µs of processor time for a checkout, and 360–410 with a hold, which adds a ping and an echo each second. Java took 340–520, and 560–625 with a hold, compiling included.
+- Java's figures follow a warm-up of the same length, which ran at 35–80% of the rate, with a p99 of up to 3 s.
 - With holds, 12,500 a second were offered, on about 235 connections. Half as many buyers had a p99 of 96 ms. Whether the shared cores or the gateway's four threads, each about 60% busy, made the tail was not found out.
 - A wrong guess: that Go at 256 buyers was held back by having only four connections. With 32 or 16 streams to a connection in place of 64, it made 8,665–10,112 and 9,445–9,521, against 9,026–10,150. More buyers doubled it, so it was waiting for answers.
   Why Java is faster with few buyers is not known.
