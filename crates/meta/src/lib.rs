@@ -7,6 +7,7 @@
 pub mod calendar;
 mod consumers;
 mod foreign;
+mod last_follower;
 mod leaders;
 mod named;
 mod oracle;
@@ -23,6 +24,7 @@ mod timeline;
 mod unsafe_recovery;
 pub mod usage;
 
+pub use last_follower::LastFollower;
 pub use planner::Health;
 
 use calendar::{Calendar, WallClock};
@@ -136,6 +138,7 @@ struct Leader {
     moved: Vec<Move>,
     /// The moves that only wait to delete the old replica's store.
     arrived: Vec<Move>,
+    last_follower: last_follower::Watch,
     oracle: Oracle,
     /// While there is one, the oracle is silent and the map stands still.
     unsafe_recovery: Option<UnsafeRecovery>,
@@ -239,6 +242,20 @@ impl Meta {
     /// For the leader: see [`Splits::next_step`].
     pub fn next_step_of_split(&mut self, is_known: bool, micros: u64) -> Option<(GroupId, Step)> {
         self.leader.as_mut()?.splits.next_step(&self.applied.map, is_known, micros)
+    }
+
+    /// For the leader, every second. Returns the move that it has begun.
+    pub fn review_last_follower(
+        &mut self,
+        micros: u64,
+        usage: &usage::Usage,
+        last: Option<LastFollower>,
+    ) -> Option<Move> {
+        let leader = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none())?;
+        let (mut watch, last) = (std::mem::take(&mut leader.last_follower), last?);
+        let begun = leader.change_map(|map| watch.review(micros, map, usage, &last));
+        leader.last_follower = watch;
+        begun
     }
 
     /// For the leader: starts the moves that are due. Returns the leaders that should give way.
@@ -385,6 +402,7 @@ impl Machine for Meta {
             balancer: Default::default(),
             moved: Vec::new(),
             arrived: Vec::new(),
+            last_follower: Default::default(),
             unsafe_recovery: None,
             is_outdated: false,
             leapt_to: Timestamp::NONE,

@@ -4,7 +4,7 @@ use super::Node;
 use super::transport::message::Part;
 use leasehold_meta::Health;
 use leasehold_meta::usage::{Report, Space, Weight};
-use leasehold_proto::META;
+use leasehold_proto::{META, Move};
 
 impl Node {
     /// Called at every tick.
@@ -34,7 +34,11 @@ impl Node {
 
     /// Called every second. Does nothing unless the node leads the meta group.
     pub(super) fn run_planner(&mut self, health: &Health) {
+        let last = self.replicas.get(&META).and_then(|replica| replica.raft.last_follower(&self.io));
         let Some(meta) = self.replicas.get_mut(&META).and_then(|replica| replica.exec.serving_meta()) else { return };
+        if let Some(Move { from, to, .. }) = meta.review_last_follower(self.io.now, &self.greetings.usage, last) {
+            self.io.tell(META, format!("its last follower is slow, so that replica moves from node {from} to {to}"));
+        }
         for (group, leader) in meta.plan(self.io.now, health, &self.greetings.usage) {
             self.io.send_for(group, leader, Part::GiveWay { group });
         }

@@ -208,3 +208,14 @@ fn a_shard_goes_on_although_the_meta_groups_only_follower_is_on_a_full_host() {
     assert!(usual.committed > 1_500, "{usual:?}");
     assert!(starved.committed > 1_000, "the shard stalls: {starved:?}");
 }
+
+#[test]
+fn a_starved_last_follower_of_the_meta_group_is_replaced_and_then_slows_nobody() {
+    let mut crowd = Crowd::new(1, 20, AMPLE);
+    let usual = crowd.run(2_000, 500, 10);
+    crowd.starve_only_meta_follower(Capacity { packets: 1_000, ..AMPLE }, 80);
+    let (during, after) = (crowd.run(6_000, 500, 10), crowd.run(2_000, 500, 10));
+    assert!(during.slowest_ms > 100 && during.refused + during.failed == 0, "{during:?}");
+    assert!(after.slowest_ms < 2 * usual.slowest_ms, "{after:?}");
+    assert_eq!(crowd.violations(), []);
+}

@@ -201,6 +201,7 @@ impl Run {
                 let peer = replicas.into_iter().filter(|&peer| peer != node).choose(&mut self.world.rng);
                 self.cut(host, peer.map(Host::Node))
             }
+            NodeFault::Sick if group == META && self.mix.overlapping && power => return self.starve_oracle(&replicas),
             NodeFault::Sick => {
                 use Sickness::*;
                 let kinds =
@@ -228,6 +229,17 @@ impl Run {
         self.world.back_up(node);
         let (after, power) = (self.within(60 * MS), self.world.rng.random_ratio(3, 4));
         self.cues.push(self.world.now + after, Cue::Strike(Fault::Crash { node, power, damage: None }, lasting));
+    }
+
+    /// One of its followers is away and the other slow, for long enough that the slow one may be replaced.
+    fn starve_oracle(&mut self, replicas: &[NodeId]) {
+        let leader = self.world.leader(META);
+        let followers =
+            replicas.iter().copied().filter(|&node| Some(node) != leader && self.world.status(node).is_some());
+        let [away, slow] = Vec::from_iter(followers)[..] else { return };
+        let (power, lasting) = (self.world.rng.random(), 2 * SECOND + self.within(4 * SECOND));
+        self.strike(Fault::Crash { node: away, power, damage: None }, lasting);
+        self.strike(Fault::Sick(slow, Sickness::SlowProcessor), lasting);
     }
 
     fn estrange(&mut self, replicas: &[NodeId]) {

@@ -317,6 +317,9 @@ impl World {
                     }
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
+                leasehold_node::Event::Replica { ref what, .. } if what.starts_with("its last follower is slow") => {
+                    self.findings.tally.count("slow last followers replaced")
+                }
                 leasehold_node::Event::Damaged { group, .. } => {
                     self.findings.tally.count("replicas found damaged");
                     self.witness_sole_sources(id, group);
