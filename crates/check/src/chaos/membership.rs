@@ -7,6 +7,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use rand::Rng;
+use serde_json::Value;
 
 use super::disks;
 use super::node_faults::Nemesis;
@@ -42,6 +44,27 @@ impl Nemesis<'_> {
         }
         self.cluster.restart(node)?;
         self.record(FaultKind::Kill, node, from, "it stayed dead")
+    }
+
+    pub(super) fn starve(&mut self) -> Result<()> {
+        let status = self.operator.status()?;
+        let replicas = status["meta"]["replicas"].as_array().into_iter().flatten();
+        let node =
+            |it: &Value| (0..self.cluster.node_count()).find(|&n| it["address"] == *self.cluster.node(n).address);
+        let followers = Vec::from_iter(replicas.filter(|it| it["state"] == "follower").filter_map(node));
+        let [dead, starved] = followers[..] else { return Ok(()) };
+        let from = self.announce("kill the first, and starve the second", &[dead, starved]);
+        self.cluster.kill(dead);
+        let until = Instant::now() + Duration::from_millis(self.rng.random_range(2_000..8_000));
+        while Instant::now() < until {
+            self.cluster.pause(starved);
+            std::thread::sleep(Duration::from_millis(20));
+            self.cluster.resume(starved);
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        self.cluster.restart(dead)?;
+        self.record(FaultKind::Kill, dead, from, "")?;
+        self.record(FaultKind::Pause, starved, from, "two thirds of the time")
     }
 
     pub(super) fn finish_change(&mut self) -> Result<()> {

@@ -66,13 +66,15 @@ pub enum NodeFault {
     Replace,
     /// A node stays dead until its replicas are rebuilt elsewhere. Needs 4 nodes
     StayDead,
+    /// One follower of the meta group is dead while the other runs a third of the time, so that it is replaced. Needs 4 nodes
+    Starve,
     /// A shard is split, and a node may be killed meanwhile
     Split,
 }
 
 impl NodeFault {
     pub(super) fn needs_a_spare_node(&self) -> bool {
-        matches!(self, Self::Replace | Self::StayDead)
+        matches!(self, Self::Replace | Self::StayDead | Self::Starve)
     }
 
     /// A gentle choice leaves every shard a majority, which P4 and P5 need in order to be judged.
@@ -157,6 +159,7 @@ impl Nemesis<'_> {
             NodeFault::RotTwo => self.rot_two(nodes[0]),
             NodeFault::Replace => self.replace(nodes[0]),
             NodeFault::StayDead => self.stay_dead(nodes[0], nodes[1] < nodes[2]),
+            NodeFault::Starve => self.starve(),
             NodeFault::LoneCopy => {
                 nodes.retain(|&node| node != bad_disk);
                 self.lone_copy(nodes[0], bad_disk, nodes[1])
