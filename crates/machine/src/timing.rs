@@ -28,6 +28,9 @@ pub const STAGGER: u64 = 4 * TICK;
 /// A WAL or a store that makes no progress for this long has stalled, and its leaders transfer their groups.
 pub const STALL: u64 = ELECTION_TIMEOUT;
 
+/// A reactor does not run on once some of its clients' sockets have not been served for this long.
+pub const SOCKETS_OVERDUE: u64 = 2 * HEARTBEAT;
+
 /// A link that brings no answer for this long is down. There is still time to go round it before anybody stands.
 pub const LINK_TIMEOUT: u64 = ELECTION_TIMEOUT / 2;
 

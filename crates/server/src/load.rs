@@ -72,3 +72,57 @@ impl Load {
         (wanted != uses_threads).then_some(wanted)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shared::Settings;
+
+    /// Both reactors of a node, and the time.
+    struct Node([Load; 2], u64);
+
+    impl Node {
+        fn new(io_threads: usize) -> Node {
+            let shared = Shared::new(Settings { reactors: 2, io_threads, ..Settings::for_tests() }).unwrap().0;
+            Node([0, 1].map(|reactor| Load::new(reactor, shared.clone())), 1)
+        }
+
+        /// Whether it uses the threads after so long, if in every `period` the reactors and the threads work for so long.
+        fn after(&mut self, millis: u64, period: u64, [first, second, io]: [u64; 3]) -> bool {
+            let Node([one, other], now) = self;
+            let shared = one.shared.clone();
+            for _ in 0..millis * 1_000 / period {
+                shared.io_micros.fetch_add(io, Relaxed);
+                assert_eq!(other.after_round(*now, *now + second), None);
+                one.after_round(*now, *now + first).into_iter().for_each(|is_on| shared.use_io_threads(is_on));
+                *now += period;
+            }
+            shared.uses_io_threads()
+        }
+    }
+
+    #[test]
+    fn only_a_queue_that_lasts_brings_the_threads_in() {
+        assert!(!Node::new(2).after(5_000, 100, [100, 100, 0]), "busy, in short rounds");
+        assert!(!Node::new(2).after(5_000, 5_000, [1_000, 1_000, 0]), "long rounds now and then");
+        assert!(!Node::new(0).after(5_000, 1_000, [1_000, 1_000, 0]), "it has none");
+        assert!(Node::new(2).after(80, 1_000, [1_000, 0, 0]));
+        assert!(Node::new(2).after(80, 1_000, [0, 1_000, 0]));
+
+        let mut node = Node::new(2);
+        for _ in 0..10 {
+            assert!(!node.after(500, 500_000, [500_000, 500_000, 0]), "a stall");
+            assert!(!node.after(30, 100, [10, 10, 0]));
+        }
+    }
+
+    #[test]
+    fn the_sockets_come_back_once_the_first_reactor_has_room_for_them() {
+        let mut node = Node::new(2);
+        assert!(node.after(100, 1_000, [1_000, 0, 0]));
+        assert!(node.after(5_000, 250, [100, 0, 200]), "the threads have ended the queue");
+        assert!(node.after(5_000, 1_000, [10, 1_000, 10]), "the other reactor has one");
+        assert!(node.after(500, 250, [50, 50, 50]));
+        assert!(!node.after(1_000, 250, [50, 50, 50]));
+    }
+}

@@ -38,6 +38,7 @@ fn the_first_seeds_keep_every_promise_and_put_each_to_the_test() {
         "fault: bad disk",
         "fault: range damaged on two replicas",
         "fault: power loss",
+        "fault: I/O thread stalled",
         "fault: relapse",
         "fault: machine shut down",
         "fault: application paused behind a gateway",

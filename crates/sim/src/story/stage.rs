@@ -10,6 +10,7 @@
 //! | `watch questions for 5s` | Tells how many nodes carry shards' questions and answers |
 //! | `shuffled coordinators` | Leaders send coordinators to their followers at random |
 //! | `pause WHO`, `suspend WHO`, `stall [stores of] WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
+//! | `stall sockets of WHO` | Until `resume`, one of its I/O threads stands still |
 //! | `overload WHO` | Until `resume`, it refuses all the new work that it may |
 //! | `fill up WHO`, `exhaust WHO`, `use up WHO` | Until `resume`, its disk has only its reserve left, or half of that, or nothing |
 //! | `backlog at WHO` | From then on it finds that calls have waited for 1.5 s |
@@ -115,6 +116,7 @@ impl Story {
             ["use", "up", who] => self.strike(who, |host| Fault::SpentDisk(node(host))),
             ["stall", who] => self.strike(who, |host| Fault::StallLog(node(host))),
             ["stall", "stores", "of", who] => self.strike(who, |host| Fault::StallStores(node(host))),
+            ["stall", "sockets", "of", who] => self.strike(who, |host| Fault::StallIoThread(node(host))),
             ["starve", who] => self.strike(who, |host| Fault::Sick(node(host), Sickness::Starved)),
             ["stutter", who] => self.strike(who, |host| Fault::Sick(node(host), Sickness::Stuttering)),
             [how @ ("steal" | "cap"), share, "of", who] => {

@@ -189,6 +189,7 @@ impl Run {
             NodeFault::Kill | NodeFault::Blackout | NodeFault::BadDisk | NodeFault::Move | NodeFault::Rot => {
                 Fault::Crash { node, power: false, damage: None }
             }
+            NodeFault::Pause if lasting % 3 == 0 => Fault::StallIoThread(node),
             NodeFault::Pause => Fault::Pause { host, suspend: false },
             NodeFault::Clock if self.mix.overlapping && power => {
                 let by = pick(&mut self.world.rng, &[lasting, 3_600 * SECOND]);

@@ -29,6 +29,7 @@ pub enum Fault {
         way: Way,
         cut: Cut,
     },
+    StallIoThread(NodeId),
     StallLog(NodeId),
     StallStores(NodeId),
     Sick(NodeId, Sickness),
@@ -62,6 +63,7 @@ impl Fault {
             Fault::Cut { host: Host::Node(_), .. } => "fault: node cut",
             Fault::Cut { .. } => "fault: coordinator cut",
             Fault::StallLog(_) | Fault::StallStores(_) => "fault: disk stalled",
+            Fault::StallIoThread(_) => "fault: I/O thread stalled",
             Fault::Sick(..) => "fault: node sick",
             Fault::Overload(_) => "fault: overload",
             Fault::FullDisk(..) | Fault::SpentDisk(_) => "fault: disk full",
@@ -78,6 +80,9 @@ impl Fault {
 
     /// What it puts on the timeline, apart from a coordinator's silence behind a cut.
     fn troubles(&self) -> Vec<Trouble> {
+        if let Fault::StallIoThread(node) = *self {
+            return Fault::Pause { host: Host::Node(node), suspend: false }.troubles();
+        }
         let mut troubles = self.excuses();
         if let Fault::Crash { node, .. } | Fault::Pause { host: Host::Node(node), .. } = *self {
             troubles.push(Trouble::Stopped(node));
@@ -103,6 +108,7 @@ impl Fault {
             Fault::Crash { node, .. } | Fault::Pause { host: Host::Node(node), .. } | Fault::Sick(node, _) => {
                 vec![Trouble::Node(node)]
             }
+            Fault::StallIoThread(node) => vec![Trouble::Node(node)],
             Fault::StallLog(node) | Fault::StallStores(node) => vec![Trouble::Node(node), Trouble::Stalled(node)],
             Fault::Pause { host: Host::App(app), .. } | Fault::Absent(app) => vec![Trouble::Silent(app)],
             Fault::Cut { host, ref others, .. } => {
@@ -156,6 +162,7 @@ impl World {
                     None => {}
                 }
             }
+            Fault::StallIoThread(node) => self.stall_io_thread(node),
             Fault::StallLog(node) => self.server(node).stalls += 1,
             Fault::StallStores(node) => self.server(node).disk.medium().stores_stalled = true,
             Fault::Sick(node, sickness) => self.sicken(node, sickness),
@@ -199,6 +206,7 @@ impl World {
                 }
                 self.release_held();
             }
+            Fault::StallIoThread(node) => self.resume_io_thread(node),
             Fault::StallLog(node) => {
                 let server = self.server(node);
                 (server.stalls, server.syncing) = (server.stalls - 1, false);
@@ -230,6 +238,7 @@ impl World {
         assert!(server.node.take().is_some(), "n{node} is down already");
         (server.life, server.powered, server.syncing, server.synced) = (server.life + 1, !power, false, None);
         server.process.inbox.clear();
+        server.io_thread.crash();
         self.stop_machine(node, power, damage);
         for connection in std::mem::take(&mut self.server(node).clients).into_iter().filter(|_| !power) {
             self.hang_up(connection, on_app);

@@ -11,6 +11,7 @@ mod cold_rows;
 mod consumer;
 mod fault;
 mod handing_on;
+mod io_threads;
 mod last_copies;
 mod links;
 mod machine;

@@ -28,6 +28,7 @@ const TURNS: usize = 32;
 pub(super) struct Server {
     pub process: Process,
     pub processor: Processor,
+    pub io_thread: super::io_threads::IoThread,
     pub node: Option<Reactors>,
     pub disk: MemoryDisk,
     pub copies: Copies,
@@ -112,6 +113,7 @@ impl World {
         let server = Server {
             process: Process::new(self.boot_clock()),
             processor: Processor::default(),
+            io_thread: Default::default(),
             node: None,
             disk: MemoryDisk::new(self.rng.random(), self.setup.store_lag),
             copies: Copies::default(),
@@ -191,6 +193,10 @@ impl World {
         let now = self.now;
         let server = &mut self.servers[id as usize - 1];
         let Some(node) = &mut server.node else { return server.process.inbox.clear() };
+        if server.io_thread.stops_reactors(now) {
+            return;
+        }
+        server.io_thread.leave_unread(&mut server.process.inbox);
         let micros = server.process.clock.read(now);
         server.disk.medium().advance(now);
         let measured = match self.setup.scale {
@@ -366,7 +372,8 @@ impl World {
         }
     }
 
-    fn notify(&mut self, node: NodeId, number: usize, notice: Notice) {
+    pub(super) fn notify(&mut self, node: NodeId, number: usize, notice: Notice) {
+        let Some(notice) = self.server(node).io_thread.send(number, notice) else { return };
         if number == OWN {
             return self.witness_reply(notice);
         }

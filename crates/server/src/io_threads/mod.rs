@@ -9,12 +9,16 @@
 //! stands still if the set's thread has stalled in the middle of a round. Its groups then elect other leaders, as for any
 //! stalled node.
 
+#[cfg(test)]
+mod tests;
+
 use crate::callers::{Clients, FIRST_TOKEN};
 use crate::clock::Clock;
 use crate::load::Load;
 use crate::outbox::ToClients;
 use crate::shared::Shared;
 use anyhow::Result;
+use leasehold_machine::timing::SOCKETS_OVERDUE;
 use leasehold_proto::Notice;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -32,7 +36,6 @@ pub const SET_TOKENS: Range<usize> = 1..FIRST_TOKEN;
 const ROUND_MICROS: u64 = 10_000;
 /// A busy I/O thread begins a round this long after its last, and nobody has to wake it.
 const PACE_MICROS: u64 = 250;
-const OVERDUE_MICROS: u64 = 100_000;
 const STALL_STEP: Duration = Duration::from_millis(1);
 const PARKED: Duration = Duration::from_secs(60);
 
@@ -92,7 +95,7 @@ impl SocketSet {
 
     /// Returns once the set has lately been served, by this thread if need be.
     fn keep_up(&self, shared: &Shared) -> Result<()> {
-        while Clock.now() > self.served_at.load(Relaxed) + OVERDUE_MICROS {
+        while Clock.now() > self.served_at.load(Relaxed) + SOCKETS_OVERDUE {
             if let Ok(mut clients) = self.clients.try_lock() {
                 return Ok(round(&mut clients).map(drop)?);
             }
@@ -187,7 +190,10 @@ impl Sockets {
 
     /// Moves the sets if the load has changed.
     pub fn after_round(&mut self, began: u64, now: u64) -> io::Result<()> {
-        let Some(uses_threads) = self.load.after_round(began, now) else { return Ok(()) };
+        self.load.after_round(began, now).map_or(Ok(()), |uses_threads| self.move_sets(uses_threads))
+    }
+
+    fn move_sets(&mut self, uses_threads: bool) -> io::Result<()> {
         self.shared.use_io_threads(uses_threads);
         self.set_host(!uses_threads)
     }
