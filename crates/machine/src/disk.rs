@@ -203,7 +203,7 @@ pub trait Store: Rows + Holes + Send {
         self.write_batch(index, &WriteBatch::from_iter(puts));
     }
 
-    /// Reads may use this until the next offer. They give the same either way.
+    /// The next few reads may use this. They give the same either way.
     fn offer(&mut self, _rows: crate::rows::LookedUp) {}
 
     /// The log is durable and committed up to this entry. No write of a later one survives a crash, so a checkpoint or a reading out may wait for

@@ -58,18 +58,21 @@ impl Part {
 pub struct LookedUp {
     /// Names the tables as they were then.
     pub tables: u64,
-    pub rows: Vec<(Space, Bytes, Option<Bytes>)>,
+    pub rows: Vec<FoundRow>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct FoundRow {
+    pub space: Space,
+    pub key: Bytes,
+    /// Of the key, as the store makes it.
+    pub hash: u32,
+    pub newest: Option<Bytes>,
 }
 
 impl LookedUp {
     pub fn bytes(&self) -> usize {
-        self.rows.iter().map(|row| size_of_val(row) + row.2.as_ref().map_or(0, Bytes::len)).sum()
-    }
-
-    /// What those tables give for a read, if that is known.
-    pub fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Option<&Option<Bytes>> {
-        let (.., newest) = self.rows.iter().find(|row| row.0 == space && row.1 == key)?;
-        newest.as_ref().is_none_or(|value| space.version(value) <= at).then_some(newest)
+        self.rows.iter().map(|row| size_of_val(row) + row.newest.as_ref().map_or(0, Bytes::len)).sum()
     }
 }
 

@@ -14,9 +14,10 @@ use super::read_ahead::{keys, newcomer};
 use super::scheduler::Scheduler;
 use super::version::Version;
 use bytes::Bytes;
-use leasehold_machine::rows::{LookedUp, NEWEST, Space, verdict_key};
-use leasehold_proto::{GroupId, Request};
-use std::collections::BTreeMap;
+use leasehold_machine::prefetch::BATCH;
+use leasehold_machine::rows::{FoundRow, LookedUp, NEWEST, Space, verdict_key};
+use leasehold_proto::{GroupId, Request, Timestamp};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Weak;
 
 /// A larger call would hold up the thread's other connections.
@@ -28,6 +29,48 @@ const MAX_BYTES: usize = 8 << 10;
 const COLD_MICROS: u64 = 2_000;
 const PERIOD_MICROS: u64 = 100_000;
 const COLD_PERIODS: u64 = 10;
+
+/// A shard gathers a batch of calls before it serves them. These are enough for a batch of checkouts.
+const KEPT_ROWS: usize = 8 * BATCH;
+
+fn hash(key: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(key) as u32
+}
+
+/// The rows that a store has been offered last, all of the same tables.
+#[derive(Default)]
+pub(super) struct Offered {
+    tables: u64,
+    hashes: VecDeque<u32>,
+    rows: VecDeque<FoundRow>,
+}
+
+impl Offered {
+    /// `tables` is the serial of the store's own, here and below.
+    pub fn add(&mut self, tables: u64, offer: LookedUp) {
+        if self.tables != tables {
+            *self = Offered { tables, ..Offered::default() };
+        }
+        for row in offer.rows.into_iter().filter(|_| offer.tables == tables) {
+            if self.rows.len() == KEPT_ROWS {
+                _ = (self.hashes.pop_back(), self.rows.pop_back());
+            }
+            self.hashes.push_front(row.hash);
+            self.rows.push_front(row);
+        }
+    }
+
+    /// What the tables give for a read, if that is known.
+    pub fn get(&self, tables: u64, space: Space, key: &[u8], at: Timestamp) -> Option<&Option<Bytes>> {
+        if self.rows.is_empty() || self.tables != tables {
+            return None;
+        }
+        let hash = hash(key);
+        let row = &self.rows[self.hashes.iter().position(|&other| other == hash)?];
+        let is_old_enough = row.newest.as_ref().is_none_or(|value| space.version(value) <= at);
+        (row.space == space && row.key == key && is_old_enough).then_some(&row.newest)
+    }
+}
 
 /// For one thread at a time.
 #[derive(Clone)]
@@ -62,7 +105,7 @@ impl EarlyLookups {
                 if bytes > MAX_BYTES {
                     break;
                 }
-                rows.push((space, key, value));
+                rows.push(FoundRow { space, hash: hash(&key), key, newest: value });
             }
         });
         LookedUp { tables: version.serial, rows }

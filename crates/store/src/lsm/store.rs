@@ -4,6 +4,7 @@
 //! include it are published, and reads look at memtables first, newest first.
 
 use super::deletions::Deletions;
+use super::early_lookups::Offered;
 use super::flush_plan::FlushPlan;
 use super::flusher::Sealed;
 use super::fork::Birth;
@@ -75,8 +76,7 @@ pub struct TableStore {
     erasures: Vec<u64>,
     /// For a fork of a store that had an erasure to make: what is visible until the fork has its own files.
     visible_at_fork: Option<u64>,
-    /// For the call that is being served.
-    looked_up: LookedUp,
+    offered: Offered,
 }
 
 impl TableStore {
@@ -100,7 +100,7 @@ impl TableStore {
             ingest: None,
             erasures: Vec::new(),
             visible_at_fork: None,
-            looked_up: LookedUp::default(),
+            offered: Offered::default(),
         }
     }
 
@@ -306,9 +306,7 @@ impl TableStore {
 
 impl Rows for TableStore {
     fn get(&self, space: Space, key: &[u8], at: Timestamp) -> Result<Option<Bytes>> {
-        if let Some(stored) = self.looked_up.get(space, key, at)
-            && self.looked_up.tables == self.scheduler.tree.serial.load(SeqCst)
-        {
+        if let Some(stored) = self.offered.get(self.scheduler.tree.serial.load(SeqCst), space, key, at) {
             return Ok(self.in_memtables(space, key, at).or_else(|| stored.clone()));
         }
         let found = disk_waits::timed(|| self.try_get(space, key, at));
@@ -471,7 +469,7 @@ impl Store for TableStore {
     }
 
     fn offer(&mut self, rows: LookedUp) {
-        self.looked_up = rows;
+        self.offered.add(self.scheduler.tree.serial.load(SeqCst), rows);
     }
 
     fn set_logged(&mut self, end: LogEnd) {

@@ -5,6 +5,7 @@ use crate::model::*;
 use bytes::Bytes;
 use leasehold_machine::disk::{Store, StoreId};
 use leasehold_machine::holes::Batch;
+use leasehold_machine::prefetch::BATCH;
 use leasehold_machine::retention::Retention;
 use leasehold_machine::rows::{Hole, LookedUp, NEWEST, Part, Put, Space};
 use leasehold_proto::{Get, Request, SLOTS, Timestamp};
@@ -27,14 +28,14 @@ fn a_result_is_used_until_the_tables_change_and_never_before_a_memtable() {
     let (mut store, _) = node.open_store().unwrap();
     store.write(1, vec![row("seat", 1), row("show", 1)]);
     checkpoint(&mut *store, 1);
-    let found = look_up(&node, STORE, &["seat".into(), "none".into()]);
-    assert_eq!(
-        found.rows,
-        [(Space::Rows, "seat".into(), Some(row("seat", 1).value)), (Space::Rows, "none".into(), None)]
-    );
+    let mut found = look_up(&node, STORE, &["seat".into(), "none".into()]);
+    assert_eq!(Vec::from_iter(found.rows.iter().map(|it| it.newest.clone())), [Some(row("seat", 1).value), None]);
 
     let forged = Some(row("show", 5).value);
-    store.offer(LookedUp { rows: vec![(Space::Rows, "seat".into(), forged.clone())], ..found });
+    found.rows[0].newest = forged.clone();
+    store.offer(found);
+    // The rest of its batch.
+    (1..BATCH).for_each(|call| store.offer(look_up(&node, STORE, &vec![call.to_string().into(); 6])));
     let get = |store: &dyn Store, at| store.get(Space::Rows, b"seat", at).unwrap();
     assert_eq!(get(&*store, NEWEST), forged);
     assert_eq!(get(&*store, Timestamp(4)), Some(row("seat", 1).value));
@@ -105,8 +106,8 @@ fn results_of_any_age_from_another_thread_agree_with_the_model_across_flushes_an
                 checkpoint(&mut *store, index);
             }
             let result = results.recv().unwrap();
-            let keys = Vec::from_iter(result.rows.iter().map(|(_, key, _)| key.clone()));
-            found_rows += result.rows.iter().filter(|(.., value)| value.is_some()).count();
+            let keys = Vec::from_iter(result.rows.iter().map(|row| row.key.clone()));
+            found_rows += result.rows.iter().filter(|row| row.newest.is_some()).count();
             store.offer(result);
             for key in keys {
                 let at =
