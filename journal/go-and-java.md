@@ -25,6 +25,9 @@ Each shared 16 cores with the gateway and three nodes, whose data was in memory,
 - A wrong guess: that Go at 256 buyers was held back by having only four connections. With 32 or 16 streams to a connection in place of 64, it made 8,665–10,112 and 9,445–9,521, against 9,026–10,150. More buyers doubled it, so it was waiting for answers.
   Why Java is faster with few buyers is not known.
 
+Under faults, 300 buyers in each of a Go and a Java process held seats for 0.4 s, for 100 s. Three gateways were in turn killed, paused for 12 s and stopped, and a node was paused four times.
+No checkout failed, and the accounts counted exactly the 52,454 and 59,541 that were acknowledged. A paused gateway cost its open transactions the timeout of 10 s.
+
 ## Size
 
 The aim was missed. Go has about 2,400 lines of code and Java 2,500, or 3,150 and 3,550 with comments, blank lines and imports. TypeScript has 3,000 in all, with both optional parts.
@@ -53,6 +56,6 @@ The stream and its lease take only about 200 lines. The rest is what the profile
 
 ## CI
 
-Of 1,405 s, about 900 were `cargo test`'s programs one after another, 250 builds, and 130 the clients. Go's check takes about 95 s and Java's 180, mostly waiting, and their linters a minute or two on a new machine.
+Of 1,405 s, about 900 were `cargo test`'s programs one after another, 250 builds, and 130 the clients. Go's check takes about 150 s and Java's 180, mostly waiting, and their linters a minute or two on a new machine.
 To pay for that, the simulator's and the state machines' tests (about 195 s), the next format's build (60 s) and the new linters now run beside the other tests, in Linux's idle scheduling class.
 Running the tests of real clusters several at a time would save more, but they judge deadlines.

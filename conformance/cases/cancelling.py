@@ -22,8 +22,8 @@ def a_commit_that_is_cancelled_while_it_waits_never_happens(w: World) -> None:
     assert w.db.transaction().lock([w.key, w.key + "mine"]) == [None, None]
 
 
-@case(can_ask=[False, True])
-def a_commit_that_is_cancelled_too_late_is_not_reported_as_cancelled(w: World, can_ask: bool) -> None:
+@case()
+def a_commit_that_is_cancelled_too_late_is_not_reported_as_cancelled(w: World) -> None:
     w.needs("cancel_any")
     txn = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=LONG_MS).transaction()
     txn.lock([w.key])
@@ -31,10 +31,9 @@ def a_commit_that_is_cancelled_too_late_is_not_reported_as_cancelled(w: World, c
     way.cut("replies")
     commit = later(txn.call, "commit", cancel_after_ms=4000)
     eventually(lambda: w.db.get(w.key))
-    if can_ask:
-        way.heal()
     # It does not wait out the timeout.
-    assert bool(tries(lambda: commit.result(30), "unknown")) == can_ask
+    with fails("unknown"):
+        commit.result(30)
     way.heal()
     assert txn.commit()
 
@@ -80,13 +79,13 @@ def a_buffered_write_keeps_what_it_was_given(w: World) -> None:
     assert w.db.get(w.key) == "ann"
 
 
-@case(cut=["requests", "replies"])
+@case(slow=True, cut=["requests", "replies"])
 def the_signal_comes_to_a_holder_that_is_cut_off_and_not_before(w: World, cut: str) -> None:
     w.needs("lease_signal")
-    txn = w.client(way := w.proxy(), lease_ms=6000, timeout_ms=LONG_MS).transaction()
+    txn = w.client(way := w.proxy(), lease_ms=12_000, timeout_ms=LONG_MS).transaction()
     txn.lock([w.key])
     signal = later(txn.call, "await_lease_lost")
-    time.sleep(7)
+    time.sleep(13)
     assert not signal.done()
     way.cut(cut)
     w.db.transaction().lock([w.key])
