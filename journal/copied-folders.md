@@ -11,7 +11,13 @@
 | **The format file's inode and birth time** | Chosen. No copy of files keeps a birth time, and a rename keeps both. The inode alone is not enough, since a file system may reuse it at once |
 
 The identity is in the node's record, so it needs format 8. It is first written at `finalize`. Until then 0.4.1 can take the folder back, and a folder of an earlier release has no identity to differ from.
-So such a folder counts as a copy, which matters only once another voter is known to be an original. The price is a wait for an operator if two machines lose power in the moment between the first replica's record of `finalize` and their own.
+
+| For a copy from before `finalize` | Result |
+|---|---|
+| It counts as a copy, once some voter is known to be an original (7cb6bf66) | Safe, but true folders that boot before they have recorded `finalize` wait for an operator: 3 of 4,000 seeds of one shape. Two narrower rules still left 1 and 5 of 600 `upgrading` seeds |
+| **A replica begins a new incarnation when it hears of `finalize`** | Chosen. Peers already refuse a folder from before a start that they know of, so only a copy taken since the last restart was ever missed. No true folder waits |
+
+That protects a shard from the moment that its third replica has heard the other two after `finalize`, which is one heartbeat.
 
 **A copy over the old files** [keeps that identity](bugs/copy-that-passes-for-its-folder.md). The only file that it must change is the WAL's newest segment.
 

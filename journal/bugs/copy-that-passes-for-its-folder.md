@@ -5,7 +5,7 @@
 | The copy | Cause | Fix |
 |---|---|---|
 | Is put back over the folder, by `rsync -a --delete` or `cp -a copy/. folder/` | A folder was known only by its format file, which never changes. So `rsync` leaves that file alone, and `cp` keeps its inode | Each record of the WAL has its time. A later change time of its segment shows a copy |
-| Was taken before `finalize` | Its record has no identity yet, which counted as the original's | Records and reports say "is an original" in place of "is a copy", so the old format's default is the safe one |
+| Was taken before `finalize` | Its record has no identity yet, which counted as the original's | `finalize` counts as a start of each replica, which its peers record |
 
 The manual first listed the former as a case that no design can tell. That was wrong: the files that were put back have new inodes or new change times.
 

@@ -47,8 +47,8 @@ impl Node {
                 Position { lineage: rng.random(), sequence: last.map_or(0, |last| last.sequence) },
             ),
         };
-        let is_other = folder.0.is_some_and(|it| it.differs_from(recovered.folder));
-        let is_copy = recovery != RecoveryState::Proven && (is_other || recovered.is_overwritten);
+        let is_other = folder.0.is_some_and(|it| it.differs_from(recovered.folder) || recovered.is_overwritten);
+        let is_copy = recovery != RecoveryState::Proven && is_other;
         let start = rng.random::<u64>() | 1 << 32;
         let mut orphans = recovered.stores;
         let mut replicas = Vec::new();
@@ -56,7 +56,7 @@ impl Node {
             let mut record = ReplicaRecord::decode(&replica.record)?;
             record.was_rejoining = record.recovery == RecoveryState::Unproven;
             record.recovery = record.recovery.max(recovery);
-            record.is_original.0 &= !is_copy;
+            record.is_copy.0 |= is_copy;
             orphans.retain(|store| (store.group, Some(store.generation)) != (replica.group, record.generation));
             replicas.push((replica.group, record, replica.last_index));
         }
@@ -180,11 +180,7 @@ impl Node {
         let mut replicas = Vec::new();
         for group in map.groups().filter(|&group| map.replicas(group).contains(&id)) {
             let generation = Some(self.io.new_generation());
-            replicas.push((
-                group,
-                ReplicaRecord { generation, ..ReplicaRecord::founding(map.replicas(group), &map) },
-                None,
-            ));
+            replicas.push((group, ReplicaRecord { generation, ..ReplicaRecord::founding(map.replicas(group)) }, None));
         }
         Ok(self.joined(replicas))
     }
@@ -279,7 +275,7 @@ impl Node {
             if listed && !self.replicas.contains_key(&group) && self.io.map.planned() != Some(group) {
                 // Its split has ended without this node, which has then lost nothing. Its peers say so if it has.
                 let recovery = if unborn.contains(&group) { RecoveryState::Unproven } else { RecoveryState::Bad };
-                self.add_replica(group, ReplicaRecord { recovery, ..ReplicaRecord::empty(&self.io.map) }, None);
+                self.add_replica(group, ReplicaRecord { recovery, ..ReplicaRecord::empty() }, None);
             }
             self.depart_unless_needed(group);
         }

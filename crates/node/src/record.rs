@@ -111,8 +111,8 @@ pub(super) struct ReplicaRecord {
     pub proposed: Vec<Members>,
     pub logged_boot: Since<7, Option<LoggedBoot>>,
     pub checked: Since<8, Checked>,
-    /// Its folder is known to be no copy of files, or its group has committed with it since.
-    pub is_original: Since<8, bool>,
+    /// It has started on a copy of its folder, and its group has yet to commit with it.
+    pub is_copy: Since<8, bool>,
     /// It follows the fields above, since version 3.
     #[serde(skip)]
     pub bond: Option<Bond>,
@@ -141,18 +141,18 @@ impl ReplicaRecord {
         Ok(ReplicaRecord { bond, incarnations: format::sequence(body.rest).collect::<Result<_, _>>()?, ..record })
     }
 
-    pub fn founding(voters: &[NodeId], map: &ClusterMap) -> ReplicaRecord {
+    pub fn founding(voters: &[NodeId]) -> ReplicaRecord {
         let LogEnd { term, index } = LogEnd::FOUNDING;
         ReplicaRecord {
             term,
             recovery: RecoveryState::Proven,
             terms: vec![LogEnd::FOUNDING],
             members: Members { index, term, voters: voters.to_vec(), ..Members::default() },
-            ..ReplicaRecord::empty(map)
+            ..ReplicaRecord::empty()
         }
     }
 
-    pub fn empty(map: &ClusterMap) -> ReplicaRecord {
+    pub fn empty() -> ReplicaRecord {
         ReplicaRecord {
             term: 0,
             vote: 0,
@@ -164,7 +164,7 @@ impl ReplicaRecord {
             proposed: Vec::new(),
             logged_boot: Since(None),
             checked: Since::default(),
-            is_original: Since(map.has(8)),
+            is_copy: Since(false),
             bond: None,
             incarnations: Vec::new(),
             was_rejoining: false,

@@ -47,8 +47,8 @@ pub(super) struct Newborn {
 
 impl Newborn {
     /// Of a parent that was abandoned. It is rebuilt if the child had been born elsewhere, and must otherwise be abandoned too.
-    pub fn empty(child: GroupId, map: &ClusterMap) -> Newborn {
-        let record = ReplicaRecord { recovery: RecoveryState::Unproven, ..ReplicaRecord::empty(map) };
+    pub fn empty(child: GroupId) -> Newborn {
+        let record = ReplicaRecord { recovery: RecoveryState::Unproven, ..ReplicaRecord::empty() };
         Newborn { child, record, leads: false, is_orphan: false, clock: None, fork: None }
     }
 }

@@ -122,7 +122,7 @@ impl Executor {
             ties.offered = Some(child);
             match shard.last_birth().filter(|birth| birth.child == child).cloned() {
                 Some(birth) => self.pass_on_child(io, raft, &birth, fork)?,
-                None => io.newborns.push(Newborn::empty(child, &io.map)),
+                None => io.newborns.push(Newborn::empty(child)),
             }
         }
         Ok(())
@@ -142,7 +142,7 @@ impl Executor {
         let is_orphan = raft.term() != at.term || raft.leader().is_none();
         io.newborns.push(Newborn {
             child,
-            record: ReplicaRecord::of_birth(founders, at, disk, &io.map),
+            record: ReplicaRecord::of_birth(founders, at, disk),
             leads,
             is_orphan,
             clock,

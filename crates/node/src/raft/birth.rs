@@ -10,12 +10,11 @@ use crate::io::Io;
 use crate::record::{Members, RecoveryState, ReplicaRecord};
 use leasehold_machine::birth::Founders;
 use leasehold_machine::position::LogEnd;
-use leasehold_proto::ClusterMap;
 
 impl ReplicaRecord {
-    pub(crate) fn of_birth(founders: Founders, at: LogEnd, recovery: RecoveryState, map: &ClusterMap) -> ReplicaRecord {
+    pub(crate) fn of_birth(founders: Founders, at: LogEnd, recovery: RecoveryState) -> ReplicaRecord {
         if founders.leader == 0 {
-            let mut record = ReplicaRecord::founding(&founders.voters, map);
+            let mut record = ReplicaRecord::founding(&founders.voters);
             (record.recovery, record.terms, record.members.epoch) =
                 (RecoveryState::Bad, vec![founders.start(at)], founders.epoch);
             return record;
@@ -29,7 +28,7 @@ impl ReplicaRecord {
             risked,
             terms: vec![at],
             members,
-            ..ReplicaRecord::empty(map)
+            ..ReplicaRecord::empty()
         }
     }
 }

@@ -11,8 +11,6 @@
 //!
 //! A replica counts as a copy until its group has committed with it. Otherwise the first of three to rejoin would pass for an
 //! original, and the other two would wait.
-//!
-//! A folder from before format 8 cannot show that it is no copy, so it counts as one too. That matters only once some voter is an original.
 
 use super::Consensus;
 use crate::io::Io;
@@ -32,11 +30,19 @@ pub(super) fn in_doubt(folders: &[Folder]) -> Option<Vec<NodeId>> {
 }
 
 impl Consensus {
-    pub(super) fn check_copy_is_current(&mut self, io: &Io) {
+    /// A copy from before format 8 has neither sign. So on hearing of that format a replica begins a new
+    /// [incarnation](super::incarnation), as at a start, and its peers then know such a copy to be old.
+    pub(super) fn supersede_unmarked_copies(&mut self, io: &mut Io) {
+        if self.has_unmarked_copies && io.map.has(8) && self.recovery.is_proven() && !self.receipts.has_given() {
+            self.incarnations.renew(&io.wal, &mut io.rng);
+            (self.has_unmarked_copies, self.stable.changed) = (false, true);
+        }
+    }
+
+    pub(super) fn check_copy_is_current(&mut self) {
         let has_committed = || self.log().at(self.committed()).is_some_and(|entry| entry.term == self.term());
-        let is_due = !self.recovery.is_original && io.map.has(8);
-        if is_due && self.recovery.is_proven() && self.leader().is_some() && has_committed() {
-            (self.recovery.is_original, self.stable.changed) = (true, true);
+        if self.recovery.is_copy && self.recovery.is_proven() && self.leader().is_some() && has_committed() {
+            (self.recovery.is_copy, self.stable.changed) = (false, true);
         }
     }
 }

@@ -150,6 +150,8 @@ pub(super) struct Consensus {
     later_term: u64,
     listed: Listed,
     machines: Machines,
+    /// It has run in format 7 since its incarnation began.
+    has_unmarked_copies: bool,
 }
 
 impl Consensus {
@@ -165,7 +167,7 @@ impl Consensus {
             proposed,
             logged_boot,
             checked,
-            is_original,
+            is_copy,
             bond,
             incarnations,
             was_rejoining,
@@ -200,10 +202,11 @@ impl Consensus {
             later_term: 0,
             listed: Listed { checked: checked.0, unsafe_term: 0 },
             machines: Machines::new(io, group),
+            has_unmarked_copies: !io.map.has(8),
         };
         // In the write that records the folder as its own.
-        consensus.recovery.is_original = is_original.0;
-        consensus.stable.changed |= !is_original.0 && io.map.has(8);
+        consensus.recovery.is_copy = is_copy.0;
+        consensus.stable.changed |= is_copy.0;
         consensus.follow_recoveries(io);
         if was_rejoining && recovery == RecoveryState::Unproven {
             consensus.recovery.is_checking_last_start = true;
@@ -357,7 +360,8 @@ impl Consensus {
             self.stable.changed = true;
             io.tell(self.group, "the replica's log is now known to be current");
         }
-        self.check_copy_is_current(io);
+        self.check_copy_is_current();
+        self.supersede_unmarked_copies(io);
         self.note_machine(io);
         let (term, vote) = (self.raft.term, self.raft.vote);
         if self.stable.is_outdated((term, vote)) {
@@ -372,7 +376,7 @@ impl Consensus {
                 proposed: self.members.proposed.clone(),
                 logged_boot: Since(self.logged_boot.clone()),
                 checked: Since(self.listed.checked),
-                is_original: Since(self.recovery.is_original),
+                is_copy: Since(self.recovery.is_copy),
                 bond: self.bonds.current,
                 incarnations: self.incarnations.record(),
                 was_rejoining: false,

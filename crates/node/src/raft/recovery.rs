@@ -67,7 +67,7 @@ pub(super) struct Recovery {
     /// It still has the incarnation of its last start, under which it only asks and reports.
     pub is_checking_last_start: bool,
     /// See [copied].
-    pub is_original: bool,
+    pub is_copy: bool,
     risked: u64,
     /// Once it has rejoined, it votes only for a log at least this new. When it has caught up, its own log sees to that.
     floor: Option<LogEnd>,
@@ -107,8 +107,6 @@ struct Own<'a> {
     listed: &'a [NodeId],
     /// Its last recoveries there.
     recovered: Listed,
-    /// Its map has the format in which folders are told from [copies](copied).
-    knows_copies: bool,
 }
 
 /// What stands between a replica and rejoining.
@@ -125,7 +123,7 @@ impl Recovery {
         Recovery {
             state,
             is_checking_last_start: false,
-            is_original: false,
+            is_copy: false,
             risked,
             floor,
             nonce,
@@ -231,8 +229,7 @@ impl Recovery {
         };
         let receipt = self.reports.values().find_map(|report| report.receipt.filter(|it| fits(it, report)));
         // The last start may have used it, from another copy of this folder.
-        let knows_copies = own.knows_copies || self.reports.values().any(|it| it.is_original.0);
-        let receipt = receipt.filter(|_| !self.is_checking_last_start && (self.is_original || !knows_copies));
+        let receipt = receipt.filter(|_| !self.is_checking_last_start && !self.is_copy);
         receipt.filter(|_| self.state == RecoveryState::Unproven && self.asked > LAST_CALL / HEARTBEAT)
     }
 
@@ -305,8 +302,8 @@ impl Recovery {
         let silent: Vec<NodeId> =
             voters.iter().copied().filter(|id| *id != own.id && !reports.contains_key(id)).collect();
         let folder = |&of: &NodeId| {
-            let is_original = if of == own.id { self.is_original } else { reports.get(&of)?.is_original.0 };
-            Some(Folder { of, is_copy: !is_original, lacks_proof: doubted.contains(&of) })
+            let is_copy = if of == own.id { self.is_copy } else { reports.get(&of)?.is_copy.0 };
+            Some(Folder { of, is_copy, lacks_proof: doubted.contains(&of) })
         };
         let copies = copied::in_doubt(&Vec::from_iter(voters.iter().filter_map(folder)));
         if self.has_receipt(own) {
@@ -553,14 +550,12 @@ impl Consensus {
                 members: &self.members,
                 listed: &[],
                 recovered: self.listed,
-                knows_copies: io.map.has(8),
             };
             members = self.recovery.newest_members(&own).clone();
         }
         let receipt = self.receipt_for(to);
-        let is_original = Since(self.recovery.is_original);
-        let report =
-            Report { term, log: self.log_end(), disk, gave_up, floor, receipt, members, proposed, is_original };
+        let is_copy = Since(self.recovery.is_copy);
+        let report = Report { term, log: self.log_end(), disk, gave_up, floor, receipt, members, proposed, is_copy };
         let body = Body::Report { nonce, report: Box::new(report) };
         self.outbox.extend(self.stable.hold(&io.wal, write, Outgoing { to, term, body }));
     }
@@ -605,7 +600,6 @@ impl Consensus {
             members: &self.members,
             listed,
             recovered: self.listed,
-            knows_copies: io.map.has(8),
         }
     }
 
@@ -637,8 +631,8 @@ impl Consensus {
         }
         if self.recovery.is_checking_last_start {
             if self.recovery.weigh(&self.own(io)).is_ok() {
-                let Recovery { state, risked, is_original, .. } = self.recovery;
-                self.recovery = Recovery { is_original, ..Recovery::new(state, risked, &mut io.rng) };
+                let Recovery { state, risked, is_copy, .. } = self.recovery;
+                self.recovery = Recovery { is_copy, ..Recovery::new(state, risked, &mut io.rng) };
                 self.begin_incarnation(io);
             }
             return;
@@ -652,7 +646,6 @@ impl Consensus {
             members: &self.members,
             listed,
             recovered: self.listed,
-            knows_copies: io.map.has(8),
         };
         if let Some(term) = self.recovery.try_to_rejoin(io.now, &own, &mut io.rng) {
             if self.recovery.gave_up {
@@ -727,7 +720,7 @@ mod tests {
             gave_up: false,
             floor: None,
             receipt: None,
-            is_original: Since(true),
+            is_copy: Since(false),
             members,
             proposed: Vec::new(),
         };
@@ -739,7 +732,6 @@ mod tests {
             members: &none,
             listed: &[1, 2, 4, 3],
             recovered: Listed::default(),
-            knows_copies: true,
         };
         let rng = &mut SmallRng::seed_from_u64(1);
         let mut recovery = Recovery::new(RecoveryState::Bad, 0, rng);
@@ -760,15 +752,7 @@ mod tests {
         let members = Members { index: 1, term: 1, voters: vec![1, 2, 3], ..Members::default() };
         let known = Membership { current: members.clone(), proposed: Vec::new(), recorded_in: 0 };
         let log = LogEnd { term: 1, index: 10 };
-        let own = Own {
-            id: 1,
-            term: 1,
-            log,
-            members: &known,
-            listed: &[1, 2, 3],
-            recovered: Listed::default(),
-            knows_copies: true,
-        };
+        let own = Own { id: 1, term: 1, log, members: &known, listed: &[1, 2, 3], recovered: Listed::default() };
         for (disk, may_have_lost) in [(RecoveryState::Unproven, false), (RecoveryState::Bad, true)] {
             let rng = &mut SmallRng::seed_from_u64(1);
             let mut recovery = Recovery::new(disk, 0, rng);
@@ -779,7 +763,7 @@ mod tests {
                 gave_up: false,
                 floor: None,
                 receipt: None,
-                is_original: Since(true),
+                is_copy: Since(false),
                 members: members.clone(),
                 proposed: vec![],
             };
@@ -805,7 +789,6 @@ mod tests {
             members: &known,
             listed: &[1, 2, 3],
             recovered: Listed::default(),
-            knows_copies: true,
         };
         let rng = &mut SmallRng::seed_from_u64(1);
         let mut recovery = Recovery::new(RecoveryState::Unproven, risked, rng);
@@ -819,7 +802,7 @@ mod tests {
                 gave_up,
                 floor,
                 receipt: None,
-                is_original: Since(true),
+                is_copy: Since(false),
                 members,
                 proposed: vec![],
             };
@@ -846,15 +829,7 @@ mod tests {
         let members = |index, voters: &[NodeId]| Members { index, voters: voters.into(), ..Members::default() };
         let recovered = Membership { current: members(1, &[1, 2, 3]), proposed: Vec::new(), recorded_in: 0 };
         let log = LogEnd { term: LEAP, index: 10 };
-        let own = Own {
-            id: 1,
-            term: LEAP,
-            log,
-            members: &recovered,
-            listed: &[1, 2, 3],
-            recovered: Listed::default(),
-            knows_copies: true,
-        };
+        let own = Own { id: 1, term: LEAP, log, members: &recovered, listed: &[1, 2, 3], recovered: Listed::default() };
         let mut recovery = Recovery::new(RecoveryState::Unproven, LEAP, &mut SmallRng::seed_from_u64(1));
         let (log, members) = (LogEnd { term: 5, index: 90 }, members(80, &[3]));
         recovery.hear(
@@ -867,7 +842,7 @@ mod tests {
                 gave_up: false,
                 floor: None,
                 receipt: None,
-                is_original: Since(true),
+                is_copy: Since(false),
                 members,
                 proposed: vec![],
             },

@@ -375,8 +375,8 @@ pub(crate) struct Report {
     pub receipt: Option<Receipt>,
     pub members: Members,
     pub proposed: Vec<Members>,
-    /// Its folder is known to be no copy.
-    pub is_original: leasehold_proto::format::Since<8, bool>,
+    /// Of its folder.
+    pub is_copy: leasehold_proto::format::Since<8, bool>,
 }
 
 /// A snapshot is `Begin`, rows, the checkpoint in pieces, and `End`.

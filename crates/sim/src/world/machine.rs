@@ -107,7 +107,7 @@ impl World {
         if matches!(damage, Damage::Old | Damage::Moved) && copies_files {
             copies.copied = true;
             match damage {
-                Damage::Old if now % 2 == 0 => medium.folder.is_overwritten = true,
+                Damage::Old if now.is_multiple_of(4) => medium.folder.is_overwritten = true,
                 _ => medium.folder.inode = now,
             }
         }
