@@ -133,7 +133,6 @@ struct Leader {
     planned: (u64, Health),
     /// How many disks it knew of then, and which period of [`REPLAN_MICROS`] that was.
     planned_with: (usize, u64),
-    balancer: leaders::Balancer,
     /// Complete, but still in the map until the next plan.
     moved: Vec<Move>,
     /// The moves that only wait to delete the old replica's store.
@@ -258,11 +257,9 @@ impl Meta {
         begun
     }
 
-    /// For the leader: starts the moves that are due. Returns the leaders that should give way.
-    pub fn plan(&mut self, micros: u64, health: &Health, usage: &usage::Usage) -> Vec<(GroupId, NodeId)> {
-        let Some(leader) = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none()) else {
-            return Vec::new();
-        };
+    /// For the leader: starts the moves that are due.
+    pub fn plan(&mut self, micros: u64, health: &Health, usage: &usage::Usage) {
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none()) else { return };
         if let moved @ [_, ..] = &std::mem::take(&mut leader.moved)[..] {
             leader.change_map(|map| moved.iter().for_each(|&done| placement::moved(map, done)));
         }
@@ -272,10 +269,6 @@ impl Meta {
             leader.change_map(|map| planner::plan(map, health, usage, &arrived));
             (leader.planned, leader.planned_with) = (inputs, with);
         }
-        for (shard, first) in leader.balancer.even_out_load(&leader.map, &health.silent, usage, micros) {
-            leader.change_map(|map| map.shards[shard as usize].swap(0, first));
-        }
-        leader.balancer.asked()
     }
 }
 
@@ -399,7 +392,6 @@ impl Machine for Meta {
             oracle: Oracle::new(self.applied.bound, cx.micros),
             planned: Default::default(),
             planned_with: Default::default(),
-            balancer: Default::default(),
             moved: Vec::new(),
             arrived: Vec::new(),
             last_follower: Default::default(),

@@ -180,7 +180,7 @@ pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage, arrived: &[Mov
         }
     }
     if map.moves.is_empty() {
-        super::leaders::even_out_counts(map, &health.silent, usage, |id| hosts.by_id[&id].zone);
+        super::leaders::even_out_counts(map, &health.silent, |id| hosts.by_id[&id].zone);
     }
 }
 

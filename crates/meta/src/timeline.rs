@@ -31,7 +31,7 @@ pub struct Marks(Vec<Mark>);
 impl Marks {
     pub fn add(&mut self, new: Mark) {
         self.0.push(new);
-        let is_spare = |three: &[Mark]| three[2].ms - three[0].ms < (new.ms - three[2].ms) / PRECISION;
+        let is_spare = |three: &[Mark]| three[2].ms.abs_diff(three[0].ms) < new.ms.abs_diff(three[2].ms) / PRECISION;
         if let Some(index) = self.0.windows(3).position(is_spare) {
             self.0.remove(index + 1);
         }

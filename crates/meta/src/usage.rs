@@ -27,6 +27,7 @@ pub struct Space {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Weight {
     pub bytes: u64,
+    /// Only a meta leader of format 7 plans by it.
     pub calls_per_sec: u32,
 }
 
@@ -61,13 +62,5 @@ impl Usage {
     /// The last that any leader reported.
     pub fn weight(&self, shard: GroupId) -> Weight {
         self.shards.get(&shard).map_or(Weight::default(), |&(weight, ..)| weight)
-    }
-
-    pub fn calls(&self, shard: GroupId) -> u64 {
-        self.weight(shard).calls_per_sec.into()
-    }
-
-    pub fn leader(&self, micros: u64, shard: GroupId) -> Option<NodeId> {
-        self.shards.get(&shard).filter(|&&(.., at)| micros < at + LIFE).map(|&(_, node, _)| node)
     }
 }

@@ -13,16 +13,12 @@ use leasehold_proto::tolerance::Tolerance;
 const PRESSED: u64 = 2 * MS;
 /// From this delay on, new work waits behind all other.
 const BEHIND: u64 = 40 * MS;
-/// A reactor is saturated once its delay has stayed above this, for this long.
-const SATURATED: u64 = 10 * MS;
-const SATURATED_FOR: u64 = 1_000 * MS;
 
 #[derive(Default)]
 pub(super) struct Admission {
     transactions: Tolerance,
     reads: Tolerance,
     shed: Shed,
-    queued_since: Option<u64>,
 }
 
 /// The share to refuse for a backlog: none up to its limit, and all at twice that.
@@ -44,16 +40,10 @@ impl Admission {
         self.delay() > BEHIND
     }
 
-    /// It may still refuse nothing: a backlog can stay in clients' sockets, until they refuse work themselves.
-    pub fn is_saturated(&self, now: u64) -> bool {
-        self.queued_since.is_some_and(|since| now >= since + SATURATED_FOR)
-    }
-
     /// After each round, with how long each kind waits.
     pub fn observe(&mut self, now: u64, transactions: u64, reads: u64) {
         self.transactions.observe(now, transactions);
         self.reads.observe(now, reads);
-        self.queued_since = (self.delay() > SATURATED).then(|| self.queued_since.unwrap_or(now));
         self.shed = Shed::of(self.transactions.share()).max(Shed::of_reads(self.reads.share()));
     }
 

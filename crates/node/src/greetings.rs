@@ -27,6 +27,9 @@ const GREETINGS_IN_TICK: usize = 32;
 /// silent because it is swamped.
 const MAPS_IN_SECOND: usize = 64;
 
+/// A census is taken this often, and after each change of leader that the node hears of.
+const CENSUS_INTERVAL: u64 = 500 * MS;
+
 /// A new leader tells the nodes that have sent its own node work for a leader within this time.
 const CONTACT_LIFE: u64 = 10_000 * MS;
 
@@ -44,6 +47,7 @@ pub(super) struct Greetings {
     exceptions: Vec<Leadership>,
     /// Its own, and on a node with a meta replica everybody's.
     pub usage: Usage,
+    pub next_census: u64,
 }
 
 #[derive(Default)]
@@ -142,10 +146,22 @@ impl Node {
         }
     }
 
-    fn shards_led_on_machine(&self) -> usize {
-        let (map, own) = (&self.io.map, host_of(&self.io.map, self.io.id));
-        let leaders = (0..map.shards.len() as GroupId).filter_map(|shard| self.leader_of(shard));
-        leaders.filter(|&leader| host_of(map, leader) == own).count()
+    /// Called with every heartbeat.
+    pub(super) fn take_census(&mut self) {
+        let (now, leads) = (self.io.now, self.replicas.values().filter(|it| it.raft.is_leader()).count());
+        self.io.health.vitals.set_leads(leads);
+        if leads > 0 && now >= self.greetings.next_census {
+            self.greetings.next_census = now + CENSUS_INTERVAL;
+            let mut census = std::mem::take(&mut self.io.health.census);
+            let delay = |id| self.io.transport.delay_of(now, id);
+            census.take(now, &self.io.map, self.io.id, |group| self.leader_of(group), delay);
+            let serving = self.replicas.iter_mut().filter(|(_, replica)| replica.exec.is_serving());
+            census.weigh(
+                serving
+                    .filter_map(|(&shard, it)| Some((shard, it.exec.state()?.machine.shard()?.load()?.calls_per_sec))),
+            );
+            self.io.health.census = census;
+        }
     }
 
     /// Called every second. If this node leads the meta group, that plans moves by what the node has heard.
@@ -153,11 +169,6 @@ impl Node {
         let (now, own) = (self.io.now, self.io.id);
         self.greetings.contacts.retain(|_, at| now < *at + CONTACT_LIFE);
         self.io.send(own, Part::Leaders(self.led_here()));
-        if self.replicas.values().any(|replica| replica.raft.is_leader()) {
-            let crowded = self.io.map.is_crowded(own, |group| self.leader_of(group));
-            let shares_machine = self.shards_led_on_machine() > 1;
-            self.replicas.values_mut().for_each(|replica| replica.raft.set_crowded(crowded, shares_machine));
-        }
         self.measure_usage();
         if !self.io.place.is_first() {
             return;

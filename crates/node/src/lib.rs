@@ -211,9 +211,9 @@ impl Node {
         self.io.health.vitals.held_up(micros, worked);
     }
 
-    /// Called every second, with the microseconds that the host has taken from all the machine's cores, and that they `ran`.
+    /// Called four times a second, with the microseconds that the host has taken from all the machine's cores, and that they `ran`.
     pub fn sample_steal(&mut self, stolen: u64, ran: u64) {
-        self.io.health.steal.sample(stolen, ran);
+        self.io.health.vitals.stolen(stolen, ran);
     }
 
     /// Before a shutdown: transfers every group that it leads, and stands for no election.
@@ -276,8 +276,8 @@ impl Node {
         // All leaders send theirs on the same tick, so that they share a message.
         if heartbeat {
             self.next_heartbeat = now + HEARTBEAT - TICK / 2;
+            self.take_census();
         }
-        self.io.health.steal.set_leads(self.replicas.values().filter(|it| it.raft.is_leader()).count());
         self.io.reservations.tick(now);
         self.tick_inbound();
         self.review_answering();

@@ -104,7 +104,6 @@ impl Node {
                 }
             }
             Part::Usage(report) => self.greetings.usage.hear(self.io.now, from, *report),
-            Part::GiveWay { group } => self.wake(group).into_iter().for_each(|(it, _)| it.raft.set_crowded(true, true)),
             Part::Referral { group, referral } if from == self.io.id => self.hear_referral(group, *referral),
             Part::Witnessed(answer) => {
                 if let Some((replica, io)) = self.wake(answer.group) {
@@ -149,6 +148,7 @@ impl Node {
                 self.io.send(from, Part::Tried { reactor, sent_at, bytes: padding.len() as u32 });
             }
             Part::Tried { sent_at, bytes, .. } => self.io.transport.tried(self.io.now, from, sent_at, bytes),
+            Part::GiveWay { .. } => {}
             Part::Padding(_) | Part::Ping | Part::Piece { .. } | Part::PieceAck { .. } | Part::Referral { .. } => {}
         }
     }
@@ -211,6 +211,7 @@ impl Node {
     }
 
     fn leader_changed(&mut self, group: GroupId) {
+        self.greetings.next_census = 0;
         if group == META {
             self.io.oracle.leader_changed();
         }

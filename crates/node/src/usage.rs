@@ -1,4 +1,4 @@
-//! [Reports](leasehold_meta::usage) the node's disk and load to the planner, and passes on what that asks of leaders.
+//! [Reports](leasehold_meta::usage) the node's disk and load to the planner.
 
 use super::Node;
 use super::transport::message::Part;
@@ -39,9 +39,7 @@ impl Node {
         if let Some(Move { from, to, .. }) = meta.review_last_follower(self.io.now, &self.greetings.usage, last) {
             self.io.tell(META, format!("its last follower is slow, so that replica moves from node {from} to {to}"));
         }
-        for (group, leader) in meta.plan(self.io.now, health, &self.greetings.usage) {
-            self.io.send_for(group, leader, Part::GiveWay { group });
-        }
+        meta.plan(self.io.now, health, &self.greetings.usage);
         self.woken.push(META);
     }
 }

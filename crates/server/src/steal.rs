@@ -20,7 +20,7 @@ fn report(shared: &Shared) -> Option<()> {
     let read = || ticks(&std::fs::read_to_string("/proc/stat").ok()?);
     let (tick_micros, mut last) = (1_000_000 / rustix::param::clock_ticks_per_second(), read()?);
     loop {
-        std::thread::sleep(Duration::from_secs(1));
+        std::thread::sleep(Duration::from_millis(250));
         let before = std::mem::replace(&mut last, read()?);
         let [stolen, ran] = [0, 1].map(|at| last[at].saturating_sub(before[at]) * tick_micros);
         for mailbox in &shared.mailboxes {

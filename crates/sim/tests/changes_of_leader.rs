@@ -40,7 +40,7 @@ fn a_crowd_leaves_a_full_host_only_for_a_better_one_and_nobody_is_refused() {
     let [moved, _, well] = [([60, 60, 0], 1), ([60, 60, 60], 0), ([0, 60, 60], 0)].map(|(percents, elections)| {
         let mut crowd = Crowd::new(1, 200, AMPLE);
         crowd.steal(percents);
-        let [before, during, after] = [6_000, 6_000, 3_000].map(|ms| crowd.run(ms, 500, 100));
+        let [before, during, after] = [1_000, 1_500, 12_500].map(|ms| crowd.run(ms, 500, 100));
         assert_eq!([before, during, after].map(|it| it.elections), [0, elections, 0]);
         assert_eq!([before, during, after].map(|it| it.refused + it.failed), [0; 3]);
         assert!(during.slowest_ms < 100, "{during:?}");
@@ -59,12 +59,22 @@ fn short_of_packets() -> Crowd {
     crowd
 }
 
+/// It would pay for the transfer, and be no better off.
+#[test]
+fn a_shard_that_is_short_of_packets_stays_on_a_host_that_is_only_a_little_worse() {
+    let mut crowd = short_of_packets();
+    crowd.steal([40, 15, 15]);
+    let during = crowd.run(11_000, 1_000, 100);
+    assert_eq!((during.refused, during.elections), (0, 0));
+    assert!(during.slowest_ms < 300, "{during:?}");
+}
+
 /// An open bug: journal/steal-time.md.
 #[test]
 #[should_panic(expected = "the transfer is slow")]
 fn a_shard_that_is_short_of_packets_leaves_a_full_host_quickly() {
     let mut crowd = short_of_packets();
-    crowd.steal([40, 15, 15]);
+    crowd.steal([50, 15, 15]);
     let during = crowd.run(11_000, 1_000, 100);
     assert_eq!((during.refused, during.elections), (0, 1));
     assert!(during.slowest_ms < 300, "the transfer is slow: {during:?}");

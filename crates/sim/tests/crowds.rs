@@ -169,7 +169,19 @@ fn a_hot_row_goes_on_through_a_burst_that_saturates_its_client() {
     assert!(saturated.committed > 50, "the row has collapsed: {saturated:?}");
 }
 
-/// This and the next two are an open bug: journal/steal-time.md.
+#[test]
+fn a_busy_shard_refuses_nobody_until_its_leader_has_left_a_full_host() {
+    for seed in 1..=8 {
+        let mut crowd = Crowd::new(seed, 20, Capacity { bytes: 20_000_000, ..AMPLE });
+        let usual = crowd.run(2_000, 600, 5_000);
+        crowd.steal([80, 0, 0]);
+        let [starved, after] = [10_000, 2_000].map(|ms| crowd.run(ms, 600, 5_000));
+        assert_eq!((usual.refused, starved.elections, after.refused), (0, 1, 0));
+        assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
+    }
+}
+
+/// This and the next are an open bug: journal/steal-time.md.
 /// What is left of the follower cannot carry the log, and three machines stand idle.
 #[test]
 #[should_panic(expected = "the shard refuses")]
@@ -182,19 +194,6 @@ fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
     let starved = crowd.run(6_000, 1_000, 5_000);
     assert_eq!(crowd.violations(), []);
     assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
-}
-
-#[test]
-#[should_panic(expected = "the shard refuses")]
-fn a_busy_shard_refuses_nobody_until_its_leader_has_left_a_full_host() {
-    for seed in 1..=8 {
-        let mut crowd = Crowd::new(seed, 20, Capacity { bytes: 20_000_000, ..AMPLE });
-        let usual = crowd.run(2_000, 600, 5_000);
-        crowd.steal([80, 0, 0]);
-        let [starved, after] = [10_000, 2_000].map(|ms| crowd.run(ms, 600, 5_000));
-        assert_eq!((usual.refused, starved.elections, after.refused), (0, 1, 0));
-        assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
-    }
 }
 
 #[test]

@@ -38,9 +38,7 @@ fn a_shard_that_is_merely_hot_does_not_wander() {
     assert!(night.refusals.is_empty() && night.changes.iter().all(|it| night.changes_of(it.group) == 1), "{night}");
 }
 
-/// This and the others that should panic are an open bug: journal/a-cost-for-work.md.
 #[test]
-#[should_panic(expected = "the slow node is felt")]
 fn a_slow_node_refuses_nobody_and_is_soon_not_felt() {
     let night = play(Night::calm().with_slow_node());
     let is_felt = !night.refusals.is_empty() || night.slowest_ms() > 1_000 || night.percentile(99, 6..) > 50;
@@ -55,17 +53,17 @@ fn a_lost_zone_refuses_nobody_and_its_shards_divide_evenly() {
 }
 
 #[test]
-#[should_panic(expected = "buyers are refused")]
 fn a_lost_zone_beside_a_slow_node_refuses_nobody() {
     let night = play(Night::calm().with_slow_node().with_lost_zone());
     assert!(night.refusals.is_empty(), "buyers are refused: {night}");
     assert!(night.percentile(99, 8..13) <= 100, "{night}");
 }
 
+/// An open bug: journal/a-cost-for-work.md.
 #[test]
-#[should_panic(expected = "Service")]
+#[should_panic(expected = "checkouts late")]
 fn drawn_nights_refuse_and_delay_nobody_and_change_no_leader_needlessly() {
-    for seed in [3, 6, 15] {
+    for seed in [3, 15, 6] {
         assert_eq!(run(seed, Shape::Straggling, false).findings.violations, [], "seed {seed}");
     }
 }

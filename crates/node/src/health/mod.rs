@@ -1,34 +1,33 @@
-//! The one record of a node's health, and the choice of who should lead.
+//! The one measure of a node, and the one ranking that chooses leaders by it.
 //!
-//! Invariant: a leader is replaced for its health only if the trouble would not follow the group to its successor.
+//! Invariant: a leader that works is replaced only by a follower that the measure shows to be much better.
 //!
 //! | Part | Says |
 //! |---|---|
-//! | [`vitals`] | How much a reactor delays work, how much of that its load cannot explain, and how far to stretch its timeouts |
-//! | [`steal`] | How much of its machine's processor time the host takes |
+//! | [`vitals`] | How long work waits and takes at a reactor, and how far to stretch its timeouts |
+//! | [`census`] | How many groups each node leads, and would inherit from this node's zone |
 //! | [`penalty`] | How lately the node has failed as a leader. All its reactors share this |
-//! | [`successor`] | Who should lead next, and whether now |
+//! | [`ranking`] | Who should lead next, and whether now |
 //!
-//! Raft reports what happens, shows [`successor`] a view, and carries out the answer.
+//! Raft reports what happens, shows [`ranking`] a view, and carries out the answer.
 
+mod census;
 mod penalty;
-mod steal;
-mod successor;
+mod ranking;
 mod vitals;
 
-pub(super) use penalty::{Failure, Penalty};
-pub(super) use steal::Steal;
-pub(super) use successor::{Candidate, Readiness, Reason, View, successor};
-pub(super) use vitals::{Delay, Sickness, Vitals};
+pub(super) use census::{Census, Load};
+pub(super) use penalty::{Failure, Penalty, Rest};
+pub(super) use ranking::{Candidate, Readiness, Reason, Term, View, heir, successor};
+pub(super) use vitals::{Delay, LONG_QUEUE, Steal, Vitals};
 
 use penalty::Penalties;
 use std::sync::{Arc, Mutex};
-use steal::StealTime;
 
 #[derive(Default)]
 pub(super) struct Health {
     pub vitals: Vitals,
-    pub steal: StealTime,
+    pub census: Census,
     penalties: Arc<Mutex<Penalties>>,
 }
 

@@ -11,8 +11,7 @@ const SECOND: u64 = 1_000 * MS;
 
 const FORGIVEN: u16 = 300;
 
-/// A queue that fills at a stroke looks like a cut. So for this long after an outage, a node ranks behind the others,
-/// and relieves no leader that is only slow.
+/// A queue that fills at a stroke looks like a cut. So for this long after an outage, a node ranks behind its equals.
 const DOUBT: u16 = 60;
 
 /// A second outage makes a node suspect for this long.
@@ -95,6 +94,33 @@ impl Penalties {
     }
 }
 
+/// A group has left this replica because calls waited there. Each time, it stays away for twice as long.
+#[derive(Default)]
+pub struct Rest {
+    until: u64,
+    length: u64,
+}
+
+impl Rest {
+    const FIRST: u64 = 60 * SECOND;
+    const LONGEST: u64 = 3_600 * SECOND;
+
+    pub fn begin(&mut self, now: u64) {
+        let is_relapse = self.length > 0 && now < self.until + Rest::LONGEST;
+        self.length = if is_relapse { Rest::LONGEST.min(2 * self.length) } else { Rest::FIRST };
+        self.until = now + self.length;
+    }
+
+    pub fn is_over(&self, now: u64) -> bool {
+        now >= self.until
+    }
+
+    /// What the replica tells its leader, on a node that has this `penalty`.
+    pub fn added_to(&self, now: u64, penalty: Penalty) -> Penalty {
+        if self.is_over(now) { penalty } else { penalty.max(Penalty(FORGIVEN + 1)) }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -123,6 +149,20 @@ mod tests {
             rest
         });
         assert_eq!(rests, [0, 45, 90, 180, 295, 295]);
+    }
+
+    #[test]
+    fn a_group_stays_away_twice_as_long_each_time_until_it_has_long_done_well() {
+        let (mut rest, mut now) = (Rest::default(), 0);
+        let seconds = [0, 10, 10, 4_000].map(|well| {
+            now += well * SECOND;
+            rest.begin(now);
+            let length =
+                (0..).take_while(|it| rest.added_to(now + it * SECOND, Penalty(0)).is_suspect()).count() as u64;
+            now += length * SECOND;
+            length
+        });
+        assert_eq!(seconds, [60, 120, 240, 60]);
     }
 
     #[test]

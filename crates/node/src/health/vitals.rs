@@ -1,13 +1,12 @@
-//! How much this node delays the work that passes through it, for lack of processor, disk or network.
+//! The measure: how long work waits and takes at a reactor, for lack of processor, disk or network, or behind other work.
 //!
-//! Invariant: a node that is merely busy is not slow.
+//! Invariant: a node judges itself by its best recent moments, and is judged by its usual ones.
 //!
-//! Otherwise a hot shard would be passed from leader to leader. A node's *delay* is the time for which it could not run, its
-//! quickest sync, and its quickest round trip with any peer: a healthy node has one slow link to a sick peer, and a sick one
-//! has only slow links. Every message carries its sender's delay.
+//! So nodes that are equally slow never relieve each other. The *delay* is the sum of what the processor time that it loses adds
+//! to a burst of work, its quickest sync, its quickest round trip with any peer, and its calls' shortest wait. A healthy node
+//! has one slow link to a sick peer, and a sick one has only slow links. Every message carries its sender's delay.
 //!
-//! Load still adds to all three, and so does a virtual machine's host now and then. So a leader compares its followers' delay
-//! only with its own *sickness*, the part of its delay that neither can explain.
+//! Its *sickness* is what has lasted of the first three, and so would meet any group that it led.
 
 use leasehold_machine::timing::{ELECTION_TIMEOUT, MS};
 
@@ -19,14 +18,26 @@ const WINDOWS: usize = 7;
 /// A node whose tick is this late has stood still, and gives its peers as long to be heard again.
 const WAKING: u64 = 120 * MS;
 
-/// A sick processor loses this much of each window. A host that takes some tens of milliseconds now and then takes less.
-const SICK_LOSS: u64 = WINDOW * 3 / 10;
+/// Lost processor time counts as what it adds to this much work. From 28% on that is over the [`MARGIN`].
+const BURST: u64 = 40 * MS;
 
-/// A thread that shares its cores with the rest of its load waits for up to so many times as long as it works.
-const CONTENTION: u64 = 3;
+/// In percent. Beyond it one node is as bad as another.
+const MOST_LOSS: u64 = 90;
 
-/// That is no excuse while calls wait this long. The node then lacks the time that it loses, and a follower may have it.
-const BEHIND: u64 = 100 * MS;
+/// A thread that shares its cores with the rest of its load waits for up to so many percent of the time that it works.
+const CONTENTION: u64 = 150;
+
+/// A machine that wants less processor time in a window has too few ticks to judge its steal time by, and lacks little.
+const LEAST_WANTED: u64 = WINDOW / 4;
+
+/// Calls that wait for this long may soon be refused.
+pub const LONG_QUEUE: u64 = 100 * MS;
+
+/// A node that was slow as a leader is taken to be so for this long.
+const MEMORY: u64 = 300_000 * MS;
+
+/// A node that has led nothing for so many windows is measured as a follower.
+const IDLE_WINDOWS: u8 = 3;
 
 /// The most that hold-ups add to an election.
 const MAX_LOST: u64 = 5_000 * MS;
@@ -55,6 +66,11 @@ impl Recent {
         self.nth_lowest(WINDOWS / 2)
     }
 
+    /// Of the last so many windows.
+    fn least(&self, windows: usize) -> u64 {
+        self.0[..windows].iter().copied().min().unwrap_or(0)
+    }
+
     fn nth_lowest(&self, n: usize) -> u64 {
         let mut figures = self.0;
         *figures.select_nth_unstable(n).1
@@ -66,16 +82,24 @@ pub struct Vitals {
     window_ends_at: u64,
     waking_until: u64,
     longest_hold_up: u64,
-    /// The sum of this window's hold-ups, and of those that its own work does not explain.
-    lost: u64,
-    unexplained: u64,
+    /// This window's hold-ups, and its work meanwhile.
+    held: u64,
+    worked: u64,
+    /// In percent, as last sampled.
+    steal: u64,
+    leads: u16,
+    idle_windows: u8,
+    /// The sickness for which it last gave up a group, and when. Not if that has shown in it as a follower too.
+    as_leader: Option<(Delay, u64)>,
     shortest_queue: Option<u64>,
     wary_windows: u8,
     quickest_sync: Option<u64>,
     quickest_round_trip: Option<u64>,
     has_distant_peer: bool,
     hold_ups: Recent,
+    /// Of processor time, in percent, and the same for steal time alone.
     losses: Recent,
+    steals: Recent,
     /// The least that calls have waited for the reactor. So have its peers' messages.
     queues: Recent,
     /// Of the windows that had any. An idle disk has got no better.
@@ -94,7 +118,7 @@ pub struct Delay(u32);
 impl Delay {
     pub const MAX: Delay = Delay(u32::MAX);
 
-    pub(super) fn of(micros: u64) -> Delay {
+    pub fn of(micros: u64) -> Delay {
         Delay(micros.try_into().unwrap_or(u32::MAX))
     }
 
@@ -109,18 +133,29 @@ impl Delay {
     }
 }
 
-/// In microseconds.
-#[derive(Clone, Copy)]
-pub struct Sickness {
-    pub processor: u64,
-    pub disk: u64,
-    pub network: u64,
+/// The share of the processor time that a machine wants which its host takes. A node of format 7 leaves it out of its delay.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Steal {
+    percent: u8,
+    /// How many groups the reactor leads. Only a node of format 7 reads it.
+    leads: u16,
 }
 
-impl Sickness {
-    pub fn total(self) -> Delay {
-        Delay::of(self.processor + self.disk + self.network)
+impl Steal {
+    pub fn delay(self) -> Delay {
+        Delay::of(stretch(self.percent.into()))
     }
+
+    /// Enough to relay for `leader` only in need.
+    pub fn is_worse_than(self, leader: Steal) -> bool {
+        self.percent >= 30.max(leader.percent.saturating_add(10))
+    }
+}
+
+/// What the loss of so many percent of its time adds to a [`BURST`].
+fn stretch(loss: u64) -> u64 {
+    let loss = loss.min(MOST_LOSS);
+    BURST * loss / (100 - loss)
 }
 
 fn lower(least: &mut Option<u64>, sample: u64) {
@@ -132,15 +167,57 @@ impl Vitals {
         self.delay
     }
 
-    pub fn sickness(&self) -> Sickness {
+    pub fn sickness(&self, with_network: bool) -> Delay {
+        Delay::of(self.syncs.nth_lowest(0) + self.hidden_sickness(with_network))
+    }
+
+    /// Without the disk, which has the same work in a follower, and so shows whether it has got better.
+    fn hidden_sickness(&self, with_network: bool) -> u64 {
         let windows = self.round_trips.0.into_iter().zip(self.queues.0).filter(|&(took, _)| took < u64::MAX);
-        let ways = windows.map(|(took, queue)| took.saturating_sub(queue));
-        Sickness {
-            processor: if self.losses.nth_lowest(1) >= SICK_LOSS { self.hold_up } else { 0 },
-            disk: self.syncs.nth_lowest(0),
-            // A queue on its link comes and goes, so as much as the round trips vary may be one.
-            network: (2 * ways.clone().min().unwrap_or(0)).saturating_sub(ways.max().unwrap_or(0)),
-        }
+        let ways = windows.filter(|_| with_network).map(|(took, queue)| took.saturating_sub(queue));
+        // One good window does not end a spell. A node that falls behind cannot wait to be so sure.
+        let loss = self.losses.nth_lowest(1).min(self.losses.0[0].max(self.losses.0[1]));
+        let loss = if self.queues.0[0] >= LONG_QUEUE { loss.max(self.losses.least(3)) } else { loss };
+        // A queue on its link comes and goes, so as much as the round trips vary may be one.
+        stretch(loss) + (2 * ways.clone().min().unwrap_or(0)).saturating_sub(ways.max().unwrap_or(0))
+    }
+
+    /// How long calls have waited, for about a second.
+    pub fn queue(&self) -> u64 {
+        self.queues.least(4)
+    }
+
+    /// A backlog is being worked off.
+    pub fn is_draining(&self) -> bool {
+        10 * self.queues.0[0] < 9 * self.queues.0[1].max(self.queues.0[2])
+    }
+
+    /// It gives a group to a node with this `delay`. Returns whether that is for a sickness which may hide once it is idle.
+    pub fn gave_way(&mut self, now: u64, delay: Delay) -> bool {
+        let hidden = Delay::of(self.hidden_sickness(true));
+        hidden.is_far_above(delay).then(|| self.remember(now, hidden)).is_some()
+    }
+
+    pub fn remember(&mut self, now: u64, as_leader: Delay) {
+        self.as_leader = Some((as_leader, now));
+    }
+
+    /// What it tells its leaders: the sickness that it has, or has lately had as a leader.
+    pub fn expected_sickness(&self) -> Delay {
+        self.as_leader.map_or(Delay(0), |(had, _)| had).max(self.sickness(true))
+    }
+
+    pub fn steal(&self) -> Steal {
+        Steal { percent: self.steals.median() as u8, leads: self.leads }
+    }
+
+    /// Since the last sample the host has taken so many microseconds from the machine's cores, and they have run for so many.
+    pub fn stolen(&mut self, stolen: u64, ran: u64) {
+        self.steal = 100 * stolen / (stolen + ran).max(LEAST_WANTED);
+    }
+
+    pub fn set_leads(&mut self, groups: usize) {
+        self.leads = groups.try_into().unwrap_or(u16::MAX);
     }
 
     /// The node has just been standing still, so it takes nobody's silence for a failure.
@@ -180,10 +257,7 @@ impl Vitals {
     }
 
     pub fn held_up(&mut self, micros: u64, worked: u64) {
-        self.lost += micros;
-        if micros > MARGIN.max(CONTENTION * worked) {
-            self.unexplained += micros;
-        }
+        (self.held, self.worked) = (self.held + micros, self.worked + worked);
         self.longest_hold_up = self.longest_hold_up.max(micros);
         if micros >= ELECTION_TIMEOUT {
             self.wary_windows = WARY_WINDOWS;
@@ -216,15 +290,21 @@ impl Vitals {
         self.wary_windows = self.wary_windows.saturating_sub(1);
         self.hold_ups.push(std::mem::take(&mut self.longest_hold_up));
         self.queues.push(self.shortest_queue.take().unwrap_or(0));
-        self.losses.push(if self.queues.0[0] >= BEHIND { self.lost } else { self.unexplained });
-        (self.lost, self.unexplained) = (0, 0);
+        let (held, worked) = (std::mem::take(&mut self.held), std::mem::take(&mut self.worked));
+        self.losses.push(self.steal.max(if 100 * held > CONTENTION * worked { 100 * held / WINDOW } else { 0 }));
+        self.steals.push(self.steal);
         self.quickest_sync.take().into_iter().for_each(|took| self.syncs.push(took));
         self.round_trips.push(self.quickest_round_trip.take().unwrap_or(u64::MAX));
         let measured = || self.round_trips.0.into_iter().filter(|&took| took < u64::MAX);
         self.hold_up = self.hold_ups.median();
-        let own = self.hold_up + self.syncs.median();
+        let loss = self.losses.median().max(self.losses.least(2));
+        let own = self.hold_up.max(stretch(loss)) + self.syncs.median() + self.queues.median();
         let with = |network: Option<u64>| Delay::of(own + network.unwrap_or(0));
         (self.delay, self.advertised) = (with(measured().min()), with(measured().next()));
+        self.idle_windows = if self.leads == 0 { self.idle_windows.saturating_add(1) } else { 0 };
+        let latest = Delay::of(stretch(self.losses.0[0]));
+        self.as_leader
+            .take_if(|(had, at)| now >= *at + MEMORY || self.idle_windows == IDLE_WINDOWS && !had.is_far_above(latest));
         std::mem::take(&mut self.has_distant_peer) || (NEARBY..u64::MAX).contains(&self.round_trips.0[0])
     }
 }
@@ -247,7 +327,7 @@ mod tests {
     #[test]
     fn one_long_stall_is_no_sickness_and_many_short_ones_are() {
         assert_eq!(delays(5, |vitals, window| vitals.held_up(if window == 1 { 900 * MS } else { 0 }, 0)), [0; 5]);
-        assert_eq!(delays(5, |vitals, _| vitals.held_up(20 * MS, 0)), [0, 0, 0, 20, 20]);
+        assert_eq!(delays(5, |vitals, _| vitals.held_up(20 * MS, 0)), [0, 3, 3, 20, 20]);
     }
 
     #[test]
@@ -280,7 +360,7 @@ mod tests {
                 vitals.round_trip(round_trip(window) * MS);
                 vitals.tick(window * WINDOW, window * WINDOW, queue * MS);
             }
-            vitals.sickness().network / MS
+            vitals.sickness(true).0 / 1_000
         };
         assert_eq!(sickness(|window| 31 + window % 2, 0), 30);
         assert_eq!(sickness(|window| 30 + window % 4 * 10, 0), 0, "on its link");

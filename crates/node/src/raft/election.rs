@@ -55,7 +55,7 @@ pub(super) struct Voter {
 /// A replica's place among those who could stand.
 #[derive(Clone, Copy)]
 pub(super) struct Turn {
-    /// The followers before it in the map.
+    /// The followers before it: the leader's heir, and then those in the map's order.
     pub ahead: u64,
     pub fit: bool,
 }

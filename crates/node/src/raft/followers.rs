@@ -3,12 +3,13 @@
 use super::Consensus;
 use super::catch_up::CatchUp;
 use super::transfer::Probation;
-use crate::health::Delay;
+use crate::health::{Delay, Steal};
 use crate::io::Io;
 use crate::transport::TEST_INTERVAL;
 use crate::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
 use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT};
 use leasehold_proto::NodeId;
+use leasehold_proto::format::Since;
 use raft::eraftpb::{Message, MessageType};
 
 /// The entries that go to a follower whose log may not fit them, unless a single one is larger.
@@ -43,12 +44,18 @@ impl Follower {
         self.last_ack.sickness
     }
 
+    /// What its node has said of itself, and what is left of its delay as a leader.
+    pub(super) fn delay(&self, io: &Io) -> Delay {
+        let stolen = self.last_ack.steal.map(Steal::delay).unwrap_or_default();
+        io.transport.delay_of(io.now, self.id).max(self.sickness()).max(stolen)
+    }
+
     pub(crate) fn is_starved(&self, io: &Io) -> bool {
-        self.last_ack.steal.zip(io.health.steal.usual()).is_some_and(|(its, own)| its.is_worse_than(own))
+        self.last_ack.steal.is_some_and(|its| its.is_worse_than(io.health.vitals.steal()))
     }
 
     pub(crate) fn has_starved_leader(&self, io: &Io) -> bool {
-        self.last_ack.steal.zip(io.health.steal.usual()).is_some_and(|(its, own)| own.is_worse_than(its))
+        self.last_ack.steal.is_some_and(|its| io.health.vitals.steal().is_worse_than(its))
     }
 
     /// Not so for a silent one that a new leader takes for live. Also so for one that a bond makes it ignore.
@@ -166,7 +173,7 @@ impl Consensus {
             Body::HeartbeatAck(ack) => {
                 self.read_index.confirm(from, ack.round);
                 (follower.last_ack, follower.acked_at) = (ack, io.now);
-                let prompt = !io.transport.delay_of(io.now, from).is_far_above(io.health.vitals.delay());
+                let prompt = !follower.delay(io).is_far_above(io.health.vitals.delay());
                 follower.probation.observe(io.now, ack, prompt, committed, self.transfer.usual_lag());
                 let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
                 follower.catch_up.is_stuck = stuck;
@@ -211,6 +218,7 @@ impl Consensus {
     }
 
     pub fn send_heartbeats(&mut self, now: u64) {
+        let heir = Since(self.succession.heir);
         let silence = self.longest_silence(now);
         let everyone = self.members().all().map(|id| self.matched(id)).min().unwrap_or(0);
         self.everyone = everyone;
@@ -219,7 +227,7 @@ impl Consensus {
             let to = self.followers[at].id;
             self.followers[at].has_answered = false;
             let commit = self.log().at(self.matched(to).min(committed)).unwrap_or_default();
-            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round, silence }));
+            self.send(to, Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round, silence, heir }));
         }
     }
 

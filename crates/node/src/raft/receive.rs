@@ -80,7 +80,8 @@ impl Consensus {
     fn hear_leader(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {
         match body {
             Body::Append { prev, commit, entries } => self.append(io, from, prev, commit, entries),
-            Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round, silence }) => {
+            Body::Heartbeat(RaftHeartbeat { commit, committed, everyone, base, round, silence, heir }) => {
+                self.succession.heir = heir.0;
                 let term = self.term();
                 self.bonds.hear_silence(io.now, silence);
                 self.need.hear(term, everyone, committed, self.log_end().index);
@@ -94,9 +95,9 @@ impl Consensus {
                     leaving: io.leaving,
                     fit: self.is_fit(io),
                     votes: self.is_ready_to_vote(io),
-                    sickness: io.health.vitals.sickness().total(),
-                    penalty: io.health.penalty(io.now),
-                    steal: io.health.steal.usual(),
+                    sickness: io.health.vitals.expected_sickness(),
+                    penalty: self.succession.rest.added_to(io.now, io.health.penalty(io.now)),
+                    steal: Some(io.health.vitals.steal()),
                     applied: self.execution.applied.unwrap_or(0),
                     needs_snapshot: self.execution.applied.is_none(),
                     members: self.members.durable_index(&io.wal),

@@ -4,12 +4,12 @@ use super::election::{Ballot, Turn, Voter};
 use super::read_index::ReadIndex;
 use super::{Action, Consensus, Outgoing};
 use crate::Event;
-use crate::health::{Failure, Reason};
+use crate::health::{Delay, Failure, Reason};
 use crate::io::Io;
 use crate::record::Members;
 use crate::transport::message::Body;
 use leasehold_machine::position::LogEnd;
-use leasehold_machine::timing::{ELECTION_TIMEOUT, STALL};
+use leasehold_machine::timing::{ELECTION_TIMEOUT, FAILOVER, STALL};
 use leasehold_proto::{NodeId, Notice};
 use raft::eraftpb::{Message, MessageType};
 use raft::{CAMPAIGN_ELECTION, CAMPAIGN_PRE_ELECTION, StateRole};
@@ -178,6 +178,7 @@ impl Consensus {
             let why = why.or(self.end_transfer(io));
             let congested = self.complaints.withdraw(io.now, why.is_none()).then(|| {
                 io.health.penalize(io.now, Failure::Congested);
+                io.health.vitals.remember(io.now, Delay::of(FAILOVER));
                 Reason::Congested.in_words()
             });
             // Whoever has deposed it may be unable to stand, and the others still wait for its heartbeats.
@@ -201,6 +202,7 @@ impl Consensus {
             // After an unsafe recovery, its log may never reach an earlier leader's.
             self.leaders_base = 0;
             self.track_members(io);
+            self.begin_succession(io);
             self.send_heartbeats(io.now);
             self.actions.push_back(Action::TookOffice(self.log_end().index));
         } else if self.raft.state == StateRole::Candidate {
@@ -220,8 +222,10 @@ impl Consensus {
     }
 
     fn turn(&self, io: &Io) -> Turn {
-        let others = io.map.replicas(self.group).iter().filter(|&&id| id != self.raft.leader_id);
-        Turn { ahead: others.take_while(|&&id| id != io.id).count() as u64, fit: self.is_fit(io) }
+        let (listed, heir) = (io.map.replicas(self.group), self.succession.heir);
+        let in_order = listed.iter().filter(|&&id| id == heir).chain(listed.iter().filter(|&&id| id != heir));
+        let ahead = in_order.filter(|&&id| id != self.raft.leader_id).take_while(|&&id| id != io.id);
+        Turn { ahead: ahead.count() as u64, fit: self.is_fit(io) }
     }
 
     /// How long it gives somebody else to win this term.

@@ -1,9 +1,11 @@
-//! Shows [`successor`] what a leader knows, acts on its choice, and tells the node's health when a group was lost.
+//! Shows the ranking what a leader knows, acts on its choice, and tells the node's health when a group was lost.
 
 use super::Action;
 use super::Consensus;
 use super::followers::Follower;
-use crate::health::{Candidate, Failure, Readiness, Reason, Sickness, View, successor};
+use crate::health::{
+    Candidate, Delay, Failure, LONG_QUEUE, Load, Readiness, Reason, Rest, Term, View, heir, successor,
+};
 use crate::io::Io;
 use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, MS};
 use leasehold_proto::shed::Shed;
@@ -18,12 +20,27 @@ const TRANSFER_GAP: u64 = 100 * MS;
 /// A test that shuffles its few coordinators has them treated as a crowd of this many.
 const SHUFFLED: usize = 40;
 
-impl Consensus {
-    /// Whether its node or zone leads more than its share, and whether its machine leads several shards.
-    pub fn set_crowded(&mut self, crowded: bool, shares_machine: bool) {
-        (self.transfer.crowded, self.transfer.shares_machine) = (crowded, shares_machine);
-    }
+/// A new leader meets a backlog, cold caches and all the group's callers at once. That is not held against it for this long.
+const SETTLING: u64 = 4_000 * MS;
 
+/// The measure takes this long to show what is left of the queue once a group has gone, and what once one has come.
+const MEASURING: (u64, u64) = (600 * MS, 1_500 * MS);
+
+/// A group goes elsewhere than its place in the map, just to even the counts, only once nothing has changed for this long.
+const STEADY: u64 = 3_000 * MS;
+
+#[derive(Default)]
+pub(super) struct Succession {
+    /// Who stands first if the leader is lost: as this replica names it, or as its leader last did. Zero is nobody.
+    pub heir: NodeId,
+    pub rest: Rest,
+    /// Its node was slow before it took office.
+    was_slow: bool,
+    /// The group has brought its queue here from another replica, and so is merely hot.
+    is_hot: bool,
+}
+
+impl Consensus {
     pub fn set_near_handoff(&mut self, is_near: bool) {
         self.transfer.is_near_handoff = is_near;
     }
@@ -31,7 +48,8 @@ impl Consensus {
     pub(super) fn tick_succession(&mut self, io: &mut Io) {
         self.note_unfit_voters();
         self.transfer.watch_handoffs(io.now, self.leader_since);
-        self.transfer.watch_backlog(io.now, io.admission.delay());
+        self.watch_load(io);
+        self.succession.heir = heir(self.candidates(io)).filter(|_| io.map.has(8)).unwrap_or(0);
         let choice = successor(&self.view(io), self.candidates(io));
         self.complain(io, choice.filter(|&(_, why)| why == Reason::Congested).map(|(to, _)| to));
         if self.transfer.tick(io.now, self.log_end().index, self.committed(), io.health.vitals.slack()) {
@@ -43,11 +61,26 @@ impl Consensus {
         }
     }
 
+    pub(super) fn begin_succession(&mut self, io: &mut Io) {
+        self.succession.was_slow = io.health.vitals.sickness(true).is_far_above(Delay::default());
+        (self.succession.heir, io.health.census.measured_at) = (0, io.now + MEASURING.1);
+    }
+
+    fn watch_load(&mut self, io: &mut Io) {
+        let has_been_tried = self.voting_followers().any(|it| it.last_ack.penalty.is_suspect());
+        self.succession.is_hot = has_been_tried || self.succession.is_hot && io.health.vitals.queue() >= LONG_QUEUE;
+        let is_well = |it: &Candidate| !it.delay.is_far_above(io.health.vitals.delay());
+        if self.candidates(io).filter(is_well).any(|it| it.readiness < Readiness::Proven) {
+            io.health.census.changed_at = io.now;
+        }
+    }
+
     pub fn announced_successor(&self, now: u64) -> Option<NodeId> {
         self.transfer.announced(now)
     }
 
     fn begin_transfer(&mut self, io: &mut Io, to: NodeId, why: Reason) {
+        io.health.census.promise(io.now, self.group, io.id, to);
         if self.execution.applied.is_some() && !self.is_stalled(io) {
             let coordinators = if io.tuning.shuffles_coordinators { SHUFFLED } else { self.execution.coordinators };
             if let Some(warning) = self.transfer.warn(io.now, to, coordinators) {
@@ -67,19 +100,24 @@ impl Consensus {
     }
 
     /// For a leader that leaves office. Returns why, if that was a transfer.
-    pub(super) fn end_transfer(&mut self, io: &Io) -> Option<&'static str> {
+    pub(super) fn end_transfer(&mut self, io: &mut Io) -> Option<&'static str> {
         let transfer = self.transfer.end();
         let stood_still = self.election.silence(io.now) >= DOUBT || io.health.vitals.is_waking(io.now);
         let was_away = stood_still || !self.has_majority(|it| io.now < it.heard_at + DOUBT);
-        // A follower's disk has a leader's work, so only that shows whether it has got better.
-        let hidden = Sickness { disk: 0, ..io.health.vitals.sickness() }.total();
+        (self.succession.heir, io.health.census.measured_at) =
+            (0, io.health.census.measured_at.max(io.now + MEASURING.0));
         match transfer {
-            Some((to, Reason::Slow)) if hidden.is_far_above(io.transport.delay_of(io.now, to)) => {
+            Some((to, Reason::Outranked(Term::Delay)))
+                if io.health.vitals.gave_way(io.now, io.transport.delay_of(io.now, to)) =>
+            {
                 io.health.penalize(io.now, Failure::Slow)
             }
-            // A host that enforces a quota takes nothing from a follower.
-            Some((_, Reason::Starved)) => io.health.penalize(io.now, Failure::Slow),
-            Some((_, Reason::Slow | Reason::Stalled | Reason::Unanswered)) => {
+            // Its processor may be slower, which no other measure shows.
+            Some((_, Reason::Outranked(Term::Queue))) if io.health.census.load(self.group) == Load::Whole => {
+                io.health.penalize(io.now, Failure::Slow)
+            }
+            Some((_, Reason::Outranked(Term::Queue))) => self.succession.rest.begin(io.now),
+            Some((_, Reason::Outranked(Term::Delay) | Reason::Stalled | Reason::Unanswered)) => {
                 io.health.penalize(io.now, Failure::Outage)
             }
             None if was_away => io.health.penalize(io.now, Failure::Outage),
@@ -89,11 +127,14 @@ impl Consensus {
     }
 
     fn view(&self, io: &Io) -> View {
-        let mut sickness = io.health.vitals.sickness();
-        // Large calls and answers keep a short queue on its link, which would follow the group.
-        if io.reservations.is_in_use(io.now) {
-            sickness.network = 0;
-        }
+        let (census, vitals, load) = (&io.health.census, &io.health.vitals, io.health.census.load(self.group));
+        // Large calls and slow commits keep queues that would follow the group.
+        let is_free = !io.reservations.is_in_use(io.now) && !self.transfer.is_hopeless();
+        let has_settled = io.now >= self.leader_since + SETTLING;
+        let is_worth_trying =
+            self.succession.rest.is_over(io.now) && (load != Load::Whole || has_settled && !self.succession.is_hot);
+        let is_draining = vitals.is_draining() && io.admission.shed([]) == Shed::NONE;
+        let minds_queue = is_free && is_worth_trying && !is_draining && census.has_measured(io.now, self.group);
         View {
             is_leaving: io.leaving,
             is_damaged: self.execution.applied.is_none(),
@@ -103,18 +144,19 @@ impl Consensus {
             is_unanswered: !io.health.vitals.is_waking(io.now)
                 && !self.has_majority(|it| io.now < it.acked_at + ELECTION_TIMEOUT + io.health.vitals.slack()),
             is_moving: self.is_due_to_change(io),
-            is_crowded: self.transfer.should_even_load(io.now, self.leader_since, self.execution.coordinators)
-                && self.followers.iter().all(|it| !it.is_live(io.now) || self.is_close_behind(it.id)),
-            is_overloaded: io.admission.shed([]) > Shed::NONE
-                || self.transfer.shares_machine && io.admission.is_saturated(io.now),
             // A new leader would have to send a snapshot from its beginning.
             is_at_leisure: io.now >= io.next_transfer_at
                 && self.transfer.is_settled(io.now)
                 && !self.execution.sending_snapshot,
             waits_for_handoffs: self.transfer.waits_for_handoffs(io.now),
-            in_office: io.now - self.leader_since,
-            sickness: if self.transfer.is_hopeless() { Default::default() } else { sickness.total() },
-            lasting_steal: io.health.steal.lasting().filter(|_| !self.transfer.is_hopeless()),
+            delay: if has_settled || self.succession.was_slow { vitals.sickness(is_free) } else { Delay::default() },
+            queue: if minds_queue { vitals.queue() } else { 0 },
+            load,
+            leads: census.leads(&io.map, io.id, self.group),
+            is_crowded: census.is_crowded
+                && self.transfer.may_even_load(io.now, self.leader_since, self.execution.coordinators)
+                && self.followers.iter().all(|it| !it.is_live(io.now) || self.is_close_behind(it.id)),
+            is_steady: io.now >= census.changed_at + STEADY,
         }
     }
 
@@ -137,10 +179,11 @@ impl Consensus {
                 is_preferred: id == listed[0],
                 readiness: follower.probation.readiness(io.now).min(at_best),
                 could_win: self.could_win(follower),
-                delay: io.transport.delay_of(io.now, id),
+                delay: follower.delay(io),
                 penalty: follower.last_ack.penalty,
-                steal: follower.last_ack.steal,
-                is_starved: follower.is_starved(io),
+                leads: io.health.census.leads(&io.map, id, self.group),
+                inherits: io.health.census.inherits(id, Some(self.group)),
+                is_heir: self.transfer.announced(io.now).or(io.health.census.heir(self.group)) == Some(id),
             }
         })
     }

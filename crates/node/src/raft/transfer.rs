@@ -12,7 +12,7 @@
 //! Where commits are slow, a transfer takes as long as a failover, and a handoff has time for only one of those at a shard. So
 //! one that is only to even the load or to move the replica keeps clear of handoffs, and of the leader's own election.
 
-use crate::health::{Readiness, Reason};
+use crate::health::{Readiness, Reason, Term};
 use crate::transport::message::HeartbeatAck;
 use leasehold_machine::timing::{ELECTION_TIMEOUT, FREED_WITHIN, MS, STALL};
 use leasehold_proto::NodeId;
@@ -32,9 +32,6 @@ const LONG_INTERVAL: u64 = 300_000 * MS;
 /// Coordinators that are so many as to need a warning are not moved again this soon, just to even the load. The node that they
 /// have left is still flushing what it replayed, and the next zone may be about to restart.
 const RESPITE: u64 = 20_000 * MS;
-
-/// Nor so soon after their calls have waited this long.
-const BACKLOG: u64 = 100 * MS;
 
 /// The warning that a transfer gives for each coordinator, which then makes two TLS handshakes with the transferee.
 const WARNING_EACH: u64 = 1_500;
@@ -107,11 +104,6 @@ pub(super) struct Transfer {
     /// When the last warning to coordinators ends.
     warned_until: Option<u64>,
     warned_of: NodeId,
-    /// Its node or zone leads more than its share.
-    pub crowded: bool,
-    pub shares_machine: bool,
-    /// When it last had a backlog that would follow the group.
-    backlogged_at: u64,
     /// A lease may be about to end, or has just done so.
     pub is_near_handoff: bool,
     /// When a commit was last seen to be slow.
@@ -134,7 +126,7 @@ impl Transfer {
         else {
             return false;
         };
-        if under_way.why == Reason::Uneven {
+        if under_way.why == Reason::Outranked(Term::Share) {
             self.wary_until = now + LONG_INTERVAL;
         }
         true
@@ -160,17 +152,9 @@ impl Transfer {
         self.risky_since.is_some_and(|since| now < since + MAX_DEFERRAL) && self.announced(now).is_none()
     }
 
-    pub fn should_even_load(&self, now: u64, took_office_at: u64, coordinators: usize) -> bool {
+    pub fn may_even_load(&self, now: u64, took_office_at: u64, coordinators: usize) -> bool {
         let has_crowd = coordinators as u64 * WARNING_EACH >= *WARNING.start();
-        let has_rested = now >= took_office_at.max(self.backlogged_at) + RESPITE;
-        self.crowded && now >= self.wary_until && (!has_crowd || has_rested)
-    }
-
-    /// Calls now wait for `delay`. A leader that has its machine to itself would only pass that on, with a transfer's cost added.
-    pub fn watch_backlog(&mut self, now: u64, delay: u64) {
-        if delay > BACKLOG && !self.shares_machine {
-            self.backlogged_at = now;
-        }
+        now >= self.wary_until && (!has_crowd || now >= took_office_at + RESPITE)
     }
 
     /// Where commits take this long, the transferee's answers would come too late, and nobody would lead.
@@ -279,20 +263,9 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_with_a_backlog_moves_only_off_a_machine_that_leads_other_shards() {
-        let evens = |(second, shares_machine): (u64, _)| {
-            let mut transfer = Transfer { crowded: true, shares_machine, ..Transfer::default() };
-            transfer.watch_backlog(30_000 * MS, 200 * MS);
-            transfer.watch_backlog(second * 1_000 * MS, 20 * MS);
-            transfer.should_even_load(second * 1_000 * MS, 0, 400)
-        };
-        assert_eq!([(31, false), (31, true), (50, false)].map(evens), [false, true, true]);
-    }
-
-    #[test]
     fn only_a_crowd_is_spared_a_second_change_of_leader() {
-        let transfer = Transfer { crowded: true, ..Transfer::default() };
-        let evens = |(second, coordinators): (u64, _)| transfer.should_even_load(second * 1_000 * MS, 0, coordinators);
+        let transfer = Transfer::default();
+        let evens = |(second, coordinators): (u64, _)| transfer.may_even_load(second * 1_000 * MS, 0, coordinators);
         assert_eq!([(3, 8), (3, 400), (20, 400)].map(evens), [true, false, true]);
     }
 }

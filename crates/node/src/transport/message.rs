@@ -91,7 +91,7 @@ pub(crate) enum Part {
     LeaderExceptions(Vec<Leadership>),
     /// With a greeting, to a node of the meta group.
     Usage(Box<leasehold_meta::usage::Report>),
-    /// From the meta leader: the receiver is too busy, and the group's first replica should lead.
+    /// Only a meta leader of format 7 sends it. It has also put another replica first in the map, which is enough.
     GiveWay {
         group: GroupId,
     },
@@ -317,6 +317,8 @@ pub(crate) struct RaftHeartbeat {
     pub round: u64,
     /// The ticks since the leader has heard from every voter.
     pub silence: u8,
+    /// The follower that should stand first. Zero leaves it to the map.
+    pub heir: format::Since<8, NodeId>,
 }
 
 /// The leader's messages reach no majority in time.
@@ -343,7 +345,7 @@ pub(crate) struct HeartbeatAck {
     pub leaving: bool,
     /// The part of its node's delay that no load explains.
     pub sickness: Delay,
-    /// None until its node has run for long enough to know.
+    /// A node of format 7 has none in its first seconds.
     pub steal: Option<Steal>,
     /// The last entry that it has applied.
     pub applied: u64,

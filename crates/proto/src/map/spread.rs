@@ -12,7 +12,7 @@ const INHERITANCE: i64 = 16;
 
 /// What fails as one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Site<'a> {
+pub enum Site<'a> {
     Zone(&'a str),
     Node(NodeId),
 }
@@ -130,7 +130,7 @@ impl ClusterMap {
         exceeds(&|id| id == node, |_| 0) || exceeds(&|id| self.site(id) == self.site(node), |share| share / 4)
     }
 
-    pub(super) fn site(&self, id: NodeId) -> Site<'_> {
+    pub fn site(&self, id: NodeId) -> Site<'_> {
         self.node(id).filter(|node| !node.zone.is_empty()).map_or(Site::Node(id), |node| Site::Zone(&node.zone))
     }
 }

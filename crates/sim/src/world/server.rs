@@ -318,7 +318,8 @@ impl World {
                     self.findings.tally.count("leases expired")
                 }
                 leasehold_node::Event::SteppedDown { group, why, .. } => {
-                    if why.starts_with("its host") {
+                    self.findings.tally.count(why);
+                    if why == "its node is slow" && self.sick.steal(id) > 0 {
                         self.findings.tally.count("transfers for steal");
                     }
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })

@@ -131,12 +131,12 @@ impl Sick {
         shares.max().unwrap_or(0)
     }
 
-    /// What the node's driver reads every second: the time that its host took, and the time that it ran. It wants one core.
+    /// What the node's driver reads four times a second: the time that its host took, and the time that it ran. It wants one core.
     pub fn sample_steal(&mut self, node: NodeId, now: Micros) -> Option<(Micros, Micros)> {
         let at = self.sampled_at.entry(node).or_default();
-        (now >= *at + SECOND).then(|| *at = now)?;
-        let stolen = self.steal(node) * SECOND / 100;
-        Some((stolen, SECOND - stolen))
+        (now >= *at + SECOND / 4).then(|| *at = now)?;
+        let stolen = self.steal(node) * SECOND / 400;
+        Some((stolen, SECOND / 4 - stolen))
     }
 
     fn is_starved(&self, node: NodeId) -> bool {

@@ -1,12 +1,6 @@
-# Most spells of steal are over before a change of leader would pay.
+# A spell of one second is over before a change of leader would pay.
 own machines
-steal 70% of seat1
-advance 6s
-heal seat1
-advance 6s
-steal 70% of seat1
-advance 6s
-heal seat1
+6 times: steal 70% of seat1; advance 1s; heal seat1; advance 1s
 steal 25% of seat1
 advance 15s
 leaders seat

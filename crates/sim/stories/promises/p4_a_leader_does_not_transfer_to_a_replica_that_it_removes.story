@@ -13,4 +13,4 @@ advance 1s
 leaders seat
 ---
 seat: leaderless for under 50ms
-seat: led by seat1, then seat2
+seat: led by seat1, then seat2, then spare1

@@ -121,16 +121,20 @@ fn a_node_that_leads_both_busy_shards_trades_one_for_a_quiet_one() {
     let key_of = |shard| (0..).map(|it| Key::from(format!("row{it}"))).find(|key| map.shard_of(key) == shard).unwrap();
     let reads = Vec::from_iter(busy.iter().map(|&it| (it, Get { at: Timestamp::NONE, keys: vec![key_of(it)] })));
     cluster.events.clear();
-    for _ in 0..70_000 {
+    for _ in 0..80_000 {
         for (shard, get) in reads.iter().chain(&reads) {
-            cluster.send(1, *shard, Request::Get(get.clone()));
+            cluster.send(cluster.leader(*shard).unwrap_or(1), *shard, Request::Get(get.clone()));
         }
         cluster.step();
         cluster.replies.clear();
+        for id in 1..=3 {
+            let (micros, has_both) = (cluster.now_ms * 1_000, busy.iter().all(|&it| cluster.leader(it) == Some(id)));
+            cluster.node(id).waited(micros, if has_both { 80_000 } else { 0 });
+        }
     }
     assert_ne!(cluster.leader(busy[0]), cluster.leader(busy[1]));
     assert_eq!(cluster.events.iter().filter(|(_, event)| event.to_string().contains(": leading in")).count(), 2);
-    assert_eq!(map.born().filter(|&shard| cluster.leader(shard) == Some(1)).count(), 2);
+    assert_eq!(map.groups().filter(|&group| cluster.leader(group) == Some(1)).count(), 2);
 }
 
 #[test]

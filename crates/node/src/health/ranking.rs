@@ -1,0 +1,228 @@
+//! Ranks a group's replicas, and says whether the best should lead now. Nothing else chooses a leader.
+//!
+//! Invariant: the ranking only orders. It stops no replica from standing or voting, and a leader that cannot go on gets a successor.
+//!
+//! A leader that works gives way only to a follower that is far ahead of it in some [`Term`], since that delays every caller.
+
+use super::{Delay, LONG_QUEUE, Load, Penalty};
+use leasehold_proto::NodeId;
+use std::cmp::Reverse;
+
+/// What a follower outranks its leader in, the weightiest first.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Term {
+    /// The delay of the leader's processor, disk and network.
+    Delay,
+    /// The wait of the leader's calls, if the group may leave that behind.
+    Queue,
+    /// The groups that each leads, and then the map's order.
+    Share,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reason {
+    Shutdown,
+    Damaged,
+    OutOfRoom,
+    Stalled,
+    Congested,
+    Unanswered,
+    Outranked(Term),
+    Moving,
+}
+
+impl Reason {
+    pub fn in_words(self) -> &'static str {
+        match self {
+            Reason::Shutdown => "the node is shutting down",
+            Reason::Damaged => "its store is damaged",
+            Reason::OutOfRoom => "its disk is full",
+            Reason::Stalled => "its disk has stalled",
+            Reason::Congested => "its link is congested",
+            Reason::Unanswered => "its heartbeats go unanswered",
+            Reason::Outranked(Term::Delay) => "its node is slow",
+            Reason::Outranked(Term::Queue) => "calls wait far longer here than at a follower",
+            Reason::Outranked(Term::Share) => "its node or zone leads more than its share",
+            Reason::Moving => "the replica is moving",
+        }
+    }
+}
+
+/// Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Readiness {
+    /// It could serve at once, when it last answered.
+    Able,
+    /// It has just answered, and has nearly all of the log.
+    Fit,
+    /// It has been so for as long as it takes to notice a stall, and so has not shared one with the leader.
+    Steady,
+    /// It has kept up with the load for a while.
+    Proven,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub id: NodeId,
+    /// The map gives it this group to lead.
+    pub is_preferred: bool,
+    pub readiness: Readiness,
+    /// The other followers would elect it without the leader's help.
+    pub could_win: bool,
+    pub delay: Delay,
+    pub penalty: Penalty,
+    pub leads: usize,
+    /// The other groups that it would get if the leader's zone were lost.
+    pub inherits: usize,
+    /// The census gives it this one too.
+    pub is_heir: bool,
+}
+
+/// What a leader knows of itself.
+#[derive(Clone, Copy, Default)]
+pub struct View {
+    pub is_leaving: bool,
+    pub is_damaged: bool,
+    pub is_out_of_room: bool,
+    pub is_stalled: bool,
+    pub is_congested: bool,
+    /// No majority answers its heartbeats. Small entries may still cross a link that loses large packets.
+    pub is_unanswered: bool,
+    pub is_moving: bool,
+    /// This is a good moment for a transfer that can wait.
+    pub is_at_leisure: bool,
+    /// A transfer now could make one late.
+    pub waits_for_handoffs: bool,
+    /// The delay that its node has had for over a second, and how long calls have waited besides.
+    pub delay: Delay,
+    pub queue: u64,
+    pub load: Load,
+    pub leads: usize,
+    /// Its node or zone leads more than its share.
+    pub is_crowded: bool,
+    /// The groups have been where they are for a while, so none is about to return to its place in the map.
+    pub is_steady: bool,
+}
+
+impl View {
+    fn is_outranked(&self, by: &Candidate, term: Term) -> bool {
+        match term {
+            Term::Delay => self.delay.is_far_above(by.delay),
+            Term::Queue => {
+                // A follower may look quick only because it lacks this group's load, and only a change of leader can tell.
+                let least = match self.load {
+                    Load::Trifle => return false,
+                    Load::Part if by.leads + 1 < self.leads => LONG_QUEUE / 10,
+                    Load::Part => LONG_QUEUE / 2,
+                    Load::Whole if by.delay.is_far_above(Delay::default()) => return false,
+                    Load::Whole => LONG_QUEUE,
+                };
+                self.queue >= least && Delay::of(self.queue / 4) > by.delay && !self.waits_for_handoffs
+            }
+            Term::Share => {
+                let gains =
+                    if by.is_preferred { by.leads < self.leads } else { self.is_steady && by.leads + 1 < self.leads };
+                gains && self.is_crowded && !by.penalty.is_suspect() && !self.waits_for_handoffs
+            }
+        }
+    }
+}
+
+/// The first of the best. An operator's order of zones would come before the delay, here and as a [`Term`].
+fn best(candidates: impl Iterator<Item = Candidate> + Clone) -> Option<Candidate> {
+    let quickest = candidates.clone().map(|it| it.delay).min()?;
+    candidates.min_by_key(|it| {
+        let health = (it.delay.is_far_above(quickest), it.penalty.is_suspect(), Reverse(it.readiness));
+        (health, it.leads, it.penalty.doubt(), !it.is_heir)
+    })
+}
+
+/// Who should stand first if the leader is lost. A moment's lag does not count, since the election itself weighs logs.
+pub fn heir(candidates: impl Iterator<Item = Candidate> + Clone) -> Option<NodeId> {
+    best(candidates.map(|it| Candidate { readiness: Readiness::Able, leads: it.leads + it.inherits, ..it }))
+        .map(|it| it.id)
+}
+
+/// Who should lead now instead, and why.
+pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clone) -> Option<(NodeId, Reason)> {
+    let ready = |least| candidates.clone().filter(move |it| it.readiness >= least);
+    let first = best(ready(Readiness::Fit));
+    // What a congested leader hears is late, so it goes only by what changes slowly.
+    let challenger = candidates.clone().filter(|it| it.could_win).min_by_key(|it| it.penalty.doubt());
+    let is_last_follower = ready(Readiness::Fit).count() == 1;
+    let ahead_in = |term| {
+        let ahead = ready(Readiness::Proven).filter(move |it| view.is_at_leisure && view.is_outranked(it, term));
+        // An outage may have been a link that filled at a stroke, and would again.
+        let ahead = ahead.filter(move |it| term != Term::Delay || !it.penalty.is_in_doubt() || is_last_follower);
+        let home = ahead.clone().find(|it| term == Term::Share && it.is_preferred);
+        (Reason::Outranked(term), home.or(best(ahead)))
+    };
+    let choices = [
+        (Reason::Shutdown, first.filter(|_| view.is_leaving)),
+        (Reason::Damaged, first.filter(|_| view.is_damaged)),
+        (Reason::OutOfRoom, first.filter(|_| view.is_out_of_room)),
+        (Reason::Stalled, first.filter(|it| view.is_stalled && it.readiness >= Readiness::Steady)),
+        (Reason::Congested, challenger.filter(|_| view.is_congested)),
+        // Any link that is full may lose that many.
+        (Reason::Unanswered, first.filter(|it| view.is_unanswered && !it.penalty.is_in_doubt())),
+        ahead_in(Term::Delay),
+        ahead_in(Term::Queue),
+        ahead_in(Term::Share),
+        (Reason::Moving, first.filter(|_| view.is_moving && view.is_at_leisure && !view.waits_for_handoffs)),
+    ];
+    choices.into_iter().find_map(|(why, to)| Some((to?.id, why)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Failure;
+    use super::*;
+    use leasehold_machine::timing::MS;
+
+    fn follower(id: NodeId, readiness: Readiness, failure: Option<Failure>) -> Candidate {
+        let penalty = failure.into_iter().fold(Penalty::default(), Penalty::after);
+        Candidate {
+            id,
+            is_preferred: id == 1,
+            readiness,
+            could_win: true,
+            delay: Delay::of(MS),
+            penalty,
+            leads: 0,
+            inherits: 0,
+            is_heir: false,
+        }
+    }
+
+    fn chosen(view: View, candidates: [Candidate; 2]) -> Option<NodeId> {
+        successor(&view, candidates.into_iter()).map(|(id, _)| id)
+    }
+
+    #[test]
+    fn a_leader_that_cannot_go_on_gets_the_least_bad_successor() {
+        let both =
+            [(1, Failure::Congested), (2, Failure::Slow)].map(|(id, it)| follower(id, Readiness::Steady, Some(it)));
+        let well = View { is_at_leisure: true, is_crowded: true, ..View::default() };
+        assert_eq!(chosen(well, both), None);
+        for view in [
+            View { is_leaving: true, ..well },
+            View { is_damaged: true, ..well },
+            View { is_stalled: true, ..well },
+            View { is_congested: true, ..well },
+        ] {
+            assert_eq!(chosen(view, both), Some(2));
+        }
+    }
+
+    #[test]
+    fn a_follower_that_has_kept_up_comes_before_one_that_has_just_restarted() {
+        let followers = [follower(1, Readiness::Steady, None), follower(2, Readiness::Proven, None)];
+        assert_eq!(chosen(View { is_leaving: true, ..View::default() }, followers), Some(2));
+    }
+
+    #[test]
+    fn a_stall_that_the_followers_have_shared_moves_nothing() {
+        let followers = [1, 2].map(|id| follower(id, Readiness::Fit, None));
+        assert_eq!(chosen(View { is_stalled: true, ..View::default() }, followers), None);
+    }
+}
