@@ -150,7 +150,15 @@ impl World {
     fn dial(&mut self, app: usize, node: NodeId, lane: Lane) -> usize {
         let life = self.server(node).life;
         *self.apps[app].connections.entry((node, lane)).or_insert_with(|| {
-            self.links.connections.push(Connection { app, node, lane, life, accepted: false, closed: false });
+            self.links.connections.push(Connection {
+                app,
+                node,
+                lane,
+                life,
+                accepted: false,
+                closed: false,
+                scans: Vec::new(),
+            });
             self.links.connections.len() - 1
         })
     }

@@ -59,6 +59,8 @@ pub(super) struct Connection {
     pub accepted: bool,
     /// The node has closed it, or has heard that the coordinator did.
     pub closed: bool,
+    /// The ids of its calls that are scans.
+    pub scans: Vec<u64>,
 }
 
 #[derive(Default)]

@@ -222,6 +222,9 @@ impl World {
                 Message::PeerClosed(peer) => node.each(|reactor| reactor.peer_closed(micros, peer)),
                 Message::Call(connection, call) => {
                     self.history.note_request(now, call.group, &call.request);
+                    if let Request::Scan(_) = call.request {
+                        self.links.connections[connection].scans.push(call.id);
+                    }
                     node.call(micros, connection, call);
                 }
                 Message::Closed(connection) => node.each(|reactor| reactor.closed(micros, connection as u64)),
@@ -255,10 +258,10 @@ impl World {
     }
 
     /// Notes a true answer: the key is damaged on every replica but those that are away, or have only just come back.
-    fn witness_damage(&mut self, shard: GroupId, key: &Option<Key>) {
+    fn witness_damage(&mut self, shard: GroupId, key: &Option<Key>, is_scan: bool) {
         let covers = |hole: &Hole| match key {
-            // A scan names the start of the hole, which is drawn from the keys of either part.
-            Some(key) if hole.part != Part::Verdicts && hole.start == *key => true,
+            // A scan reads both parts, and names where it meets the hole: the start of that, or its own.
+            Some(key) if is_scan && hole.part != Part::Verdicts => hole.contains(hole.part, key),
             Some(key) => hole.contains(Part::of(Space::Rows, key), key),
             None => hole.part == Part::Verdicts,
         };
@@ -383,8 +386,8 @@ impl World {
         {
             self.history.issued.push((self.now, leasehold_proto::Timestamp::from_tick(issued.tick)));
         }
-        if let Notice::Reply(Reply { response: Response::Damaged { shard, key }, .. }) = &notice {
-            self.witness_damage(*shard, key);
+        if let Notice::Reply(Reply { id, response: Response::Damaged { shard, key }, .. }) = &notice {
+            self.witness_damage(*shard, key, self.links.connections[number].scans.contains(id));
         }
         let connection = &self.links.connections[number];
         assert_eq!(connection.node, node, "a notice for another node's connection");
