@@ -52,7 +52,7 @@ pub(super) struct Copies {
     is_given_up: bool,
     /// It has had no proof, and has not caught up.
     pub doubted: bool,
-    /// The folder is a copy of files, and the node has not caught up.
+    /// The folder is a copy of files, in a format that shows it, and the node has not caught up.
     pub copied: bool,
 }
 
@@ -105,7 +105,7 @@ impl World {
             Damage::Undone => medium.folder = replaced,
         }
         if matches!(damage, Damage::Old | Damage::Moved) && copies_files {
-            copies.copied = true;
+            copies.copied |= medium.folder.format >= 8;
             match damage {
                 Damage::Old if now.is_multiple_of(4) => medium.folder.is_overwritten = true,
                 _ => medium.folder.inode = now,
