@@ -256,6 +256,44 @@ pub enum Event {
         to: String,
         rows: Vec<(String, String)>,
     },
+    /// A step of a hold that publishes rows. No transaction of the history uses their keys.
+    Basket {
+        t: Micros,
+        basket: String,
+        step: BasketStep,
+    },
+    /// What a new snapshot had under such a key, or with `search` what `find_hold` gave.
+    Look {
+        t: Micros,
+        asked: Micros,
+        key: String,
+        value: Option<String>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        search: bool,
+    },
+    /// The next commit to such keys that a consumer got.
+    Shown {
+        t: Micros,
+        consumer: String,
+        writes: Vec<(String, Option<String>)>,
+    },
+}
+
+/// A request that fails has no answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum BasketStep {
+    /// It is about to begin or resume, and to detach so that these are all its rows.
+    Publish {
+        rows: BTreeMap<String, String>,
+        ttl_ms: u32,
+    },
+    Published,
+    /// It is about to be rolled back, or to commit this value to some of its keys.
+    End {
+        sale: Option<String>,
+    },
+    Ended,
 }
 
 /// Why a get, scan or lock failed.

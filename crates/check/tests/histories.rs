@@ -371,7 +371,7 @@ fn the_store_does_not_recover() {
 
 #[test]
 fn an_empty_check_says_so() {
-    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 19);
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 20);
     let text = held().at(20_000).commit_is("ann", "expired").text;
     let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
     let report = check_text(&unvouched).unwrap();
@@ -699,4 +699,62 @@ fn a_lock_conflicts_although_no_read_has_changed() {
     };
     conflict("x").shows(&[Kind::WrongAnswer]);
     conflict("y").passes();
+}
+
+impl Story {
+    fn timed(mut self, mut event: Value) -> Self {
+        self.ms += 1;
+        event["t"] = (self.ms * 1000).into();
+        self.line(event)
+    }
+
+    fn basket(self, basket: &str, step: Value) -> Self {
+        self.timed(json!({"type": "basket", "basket": basket, "step": step}))
+    }
+
+    fn publish(self, basket: &str, rows: Value) -> Self {
+        self.basket(basket, json!({"publish": {"rows": rows, "ttl_ms": 9_000}})).basket(basket, "published".into())
+    }
+
+    fn look(self, search: bool, key: &str, value: Option<&str>) -> Self {
+        let asked = self.ms * 1000 + 1;
+        self.timed(json!({"type": "look", "asked": asked, "key": key, "value": value, "search": search}))
+    }
+
+    fn shown(self, writes: Value) -> Self {
+        self.timed(json!({"type": "shown", "consumer": "map", "writes": writes}))
+    }
+}
+
+fn published() -> Story {
+    Story::new().publish("ann", json!({"seat": "a", "id": "a"})).shown(json!([["id", "a"], ["seat", "a"]]))
+}
+
+#[test]
+fn a_published_row_is_missed_or_outlives_its_hold() {
+    for search in [false, true] {
+        published().look(search, "seat", Some("a")).at(11_000).look(search, "seat", None).passes();
+        published().look(search, "seat", None).shows(&[Kind::WrongBasket]);
+        published().at(11_000).look(search, "seat", Some("b")).shows(&[Kind::WrongBasket]);
+    }
+    published().at(12_000).look(false, "seat", Some("a")).passes();
+    published().at(12_600).look(false, "seat", Some("a")).shows(&[Kind::LateHandoff]);
+    published().at(12_000).look(true, "seat", Some("a")).shows(&[Kind::WrongBasket]);
+
+    let changed = || published().publish("ann", json!({"seat": "a", "id": "b"}));
+    changed().look(false, "id", Some("a")).look(true, "id", Some("b")).look(true, "seat", Some("a")).passes();
+    changed().look(true, "id", Some("a")).shows(&[Kind::WrongBasket]);
+}
+
+#[test]
+fn a_seat_map_shows_a_wrong_step() {
+    let sale = || published().basket("ann", json!({"end": {"sale": "sold"}}));
+    sale().shown(json!([["id", null], ["seat", "sold"]])).passes();
+    sale().shown(json!([["seat", "sold"]])).shows(&[Kind::WrongBasket]);
+    sale().shown(json!([["seat", null]])).shown(json!([["id", null], ["seat", "sold"]])).shows(&[Kind::WrongBasket]);
+    published().shown(json!([["seat", null]])).shows(&[Kind::WrongBasket]);
+
+    let rival = || published().at(11_000).publish("bob", json!({"seat": "b"}));
+    rival().shown(json!([["seat", null]])).shown(json!([["seat", "b"]])).passes();
+    rival().shown(json!([["seat", "b"]])).shows(&[Kind::WrongBasket]);
 }

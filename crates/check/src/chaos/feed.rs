@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use super::operator::Operator;
 use super::recorded::spell;
 use super::stage::Stage;
-use super::workload::prefix;
+use super::workload::{baskets::BASKETS, prefix};
 use super::{bases, load};
 use crate::history::{Event, Recorder, now};
 
@@ -92,13 +92,16 @@ impl Followers<'_> {
                         continue;
                     };
                     let committed = committed?;
-                    let writes = committed
+                    let writes: Vec<_> = committed
                         .writes
                         .into_iter()
                         .map(|(key, value)| (spell(&key), value.as_ref().map(spell)))
                         .collect();
                     let (consumer, commit_ts) = (consumer.clone(), committed.commit_ts.0);
-                    self.recorder.record(&Event::Fed { t: now(), consumer, commit_ts, writes })?;
+                    self.recorder.record(&match writes.iter().all(|(key, _)| self.is_published(key)) {
+                        true => Event::Shown { t: now(), consumer, writes },
+                        false => Event::Fed { t: now(), consumer, commit_ts, writes },
+                    })?;
                     seen.push(committed.commit_ts);
                     saved = Some(committed.cursor);
                 }
@@ -191,7 +194,8 @@ impl Followers<'_> {
                 rows.entry(key).or_insert(value);
             }
         }
-        let rows = rows.into_iter().map(|(key, value)| (spell(&key), spell(&value))).collect();
+        let rows = rows.into_iter().map(|(key, value)| (spell(&key), spell(&value)));
+        let rows = rows.filter(|(key, _)| !self.is_published(key)).collect();
         self.recorder.record(&Event::Restored { t: now(), at, from, to, rows })
     }
 
@@ -220,6 +224,10 @@ impl Followers<'_> {
     fn folder(&self) -> String {
         let path = std::path::absolute(self.dir.join("backup")).expect("the run's folder exists");
         format!("{}{}", if self.is_shared() { "file://" } else { "" }, path.display())
+    }
+
+    fn is_published(&self, key: &str) -> bool {
+        key.strip_prefix(&prefix(self.seed)).is_some_and(|rest| rest.starts_with(BASKETS))
     }
 
     fn range(&self) -> (String, String) {

@@ -22,6 +22,8 @@ use crate::history::{Event, Fault, FaultKind, Micros, Recorder, now};
 
 /// Tasks that run long transactions, in each coordinator.
 const HOLDERS: u32 = 5;
+/// And those whose holds publish rows.
+const SHOPPERS: u32 = 4;
 /// The mean pause of the one task that runs the rare cases.
 const RARE_PAUSE: Duration = Duration::from_secs(1);
 /// A process that did not run for this long was not a live coordinator meanwhile.
@@ -113,7 +115,7 @@ async fn load(
     let (stop, stopped) = watch::channel(false);
     let (mut tasks, handles) = (JoinSet::new(), Arc::new(handles));
     let last = HOLDERS + args.tasks;
-    for task in 0..=last {
+    for task in 0..=last + SHOPPERS {
         let (session, stopped, think, rng) = (session.clone(), stopped.clone(), args.think, rng(seed, (name, task)));
         let handles = handles.clone();
         tasks.spawn(async move {
@@ -122,6 +124,7 @@ async fn load(
                 match task {
                     ..HOLDERS => workload.long().await?,
                     _ if task < last => workload.short().await?,
+                    _ if task > last => workload.publish().await?,
                     _ => {
                         workload.rare().await?;
                         workload.think(RARE_PAUSE).await;

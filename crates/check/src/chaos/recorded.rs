@@ -92,7 +92,11 @@ impl Session {
         &self.db
     }
 
-    fn next_name(&self) -> String {
+    pub fn record(&self, event: &Event) -> Result<()> {
+        self.recorder.record(event)
+    }
+
+    pub fn next_name(&self) -> String {
         format!("{}:{}", self.name, self.count.fetch_add(1, Ordering::Relaxed))
     }
 

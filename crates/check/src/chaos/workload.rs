@@ -4,6 +4,7 @@
 //! Many also take rows under `own/` that nobody else wants. Only on such a row can a late handoff be
 //! told from waiting behind somebody else.
 
+pub mod baskets;
 mod shows;
 
 use std::time::Duration;

@@ -12,6 +12,7 @@ use super::model::{
     Call, Delta, Detach, Extension, Fed, Feed, History, Key, Line, Moment, NEVER, Reply, Request, Resume, Told, Txn,
     TxnId, Unlock, Value, Write,
 };
+use super::published::Look;
 use crate::history::{self, Event, Fault, FaultKind, Micros, Outcome, VERSION};
 
 /// The longest line, which bounds the memory spent on a file that is no history.
@@ -255,6 +256,13 @@ impl Loader {
             Event::FedThrough { consumer, through } => {
                 let feed = self.feed(&consumer)?;
                 feed.through = feed.through.max(Some((through, line)));
+            }
+            Event::Basket { t, basket, step } => self.history.published.step(basket, at(t)?, step)?,
+            Event::Look { t, asked, key, value, search: is_search } => {
+                self.history.published.looks.push(Look { asked: in_range(asked)?, at: at(t)?, key, value, is_search });
+            }
+            Event::Shown { t, consumer, writes } => {
+                self.history.published.feeds.entry(consumer).or_default().push((at(t)?, writes));
             }
             Event::Restored { t, at: ts, from, to, rows } => {
                 self.history.restores += 1;

@@ -15,6 +15,7 @@ mod load;
 mod model;
 mod outcomes;
 mod owners;
+mod published;
 mod reads;
 mod refusals;
 mod report;
@@ -51,5 +52,6 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     holders::check(&history, &versions, &conditions, &mut findings);
     owners::check(&history, &conditions, &mut findings);
     handoff::check(&history, &conditions, &mut findings);
+    published::check(&history, &conditions, &mut findings);
     findings.into_report(&history)
 }

@@ -40,6 +40,7 @@ pub struct History {
     pub clients: Vec<Box<str>>,
     pub txns: Vec<Txn>,
     pub feeds: Vec<Feed>,
+    pub published: super::published::Published,
     /// Each is also among the transactions, as a snapshot.
     pub restores: u64,
     pub notes: Vec<String>,

@@ -26,6 +26,7 @@ pub enum Kind {
     WrongAnswer,
     WrongCount,
     WrongFeed,
+    WrongBasket,
     Oversold,
     LostUpdate,
     WriteSkew,
@@ -79,6 +80,8 @@ pub struct Judged {
     pub fed: u64,
     /// Rows that were deleted for their ttl.
     pub expired: u64,
+    /// Reads, searches and fed writes of keys that holds publish.
+    pub published: u64,
     /// Serializable transactions that committed.
     pub serializable: u64,
     /// Restored backups whose rows were compared with the committed state.
@@ -215,6 +218,7 @@ impl fmt::Display for Report {
             ("Abort", judged.aborts, "holds ended on purpose".to_owned()),
             ("Feed", judged.fed, "commits consumed".to_owned()),
             ("Ttl", judged.expired, "rows expired".to_owned()),
+            ("Published", judged.published, "reads, searches and fed writes of holds' rows".to_owned()),
             ("Serializable", judged.serializable, "commits put in a serial order".to_owned()),
             ("Restore", judged.restores, "to a moment of the run".to_owned()),
             ("Recovery", judged.recoveries, "after the last fault".to_owned()),
