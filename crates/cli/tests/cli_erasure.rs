@@ -239,3 +239,19 @@ fn a_named_snapshot_keeps_no_key_of_a_row_that_it_never_had() {
     assert_eq!(shop.files_with("passport"), [""; 0], "the deleted key stays");
     assert_eq!([&["scan"][..], &["scan", "--snapshot=night"]].map(|scan| shop.site.ok(scan)), ["", "ticket\tvalid\n"]);
 }
+
+#[test]
+fn a_published_row_is_erased_from_its_deletion() {
+    let shop = Shop::start(1);
+    let publish = |key: &'static str| {
+        shop.call(async |db| db.begin().await?.detach_publishing(HOUR, [(key, format!("passport for {key}"))]).await)
+    };
+    let [sold, cancelled, _open] = ["sold", "cancelled", "open"].map(publish);
+    shop.call(async |db| db.resume(sold).await?.commit().await);
+    shop.call(async |db| db.resume(cancelled).await?.rollback().await);
+    shop.await_a_purge();
+    for key in ["sold", "cancelled"] {
+        eventually(|| shop.files_with(&format!("passport for {key}")), Vec::is_empty);
+    }
+    assert!(!shop.files_with("passport for open").is_empty());
+}

@@ -103,6 +103,17 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
         }),
         Request::Release(Release { txn, seq: 99, keys: vec![key.into()], shares: Vec::new(), unlock: None }),
         Request::Prewrite(Prewrite { terms: Terms::default(), txn, start_ts, writes: writes.clone() }),
+        Request::Prepare(Prepare {
+            txn,
+            terms: Terms::default(),
+            rows: Vec::new(),
+            writes: 0,
+            write_bytes: 0,
+            ttl_ms: 1,
+            publish: format::Since(Some(Publish { start_ts, rows: vec![(key.into(), "held".into())] }.into())),
+            nets: Default::default(),
+        }),
+        Request::FindHold(format::New(FindHold { hold: txn.id, key: key.into(), prefixes: Vec::new() }.into())),
         Request::Commit(Commit {
             txn,
             start_ts,

@@ -1,15 +1,20 @@
-//! Rows that other primaries' holds publish here.
+//! Rows that holds publish.
 
 use super::*;
+use crate::mvcc::versions::Row;
+use leasehold_proto::format::{New, Since};
 
 const LAPSED: Verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: Timestamp::NONE };
 
 impl Rig {
     fn prepare_to_publish(&mut self, txn: Txn, key: Key, ttl_ms: u32) {
         self.send(1, Request::Lock(self.lock_request(txn, vec![(key.clone(), Expect::Absent)], Wait::No)));
+        self.prepare(txn, key, ttl_ms);
+    }
+
+    fn prepare(&mut self, txn: Txn, key: Key, ttl_ms: u32) {
         let publish = Publish { start_ts: self.timestamp(), rows: vec![(key, "held".into())] };
-        let (terms, rows, publish) =
-            (Terms::default(), Vec::new(), leasehold_proto::format::Since(Some(publish.into())));
+        let (terms, rows, publish) = (Terms::default(), Vec::new(), Since(Some(publish.into())));
         self.send(
             1,
             Request::Prepare(Prepare {
@@ -20,7 +25,7 @@ impl Rig {
                 write_bytes: 16,
                 ttl_ms,
                 publish,
-                nets: Default::default(),
+                nets: Since(true),
             }),
         );
     }
@@ -38,8 +43,12 @@ impl Rig {
     }
 
     pub(super) fn shows(&self, key: &Key) -> bool {
+        self.row(key).is_some_and(|row| row.bytes().is_some())
+    }
+
+    fn row(&self, key: &Key) -> Option<Row> {
         let stored = self.rows.get(Space::Rows, key, leasehold_machine::rows::NEWEST).unwrap();
-        stored.is_some_and(|stored| crate::mvcc::versions::Row::parse(stored).unwrap().bytes().is_some())
+        stored.map(|stored| Row::parse(stored).unwrap())
     }
 }
 
@@ -62,6 +71,42 @@ fn a_new_leader_deletes_a_row_that_the_old_one_published() {
     rig.resolve(txn(1, 1), LAPSED, None);
     rig.advance(100);
     assert!(!rig.shows(&SEAT));
+}
+
+/// Otherwise its deletion could be below the snapshot too, and a late copy of the request would find the row unchanged.
+#[test]
+fn a_published_row_is_newer_than_a_snapshot_that_the_shard_has_not_heard_of() {
+    let mut rig = Rig::new();
+    rig.prepare_to_publish(txn(1, 1), "other".into(), 60_000);
+    rig.send(1, Request::Lock(rig.lock_request(txn(2, 1), vec![(SEAT, Expect::Absent)], Wait::No)));
+    rig.settle();
+    rig.now += 1;
+    let start_ts = rig.timestamp();
+    rig.prepare(txn(2, 1), SEAT, 60_000);
+    rig.flush();
+    assert!(rig.row(&SEAT).expect("its timestamp is recent").version > start_ts);
+}
+
+/// A row lags behind a change, even on the primary.
+#[test]
+fn a_search_gives_the_value_of_the_detach_whose_secret_it_gives() {
+    let (mut rig, txn) = (Rig::new(), txn(1, 0));
+    rig.prepare_to_publish(txn, SEAT, 60_000);
+    rig.settle();
+    let (reading, start_ts, saved, secret) = (rig.now, rig.timestamp(), Bytes::new(), Some(7));
+    let published = Since(vec![(SEAT, "changed".into())]);
+    rig.send(
+        1,
+        Request::Detach(Detach { txn, seq: 2, reading, ttl_ms: 60_000, start_ts, part: 0, saved, secret, published }),
+    );
+    rig.settle();
+    rig.send(1, Request::FindHold(New(FindHold { hold: txn.id, key: SEAT, prefixes: Vec::new() }.into())));
+    let Response::Found(New(Some(basket))) = only_reply(&mut rig) else { panic!("nothing was found") };
+    assert_eq!((&basket.value[..], basket.secret), (&b"changed"[..], 7));
+
+    // Nothing shows that it is within these.
+    rig.send(1, Request::FindHold(New(FindHold { hold: txn.id, key: SEAT, prefixes: vec![SEAT] }.into())));
+    assert_eq!(only_reply(&mut rig), Response::BeyondPrefixes);
 }
 
 /// This is one shard with all of 100,000 lapses a minute, and every verdict that it has not asked for is lost.
