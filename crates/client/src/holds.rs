@@ -26,7 +26,6 @@ impl Client {
     /// The open hold that [publishes](crate::Transaction::detach_publishing) this key. `None` for a row that has shown means
     /// that the hold has ended, or has withdrawn the row.
     pub async fn find_hold(&self, key: impl AsRef<[u8]>) -> Result<Option<FoundHold>> {
-        self.has_format_8().await?;
         let found = ask!(self.session()?, Op::FindHold(Key::copy_from_slice(key.as_ref())), Found)?;
         Ok(found.map(|it| FoundHold { left: Duration::from_micros(it.left), handle: it.handle, value: it.value }))
     }
@@ -50,7 +49,6 @@ impl Client {
     /// What a new transaction could [take](crate::Transaction::take) from a counter now: its value, less all that is reserved
     /// or being subtracted. It counts every commit that has been acknowledged, and is no part of any snapshot.
     pub async fn available(&self, key: impl AsRef<[u8]>) -> Result<u64> {
-        self.has_format_8().await?;
         ask!(self.session()?, Op::Available(Key::copy_from_slice(key.as_ref())), Available)
     }
 

@@ -354,9 +354,6 @@ impl Transaction {
     ) -> Result<HoldHandle> {
         let publish =
             std::collections::BTreeMap::from_iter(rows.into_iter().map(|(key, value)| (owned(key), owned(value))));
-        if !publish.is_empty() {
-            self.session.client.has_format_8().await?;
-        }
         self.token().await?;
         let secret = self.resumed.map_or_else(crate::runtime::random, |(_, secret)| secret);
         let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait), publish };

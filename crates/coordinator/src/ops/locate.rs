@@ -28,7 +28,7 @@ impl Locating {
             Op::Outcome(token) | Op::Settle(token) => (token.cluster, token.primary),
             Op::Raw { group, .. } => (None, group),
             Op::Detach { ref publish, .. } => return !publish.is_empty() && !world.router.map.has(8),
-            Op::FindHold(_) => return !world.router.map.has(8),
+            Op::FindHold(_) | Op::Available(_) => return !world.router.map.has(8),
             _ => return false,
         };
         !world.router.has_group(group) && cluster.is_none_or(|cluster| cluster == world.router.map.cluster)
