@@ -222,8 +222,11 @@ impl World {
                 Message::PeerClosed(peer) => node.each(|reactor| reactor.peer_closed(micros, peer)),
                 Message::Call(connection, call) => {
                     self.history.note_request(now, call.group, &call.request);
-                    if let Request::Scan(_) = call.request {
-                        self.links.connections[connection].scans.push(call.id);
+                    // The operator has no connection.
+                    if let (Request::Scan(_), Some(connection)) =
+                        (&call.request, self.links.connections.get_mut(connection))
+                    {
+                        connection.scans.push(call.id);
                     }
                     node.call(micros, connection, call);
                 }
