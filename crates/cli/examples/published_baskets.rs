@@ -1,6 +1,8 @@
 //! What publishing costs a basket of two seats, and how late 100,000 lapses in a minute come in the feed.
 //!
-//! `cargo run --release --example published_baskets -- target/release/leasehold cost|lapses`
+//! `cargo run --release --example published_baskets -- target/release/leasehold latency|cpu|lapses`
+//!
+//! An idle node polls, so its CPU time counts only with `cpu`, and if the nodes have too few cores to keep up.
 
 use leasehold::{Client, Expect, HoldHandle, Range, Since};
 use leasehold_local::{Cluster, Options};
@@ -10,7 +12,8 @@ use tokio::task::JoinSet;
 type Result<T> = anyhow::Result<T>;
 
 const BASKETS: u32 = 100_000;
-const PER_SECOND: u32 = 10_000;
+const PER_SECOND: u32 = 5_000;
+const AT_ONCE: usize = 500;
 const HOUR: Duration = Duration::from_secs(3_600);
 
 /// Returns how long the detach took, and when it was called.
@@ -36,18 +39,23 @@ async fn buy(db: Client, handle: HoldHandle) -> Result<(Duration, ())> {
     Ok((asked.elapsed(), ()))
 }
 
-/// Starts them at a steady rate, and returns their results in order.
+/// Starts them at this rate, unless too many are under way, and returns their results in order.
 async fn measure<T: Send + 'static>(
     cluster: &Cluster,
     name: &str,
+    rate: u32,
     calls: impl Iterator<Item = impl Future<Output = Result<(Duration, T)>> + Send + 'static>,
 ) -> Result<Vec<T>> {
     let (began, cpu, mut tasks) = (Instant::now(), cluster.total_usage().cpu, JoinSet::new());
+    let mut done = Vec::new();
     for (number, call) in (0..).zip(calls) {
-        tokio::time::sleep_until((began + Duration::from_secs(1) * number / PER_SECOND).into()).await;
+        tokio::time::sleep_until((began + Duration::from_secs(1) * number / rate).into()).await;
+        if tasks.len() >= AT_ONCE {
+            done.extend(tasks.join_next().await.transpose()?);
+        }
         tasks.spawn(async move { (number, call.await) });
     }
-    let mut done = tasks.join_all().await;
+    done.extend(tasks.join_all().await);
     done.sort_by_key(|&(number, _)| number);
     let (times, results): (Vec<_>, Vec<_>) = done.into_iter().map(|(_, it)| it).collect::<Result<_>>()?;
     let cpu = (cluster.total_usage().cpu - cpu) / results.len() as u32;
@@ -61,12 +69,13 @@ fn percentiles(mut times: Vec<Duration>) -> String {
     format!("p50 {p50:.2?}, p99 {p99:.2?}, longest {most:.2?}")
 }
 
-async fn cost(cluster: &Cluster, db: &Client) -> Result<()> {
+async fn cost(cluster: &Cluster, db: &Client, baskets: u32, rate: u32) -> Result<()> {
     for (run, publishes) in (0..).zip([false, true, true, false, false, true]) {
         let name = if publishes { "published" } else { "plain" };
-        let fills = (0..BASKETS / 2).map(|number| fill(db.clone(), run, number, publishes, HOUR));
-        let holds = measure(cluster, &format!("{name} detach"), fills).await?;
-        measure(cluster, &format!("{name} sale"), holds.into_iter().map(|(_, handle)| buy(db.clone(), handle))).await?;
+        let fills = (0..baskets).map(|number| fill(db.clone(), run, number, publishes, HOUR));
+        let holds = measure(cluster, &format!("{name} detach"), rate, fills).await?;
+        measure(cluster, &format!("{name} sale"), rate, holds.into_iter().map(|(_, handle)| buy(db.clone(), handle)))
+            .await?;
     }
     Ok(())
 }
@@ -74,8 +83,9 @@ async fn cost(cluster: &Cluster, db: &Client) -> Result<()> {
 /// Lateness counts from the call of `detach` plus the ttl, until the feed has given the deletion.
 async fn lapses(cluster: &Cluster, db: &Client) -> Result<()> {
     let filling = Duration::from_secs(1) * BASKETS / PER_SECOND;
-    let ttl = |number| 2 * filling + (Duration::from_secs(60) - filling) * number / BASKETS;
-    let holds = measure(cluster, "detach", (0..BASKETS).map(|it| fill(db.clone(), 0, it, true, ttl(it)))).await?;
+    let ttl = |number| filling + Duration::from_secs(10) + (Duration::from_secs(60) - filling) * number / BASKETS;
+    let holds =
+        measure(cluster, "detach", PER_SECOND, (0..BASKETS).map(|it| fill(db.clone(), 0, it, true, ttl(it)))).await?;
     let (mut watch, mut late) = (db.watch(Range::prefix(""), Since::Now).await?, Vec::new());
     while late.len() < 3 * holds.len() {
         for (key, value) in watch.next_batch().await?.into_iter().flat_map(|it| it.writes) {
@@ -95,13 +105,22 @@ async fn lapses(cluster: &Cluster, db: &Client) -> Result<()> {
 
 fn main() -> Result<()> {
     let [_, binary, what] = &Vec::from_iter(std::env::args())[..] else {
-        anyhow::bail!("give a binary, and cost or lapses")
+        anyhow::bail!("give a binary, and latency, cpu or lapses")
     };
     let dir = tempfile::tempdir()?;
-    let cluster =
-        Cluster::start(Options { binary: Some(binary.into()), nodes: 3, shards: 6, ..Options::new(dir.path()) })?;
+    let cluster = Cluster::start(Options {
+        binary: Some(binary.into()),
+        nodes: 3,
+        shards: 6,
+        node_args: vec!["--memory-mib=8192".into()],
+        ..Options::new(dir.path())
+    })?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let db = Client::connect(cluster.endpoints()).await?;
-        if what == "lapses" { lapses(&cluster, &db).await } else { cost(&cluster, &db).await }
+        match &what[..] {
+            "latency" => cost(&cluster, &db, 6_000, 2_000).await,
+            "cpu" => cost(&cluster, &db, 30_000, u32::MAX).await,
+            _ => lapses(&cluster, &db).await,
+        }
     })
 }
