@@ -5,9 +5,7 @@ bob: resume ann
 bob: unlock seat/A1
 hold messages of order
 hold bob's resolve to seat
-bob: detach 10m order/42=nothing
-lose
-hold messages of order
+bob: detach 10m order/42=empty
 cat: find order/42
 cat: resume cat
 cat: put order/7 paid
@@ -23,9 +21,9 @@ ann: detached
 bob: resumed
 bob: unlocked
 bob: detached
-cat: finds nothing, 600 s left
+cat: finds empty, 600 s left
 cat: resumed
-seat: nothing
+seat: seat/A1=ann
 cat: committed
 seat: nothing
 order: order/7=paid
