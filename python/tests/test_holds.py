@@ -60,6 +60,26 @@ def test_a_detach_that_is_interrupted_as_it_ends_keeps_nothing(
     eventually(lambda: cluster.locks(key) == [])
 
 
+def test_one_that_publishes_is_unknown_and_stays(
+    db: leasehold.Client, cluster: Cluster, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(_: object, ended: queue.SimpleQueue[object]) -> None:
+        ended.get()
+        raise KeyboardInterrupt
+
+    with leasehold.Client(cluster.gateway) as app, pytest.raises(leasehold.CommitUnknown), app.transaction() as txn:
+        txn.put(key, "ann")
+        with pytest.raises(TypeError):
+            txn.detach(600, publish=[key])  # type: ignore[arg-type]
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr("leasehold._blocking._wait", interrupt)
+            txn.detach(600, publish={key: "held"})
+    hold = db.find_hold(key)
+    assert hold is not None and hold.handle not in repr(hold)
+    db.resume(hold.handle).commit()
+    assert db.get(key) == b"ann"
+
+
 @pytest.mark.parametrize("resumed", [False, True])
 def test_a_cancelled_detach_ends_only_a_hold_that_nobody_can_resume(
     cluster: Cluster, db: leasehold.Client, spawn: Spawn, key: str, resumed: bool

@@ -30,6 +30,10 @@ impl Failures {
         self.is_unhandled = false;
     }
 
+    pub fn unknown(&self) -> Option<Error> {
+        self.errors.iter().find(|error| matches!(error, Error::Unknown { .. })).cloned()
+    }
+
     /// The transient one that the application's error stands for, if any.
     pub fn cause_of<E: From<Error> + Debug>(&self, error: &E) -> Option<Error> {
         let latest = self.errors.front().filter(|_| self.errors.iter().any(Error::is_transient))?;

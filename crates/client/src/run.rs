@@ -108,8 +108,8 @@ impl Client {
             Err(error) => {
                 let cause = txn.failures.cause_of(&error);
                 // A detach that publishes leaves the transaction also when nobody knows whether it has happened.
-                let is_in_doubt = matches!(cause, Some(Error::Unknown { .. }));
-                let ended = commit_error().filter(|ended| !(is_in_doubt && *ended == Error::Detached));
+                let ended =
+                    commit_error().map(|it| txn.failures.unknown().filter(|_| it == Error::Detached).unwrap_or(it));
                 ended.map_or(Failure { error, cause }, failed)
             }
         };
