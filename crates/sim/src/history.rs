@@ -157,7 +157,7 @@ pub struct TxnRecord {
     pub ttls: BTreeMap<Key, Micros>,
     /// What it adds to the rows that it has not written, less what it takes.
     pub deltas: BTreeMap<Key, i64>,
-    pub added_to: Vec<Key>,
+    pub added_to: Vec<(Key, i64)>,
     /// The counters that it was told it has taken from, and since when.
     pub reservations: Vec<(Key, Micros)>,
     /// When the application asked to commit or roll back, or dropped it.

@@ -15,7 +15,7 @@ fn is_later(one: &TxnRecord, other: &TxnRecord) -> bool {
 fn may_have_yielded(history: &History, txn: &TxnRecord, Prelock { key, asked, .. }: &Prelock, until: Micros) -> bool {
     let others = history.asked.iter().filter(|((id, _), _)| txn.identities.iter().all(|own| own.0 != *id));
     others.filter_map(|(_, rows)| rows.get(key)).flatten().any(|at| (*asked..=until).contains(at))
-        || history.txns.iter().any(|other| other.began < until && other.added_to.contains(key))
+        || history.txns.iter().any(|other| other.began < until && other.added_to.iter().any(|(added, _)| added == key))
         // Its request may have come earlier, and waited for word of the last holder.
         || history.txns.iter().any(|other| {
             !std::ptr::eq(other, txn) && other.locks.iter().any(|(held, at)| held == key && (*asked..=until).contains(at))

@@ -26,8 +26,9 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
         let Some(at) = history.committed_at(txn) else { continue };
         for key in txn.deltas.keys() {
             findings.tally.count("judged: deltas");
+            let may_overdraw = txn.added_to.iter().any(|(added, amount)| added == key && *amount < 0);
             match number(versions.value(key, at)) {
-                Some(left) if left >= 0 || txn.added_to.contains(key) || txn.deltas[key] == 0 => {}
+                Some(left) if left >= 0 || may_overdraw || txn.deltas[key] >= 0 => {}
                 left => findings.broken(Promise::Exclusion, format!("{} left {key:?} at {left:?}", name(txn))),
             }
         }

@@ -138,7 +138,11 @@ impl<'a> Judge<'a> {
         let open = self.detachers.iter().filter(|&(&hold, _)| self.history.durable_from(hold) > denial.answered);
         let kept = |(&hold, all): (&TxnId, &Vec<&TxnRecord>)| {
             let since = detach_asked(self.last_detacher(Some(hold), denial)?);
-            all.iter().filter(|it| (since..=denial.answered).contains(&detach_asked(it))).map(|it| debit(it, key)).min()
+            let has_followed =
+                |it| self.history.detached_again(it) && self.history.undecided_until(it) <= denial.answered;
+            let owners =
+                all.iter().filter(|it| detach_asked(it) == since || detach_asked(it) > since && has_followed(it));
+            owners.map(|it| debit(it, key)).min()
         };
         open.filter_map(kept).sum()
     }

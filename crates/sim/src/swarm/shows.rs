@@ -110,7 +110,8 @@ impl Planner<'_> {
         let (commit, count) = (Run(Op::Commit { wait: WAIT }), Run(Op::Available(left.clone())));
         let take = |amount| Run(Op::Take { key: left.clone(), amount, wait: WAIT });
         if self.rng.random_ratio(1, 3) {
-            return vec![count.clone(), self.nap(), count, take(self.rng.random_range(1..9)), self.finish()];
+            let more = if self.rng.random() { take(self.rng.random_range(1..9)) } else { Add(left.clone(), -4) };
+            return [vec![count; 8], vec![self.nap(), more, self.finish()]].concat();
         }
         let mut steps = vec![Add(left.clone(), 10), commit.clone(), Begin, count.clone(), lock(&order), take(8)];
         for _ in 0..self.rng.random_range(1..5) {
@@ -123,12 +124,16 @@ impl Planner<'_> {
                 Run(Op::Detach { ttl: SECOND, secret: self.rng.random(), wait: WAIT, publish: [].into() }),
                 Begin,
             ]);
-            if self.rng.random_ratio(1, 4) {
-                steps.extend([take(self.rng.random_range(3..9)), commit.clone(), Begin]);
+            if self.rng.random_ratio(1, 2) {
+                steps.extend([take(self.rng.random_range(3..11)), commit.clone(), Begin]);
             }
             steps.extend([count.clone(), Resume]);
         }
-        let last = if self.rng.random() { take(1) } else { Add(left.clone(), self.rng.random_range(0..3)) };
+        let last = if self.rng.random() {
+            take(self.rng.random_range(1..7))
+        } else {
+            Add(left.clone(), self.rng.random_range(0..3))
+        };
         steps.extend([last, if self.rng.random_ratio(1, 4) { Run(Op::GiveBack) } else { commit }, Begin, count]);
         steps
     }

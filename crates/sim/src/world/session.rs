@@ -93,7 +93,7 @@ impl World {
         let Session { app, handle, .. } = self.sessions[txn];
         self.note(format_args!("c{app} t{txn} adds {amount} to {key:?}"));
         if self.coordinate(app, |coordinator, _| coordinator.add(handle, key.clone(), amount)).is_ok() {
-            self.history.txns[txn].added_to.push(key.clone());
+            self.history.txns[txn].added_to.push((key.clone(), amount));
             self.history.txns[txn].count(key, amount);
         }
     }
