@@ -1,4 +1,4 @@
-"""Holds whose rows everybody sees, and that are found by a key: "Published rows"."""
+"""Holds whose rows everybody sees, and that are found by a key: "Publishing rows"."""
 
 import time
 
