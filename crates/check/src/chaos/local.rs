@@ -185,7 +185,8 @@ fn node_args(run: &Args, seed: u64) -> Vec<String> {
         format!("--dead-after={DEAD_AFTER_SECS}s"),
     ];
     args.extend(rng.random_ratio(2, 3).then(|| "--shuffle-coordinators".into()));
-    args.extend(rng.random_ratio(2, 3).then(|| "--shuffle-sockets".into()));
+    // An earlier release does not know this one.
+    args.extend((rng.random_ratio(2, 3) && run.local.upgrade_from.is_none()).then(|| "--shuffle-sockets".into()));
     args
 }
 
