@@ -1,30 +1,29 @@
-//! Decides when clients' sockets go to the I/O threads, and when they come back.
+//! Decides when clients' sockets leave the first reactor for the I/O threads, and when they come back.
 //!
-//! Invariant: a node whose rounds are short, or that only stalls now and then, keeps them on its first reactor.
+//! Invariant: a first reactor whose rounds are short, or that only stalls now and then, keeps them.
 //!
 //! How busy a reactor is says little, since spare time only becomes more and smaller rounds. But each round serves what came
-//! during the last, so long rounds are a queue. The sockets come back once the first reactor has had room for all the
-//! threads' work for a while.
+//! during the last, so long rounds are a queue. journal/io-threads.md has the figures.
 
-use crate::shared::Shared;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-
-const LONG_ROUND_MICROS: u64 = 400;
 const WINDOW_MICROS: u64 = 10_000;
-/// A reactor has a queue once long rounds have taken most of so many windows in a row.
+const LONG_ROUND_MICROS: u64 = 400;
+/// It has a queue once long rounds have taken most of so many windows in a row.
 const QUEUED_WINDOWS: u32 = 5;
-/// The sockets come back once that work has taken no more than this much of a core, for this long.
-const CALM_PERCENT: u64 = 70;
-const CALM_MICROS: u64 = 1_000_000;
 
+/// The sockets come back once it has had no queue for this long, and it and the threads have worked for no more than this
+/// much of the time. One thread then has room for it all, since it saves the hops.
+const CALM_MICROS: u64 = 1_000_000;
+const CALM_PERCENT: u64 = 125;
+
+#[derive(Default)]
 pub struct Load {
-    reactor: usize,
-    shared: Arc<Shared>,
+    needs_threads: bool,
+    /// For the long rounds.
     window: Span,
     queued_windows: u32,
-    /// For the first reactor's work and the threads'.
+    /// For all rounds.
     calm: Span,
+    /// The threads' work before that began.
     io_micros: u64,
 }
 
@@ -36,13 +35,8 @@ struct Span {
 }
 
 impl Load {
-    pub fn new(reactor: usize, shared: Arc<Shared>) -> Load {
-        let (window, queued_windows, calm, io_micros) = Default::default();
-        Load { reactor, shared, window, queued_windows, calm, io_micros }
-    }
-
-    /// Returns whether to use the threads from now on, if that changes. Only the first reactor is told.
-    pub fn after_round(&mut self, began: u64, now: u64) -> Option<bool> {
+    /// Returns whether the threads are needed, at the end of each window. `io_micros` is all the time that they have worked.
+    pub fn after_round(&mut self, began: u64, now: u64, io_micros: impl FnOnce() -> u64) -> Option<bool> {
         let took = now - began;
         self.calm.micros += took;
         self.window.micros += if took >= LONG_ROUND_MICROS { took } else { 0 };
@@ -51,78 +45,58 @@ impl Load {
         }
         let window = std::mem::replace(&mut self.window, Span { since: now, micros: 0 });
         self.queued_windows = if 2 * window.micros > now - window.since { self.queued_windows + 1 } else { 0 };
-        if self.queued_windows >= QUEUED_WINDOWS {
-            self.shared.queued_at.fetch_max(now, Relaxed);
+        let is_queued = self.queued_windows >= QUEUED_WINDOWS;
+        if is_queued || now >= self.calm.since + CALM_MICROS {
+            let (calm, io_micros) = (std::mem::replace(&mut self.calm, Span { since: now, micros: 0 }), io_micros());
+            let worked = calm.micros + io_micros - std::mem::replace(&mut self.io_micros, io_micros);
+            self.needs_threads = is_queued || self.needs_threads && worked * 100 > (now - calm.since) * CALM_PERCENT;
         }
-        if self.reactor != 0 || self.shared.settings.io_threads == 0 {
-            return None;
-        }
-        let uses_threads = self.shared.uses_io_threads();
-        if self.shared.settings.shuffles_sockets {
-            return rand::random_ratio(1, 5).then_some(!uses_threads);
-        }
-        let is_queued = self.shared.queued_at.load(Relaxed) > self.calm.since;
-        if !is_queued && now < self.calm.since + CALM_MICROS {
-            return None;
-        }
-        let calm = std::mem::replace(&mut self.calm, Span { since: now, micros: 0 });
-        let io_micros = self.shared.io_micros.load(Relaxed);
-        let worked = calm.micros + io_micros - std::mem::replace(&mut self.io_micros, io_micros);
-        let wanted = is_queued || uses_threads && worked * 100 > (now - calm.since) * CALM_PERCENT;
-        (wanted != uses_threads).then_some(wanted)
+        Some(self.needs_threads)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shared::Settings;
 
-    /// Both reactors of a node, and the time.
-    struct Node([Load; 2], u64);
+    #[derive(Default)]
+    struct Node {
+        load: Load,
+        now: u64,
+        io_micros: u64,
+    }
 
     impl Node {
-        fn new(io_threads: usize) -> Node {
-            let shared = Shared::new(Settings { reactors: 2, io_threads, ..Settings::for_tests() }).unwrap().0;
-            Node([0, 1].map(|reactor| Load::new(reactor, shared.clone())), 1)
-        }
-
-        /// Whether it uses the threads after so long, if in every `period` the reactors and the threads work for so long.
-        fn after(&mut self, millis: u64, period: u64, [first, second, io]: [u64; 3]) -> bool {
-            let Node([one, other], now) = self;
-            let shared = one.shared.clone();
-            for _ in 0..millis * 1_000 / period {
-                shared.io_micros.fetch_add(io, Relaxed);
-                assert_eq!(other.after_round(*now, *now + second), None);
-                one.after_round(*now, *now + first).into_iter().for_each(|is_on| shared.use_io_threads(is_on));
-                *now += period;
-            }
-            shared.uses_io_threads()
+        /// Whether it needs the threads after so long, if in every `period` the reactor and the threads work for so long.
+        fn after(&mut self, millis: u64, period: u64, [reactor, io]: [u64; 2]) -> bool {
+            let verdicts = (0..millis * 1_000 / period).filter_map(|_| {
+                (self.now, self.io_micros) = (self.now + period, self.io_micros + io);
+                self.load.after_round(self.now - reactor, self.now, || self.io_micros)
+            });
+            verdicts.last().unwrap()
         }
     }
 
     #[test]
     fn only_a_queue_that_lasts_brings_the_threads_in() {
-        assert!(!Node::new(2).after(5_000, 100, [100, 100, 0]), "busy, in short rounds");
-        assert!(!Node::new(2).after(5_000, 5_000, [1_000, 1_000, 0]), "long rounds now and then");
-        assert!(!Node::new(0).after(5_000, 1_000, [1_000, 1_000, 0]), "it has none");
-        assert!(Node::new(2).after(80, 1_000, [1_000, 0, 0]));
-        assert!(Node::new(2).after(80, 1_000, [0, 1_000, 0]));
+        assert!(!Node::default().after(5_000, 100, [100, 0]), "busy, in short rounds");
+        assert!(!Node::default().after(5_000, 5_000, [1_000, 0]), "long rounds now and then");
+        assert!(Node::default().after(60, 1_000, [1_000, 0]));
 
-        let mut node = Node::new(2);
+        let mut node = Node::default();
         for _ in 0..10 {
-            assert!(!node.after(500, 500_000, [500_000, 500_000, 0]), "a stall");
-            assert!(!node.after(30, 100, [10, 10, 0]));
+            assert!(!node.after(500, 500_000, [500_000, 0]), "a stall");
+            assert!(!node.after(30, 100, [10, 0]));
         }
     }
 
     #[test]
-    fn the_sockets_come_back_once_the_first_reactor_has_room_for_them() {
-        let mut node = Node::new(2);
-        assert!(node.after(100, 1_000, [1_000, 0, 0]));
-        assert!(node.after(5_000, 250, [100, 0, 200]), "the threads have ended the queue");
-        assert!(node.after(5_000, 1_000, [10, 1_000, 10]), "the other reactor has one");
-        assert!(node.after(500, 250, [50, 50, 50]));
-        assert!(!node.after(1_000, 250, [50, 50, 50]));
+    fn the_sockets_come_back_once_the_reactor_has_room_for_them() {
+        let mut node = Node::default();
+        assert!(node.after(100, 1_000, [1_000, 0]));
+        assert!(node.after(5_000, 250, [150, 250]), "the threads have ended the queue");
+        assert!(node.after(5_000, 1_000, [1_000, 10]), "it has a queue although they do little");
+        assert!(node.after(500, 250, [150, 100]));
+        assert!(!node.after(1_000, 250, [150, 100]));
     }
 }

@@ -6,7 +6,7 @@
 use crate::callers::PeerLinks;
 use crate::doorbell::DOORBELL;
 use crate::hold_ups::HoldUps;
-use crate::io_threads::{SET_TOKENS, SocketSet, Sockets};
+use crate::io_threads::{self, SET_TOKENS, SocketSet, Sockets};
 use crate::mailbox::{Letter, Mailbox};
 use crate::metrics::Report;
 use crate::peers::{self, Peers};
@@ -72,26 +72,27 @@ impl Reactor {
         let (shared, mut events) = (self.shared.clone(), Events::with_capacity(1024));
         let (clock, mailbox) = (shared.clock, &shared.mailboxes[self.number]);
         let mut polling = Polling::new(shared.work.clone(), self.number, std::thread::available_parallelism()?.get());
-        let (mut due, mut next_sweep) = (0u64, 0);
+        let (mut due, mut next_sweep, mut began) = (0u64, 0, 0);
         let mut hold_ups = HoldUps::new(clock.now());
         loop {
             let rested_from = clock.now();
             let busy = self.sockets.has_work() || self.links.has_work();
             let idle = if busy { 0 } else { due.min(next_sweep).saturating_sub(rested_from) };
+            if shared.uses_io_threads() {
+                std::thread::sleep(Duration::from_micros(io_threads::pause(began, rested_from).min(idle)));
+            }
             let (poll_until, mut found) = (rested_from + polling.micros().min(idle), false);
             while !found && poll_until > rested_from && clock.now() < poll_until {
                 std::thread::yield_now();
                 found = mailbox.doorbell.wait(&mut self.poll, &mut events, Duration::ZERO)?;
             }
             if !found {
-                mailbox.doorbell.wait(
-                    &mut self.poll,
-                    &mut events,
-                    Duration::from_micros(idle - (poll_until - rested_from)),
-                )?;
+                let timeout = Duration::from_micros(idle - (poll_until - rested_from));
+                mailbox.doorbell.wait(&mut self.poll, &mut events, timeout)?;
             }
 
             let now = clock.now();
+            began = now;
             polling.after_wait(now, now - rested_from, self.busy_micros);
             if let Some((micros, worked)) = hold_ups.after_wait(rested_from, idle, now) {
                 self.node.held_up(micros, worked);

@@ -79,8 +79,6 @@ pub struct Shared {
     socket_moves: AtomicU64,
     /// All the time that those threads have worked.
     pub io_micros: AtomicU64,
-    /// When a reactor last had a queue.
-    pub queued_at: AtomicU64,
     /// All reactors have returned.
     pub has_ended: AtomicBool,
     synced: AtomicU64,
@@ -106,7 +104,6 @@ impl Shared {
             work: polls.iter().map(|_| 0.into()).collect(),
             socket_moves: 0.into(),
             io_micros: 0.into(),
-            queued_at: 0.into(),
             has_ended: false.into(),
             synced: 0.into(),
             failure: OnceLock::new(),

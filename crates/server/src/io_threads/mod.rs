@@ -34,7 +34,7 @@ pub const SET_TOKENS: Range<usize> = 1..FIRST_TOKEN;
 
 /// A set is served at least this often, and reactors look this often for one that is overdue.
 const ROUND_MICROS: u64 = 10_000;
-/// A busy I/O thread begins a round this long after its last, and nobody has to wake it.
+/// While the I/O threads are in use, a busy thread begins a round this long after its last, and nobody has to wake it.
 const PACE_MICROS: u64 = 250;
 const STALL_STEP: Duration = Duration::from_millis(1);
 const PARKED: Duration = Duration::from_secs(60);
@@ -78,7 +78,7 @@ impl SocketSet {
             shared.io_micros.fetch_add(now - began, Relaxed);
             match (has_work, was_busy) {
                 (true, _) => {}
-                (false, true) => std::thread::sleep(Duration::from_micros((began + PACE_MICROS).saturating_sub(now))),
+                (false, true) => std::thread::sleep(Duration::from_micros(pause(began, now))),
                 _ => _ = doorbell.wait(&mut poll, &mut events, Duration::from_micros(ROUND_MICROS))?,
             }
         }
@@ -106,6 +106,11 @@ impl SocketSet {
     }
 }
 
+/// How long to sleep after a round that `began` then.
+pub fn pause(began: u64, now: u64) -> u64 {
+    (began + PACE_MICROS).saturating_sub(now)
+}
+
 /// Returns whether there was anything to do.
 fn round(clients: &mut Clients) -> io::Result<bool> {
     let has_written = clients.write(Clock.now())?;
@@ -121,7 +126,8 @@ pub struct Sockets {
     shared: Arc<Shared>,
     sets: Arc<[SocketSet]>,
     registry: Registry,
-    load: Load,
+    /// On the first reactor of a node that has I/O threads.
+    load: Option<Load>,
     /// It is the first reactor, and serves them.
     is_host: bool,
     /// One bit for each set whose poll has news.
@@ -134,7 +140,8 @@ pub struct Sockets {
 
 impl Sockets {
     pub fn new(shared: Arc<Shared>, sets: Arc<[SocketSet]>, reactor: usize, registry: Registry) -> io::Result<Sockets> {
-        let (load, outgoing) = (Load::new(reactor, shared.clone()), sets.iter().map(|_| Vec::new()).collect());
+        let load = (reactor == 0 && shared.settings.io_threads > 0).then(Load::default);
+        let outgoing = sets.iter().map(|_| Vec::new()).collect();
         let mut sockets =
             Sockets { shared, sets, registry, load, is_host: false, news: 0, has_work: false, next_look: 0, outgoing };
         sockets.set_host(reactor == 0)?;
@@ -190,7 +197,11 @@ impl Sockets {
 
     /// Moves the sets if the load has changed.
     pub fn after_round(&mut self, began: u64, now: u64) -> io::Result<()> {
-        self.load.after_round(began, now).map_or(Ok(()), |uses_threads| self.move_sets(uses_threads))
+        let shared = &self.shared;
+        let verdict = self.load.as_mut().and_then(|it| it.after_round(began, now, || shared.io_micros.load(Relaxed)));
+        let moves =
+            |needed| if shared.settings.shuffles_sockets { rand::random_ratio(1, 5) } else { needed == self.is_host };
+        if verdict.is_some_and(moves) { self.move_sets(self.is_host) } else { Ok(()) }
     }
 
     fn move_sets(&mut self, uses_threads: bool) -> io::Result<()> {
