@@ -6,7 +6,6 @@ from harness.world import World, case
 
 @case()
 def available_is_what_a_take_could_get(w: World) -> None:
-    w.needs("available")
     assert w.db.available(w.key) == 0
     w.db.add(w.key, 2**62 + 10)
     with w.db.transaction() as txn:
@@ -23,7 +22,6 @@ def available_is_what_a_take_could_get(w: World) -> None:
 
 @case()
 def each_detach_reserves_only_the_net_debit(w: World) -> None:
-    w.needs("available")
     w.db.add(w.key, 10)
     with w.db.transaction() as txn:
         txn.take(w.key, 9)
@@ -45,7 +43,6 @@ def each_detach_reserves_only_the_net_debit(w: World) -> None:
 
 @case()
 def available_goes_on_to_another_gateway(w: World) -> None:
-    w.needs("available")
     w.db.add(w.key, 4)
     db = w.client(way := w.proxy(), w.proxy())
     assert db.available(w.key) == 4

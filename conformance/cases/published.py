@@ -26,7 +26,6 @@ def buy(w: World) -> None:
 
 @case()
 def a_basket_is_seen_found_and_goes_straight_from_held_to_sold(w: World) -> None:
-    w.needs("publish")
     assert w.db.find_hold(w.key + "basket") is None
     with w.db.watch(prefix=w.key + "seat") as seat:
         with w.db.transaction() as txn:
@@ -44,7 +43,6 @@ def a_basket_is_seen_found_and_goes_straight_from_held_to_sold(w: World) -> None
 
 @case()
 def a_lapse_is_an_event(w: World) -> None:
-    w.needs("publish")
     with w.db.watch(prefix=w.key + "seat") as seat:
         with w.db.transaction() as txn:
             fill(txn, w, 2000)
@@ -55,7 +53,6 @@ def a_lapse_is_an_event(w: World) -> None:
 
 @case()
 def a_resumer_changes_and_withdraws_rows_unless_it_is_given_back(w: World) -> None:
-    w.needs("publish")
     with w.db.transaction() as txn:
         handle = fill(txn, w)
     with fails("application"), w.db.resume(handle) as txn:
@@ -72,7 +69,6 @@ def a_resumer_changes_and_withdraws_rows_unless_it_is_given_back(w: World) -> No
 
 @case()
 def what_cannot_be_published_leaves_the_transaction_as_it_was(w: World) -> None:
-    w.needs("publish")
     w.db.put(w.key + "taken", "bob")
     with w.client(lock_wait_ms=100).transaction() as txn, w.db.transaction() as rival:
         txn.lock_if({w.key + "seat": ABSENT})
@@ -93,7 +89,6 @@ def what_cannot_be_published_leaves_the_transaction_as_it_was(w: World) -> None:
 
 @case(then=["leave", "rollback", "commit", "close"])
 def a_first_detach_whose_answer_is_lost_is_unknown_and_can_be_bought(w: World, then: str) -> None:
-    w.needs("publish")
     db = w.client(way := w.proxy(), w.proxy())
     with fails("unknown", transient=False), db.transaction() as txn:
         token = txn.token()
@@ -113,7 +108,6 @@ def a_first_detach_whose_answer_is_lost_is_unknown_and_can_be_bought(w: World, t
 
 @case()
 def run_does_not_repeat_a_detach_that_may_be_found(w: World) -> None:
-    w.needs("publish")
     db, attempts = w.client(way := w.proxy(), w.proxy()), list[str]()
 
     def work(txn: Transaction) -> None:
@@ -130,7 +124,6 @@ def run_does_not_repeat_a_detach_that_may_be_found(w: World) -> None:
 
 @case()
 def a_first_detach_that_is_cancelled_late_is_not_rolled_back(w: World) -> None:
-    w.needs("publish")
     w.needs("cancel")
     with fails("unknown"), w.client(way := w.proxy(), w.proxy()).transaction() as txn:
         txn.token()
@@ -145,26 +138,13 @@ def a_first_detach_that_is_cancelled_late_is_not_rolled_back(w: World) -> None:
 
 @case()
 def a_gateway_that_loses_its_application_during_the_detach_does_not_call_it_expired(w: World) -> None:
-    w.needs("publish")
     gateway, links = w.gateway_with_links()
-
-    def step() -> bool:
-        """Lets the nodes' replies pass one by one, until the primary has detached."""
-        time.sleep(0.1)
-        if any(lock["detached"] for lock in w.cluster.locks(w.key)):
-            return True
-        for link in links:
-            link.heal()
-            link.cut("replies")
-        return False
-
-    db = w.client(way := Proxy(gateway.address), timeout_ms=30_000)
-    with fails("unknown"), db.transaction(lease_ms=5000) as txn:
-        txn.lock([w.key + "seat", w.key + "basket"])
-        for link in links:
-            link.cut("replies")
+    for link in links:
+        # Only a detach's last message has the values that the hold will write.
+        link.deafens_at = b"sold"
+    with fails("unknown"), w.client(way := Proxy(gateway.address), timeout_ms=30_000).transaction() as txn:
         detaching = later(fill, txn, w)
-        eventually(step)
+        eventually(lambda: w.db.find_hold(w.key + "basket"))
         way.cut("requests")
         detaching.result()
     buy(w)
@@ -172,7 +152,6 @@ def a_gateway_that_loses_its_application_during_the_detach_does_not_call_it_expi
 
 @case()
 def a_resumer_whose_answer_is_lost_gets_its_handle_and_has_published(w: World) -> None:
-    w.needs("publish")
     with w.client(way := w.proxy(), w.proxy()).resume(w.db.hold(w.key + "seat")) as txn:
         way.cut("replies")
         detaching = later(fill, txn, w)

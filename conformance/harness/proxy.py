@@ -30,6 +30,8 @@ class Proxy:
         """Traffic passes while these are set."""
         self.bytes_read = {"requests": 0, "replies": 0}
         """Also those that are being held."""
+        self.deafens_at: bytes | None = None
+        """The replies are cut once a request has these bytes."""
         self.accepted = 0
         self.ended = 0
         """How many connections their clients have closed."""
@@ -108,6 +110,8 @@ class Proxy:
                 source.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
             while data := source.recv(65536):
                 self.bytes_read[direction] += len(data)
+                if self.deafens_at and self.deafens_at in data:
+                    self.cut("replies")
                 passing.wait()
                 unstuck.wait()
                 while self._trickles and direction == "replies" and data:

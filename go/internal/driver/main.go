@@ -49,7 +49,7 @@ var (
 )
 
 func main() {
-	say(object{"features": []string{"available", "publish", "cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"}})
+	say(object{"features": []string{"cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"}})
 	input := json.NewDecoder(os.Stdin)
 	for {
 		var next request

@@ -58,7 +58,7 @@ public final class Driver {
     public static void main(String[] args) throws IOException {
         OUTPUT.println(JSON.toJson(Map.of(
                 "features",
-                List.of("available", "publish", "cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"))));
+                List.of("cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"))));
         var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String line = input.readLine(); line != null; line = input.readLine()) {
             var request = JsonParser.parseString(line).getAsJsonObject();
