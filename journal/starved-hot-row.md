@@ -114,7 +114,7 @@ after four of those, a queue that still lacks its 16 is taken to have made 16 in
 
 With only the client at a lower priority, the old build's row fell below 10 commits a second in six bursts of six, and the new one's in two of six. In one of those two, 49,000 stayed in line. The old build kept at most 12,000.
 
-The simulator shows a like collapse in `a_hot_row_goes_on_through_a_burst_that_saturates_its_client`, which is expected to fail. A client that can handle 4,000 packets a second is given 4,000 payments a second.
+The simulator shows a like collapse in `a_hot_row_goes_on_through_a_burst_that_saturates_its_client`, which was expected to fail. A client that can handle 4,000 packets a second is given 4,000 payments a second.
 In the burst's first three seconds the row made 21, 1 and 0 commits, against 300 a second with no limit. That client has one queue for all its messages, and the real one lets heartbeats pass, so the causes may differ.
 There, each handoff takes one trip through that queue, which grows by the newcomers' refusals. The coordinator begins to refuse only after 2.4 s, when its answers take over a second. The row is back at 240 commits a second
 from 4.5 s, and falls again at 6.5 s, once the admitted share has grown to all. Any queue that this throttle tolerates is too long for a hot row, so the cure seemed to be a bound on each key's unanswered first calls. That was [tried later](#tried-and-not-kept-pacing-a-rows-newcomers).
@@ -135,3 +135,20 @@ I built the bound on each key's unanswered first calls. Once one had been unansw
 So it passes the simulator's test and lengthens the real collapse. That test limits packets, and a real client also runs out of time for newcomers that send nothing.
 My guess, not traced, is that pacing hides the pile of calls from the throttle. That refuses for free, whereas each paced newcomer costs a round trip. A next attempt should refuse at the row's gate, and be judged on real processes.
 In the simulator the row also stalled for up to 2 s whenever thousands of waiters timed out together, since each sends a last try and a rollback.
+
+### A gate for the row
+
+That next attempt is in (`router/hot_rows.rs`). Once more than eight first calls for a contended row are unanswered, one of them for 0.15 s, only eight stay on their way. The others wait at a gate, which refuses by the usual tolerance.
+It ends as soon as the row is found free or sold, and leaves out calls that wait for under 4 s, which the row's queue turns away soon enough. `a_hot_row_goes_on_through_a_burst_that_saturates_its_client` now passes.
+
+On real nodes it helps less. Two clients ran side by side, each on a core with busy loops, through a burst of 10,000 payments a second for 5 s:
+
+| The client's share of a core | Commits in the worst 3 s: before, and with the gate | Payments still open 14 s after the burst |
+|---|---|---|
+| A half | 6 and 74; 716 and 728 | 14,348 and 4,918; 9,535 and 10,034 |
+| An eighth | 0 and 0; 0 and 0; 0 and 1 | 50,561 and 6,998; 49,842 and 19,163; 3,831 and 5,968 |
+
+So it no longer lengthens the collapse, but a client that is this starved still has one. With an eighth of a core it could not carry the 300 a second before the burst either.
+My guess, not traced, is that the holder's task then waits in the application's own runtime, behind tens of thousands of new ones. No gate in the coordinator can reorder that.
+
+The original burst, once, at a load of about 90: the row made 272 commits a second before the burst, and no fewer than 213 during and after it. So it does not collapse there, and cannot make 600 either.

@@ -2,7 +2,7 @@
 
 **Found by** running `a_hot_row_goes_on_after_a_burst_and_a_change_of_leader` on other seeds. It has been seen only in the simulator, whose queues have no bound.
 
-**How it shows.** Thousands wait for one row, on machines that carry 300 kB/s, and the leader pauses for a second. In 8 of 240 seeds the row then makes too few commits for 4 to 8 s.
+**How it showed at first.** Thousands wait for one row, on machines that carry 300 kB/s, and the leader pauses for a second. In 8 of 240 seeds the row then makes too few commits for 4 to 8 s.
 At 250 kB/s, 7 of 30 seeds make none for 12 s, and one of those none for 28 s.
 
 **Cause.** While commits are late, a coordinator sends each heartbeat to all three replicas. Each forwards it to both others, and a follower passes what it gets on to the leader.
@@ -23,4 +23,6 @@ None is in. Only the last cures it, and the last three give up what keeps a live
 
 **Not built.** Holding heartbeats back while a link is late, so that a newer one replaces an older. The leader would have to know that some are held back before it expires a lease, which needs a new message.
 
-**Test.** `a_hot_row_on_narrower_links_goes_on_eight_seconds_after_a_change_of_leader` is expected to fail. With no forwarding, 1 of its 30 seeds still fails, which was not traced.
+**Narrowed.** With [a gate for the row](../starved-hot-row.md#a-gate-for-the-row), fewer wait for it. All 30 seeds pass at 250 kB/s, and all 16 at 200. At 150 kB/s, 3 of 16 fail. The cause is as it was.
+
+**Tests.** `a_hot_row_on_narrower_links_goes_on_eight_seconds_after_a_change_of_leader` passes. `so_does_one_on_links_of_150_kb_a_second` is expected to fail.

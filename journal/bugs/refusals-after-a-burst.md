@@ -1,5 +1,7 @@
 # Transactions failed as `overloaded` for seconds after a burst
 
+The two counters below are gone. [The last section](#the-fix-that-replaced-these) has the present fix.
+
 **Found by** [a run of `scripts/saturate`](../backlogs.md#what-it-costs) whose clients were saturated.
 
 **How it showed.** In the simulator, a load of 200 transactions a second was refused in part for 3 to 4 s after a burst of 8,000 a second, although nothing waited any more.
@@ -44,7 +46,7 @@ On those the fix is not proven: in three pairs of runs, at a load average of 130
 
 **Why the tests missed it.** Their machines had a steady speed.
 
-**Tests.** `a_load_that_only_waited_before_a_burst_only_waits_after_it` and `a_pause_in_a_burst_does_not_let_its_queue_grow_again`. `nothing_is_refused_after_a_mild_burst` is expected to fail.
+**Tests.** `a_load_that_only_waited_before_a_burst_only_waits_after_it` and `a_pause_in_a_burst_does_not_let_its_queue_grow_again`.
 
 ## A third: a share that had sunk to 2%
 
@@ -53,3 +55,14 @@ The share had sunk to 2% while the link carried what had been admitted earlier, 
 Two more pairs of runs, with both fixes and at a load average of 60, did not tell the builds apart. In the nine seconds from 1 s after the burst, the old refused about 700 and 100, and the new 200 and 900.
 
 **Test.** `a_network_that_has_drained_after_a_burst_is_soon_used_in_full`.
+
+## The fix that replaced these
+
+**Cause.** All three were one mistake: what had been cut could not learn that there was capacity to spare, so it guessed that from the number of arrivals. A burst of under three times the usual load was never seen to end, and a node cannot count arrivals at all.
+
+**Fix.** Time without a queue is that evidence, so a tolerance now rises whenever its wait is under 25 ms, even just after a refusal. A mild overload still keeps a short queue, since its queue is never empty.
+The coordinator's admitted share has become a window, which holds nobody back once the load fits in it. [The design](../one-rule-refuses.md) has the figures.
+
+**Tests.** `nothing_is_refused_after_a_mild_burst`, which failed before, and all of the above.
+
+**What is left.** Behind a saturated link the transactions that were admitted go on filling it after the burst, and newcomers are refused until they are through. With `scripts/saturate clients 20 200 8000` that took 8 to 9 s, at a falling rate.

@@ -258,9 +258,7 @@ fn a_pause_in_a_burst_does_not_let_its_queue_grow_again() {
     assert!(run_on_a_busy_machine(&mut rig, 1, 12)[0] > 4_000);
 }
 
-/// An open bug: journal/bugs/refusals-after-a-burst.md.
 #[test]
-#[should_panic(expected = "the gate stays cut")]
 fn nothing_is_refused_after_a_mild_burst() {
     let mut rig = Rig::new();
     assert_eq!(run_on_a_busy_machine(&mut rig, 3, 2), [0; 3]);

@@ -44,6 +44,7 @@ impl Admission {
     pub fn observe(&mut self, now: u64, transactions: u64, reads: u64) {
         self.transactions.observe(now, transactions);
         self.reads.observe(now, reads);
+        self.reads.keep_below(&self.transactions);
         self.shed = Shed::of(self.transactions.share()).max(Shed::of_reads(self.reads.share()));
     }
 

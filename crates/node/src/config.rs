@@ -33,7 +33,8 @@ pub struct Tuning {
     pub cached_bytes: usize,
     /// A follower whose disk or store has stopped takes no more entries than this into memory.
     pub max_cached_bytes: usize,
-    /// A round serves no more calls than this as they come. The others go through the queue.
+    /// A round serves no more calls than this as they come. The others go through the queue, of whose
+    /// ranks it takes no more unless the driver has time.
     pub calls_in_order: usize,
     pub lock_table: TableTuning,
     pub snapshot_chunk_bytes: usize,

@@ -6,7 +6,8 @@
 //! The share follows from the queue as it is now, so it cannot latch: none up to the wait that is tolerated, and all at
 //! [`SPAN`] more. A refusal is worse than a slow answer, so the backlog of an election or of a sale's opening waits.
 //! Only overload lowers what is tolerated: a queue that has grown for seconds, or one that refusals keep from growing.
-//! The more is refused anyway, the less a long queue gains, and the sooner it is cut.
+//! The more is refused anyway, the less a long queue gains, and the sooner it is cut. Time without a queue shows that there is
+//! capacity to spare, and wins the tolerance back.
 
 const MS: u64 = 1_000;
 
@@ -16,9 +17,12 @@ const STANDING: u64 = 100 * MS;
 const SPAN: u64 = 100 * MS;
 /// What is tolerated sinks by this much in each microsecond of growth, and rises as fast.
 const PACE: f64 = 0.5;
+/// While all is refused it sinks about this fast.
+const CUT: f64 = 4.0;
 /// Growth uses this up first, which takes two seconds.
 const RESERVE: u64 = 1_000 * MS;
-/// It rises only this long after the last refusal, since a queue that is being kept short is often empty.
+/// It rises whenever the wait is shorter than this, and otherwise only once nothing has been refused for a while.
+const SHORT: u64 = 25 * MS;
 const CALM: u64 = 1_000 * MS;
 /// About how far back the wait is averaged. Nodes refuse the same transactions only while their shares are steady.
 const RECENT: u64 = 30 * MS;
@@ -72,9 +76,11 @@ impl Tolerance {
         let (share, busy) = (self.share(), elapsed.min(STANDING) as f64);
         let tolerated = if share > 0.0 {
             self.rises_from = self.rises_from.max(now + CALM);
-            self.tolerated.min(BURST as f64) - busy * share * (1.0 + share) / 2.0
+            self.tolerated.min(BURST as f64) - busy * share * (0.5 + CUT * share * share)
         } else if now < self.grows_until {
             self.tolerated - busy * PACE
+        } else if self.wait < SHORT {
+            self.tolerated + elapsed as f64 * PACE
         } else {
             self.tolerated + elapsed.min(now.saturating_sub(self.rises_from)) as f64 * PACE
         };
@@ -86,14 +92,19 @@ impl Tolerance {
         (self.tolerated, self.rises_from) = (STANDING as f64, now + 5 * CALM);
     }
 
+    /// A queue on the same way has grown to this `wait`, and now moves here.
+    pub fn spend(&mut self, wait: u64) {
+        self.tolerated = self.tolerated.min(BURST.saturating_sub(wait).max(STANDING) as f64);
+    }
+
+    /// Its queue is served after the `other`'s, so an overload of that one is its own too.
+    pub fn keep_below(&mut self, other: &Tolerance) {
+        self.tolerated = self.tolerated.min(other.tolerated);
+    }
+
     /// Whether much has been refused for a while.
     pub fn is_overloaded(&self) -> bool {
         self.share() > 0.5 && self.limit() < BURST * 7 / 8
-    }
-
-    /// Whether an overload has left it tolerating much less than at first.
-    pub fn is_cut(&self) -> bool {
-        self.limit() < BURST / 2
     }
 
     pub fn refuses_all_at(&self, wait: u64) -> bool {

@@ -119,12 +119,21 @@ fn a_hot_row_goes_on_after_a_burst_and_a_change_of_leader() {
     assert!(after.committed > usual.committed, "the row has collapsed: {after:?}");
 }
 
-/// An open bug, which one seed in four shows: journal/bugs/notes-fill-a-narrow-link.md.
+#[test]
+fn a_hot_row_on_narrower_links_goes_on_eight_seconds_after_a_change_of_leader() {
+    goes_on_eight_seconds_after_a_change_of_leader(250_000);
+}
+
+/// An open bug, which one seed in five shows: journal/bugs/notes-fill-a-narrow-link.md.
 #[test]
 #[should_panic(expected = "the row has collapsed")]
-fn a_hot_row_on_narrower_links_goes_on_eight_seconds_after_a_change_of_leader() {
+fn so_does_one_on_links_of_150_kb_a_second() {
+    goes_on_eight_seconds_after_a_change_of_leader(150_000);
+}
+
+fn goes_on_eight_seconds_after_a_change_of_leader(bytes: u64) {
     for seed in 0..30 {
-        let (mut crowd, usual) = after_a_burst_and_a_change_of_leader(seed, 250_000);
+        let (mut crowd, usual) = after_a_burst_and_a_change_of_leader(seed, bytes);
         let [_, after] = [8_000, 4_000].map(|ms| crowd.run(ms, 50, 1));
         assert!(after.committed > usual.committed, "the row has collapsed: {after:?}");
     }
@@ -153,9 +162,8 @@ fn a_full_wait_queue_refuses_a_payment_with_one_message_and_no_log_entry() {
     assert_eq!(crowd.violations(), []);
 }
 
-/// An open bug: journal/starved-hot-row.md. A limit on its packets stands for the client's processor time.
+/// A limit on its packets stands for the client's processor time.
 #[test]
-#[should_panic(expected = "the row has collapsed")]
 fn a_hot_row_goes_on_through_a_burst_that_saturates_its_client() {
     let [well, saturated] = [AMPLE.packets, 4_000].map(|packets| {
         let mut crowd = Crowd::new(1, 1, AMPLE);

@@ -9,12 +9,24 @@ use crate::*;
 use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
 
-pub(crate) fn holds_back(op: &Op, txn: &mut Transaction, world: &mut World) -> bool {
+/// A call that waits for no longer than this is told soon enough that a hot row's queue is too long for it.
+const SHORT_WAIT: Micros = 2 * tolerance::BURST;
+
+pub(crate) fn holds_back(op: &mut Op, txn: &mut Transaction, world: &mut World) -> bool {
     let shards = shards_to_enter(op, txn, world);
-    world.router.count_newcomer(txn.handle, &shards);
-    !shards.is_empty()
-        && !is_refused(op, &shards, txn, world)
-        && world.router.holds_back(txn.handle, &shards, world.give_up_at())
+    if shards.is_empty() || is_refused(op, &shards, txn, world) {
+        return false;
+    }
+    let (handle, now, give_up_at) = (txn.handle, world.now(), world.give_up_at());
+    if world.router.holds_back(handle, &shards, give_up_at) {
+        return true;
+    }
+    let Op::Lock { keys, wait: wait @ SHORT_WAIT.. } = op else { return false };
+    let is_paced = world.router.paces(handle, keys, give_up_at);
+    if let (false, Some(Turn::Begins(since))) = (is_paced, world.router.turn_of(handle)) {
+        *wait = wait.saturating_sub(now - since).max(1);
+    }
+    is_paced
 }
 
 pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result<(), Error> {

@@ -6,6 +6,7 @@
 //! undo. Nor does it stand in the way of a holder's commit.
 
 use crate::{Handle, MS, Micros};
+use leasehold_proto::NodeId;
 use leasehold_proto::tolerance::{BURST, Tolerance};
 use std::collections::VecDeque;
 
@@ -33,6 +34,8 @@ pub(super) struct Gate {
     pub tolerance: Tolerance,
     /// How long the last had waited that was refused since the last tick.
     refused_after: Micros,
+    /// The shard's, and since when.
+    leader: (NodeId, Micros),
 }
 
 impl Gate {
@@ -51,10 +54,15 @@ impl Gate {
     }
 
     fn wait(&self, now: Micros, heard_at: Micros) -> Micros {
-        self.since().map_or(0, |since| now.min(heard_at + SILENCE).saturating_sub(since))
+        self.since().map_or(0, |since| now.min(heard_at + SILENCE).saturating_sub(since.max(self.leader.1)))
     }
 
-    pub fn tick(&mut self, now: Micros, heard_at: Micros) {
+    pub fn tick(&mut self, now: Micros, leader: NodeId, heard_at: Micros) {
+        // How long work waited for one leader says nothing about the next.
+        if leader != self.leader.0 {
+            let since = if self.leader.0 == 0 { 0 } else { now };
+            (self.leader, self.tolerance, self.refused_after) = ((leader, since), Tolerance::default(), 0);
+        }
         let wait = self.wait(now, heard_at).max(std::mem::take(&mut self.refused_after));
         self.tolerance.observe(now, wait);
     }

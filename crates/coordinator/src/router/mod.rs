@@ -7,9 +7,8 @@
 
 mod backlog;
 mod budget;
-mod bursts;
-mod demand;
 mod gate;
+mod hot_rows;
 mod layout;
 mod map;
 mod piggyback;
@@ -84,7 +83,7 @@ struct OpenCall {
     answered: bool,
     /// It has been told that it stands in line.
     is_queued: bool,
-    /// When it was made. `None` once it has had an answer, or if its time says nothing about queues.
+    /// When it was last sent. `None` once it has had an answer, or if its time says nothing about queues.
     owed_since: Option<Micros>,
 }
 
@@ -197,6 +196,7 @@ impl Router {
         };
         let room = Some(bytes.max(Size::of(&request).bytes as u32)).filter(|&bytes| bytes >= LARGE_BYTES as u32);
         let owed_since = (room.is_none() && throttle::is_timed(target, &request)).then_some(self.now);
+        self.throttle.hot_rows.opened(self.now, id, &request);
         let (way, sent_at, sent_after, tries, reserving, answered, is_queued) = Default::default();
         let mut call = Box::new(OpenCall {
             owner,
@@ -228,6 +228,7 @@ impl Router {
         let Some(call) = self.take_call(id) else { return };
         let OpenCall { room, way, target, .. } = *call;
         self.route_to(target).window.leave(id);
+        self.throttle.hot_rows.closed(id);
         if let Some(way) = way.filter(|_| room.is_some()) {
             self.unreserve(way, target.group(), id);
         }
@@ -293,7 +294,6 @@ impl Router {
     fn offer(&mut self, id: u64, call: &mut OpenCall) {
         let window = &mut self.route_to(call.target).window;
         if window.applies() {
-            call.owed_since = None;
             let is_first_lock = matches!(call.request, Request::Lock(Lock { open: Some(_), .. }));
             window.join(id, is_first_lock, if call.room.is_some() { 0 } else { Size::of(&call.request).bytes as u32 });
         } else {
@@ -318,7 +318,7 @@ impl Router {
         let (group, way) = (call.target.group(), self.route_to(call.target).via);
         let reservation = call.room.filter(|_| lacks_room).map(|bytes| Request::Reserve { bytes });
         (call.way, call.sent_at, call.sent_after) = (Some(way), self.now, self.last_id);
-        call.reserving = reservation.is_some();
+        (call.reserving, call.owed_since) = (reservation.is_some(), call.owed_since.and(Some(self.now)));
         call.tries += u32::from(!call.reserving);
         self.stats.resends += u64::from(!call.reserving && call.tries > 1);
         self.pick_up(way);

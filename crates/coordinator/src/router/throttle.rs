@@ -1,14 +1,14 @@
 //! Refuses new work before it is sent.
 //!
-//! Invariant: nothing is refused here unless the shard has just said that it would refuse it, or its calls stand in a queue
-//! that the shard cannot see: for its window, or in the network.
+//! Invariant: nothing is refused here unless the shard has just said that it would refuse it, or it has waited
+//! at the shard's gate for longer than that tolerates.
 //!
 //! A refusal costs a node a good part of what a grant does, so an overloaded one would spend itself on them. Each of its
 //! replies therefore says what it refuses. That word fades, and a few transactions are always sent to fetch the next.
 
 use super::backlog::{Backlog, SLOW, Unanswered};
-use super::bursts::Burst;
 use super::gate::{Gate, Turn};
+use super::hot_rows::HotRows;
 use super::route::{LONG, Route, State};
 use super::{OpenCall, Router, Target};
 use crate::{Handle, MS, Micros};
@@ -26,8 +26,6 @@ const OVERFLOW: usize = 4;
 const CROWD: usize = 8;
 /// Answers are counted in periods of this length.
 const PERIOD: Micros = 250 * MS;
-/// A backlog of this many periods' answers is worth throttling at once: if it grew for longer, calls would time out.
-const SWAMPED_PERIODS: usize = 12;
 
 #[derive(Default)]
 struct Shard {
@@ -39,14 +37,13 @@ struct Shard {
 
 pub(super) struct Throttle {
     shards: Vec<Shard>,
+    pub hot_rows: HotRows,
     all_clear_at: Micros,
     /// Those that wait at a gate, and the one that has just left its gate.
     held_back: FxHashSet<Handle>,
     turn: Option<(Handle, Turn)>,
     /// Only of the nodes whose calls are slow, or have lately been.
     backlogs: FxHashMap<NodeId, Backlog>,
-    /// Only of the nodes whose gates are cut, or have lately been.
-    bursts: FxHashMap<NodeId, Burst>,
     /// The current period, and its answers so far.
     period: (Micros, usize),
     /// The most answers of a period, which fades by half in about five seconds of work.
@@ -73,9 +70,9 @@ impl Throttle {
             shards: (0..shards).map(|_| Shard::default()).collect(),
             held_back: FxHashSet::default(),
             turn: None,
+            hot_rows: HotRows::default(),
             all_clear_at: 0,
             backlogs: FxHashMap::default(),
-            bursts: FxHashMap::default(),
             period: (0, 0),
             best_pace: 0,
         }
@@ -86,7 +83,9 @@ impl Throttle {
     }
 
     pub fn is_throttling(&self) -> bool {
-        self.backlogs.values().any(Backlog::is_throttling) || self.shards.iter().any(|shard| !shard.gate.is_idle())
+        self.hot_rows.is_pacing()
+            || self.backlogs.values().any(|it| it.window().is_some())
+            || self.shards.iter().any(|shard| !shard.gate.is_idle())
     }
 
     pub fn hear(&mut self, now: Micros, shard: GroupId, Ways { shed, window, has_backlog, .. }: Ways) {
@@ -101,6 +100,7 @@ impl Throttle {
     }
 
     pub fn answered(&mut self, now: Micros, call: &mut OpenCall, reply: &Reply, leader: NodeId) {
+        self.hot_rows.answered(now, &call.request, reply);
         let Some(since) = call.owed_since.take() else { return };
         if self.period.0 != now / PERIOD {
             (self.period, self.best_pace) = ((now / PERIOD, 0), self.best_pace - self.best_pace.div_ceil(32));
@@ -123,29 +123,16 @@ impl Router {
         self.now >= self.throttle.all_clear_at
             && self.throttle.held_back.is_empty()
             && self.throttle.turn.is_none()
-            && self.throttle.backlogs.is_empty()
-            && self.throttle.bursts.is_empty()
-    }
-
-    /// It counts as it arrives, and not again after a wait.
-    pub fn count_newcomer(&mut self, handle: Handle, shards: &[GroupId]) {
-        if self.turn_of(handle).is_some() || self.throttle.held_back.contains(&handle) {
-            return;
-        }
-        for leader in shards.iter().map(|&shard| self.routes[shard as usize].leader) {
-            self.throttle.backlogs.get_mut(&leader).into_iter().for_each(Backlog::wanted);
-            self.throttle.bursts.get_mut(&leader).into_iter().for_each(|burst| burst.demand.add());
-        }
+            && !self.throttle.hot_rows.is_pacing()
     }
 
     /// The share of the new transactions for this shard that should not be sent.
     pub fn shed(&self, shard: GroupId) -> Shed {
         let Shard { told: (told, at), gate, .. } = &self.throttle.shards[shard as usize];
         let told = told.min(Shed::of(MOST_OBEYED)).minus((self.now - at) as f64 / FADE as f64);
-        let backlog = self.throttle.backlogs.get(&self.routes[shard as usize].leader);
         // One that has had its turn has passed its gate.
         let gate = if self.throttle.turn.is_some() { Shed::NONE } else { Shed::of(gate.share()) };
-        told.max(gate).max(backlog.map_or(Shed::NONE, Backlog::shed))
+        told.max(gate)
     }
 
     /// Whether a new transaction must wait before it turns to these shards. It does so at the gate with the longest wait.
@@ -169,15 +156,27 @@ impl Router {
         true
     }
 
+    /// The same for the gate of a hot row among the `keys`, which comes last.
+    pub fn paces(&mut self, handle: Handle, keys: &[(Key, Expect)], give_up_at: Micros) -> bool {
+        let since = if let Some(Turn::Begins(since)) = self.turn_of(handle) { Some(since) } else { None };
+        let Throttle { hot_rows, held_back, .. } = &mut self.throttle;
+        let Some(gate) = hot_rows.gate_for(self.now, &self.routes, keys, since.is_some()) else { return false };
+        if held_back.insert(handle) {
+            gate.join(since.unwrap_or(self.now), handle, give_up_at);
+        }
+        true
+    }
+
     pub fn is_window_full(&self, shard: GroupId) -> bool {
         self.routes[shard as usize].window.is_full()
     }
 
     /// The next transaction that has waited enough.
     pub fn next_turn(&mut self) -> Option<Handle> {
-        let Throttle { shards, held_back, turn, .. } = &mut self.throttle;
+        let Throttle { shards, hot_rows, held_back, turn, .. } = &mut self.throttle;
         let mut gates = shards.iter_mut().zip(&self.routes).take_while(|_| !held_back.is_empty());
         *turn = gates.find_map(|(shard, route)| shard.gate.next(self.now, route.heard_at, has_room(self.now, route)));
+        *turn = turn.or_else(|| hot_rows.next_turn(self.now, &self.routes));
         turn.map(|(handle, _)| handle).inspect(|handle| _ = held_back.remove(handle))
     }
 
@@ -186,25 +185,14 @@ impl Router {
     }
 
     pub(super) fn watch_gates(&mut self) {
+        self.throttle.hot_rows.tick(self.now, &self.routes);
         let gates = self.throttle.shards.iter_mut().zip(&self.routes);
-        gates.for_each(|(shard, route)| shard.gate.tick(self.now, route.heard_at));
+        gates.for_each(|(shard, route)| shard.gate.tick(self.now, route.leader, route.heard_at));
         // A node's shards share its link, and each gate would take seconds to find out for itself.
         let gates = self.throttle.shards.iter().zip(&self.routes);
         let full = Vec::from_iter(gates.filter(|(it, _)| it.gate.tolerance.is_overloaded()).map(|(_, it)| it.leader));
         let gates = self.throttle.shards.iter_mut().zip(&self.routes);
         gates.filter(|(_, it)| full.contains(&it.leader)).for_each(|(it, _)| it.gate.tolerance.exhaust(self.now));
-        self.watch_bursts();
-    }
-
-    fn watch_bursts(&mut self) {
-        let Throttle { shards, bursts, .. } = &mut self.throttle;
-        for (_, route) in shards.iter().zip(&self.routes).filter(|(it, _)| it.gate.tolerance.is_cut()) {
-            bursts.entry(route.leader).or_insert_with(|| Burst::new(self.now));
-        }
-        bursts.retain(|&node, burst| {
-            let gates = shards.iter_mut().zip(&self.routes).filter(|(_, route)| route.leader == node);
-            burst.tick(self.now, gates.map(|(shard, _)| &mut shard.gate.tolerance))
-        });
     }
 
     pub(super) fn watch_backlogs(&mut self) {
@@ -217,15 +205,37 @@ impl Router {
             let backlog =
                 self.routes.get(group as usize).and_then(|route| self.throttle.backlogs.get_mut(&route.leader));
             let is_explained = self.throttle.shards.get(group as usize).is_some_and(|shard| shard.has_backlog);
-            let Some(since) = call.owed_since.filter(|_| !is_explained) else { continue };
+            let Some(since) = call.owed_since.filter(|_| !is_explained && call.way.is_some()) else { continue };
             calls += 1;
             if waiting.len() < CROWD && !waiting.contains(&call.owner) {
                 waiting.push(call.owner);
             }
             backlog.into_iter().for_each(|backlog| backlog.owed.add(now - since));
         }
-        let swamped = calls > SWAMPED_PERIODS * self.throttle.best_pace;
-        let unanswered = Unanswered { calls, crowded: waiting.len() == CROWD, swamped };
+        let pile = (calls as Micros * PERIOD) / self.throttle.best_pace.max(1) as Micros;
+        let unanswered = Unanswered { calls, crowded: waiting.len() == CROWD, pile };
+        for route in self.routes.iter().filter(|route| route.window.is_full()) {
+            self.throttle.backlogs.get_mut(&route.leader).into_iter().for_each(|it| it.is_held_back = true);
+        }
         self.throttle.backlogs.retain(|_, backlog| backlog.tick(now, unanswered));
+        self.share_own_windows();
+    }
+
+    /// A node's shards get equal parts of its window.
+    fn share_own_windows(&mut self) {
+        let shards = self.throttle.shards.len();
+        for shard in 0..shards {
+            let leader = self.routes[shard].leader;
+            let of_all = self.throttle.backlogs.get(&leader).and_then(Backlog::window);
+            let led = || self.routes[..shards].iter().filter(|route| route.leader == leader).count();
+            let own = of_all.map(|calls| (calls / led() as f64).ceil() as u32);
+            if own.is_some() {
+                self.throttle.all_clear_at = self.now + FADE;
+            }
+            if std::mem::replace(&mut self.routes[shard].window.own, own).is_none() && own.is_some() {
+                self.throttle.shards[shard].gate.tolerance.spend(self.throttle.backlogs[&leader].found());
+            }
+            self.fill_window(Target::Leader(shard as GroupId));
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps a route's unanswered calls within the window that its leader grants.
+//! Keeps a route's unanswered calls within the window that its leader grants, and the coordinator's [own](super::backlog).
 //!
 //! Invariant: calls that wait for the window leave in the order they were made, but first locks after all others, and one
 //! call always fits.
@@ -10,11 +10,15 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(super) struct Window {
+    /// In bytes.
     pub granted: Option<u32>,
+    /// In calls.
+    pub own: Option<u32>,
     /// The calls that were sent under a window and have had no answer, each with its weight and whether it is a first lock.
     sent: BTreeMap<u64, (u32, bool)>,
     /// Of the others, and of first locks.
     sent_bytes: [u32; 2],
+    sent_calls: [u32; 2],
     /// Their weights, by whether each is a first lock.
     waiting: BTreeMap<(bool, u64), u32>,
 }
@@ -22,7 +26,11 @@ pub(super) struct Window {
 impl Window {
     /// Whether calls must pass through [`Window::join`] and [`Window::next`].
     pub fn applies(&self) -> bool {
-        self.granted.is_some() || self.is_full()
+        self.is_limited() || self.is_full()
+    }
+
+    fn is_limited(&self) -> bool {
+        self.granted.is_some() || self.own.is_some()
     }
 
     pub fn is_full(&self) -> bool {
@@ -42,6 +50,7 @@ impl Window {
     pub fn leave(&mut self, call: u64) {
         if let Some((bytes, is_first_lock)) = self.sent.remove(&call) {
             self.sent_bytes[usize::from(is_first_lock)] -= bytes;
+            self.sent_calls[usize::from(is_first_lock)] -= 1;
         }
         self.waiting.remove(&(false, call)).or_else(|| self.waiting.remove(&(true, call)));
     }
@@ -50,14 +59,16 @@ impl Window {
     pub fn next(&mut self) -> Option<u64> {
         let (&(is_first_lock, call), &bytes) = self.waiting.first_key_value()?;
         // First locks may stand in the leader's line for seconds, and must not keep commits out meanwhile.
-        let on_the_way = self.sent_bytes[0] + if is_first_lock { self.sent_bytes[1] } else { 0 };
-        if self.granted.is_some_and(|granted| on_the_way > 0 && on_the_way + bytes > granted) {
+        let on_the_way = |sent: [u32; 2]| sent[0] + if is_first_lock { sent[1] } else { 0 };
+        let (calls, all_bytes) = (on_the_way(self.sent_calls) + 1, on_the_way(self.sent_bytes) + bytes);
+        if calls > 1 && (self.granted.is_some_and(|it| all_bytes > it) || self.own.is_some_and(|it| calls > it)) {
             return None;
         }
         self.waiting.pop_first();
-        if self.granted.is_some() {
+        if self.is_limited() {
             self.sent.insert(call, (bytes, is_first_lock));
             self.sent_bytes[usize::from(is_first_lock)] += bytes;
+            self.sent_calls[usize::from(is_first_lock)] += 1;
         }
         Some(call)
     }

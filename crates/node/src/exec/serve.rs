@@ -201,6 +201,9 @@ impl Executor {
     /// `None` if it need not wait for its turn. What is to be refused hears so at once.
     fn place_in_line(&self, io: &mut Io, raft: &Consensus, queued: &Queued) -> Option<Rank> {
         let state = self.state.as_ref().ok().filter(|_| self.is_serving())?;
+        if io.inbound.follows_newcomer(queued) {
+            return Some(Rank::Newcomer);
+        }
         let passes = io.inbound.lets_pass(io.now, queued.usual_rank(), &io.admission, io.tuning.calls_in_order);
         if passes || queued.is_refused(|| self.shed(io, raft)) {
             return None;
@@ -285,7 +288,7 @@ impl Executor {
         self.start_serving(io, raft);
         self.flow_control.serve(io, raft);
         if self.is_serving() {
-            self.flow_control.line_waited(io.now, io.inbound.outlook());
+            self.flow_control.line_waited(io.now, io.inbound.outlook().max(io.admission.delay()));
             self.flow_control.refuses(io.now, self.shed(io, raft), io.inbound.is_empty() && !io.admission.is_pressed());
         }
         if self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.tick_due)) {

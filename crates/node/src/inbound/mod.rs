@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | Urgent | Heartbeats, handoffs, and messages between groups | Only for a leader that does not serve yet |
 //! | Ordinary | Calls of transactions that have begun | Once the round is full |
-//! | Newcomer | A transaction's first lock, at its primary | Also for ordinary calls, and while the reactor is behind |
+//! | Newcomer | A transaction's first lock on each shard | Also for ordinary calls, and while the reactor is behind |
 //! | Reader | A first read | Also for newcomers. While the reactor is pressed, a few go for each of those |
 //!
 //! Within a rank connections take [turns](line). A call whose rows are on the disk is [parked] when its turn comes, so nothing
@@ -24,9 +24,10 @@ use leasehold_machine::contract::{Caller, Machine};
 use leasehold_machine::rows::LookedUp;
 use leasehold_machine::timing::MS;
 use leasehold_proto::shed::{Priority, Shed};
-use leasehold_proto::{GroupId, Lock, Request};
+use leasehold_proto::{GroupId, Lock, Release, Request, TxnId};
 use line::Line;
 use parked::Parked;
+use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 
 /// For so long in each round, calls are served in the order in which they come.
@@ -75,12 +76,19 @@ impl Queued {
         matches!(self.work, Work::Call(_, Request::Heartbeat(_), _))
     }
 
-    /// Of a call that begins a transaction at its primary, or a read. A lock on another shard is no newcomer, since its rollback
-    /// would pass it.
+    /// Of a transaction's first lock or first read.
     fn priority(&self) -> Option<Priority> {
+        let Work::Call(from, request, _) = &self.work else { return None };
+        Priority::of_call(from.id, request)
+    }
+
+    /// The transaction that it locks for on another shard than its primary, or whose locks it gives back.
+    fn secondary(&self) -> Option<TxnId> {
         match &self.work {
-            Work::Call(_, Request::Lock(Lock { open: None, .. }), _) => None,
-            Work::Call(from, request, _) => Priority::of_call(from.id, request),
+            Work::Call(_, Request::Lock(Lock { txn, open: None, .. }) | Request::Release(Release { txn, .. }), _) => {
+                Some(txn.id)
+            }
+            Work::Call(_, Request::Resolve { txn, .. } | Request::Rollback { txn, .. }, _) => Some(*txn),
             _ => None,
         }
     }
@@ -150,6 +158,8 @@ pub(crate) struct Inbound {
     lines: [Line; 4],
     /// What has come for leaders that do not serve now, with its size.
     held: BTreeMap<GroupId, (Vec<Queued>, usize)>,
+    /// The transactions whose first lock on another shard than their primary is among the newcomers.
+    secondaries: FxHashSet<TxnId>,
     parked: Parked,
     round: Round,
     /// The transactions that have begun and have yet to let a read in, and until when the last of them rations reads.
@@ -202,8 +212,32 @@ impl Inbound {
         if rank == Rank::Ordinary && self.line(rank).bytes() >= 4 * MAX_BYTES {
             return Some(queued);
         }
-        self.line(rank).push(queued);
+        self.join(rank, queued);
         None
+    }
+
+    /// Whether it must stay behind its transaction's first lock. A rollback that passed would leave that lock stray.
+    pub fn follows_newcomer(&self, queued: &Queued) -> bool {
+        !self.secondaries.is_empty() && queued.secondary().is_some_and(|txn| self.secondaries.contains(&txn))
+    }
+
+    fn join(&mut self, rank: Rank, queued: Queued) {
+        if queued.usual_rank() == Rank::Newcomer && rank == Rank::Newcomer {
+            self.secondaries.extend(queued.secondary());
+        }
+        self.line(rank).push(queued);
+    }
+
+    fn pop(&mut self, rank: Rank) -> Option<Queued> {
+        let queued = self.line(rank).pop()?;
+        if rank == Rank::Newcomer {
+            self.left(&queued);
+        }
+        Some(queued)
+    }
+
+    fn left(&mut self, queued: &Queued) {
+        queued.secondary().into_iter().for_each(|txn| _ = self.secondaries.remove(&txn));
     }
 
     /// Keeps work for a leader that does not serve now, or gives it back if that has too much.
@@ -224,7 +258,7 @@ impl Inbound {
             if queued.is_heartbeat() {
                 heartbeats.push(queued.work);
             } else {
-                self.line(queued.rank(machine)).push(queued);
+                self.join(if self.follows_newcomer(&queued) { Rank::Newcomer } else { queued.rank(machine) }, queued);
             }
         }
         heartbeats
@@ -233,6 +267,7 @@ impl Inbound {
     /// Takes out a group's work, but for what is parked.
     pub fn withdraw(&mut self, group: GroupId) -> Vec<Queued> {
         let mut all = Vec::from_iter(self.lines.iter_mut().flat_map(|line| line.extract(|it| it.group == group)));
+        all.iter().for_each(|queued| self.left(queued));
         all.extend(self.held.remove(&group).unwrap_or_default().0);
         all
     }
@@ -246,7 +281,7 @@ impl Inbound {
     pub fn note_served(&mut self, now: u64, queued: &Queued) {
         let rank = queued.usual_rank();
         self.round.waits[rank as usize].add(now - queued.arrived);
-        if rank == Rank::Newcomer {
+        if rank == Rank::Newcomer && queued.secondary().is_none() {
             self.begun = (self.begun + 1).min(MOST_SAVED_READS * TRANSACTIONS_FOR_A_READ);
             self.rations_until = now + RATIONED_FOR;
         }
@@ -283,8 +318,10 @@ impl Inbound {
         for (held, bytes) in self.held.values_mut() {
             *bytes -= held.extract_if(.., |queued| queued.caller() == caller).map(|it| it.bytes).sum::<usize>();
         }
-        let [_, ordinary, ..] = self.lines.each_mut().map(|line| line.remove(caller));
-        ordinary.into()
+        let mut last = Vec::from_iter(self.lines.iter_mut().flat_map(|line| line.remove(caller)));
+        last.iter().for_each(|queued| self.left(queued));
+        last.retain(|queued| queued.usual_rank() == Rank::Ordinary);
+        last
     }
 
     /// Ends a round. Returns how long transactions and reads wait now.

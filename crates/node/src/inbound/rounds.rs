@@ -13,6 +13,12 @@ use leasehold_proto::Response;
 /// What every round takes of each rank. All at once could delay a leader's heartbeats, and depose it.
 const LEAST_IN_ROUND: usize = 32;
 
+/// While ordinary calls are left over, a round takes one newcomer for so many of them. A transaction makes fewer.
+const ORDINARY_FOR_A_NEWCOMER: u64 = 4;
+
+/// A call counts as one more for every so many of its bytes.
+const CALL_BYTES: usize = 16 << 10;
+
 /// What the driver gets served between two looks at its clock.
 const TURN: usize = 4;
 
@@ -60,12 +66,15 @@ impl Node {
 
     /// The queue's part of every round, however full that is.
     pub(crate) fn end_inbound_round(&mut self) {
-        self.serve_parked(LEAST_IN_ROUND);
-        for rank in [Rank::Urgent, Rank::Ordinary, Rank::Newcomer] {
-            self.serve_rank(rank, LEAST_IN_ROUND);
-        }
+        let least = self.io.tuning.calls_in_order.clamp(1, LEAST_IN_ROUND);
+        self.serve_parked(least);
+        self.serve_rank(Rank::Urgent, least);
+        self.serve_rank(Rank::Ordinary, least);
+        let earned = self.io.inbound.round.waits[Rank::Ordinary as usize].count / ORDINARY_FOR_A_NEWCOMER;
+        let least = if self.io.inbound.has_next(Rank::Ordinary) { (earned as usize).max(1) } else { least };
+        self.serve_rank(Rank::Newcomer, least);
         self.serve_rank(Rank::Reader, 1);
-        self.serve_reads(LEAST_IN_ROUND - 1);
+        self.serve_reads(least - 1);
         let (transactions, reads) = self.io.inbound.waits(self.io.now);
         self.io.admission.observe(self.io.now, transactions, reads);
     }
@@ -116,8 +125,9 @@ impl Node {
     fn serve_rank(&mut self, rank: Rank, most: usize) -> bool {
         let mut cost = 0;
         while cost < most * REFUSALS_FOR_ONE && self.io.inbound.has_next(rank) {
-            let queued = self.io.inbound.line(rank).pop().expect("it has a next");
-            cost += if self.give(queued, Stage::Unread) { REFUSALS_FOR_ONE } else { 1 };
+            let queued = self.io.inbound.pop(rank).expect("it has a next");
+            let weight = 1 + queued.bytes / CALL_BYTES;
+            cost += if self.give(queued, Stage::Unread) { weight * REFUSALS_FOR_ONE } else { 1 };
         }
         cost > 0
     }

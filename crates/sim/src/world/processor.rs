@@ -28,8 +28,9 @@ const ROW: u64 = 1_300;
 const ROUND: u64 = 5_000;
 const PULSE: u64 = 5_000;
 
-/// A round takes so many calls that wait. The rest stay in their sockets.
-const CALLS_IN_A_ROUND: usize = 12;
+/// A round reads so many of a real node's calls, and the rest stay in their sockets. It serves so many as they come.
+const CALLS_READ: u64 = 2_000;
+pub(super) const CALLS_IN_ORDER: u64 = 240;
 
 /// How often a driver measures its thread's hold-ups.
 const MEASURED_EVERY: Micros = 10 * MS;
@@ -75,7 +76,8 @@ impl Processor {
         let is_clients_work = |it: &mut Packet| it.lane != Lane::Pulse && matches!(it.from, Host::App(_));
         self.unread.extend(inbox.extract_if(.., is_clients_work).map(|packet| (heard_at, packet)));
         self.wait = self.unread.front().map_or(0, |&(since, _)| now - since);
-        inbox.extend(self.unread.drain(..self.unread.len().min(CALLS_IN_A_ROUND)).map(|(_, packet)| packet));
+        let read = self.unread.len().min(CALLS_READ.div_ceil(scale) as usize);
+        inbox.extend(self.unread.drain(..read).map(|(_, packet)| packet));
 
         let work = || inbox.iter().filter(|it| it.lane != Lane::Pulse);
         let packets = FxHashSet::from_iter(work().map(|it| it.from)).len() as u64;

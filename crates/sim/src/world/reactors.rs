@@ -1,6 +1,6 @@
 //! A node's reactors, which take their rounds in turn. Mail waits for the receiver's next round.
 
-use leasehold_node::{Mail, Node, Outputs, PeerMessage, reactor_for};
+use leasehold_node::{Arrival, Mail, Node, Outputs, PeerMessage, reactor_for};
 use leasehold_proto::{Call, ClusterMap, NodeStatus};
 
 pub(super) struct Reactors(Vec<(Node, Vec<Mail>)>);
@@ -28,9 +28,10 @@ impl Reactors {
         self.0.iter_mut().map(|(reactor, _)| reactor).for_each(act);
     }
 
-    pub fn call(&mut self, micros: u64, connection: usize, call: Call) {
+    pub fn call(&mut self, micros: u64, waited: u64, connection: usize, call: Call) {
         let reactor = reactor_for(&call, self.0.len());
-        self.0[reactor].0.call(micros, connection as u64, call);
+        let arrival = Arrival::new(micros.saturating_sub(waited), connection as u64, call, 0);
+        self.0[reactor].0.arrive(micros, Arrival { bytes: 0, ..arrival });
     }
 
     /// Any reactor takes any message.

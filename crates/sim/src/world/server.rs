@@ -3,7 +3,7 @@
 use super::cold_rows::ColdRows;
 use super::links::{Message, Packet, on_app};
 use super::machine::Copies;
-use super::processor::Processor;
+use super::processor::{self, Processor};
 use super::reactors::Reactors;
 use super::{Event, Happening, Process, World};
 use crate::disk::MemoryDisk;
@@ -22,7 +22,7 @@ const OWN: usize = u32::MAX as usize;
 /// A node that is back cannot know how far behind it is before it has heard a beat.
 const NEWS: Micros = 100 * MS;
 
-/// How many turns of its queue a round has time for.
+/// How many turns of its queue a round has time for, while work costs nothing.
 const TURNS: usize = 32;
 
 pub(super) struct Server {
@@ -138,7 +138,11 @@ impl World {
 
     pub(super) fn start_node(&mut self, id: NodeId) {
         let (now, seed): (_, u64) = (self.now, self.rng.random());
-        let tuning = Tuning { newest_format: self.draw_build(id), ..self.setup.tuning.clone() };
+        let calls_in_order = self
+            .setup
+            .scale
+            .map_or(self.setup.tuning.calls_in_order, |scale| (processor::CALLS_IN_ORDER / scale) as usize);
+        let tuning = Tuning { newest_format: self.draw_build(id), calls_in_order, ..self.setup.tuning.clone() };
         let reactors = 1 + (seed % self.setup.reactors) as usize;
         let cluster = self.server(id).cluster;
         let config = Config { address: address(id), zone: self.setup.zone(id), cluster, seed, reactors, tuning };
@@ -228,17 +232,20 @@ impl World {
                     {
                         connection.scans.push(call.id);
                     }
-                    node.call(micros, connection, call);
+                    node.call(micros, server.processor.wait, connection, call);
                 }
                 Message::Closed(connection) => node.each(|reactor| reactor.closed(micros, connection as u64)),
                 Message::Notice(..) => unreachable!("only nodes send notices"),
             }
         }
         let mut outputs = Outputs::default();
-        let wait = if self.setup.scale.is_some() { server.processor.wait } else { self.sick.hold_up(id) };
+        let (wait, turns) = match self.setup.scale {
+            Some(_) => (server.processor.wait, 1),
+            None => (self.sick.hold_up(id), TURNS),
+        };
         node.each(|reactor| {
             reactor.waited(micros, server.call_wait.max(wait));
-            (0..TURNS).take_while(|_| reactor.serve(micros)).for_each(drop);
+            (0..turns).take_while(|_| reactor.serve(micros)).for_each(drop);
         });
         let deadline = node.poll(micros, &mut outputs);
         let stopped = server.disk.medium().stopped.clone();

@@ -201,7 +201,8 @@ impl FlowControl {
                 );
             }
             Body::Load { queue_delay, sent_at } if raft.is_leader() && sent_at <= io.now => {
-                self.window.round_trip(io.now - sent_at, self.spread.relays(from));
+                let waited = u64::from(queue_delay) + io.admission.delay();
+                self.window.round_trip(io.now - sent_at, waited, self.spread.relays(from));
                 self.spread.hear(io.now, from, queue_delay.into(), io.now - sent_at);
             }
             _ => {}

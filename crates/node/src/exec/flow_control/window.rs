@@ -1,6 +1,7 @@
 //! Says how many bytes of calls each coordinator may have on the way, while a leader's link is full.
 //!
-//! Invariant: there is a window only while round trips to *all* followers are well over their usual, and soon after.
+//! Invariant: there is a window only while round trips to *all* followers are well over their usual, and soon after. What a
+//! round trip has waited in the two nodes' own queues does not count: a window makes no busy or slow node quicker.
 //!
 //! A queue in the network delays heartbeats, and nobody can refuse what stands in it. With a window it forms in the
 //! coordinators instead, which refuse new transactions before sending them. The window shrinks while the link has a
@@ -24,6 +25,8 @@ pub struct Window {
     /// The quickest round trip of this period, and of this span and the last.
     quickest: Option<u64>,
     usual: [Option<u64>; 2],
+    /// The same for this period's time on the link, and the longest with a follower that relays.
+    quickest_on_link: Option<u64>,
     slowest_relay: u64,
     span_ends_at: u64,
     /// How much longer than usual the last two periods' quickest took, the newer first.
@@ -46,10 +49,12 @@ impl Window {
         self.calls >= if self.usual == [None; 2] { 1 } else { 16 } || self.total_bytes.is_some()
     }
 
-    /// `relays`: with a follower whose link is on the way of many calls.
-    pub fn round_trip(&mut self, took: u64, relays: bool) {
+    /// It has `waited` for the two nodes. `relays`: with a follower whose link is on the way of many calls.
+    pub fn round_trip(&mut self, took: u64, waited: u64, relays: bool) {
+        let on_link = took.saturating_sub(waited);
         lower(&mut self.quickest, took);
-        self.slowest_relay = self.slowest_relay.max(if relays { took } else { 0 });
+        lower(&mut self.quickest_on_link, on_link);
+        self.slowest_relay = self.slowest_relay.max(if relays { on_link } else { 0 });
     }
 
     /// How long messages have lately waited for the link.
@@ -82,7 +87,7 @@ impl Window {
     /// Ends a period.
     pub fn adjust(&mut self, now: u64, coordinators: usize) {
         let offered = std::mem::take(&mut self.calls) * u64::from(CALL_BYTES);
-        let Some(took) = self.quickest.take() else { return };
+        let Some((took, on_link)) = self.quickest.take().zip(self.quickest_on_link.take()) else { return };
         // A window keeps a short queue for as long as the overload lasts, and that must not become the usual.
         if now >= self.span_ends_at && self.total_bytes.is_none() {
             (self.usual, self.span_ends_at) = ([None, self.usual[0]], now + SPAN);
@@ -90,8 +95,7 @@ impl Window {
         lower(&mut self.usual[0], took);
         // A follower that is merely slow opens no window: it loses its coordinators instead.
         let relayed = Some(std::mem::take(&mut self.slowest_relay)).filter(|_| self.total_bytes.is_some());
-        let took = took.max(relayed.unwrap_or(0));
-        self.excess = [took - self.usual.into_iter().flatten().min().unwrap_or(took), self.excess[0]];
+        self.excess = [on_link.max(relayed.unwrap_or(0)).saturating_sub(self.usual_round_trip()), self.excess[0]];
         // What the link has just carried in that time keeps it busy, with no longer a queue.
         let (carried, least) = (offered * FULL / PERIOD, LEAST_BYTES.max(coordinators as u64 * u64::from(CALL_BYTES)));
         self.total_bytes = match self.total_bytes {
@@ -113,12 +117,25 @@ mod tests {
 
     /// The window of each of ten coordinators, after periods with these round trips and a thousand calls each.
     fn after(window: &mut Window, round_trips_ms: &[u64]) -> Option<u32> {
+        after_waits(window, round_trips_ms, 0)
+    }
+
+    fn after_waits(window: &mut Window, round_trips_ms: &[u64], waited_ms: u64) -> Option<u32> {
         for took in round_trips_ms {
             window.calls = 1_000;
-            window.round_trip(took * MS, false);
+            window.round_trip(took * MS, waited_ms * MS, false);
             window.adjust(SPAN, 10);
         }
         window.of_each(10).map(|bytes| bytes / CALL_BYTES)
+    }
+
+    #[test]
+    fn a_follower_that_is_behind_is_no_full_link_and_does_not_make_a_distant_one_seem_near() {
+        let window = &mut Window::default();
+        assert_eq!(after(window, &[70, 70]), None);
+        assert_eq!(after_waits(window, &[400; 10], 1_000), None);
+        assert_eq!(after(window, &[70; 10]), None);
+        assert_eq!(after_waits(window, &[400, 400], 100), Some(60));
     }
 
     #[test]

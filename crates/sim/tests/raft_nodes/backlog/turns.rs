@@ -1,6 +1,6 @@
 //! Several clients in one reactor's queue, and calls whose rows are on the disk.
 
-use super::{first_lock, lag, with_held_seat};
+use super::{first_lock, lag, lag_at, with_held_seat};
 use crate::cluster::{Cluster, SHARD};
 use leasehold_machine::read_ahead::{Read, ReadAhead};
 use leasehold_node::Arrival;
@@ -117,4 +117,36 @@ fn a_parked_call_is_not_missing_and_a_client_that_has_left_joins_no_queue() {
     disk.finish(1);
     cluster.pass(50);
     assert_eq!((disk.reading(), cluster.replies.get(&waiter)), (0, None));
+}
+
+#[test]
+fn a_first_lock_for_another_primary_waits_with_the_newcomers_and_its_rollback_behind_it() {
+    let mut cluster = Cluster::with_shards(1, 2);
+    cluster.layout = 2;
+    let map = cluster.node(1).map().unwrap().clone();
+    let key = (0..).map(|n| format!("seat{n}")).find(|key| map.shard_of(key.as_bytes()) == SHARD).unwrap();
+    let leader = cluster.leader(SHARD).unwrap();
+    cluster.has(leader, &key);
+    lag_at(&mut cluster, leader, 100, 80);
+    let txn = Txn { id: TxnId { coordinator: 4, number: 1 }, primary: 1, lease_ms: 10_000 };
+    let lock = Lock {
+        txn,
+        seq: 1,
+        open: None,
+        start_ts: Timestamp::NONE,
+        pinned: Pinned::No,
+        keys: vec![(key.clone().into(), Expect::Any)],
+        wait: Wait::No,
+        yielding: false,
+        terms: Terms::default(),
+    };
+    let lock = cluster.send(leader, SHARD, Request::Lock(lock));
+    let verdict = Verdict::RolledBack { reason: AbortReason::NeverOpened, floor: Timestamp::NONE };
+    cluster.send(leader, SHARD, Request::Resolve { txn: txn.id, verdict, carried: None });
+    assert_eq!(cluster.node(leader).backlog_bytes(), 0, "neither stands before a commit");
+    cluster.pass(50);
+    assert!(cluster.replies.contains_key(&lock));
+    let buyer = first_lock(&mut cluster, leader, 1, &key);
+    cluster.pass(20);
+    assert!(matches!(cluster.replies.get(&buyer), Some(Response::Granted(Granted { waited: false, .. }))));
 }
