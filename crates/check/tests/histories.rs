@@ -750,6 +750,7 @@ fn a_published_row_is_missed_or_outlives_its_hold() {
 fn a_seat_map_shows_a_wrong_step() {
     let sale = || published().basket("ann", json!({"end": {"sale": "sold"}}));
     sale().shown(json!([["id", null], ["seat", "sold"]])).passes();
+    sale().shown(json!([["id", null], ["seat", "sold"]])).shown(json!([["seat", null]])).shows(&[Kind::WrongBasket]);
     sale().shown(json!([["seat", "sold"]])).shows(&[Kind::WrongBasket]);
     sale().shown(json!([["seat", null]])).shown(json!([["id", null], ["seat", "sold"]])).shows(&[Kind::WrongBasket]);
     published().shown(json!([["seat", null]])).shows(&[Kind::WrongBasket]);

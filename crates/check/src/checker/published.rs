@@ -173,9 +173,9 @@ impl Judge<'_> {
         }
     }
 
-    /// A row is followed only by its own basket's, or by a deletion. A sale replaces all its rows at once.
+    /// A row is followed only by its own basket's, or by a deletion. A sale replaces all its rows at once, for good.
     fn feed(&self, commits: &[(Moment, Writes)], findings: &mut Findings) {
-        let mut shown = FxHashMap::<&str, Option<&Row>>::default();
+        let (mut shown, mut sales) = (FxHashMap::<&str, Option<&Row>>::default(), FxHashMap::default());
         for (at, writes) in commits {
             for (key, value) in writes {
                 findings.judged.published += 1;
@@ -190,7 +190,11 @@ impl Judge<'_> {
                         wrong(findings, format!("{key:?} lost {was:?} while that was published"), lines);
                     }
                 }
+                if let Some(&sale) = sales.get(key) {
+                    wrong(findings, format!("{key:?} became {value:?} after its sale"), [sale, at.line]);
+                }
                 let Some(Row { basket, asked, .. }) = sold else { continue };
+                sales.insert(key, at.line);
                 let last = basket.detaches.last().expect("it has a row");
                 let is_whole = last.rows.keys().all(|key| writes.iter().any(|(written, _)| written == key));
                 if !is_whole || before.is_some_and(|row| row.is_none()) {
