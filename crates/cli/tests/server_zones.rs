@@ -1,4 +1,4 @@
-//! `status` and the metrics say when one zone has the majority of a group.
+//! Where a cluster's replicas go, and what `status` and the metrics say when one zone has the majority of a group.
 
 mod server_support;
 
@@ -33,4 +33,22 @@ fn a_cluster_is_not_healthy_until_its_replicas_have_spread_over_the_zones() {
     let _third_zone = start(3);
     eventually("it is admitted", || run(&["add-node", &nodes[3], "--endpoints", &nodes[0]]).status.success());
     eventually("they have spread", || says("is healthy") && counts(0));
+}
+
+#[test]
+fn init_gives_each_of_seven_nodes_two_shards_to_lead() {
+    let dir = tempfile::tempdir().unwrap();
+    let nodes = [(); 7].map(|()| free_address());
+    let _running = Vec::from_iter(nodes.iter().enumerate().map(|(at, address)| {
+        let mut command = std::process::Command::new(BINARY);
+        command.args(["node", "--cores", "1", "--listen", address, "--dir"]).arg(dir.path().join(at.to_string()));
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        Process::spawn(command).unwrap()
+    }));
+    assert!(run(&["init", "--nodes", &nodes.join(",")]).status.success());
+    let Response::Map(Some(map)) = Session::open(&nodes[0], None, PATIENCE).unwrap().call(META, Request::Map).unwrap()
+    else {
+        panic!("it has no map")
+    };
+    assert!(map.nodes.iter().all(|node| map.shards.iter().filter(|replicas| replicas[0] == node.id).count() == 2));
 }
