@@ -30,7 +30,10 @@ const UNIT: usize = 64 << 10;
 /// A transaction is reported by itself too, if it has this much on a shard.
 const LARGE_TXN_BYTES: usize = 4 * UNIT;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// A leader has locks, carried values and waiters.
+const PARTS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Sharer {
     Coordinator(u64),
     Txn(TxnId),
@@ -79,15 +82,15 @@ impl LockBudget {
 pub struct Charge {
     budget: LockBudget,
     is_leaders: bool,
-    /// As last reported.
+    /// As last reported, with the shares of each of the table's parts.
     bytes: usize,
-    shares: Vec<(Sharer, usize)>,
+    shares: [Vec<(Sharer, usize)>; PARTS],
 }
 
 impl Charge {
     /// For an applied state.
     pub fn new(budget: LockBudget) -> Charge {
-        Charge { budget, is_leaders: false, bytes: 0, shares: Vec::new() }
+        Charge { budget, is_leaders: false, bytes: 0, shares: Default::default() }
     }
 
     pub fn budget(&self) -> &LockBudget {
@@ -96,7 +99,7 @@ impl Charge {
 
     /// For a leader's copy of it.
     pub fn for_leader(&self) -> Charge {
-        Charge { budget: self.budget.clone(), is_leaders: true, bytes: 0, shares: Vec::new() }
+        Charge { budget: self.budget.clone(), is_leaders: true, bytes: 0, shares: Default::default() }
     }
 
     pub fn set(&mut self, parts: &[&Shares]) {
@@ -104,12 +107,18 @@ impl Charge {
         if bytes != self.bytes {
             self.budget.used.fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes)), Relaxed);
         }
-        let shares = parts.iter().flat_map(|part| &part.reported).map(|(&sharer, &bytes)| (sharer, bytes));
-        if !shares.clone().eq(self.shares.iter().copied()) {
-            let old = std::mem::replace(&mut self.shares, shares.collect());
-            let removals = old.into_iter().map(|(sharer, bytes)| (sharer, bytes.wrapping_neg()));
+        assert!(parts.len() <= PARTS);
+        for (part, old) in self.shares.iter_mut().enumerate() {
+            let new = parts.get(part).map_or(&[][..], |part| &part.reported);
+            if new == old {
+                continue;
+            }
+            // Mostly one share has changed, and the others have kept their places.
+            let has_changed = |&at: &usize| old.get(at) != new.get(at);
+            let added = (0..new.len()).filter(has_changed).map(|at| new[at]);
+            let removed = (0..old.len()).filter(has_changed).map(|at| (old[at].0, old[at].1.wrapping_neg()));
             let mut node = self.budget.shares();
-            for (sharer, change) in self.shares.iter().copied().chain(removals) {
+            for (sharer, change) in added.chain(removed) {
                 let share = node.entry(sharer).or_default();
                 share.all = share.all.wrapping_add(change);
                 share.applied = share.applied.wrapping_add(if self.is_leaders { 0 } else { change });
@@ -117,6 +126,7 @@ impl Charge {
                     node.remove(&sharer);
                 }
             }
+            new.clone_into(old);
         }
     }
 
@@ -155,8 +165,8 @@ fn total(parts: &[&Shares]) -> usize {
 pub struct Shares {
     total: usize,
     coordinators: FxHashMap<u64, usize>,
-    /// The large ones, rounded up.
-    reported: FxHashMap<Sharer, usize>,
+    /// The large ones, rounded up, and in order.
+    reported: Vec<(Sharer, usize)>,
 }
 
 impl Shares {
@@ -178,10 +188,10 @@ impl Shares {
             let (before, after) = (*share, *share + to - from);
             *share = after;
             if before.div_ceil(UNIT) != after.div_ceil(UNIT) || (before < UNIT) != (after < UNIT) {
-                self.report(Sharer::Coordinator(txn.coordinator), before, after, UNIT);
+                self.report(Sharer::Coordinator(txn.coordinator), after, UNIT);
             }
             if from.max(to) >= LARGE_TXN_BYTES {
-                self.report(Sharer::Txn(txn), from, to, LARGE_TXN_BYTES);
+                self.report(Sharer::Txn(txn), to, LARGE_TXN_BYTES);
             }
             if after == 0 {
                 self.coordinators.remove(&txn.coordinator);
@@ -190,11 +200,48 @@ impl Shares {
     }
 
     #[cold]
-    fn report(&mut self, sharer: Sharer, from: usize, to: usize, least: usize) {
-        if to >= least {
-            self.reported.insert(sharer, to.next_multiple_of(UNIT));
-        } else if from >= least {
-            self.reported.remove(&sharer);
+    fn report(&mut self, sharer: Sharer, bytes: usize, least: usize) {
+        let share = (sharer, bytes.next_multiple_of(UNIT));
+        match (self.reported.binary_search_by_key(&sharer, |&(other, _)| other), bytes >= least) {
+            (Ok(at), true) => self.reported[at] = share,
+            (Ok(at), false) => _ = self.reported.remove(at),
+            (Err(at), true) => self.reported.insert(at, share),
+            (Err(_), false) => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+    use std::collections::BTreeMap;
+
+    #[test]
+    fn the_node_knows_each_share_as_shares_come_change_and_go() {
+        let (budget, mut rng) = (LockBudget::new(usize::MAX), SmallRng::seed_from_u64(1));
+        let (mut charge, mut parts) = (Charge::new(budget.clone()), <[Shares; PARTS]>::default());
+        let mut sizes = [[0; 6]; PARTS];
+        for _ in 0..2_000 {
+            for _ in 0..rng.random_range(1..4) {
+                let (part, at) = (rng.random_range(0..PARTS), rng.random_range(0..6));
+                let size = rng.random_range(0..12) * UNIT / 2;
+                let txn = TxnId { coordinator: at as u64, number: 1 };
+                parts[part].change(txn, std::mem::replace(&mut sizes[part][at], size), size);
+            }
+            charge.set(&parts.each_ref());
+            let mut expected = BTreeMap::new();
+            for (coordinator, &size) in sizes.iter().flat_map(|part| (0..).zip(part)) {
+                let txn = Sharer::Txn(TxnId { coordinator, number: 1 });
+                for (sharer, least) in [(Sharer::Coordinator(coordinator), UNIT), (txn, LARGE_TXN_BYTES)] {
+                    if size >= least {
+                        *expected.entry(sharer).or_default() += size.next_multiple_of(UNIT);
+                    }
+                }
+            }
+            assert_eq!(BTreeMap::from_iter(budget.shares().iter().map(|(&it, share)| (it, share.all))), expected);
+        }
+        drop(charge);
+        assert!(budget.shares().is_empty());
     }
 }
