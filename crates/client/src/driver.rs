@@ -113,6 +113,7 @@ pub(crate) struct State {
 impl State {
     /// Each notice may set off a large step, so those that do not fit into the slice are the next input.
     pub fn receive(&mut self, now: Micros, from: NodeId, mut notices: std::vec::IntoIter<Notice>) {
+        self.coordinator.prefetch(notices.as_slice());
         while let Some(notice) = notices.next() {
             self.coordinator.receive(now, from, notice);
             if notices.len() > 0 && self.clock.now() > now + SLICE {

@@ -12,6 +12,7 @@ use crate::router::{Owner, Router, Target};
 use crate::txn::{Phase, Transaction};
 use crate::world::World;
 use crate::*;
+use leasehold_proto::prefetch::{BATCH, prefetch};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -239,6 +240,11 @@ impl Coordinator {
 
     fn buffer_or_fail_commit(&mut self, handle: Handle, change: impl FnOnce(&mut Transaction) -> Result<(), Error>) {
         let Some(entry) = self.entries.get_mut(&handle) else { return };
+        // The application has usually worked for a while since its last call.
+        prefetch(&**entry);
+        if entry.txn.writes.is_empty() {
+            entry.txn.held.keys().take(BATCH).for_each(|key| prefetch(&key[..]));
+        }
         if let Err(error) = change(&mut entry.txn) {
             entry.refused_write.get_or_insert(Box::new(error));
         }
@@ -382,6 +388,14 @@ impl Coordinator {
             met_holder: txn.met_holder,
             refused_write: refused_write.is_some(),
         })
+    }
+
+    /// For notices that are about to be received.
+    pub fn prefetch(&self, notices: &[Notice]) {
+        let ids =
+            notices.iter().take(BATCH).filter_map(|it| if let Notice::Reply(it) = it { Some(it.id) } else { None });
+        let owners = self.world.router.prefetch(ids).into_iter();
+        owners.filter_map(|handle| self.entries.get(&handle)).for_each(|entry| prefetch(&**entry));
     }
 
     pub fn receive(&mut self, now: Micros, from: NodeId, mut notice: Notice) {

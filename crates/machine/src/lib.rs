@@ -10,7 +10,7 @@ pub mod incarnation;
 pub mod inquiry;
 pub mod old_map;
 pub mod position;
-pub mod prefetch;
+pub use leasehold_proto::prefetch;
 pub mod probe;
 pub mod range_set;
 pub mod read_ahead;

@@ -19,6 +19,7 @@ mod order;
 mod packed;
 mod permissions;
 mod pins;
+pub mod prefetch;
 pub mod restore;
 mod route;
 mod saved;

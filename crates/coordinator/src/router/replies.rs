@@ -3,9 +3,28 @@
 use super::route::State;
 use super::{OpenCall, Owner, Router, Target};
 use crate::Handle;
+use leasehold_proto::prefetch::{BATCH, prefetch};
 use leasehold_proto::*;
+use smallvec::SmallVec;
 
 impl Router {
+    /// Returns the transactions that have made these calls.
+    pub fn prefetch(&self, ids: impl Iterator<Item = u64>) -> SmallVec<[Handle; BATCH]> {
+        let calls: SmallVec<[_; BATCH]> =
+            ids.filter_map(|id| self.calls.get(&id)).inspect(|it| prefetch(&***it)).collect();
+        let owner = |call: &OpenCall| {
+            match &call.request {
+                Request::Lock(lock) => prefetch(&lock.keys[..]),
+                Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. }) => {
+                    prefetch(&writes[..])
+                }
+                _ => {}
+            }
+            if let Owner::Txn(handle) = call.owner { Some(handle) } else { None }
+        };
+        calls.iter().filter_map(|call| owner(call)).collect()
+    }
+
     /// Learns what a reply says about the cluster. Returns the transaction that it answers, and whether
     /// the call was sent more than once.
     pub fn reply(&mut self, from: NodeId, reply: &Reply) -> Option<(Handle, bool)> {

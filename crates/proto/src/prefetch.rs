@@ -2,7 +2,7 @@
 //!
 //! A checkout is a second old when it is next touched, and has left every cache. Reaching its locks then takes four reads
 //! of main memory, each of which says where the next is. So a shard takes transactions in batches, and starts each of those
-//! reads for the whole batch before it needs any.
+//! reads for the whole batch before it needs any. A coordinator does the same for the answers of one packet.
 
 /// So many transactions fit in the first cache.
 pub const BATCH: usize = 32;
