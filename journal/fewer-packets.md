@@ -65,3 +65,7 @@ What is left is the calls themselves. Only a checkout of fewer calls, or fewer a
 ## A wrong lead
 
 My first counts had 0.24 messages between shards for each transaction. Most were probes for deadlocks, because the script had only 200,000 accounts, and one in fourteen was locked. It now has a hundred for each transaction a second.
+
+## Open
+
+[Separate machines](fleet-7.md) showed about 28 TCP segments for each transaction, where this count has 12 packets. I have not found out why. The script's links carry a large message as one packet, and that count may include the tunnel's own segments.
