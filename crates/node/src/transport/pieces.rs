@@ -72,6 +72,10 @@ impl Outgoing {
 
     /// What may leave now. Nothing waits for a link that `is_silent`, and one that `is_late` gets small pieces again.
     pub fn next(&mut self, now: u64, is_silent: bool, is_late: bool) -> Option<Part> {
+        // All at once, a slow peer's backlog would fill this node's own link. Raft sends again what is lost.
+        if is_silent {
+            self.queue.truncate(1);
+        }
         let (_, part, _) = self.queue.front()?;
         if self.cut.is_none() && is_large(part) {
             if now > std::mem::replace(&mut self.large_at, now) + PATIENCE || is_late {
