@@ -55,16 +55,32 @@ impl Nemesis<'_> {
         let [dead, starved] = followers[..] else { return Ok(()) };
         let from = self.announce("kill the first, and starve the second", &[dead, starved]);
         self.cluster.kill(dead);
-        let until = Instant::now() + Duration::from_millis(self.rng.random_range(2_000..8_000));
-        while Instant::now() < until {
-            self.cluster.pause(starved);
-            std::thread::sleep(Duration::from_millis(20));
-            self.cluster.resume(starved);
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        self.stutter(starved, 2_000..8_000);
         self.cluster.restart(dead)?;
         self.record(FaultKind::Kill, dead, from, "")?;
         self.record(FaultKind::Pause, starved, from, "two thirds of the time")
+    }
+
+    /// The slow node's groups leave it, and the elections that follow must pass it over.
+    pub(super) fn straggle(&mut self, slow: usize, lost: usize) -> Result<()> {
+        let from = self.announce("starve the first, and later pause the second", &[slow, lost]);
+        self.stutter(slow, 500..3_000);
+        let paused_at = crate::history::now();
+        self.cluster.pause(lost);
+        self.stutter(slow, 500..4_000);
+        self.cluster.resume(lost);
+        self.record(FaultKind::Pause, lost, paused_at, "")?;
+        self.record(FaultKind::Pause, slow, from, "two thirds of the time")
+    }
+
+    fn stutter(&mut self, node: usize, ms: std::ops::Range<u64>) {
+        let until = Instant::now() + Duration::from_millis(self.rng.random_range(ms));
+        while Instant::now() < until {
+            self.cluster.pause(node);
+            std::thread::sleep(Duration::from_millis(20));
+            self.cluster.resume(node);
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     pub(super) fn finish_change(&mut self) -> Result<()> {

@@ -68,6 +68,8 @@ pub enum NodeFault {
     StayDead,
     /// One follower of the meta group is dead while the other runs a third of the time, so that it is replaced. Needs 4 nodes
     Starve,
+    /// One node runs a third of the time, and then another is paused too
+    Straggle,
     /// A shard is split, and a node may be killed meanwhile
     Split,
 }
@@ -160,6 +162,7 @@ impl Nemesis<'_> {
             NodeFault::Replace => self.replace(nodes[0]),
             NodeFault::StayDead => self.stay_dead(nodes[0], nodes[1] < nodes[2]),
             NodeFault::Starve => self.starve(),
+            NodeFault::Straggle => self.straggle(nodes[0], nodes[1]),
             NodeFault::LoneCopy => {
                 nodes.retain(|&node| node != bad_disk);
                 self.lone_copy(nodes[0], bad_disk, nodes[1])
