@@ -216,6 +216,11 @@ impl Node {
         self.io.health.vitals.stolen(stolen, ran);
     }
 
+    /// The microseconds for which work waits and takes here, by which leaders are chosen.
+    pub fn measure(&self) -> u64 {
+        self.io.health.vitals.delay().micros()
+    }
+
     /// Before a shutdown: transfers every group that it leads, and stands for no election.
     pub fn transfer_leaders(&mut self) {
         self.io.leaving = true;
@@ -287,8 +292,7 @@ impl Node {
         self.io.transport.tick(now, self.io.health.vitals.advertised());
         self.review_combiners();
         if ping {
-            let fellows = self.replicas.values().flat_map(|replica| replica.raft.others(&self.io));
-            BTreeSet::from_iter(fellows).into_iter().for_each(|to| self.io.send(to, Part::Ping));
+            self.io.health.vitals.fellows().to_vec().into_iter().for_each(|to| self.io.send(to, Part::Ping));
         }
         for (&group, replica) in &mut self.replicas {
             replica.tick(&mut self.io, heartbeat);
@@ -300,6 +304,8 @@ impl Node {
         }
         if now >= self.next_greeting {
             self.next_greeting = now + GREETING;
+            let fellows = self.replicas.values().flat_map(|replica| replica.raft.others(&self.io));
+            self.io.health.vitals.set_fellows(BTreeSet::from_iter(fellows).into_iter().collect());
             self.begin_greetings();
             self.destroy_orphans();
             if self.needs_room_for_history() && self.io.disk.is_nearly_full() {

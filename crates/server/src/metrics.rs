@@ -24,6 +24,7 @@ pub struct Report {
     connections: usize,
     buffered: usize,
     busy_micros: u64,
+    delay_micros: u64,
     /// Each with its name and its help.
     of_map: Vec<(&'static str, &'static str, u64)>,
 }
@@ -36,11 +37,20 @@ impl Report {
         reached: &[NodeId],
         links: &PeerLinks,
         busy_micros: u64,
+        delay_micros: u64,
     ) -> Report {
         let waiting = not_ready(&status, reached);
         let of_map =
             map.iter().flat_map(|map| OF_MAP.iter().map(|&(name, help, read)| (name, help, read(map)))).collect();
-        Report { status, waiting, connections: links.count(), buffered: links.buffered(), busy_micros, of_map }
+        Report {
+            status,
+            waiting,
+            connections: links.count(),
+            buffered: links.buffered(),
+            busy_micros,
+            delay_micros,
+            of_map,
+        }
     }
 
     fn merge(mut self, other: Report) -> Report {
@@ -51,6 +61,7 @@ impl Report {
             connections: self.connections + other.connections,
             buffered: self.buffered + other.buffered,
             busy_micros: self.busy_micros.max(other.busy_micros),
+            delay_micros: self.delay_micros.max(other.delay_micros),
             of_map: self.of_map.max(other.of_map),
         }
     }
@@ -122,6 +133,7 @@ impl Endpoints {
                 "Time in which the node's busiest reactor worked",
                 report.busy_micros / 1000,
             ),
+            ("delay_microseconds", "How long work waits and takes on the slowest reactor", report.delay_micros),
             ("io_threads", "I/O threads that serve clients' sockets now", io_threads as u64),
             ("io_busy_milliseconds_total", "Time in which they worked", self.shared.io_micros.load(SeqCst) / 1000),
             ("socket_moves_total", "Times that the sockets went to them or came back", self.shared.socket_moves()),

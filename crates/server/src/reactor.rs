@@ -229,6 +229,6 @@ impl Reactor {
 
     fn report(&self) -> Report {
         let map = self.node.map().filter(|_| self.number == 0);
-        Report::new(self.node.status(), map, &self.peers.reached(), &self.links, self.busy_micros)
+        Report::new(self.node.status(), map, &self.peers.reached(), &self.links, self.busy_micros, self.node.measure())
     }
 }

@@ -39,6 +39,7 @@ fn a_shard_is_quick_again_three_seconds_after_a_machine_fails() {
 fn a_crowd_leaves_a_full_host_only_for_a_better_one_and_nobody_is_refused() {
     let [moved, _, well] = [([60, 60, 0], 1), ([60, 60, 60], 0), ([0, 60, 60], 0)].map(|(percents, elections)| {
         let mut crowd = Crowd::new(1, 200, AMPLE);
+        crowd.run(3_000, 500, 100);
         crowd.steal(percents);
         let [before, during, after] = [1_000, 1_500, 12_500].map(|ms| crowd.run(ms, 500, 100));
         assert_eq!([before, during, after].map(|it| it.elections), [0, elections, 0]);

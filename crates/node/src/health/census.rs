@@ -18,7 +18,7 @@ const MOST_REACHED: usize = 16;
 /// How much of its reactor's work a group is.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Load {
-    /// Or the busiest of several, which stays as the others leave.
+    /// Or the busiest of several, which stays as the others leave. Or the meta group, beside any shard.
     #[default]
     Trifle,
     Part,
@@ -28,6 +28,7 @@ pub enum Load {
 #[derive(Default)]
 pub struct Census {
     leads: FxHashMap<NodeId, usize>,
+    meta_leader: NodeId,
     /// When those last changed, or a follower was last catching up, after which they may.
     pub changed_at: u64,
     /// From when the queue shows the effect of the last group that this reactor gained or lost.
@@ -56,13 +57,14 @@ impl Census {
         delay: impl Fn(NodeId) -> Delay,
     ) {
         let mut leaders = Vec::from_iter(map.groups().map(|it| (leader(it).unwrap_or(map.replicas(it)[0]), it)));
+        self.meta_leader = leader(META).unwrap_or(map.meta[0]);
         self.promised.retain(|&group, &mut (.., until)| now < until && leader(group).is_none_or(|id| id == own));
-        self.is_crowded = map.is_crowded(own, leader);
         let mut leads = FxHashMap::default();
         leaders.iter().for_each(|&(id, _)| *leads.entry(id).or_default() += 1);
         if leads != self.leads {
             (self.leads, self.changed_at) = (leads, now);
         }
+        self.is_crowded = map.is_crowded(own, leader);
         let is_here = |id| map.site(id) == map.site(own);
         leaders.retain(|&(id, _)| is_here(id));
         // Node by node, so that the groups of one node are spread too.
@@ -118,6 +120,10 @@ impl Census {
         (self.leads.get(&node).copied().unwrap_or(0) + gets).saturating_sub(gives) + handicap
     }
 
+    pub fn leads_a_shard(&self, node: NodeId) -> bool {
+        self.leads.get(&node).is_some_and(|&groups| groups > usize::from(node == self.meta_leader))
+    }
+
     /// The reactor's other groups count it as done.
     pub fn promise(&mut self, now: u64, group: GroupId, from: NodeId, to: NodeId) {
         self.promised.insert(group, (from, to, now + ELECTION_TIMEOUT));
@@ -149,8 +155,6 @@ impl Census {
         match self.busiest {
             None => Load::Whole,
             Some((busiest, load)) if busiest == group => load,
-            // Everybody waits for the oracle.
-            Some(_) if group == META => Load::Part,
             Some((busiest, _)) if self.calls.get(&group).is_some_and(|it| it * TRIFLE >= self.calls[&busiest]) => {
                 Load::Part
             }
@@ -203,7 +207,7 @@ mod tests {
             census.weigh((0..).zip(calls));
             [0, 1, 2, META].map(|group| census.load(group))
         };
-        assert_eq!(loads([900, 800, 10]), [Load::Trifle, Load::Part, Load::Trifle, Load::Part]);
-        assert_eq!(loads([900, 10, 10]), [Load::Whole, Load::Trifle, Load::Trifle, Load::Part]);
+        assert_eq!(loads([900, 800, 10]), [Load::Trifle, Load::Part, Load::Trifle, Load::Trifle]);
+        assert_eq!(loads([900, 10, 10]), [Load::Whole, Load::Trifle, Load::Trifle, Load::Trifle]);
     }
 }

@@ -4,6 +4,7 @@
 //! its groups back. Above that a node is *suspect*: it gets no group just to even the load. Each further outage doubles
 //! the time for which it is.
 
+use super::Delay;
 use leasehold_machine::timing::{FAILOVER, MS};
 use serde::{Deserialize, Serialize};
 
@@ -99,20 +100,26 @@ impl Penalties {
 pub struct Rest {
     until: u64,
     length: u64,
+    queue: u64,
 }
 
 impl Rest {
     const FIRST: u64 = 60 * SECOND;
     const LONGEST: u64 = 3_600 * SECOND;
 
-    pub fn begin(&mut self, now: u64) {
+    pub fn begin(&mut self, now: u64, queue: u64) {
         let is_relapse = self.length > 0 && now < self.until + Rest::LONGEST;
         self.length = if is_relapse { Rest::LONGEST.min(2 * self.length) } else { Rest::FIRST };
-        self.until = now + self.length;
+        (self.until, self.queue) = (now + self.length, queue);
     }
 
     pub fn is_over(&self, now: u64) -> bool {
         now >= self.until
+    }
+
+    /// The least delay that the replica tells its leader. Some of that queue may have been passing.
+    pub fn delay(&self, now: u64) -> Delay {
+        Delay::of(if self.is_over(now) { 0 } else { self.queue / 2 })
     }
 
     /// What the replica tells its leader, on a node that has this `penalty`.
@@ -156,7 +163,7 @@ mod tests {
         let (mut rest, mut now) = (Rest::default(), 0);
         let seconds = [0, 10, 10, 4_000].map(|well| {
             now += well * SECOND;
-            rest.begin(now);
+            rest.begin(now, 0);
             let length =
                 (0..).take_while(|it| rest.added_to(now + it * SECOND, Penalty(0)).is_suspect()).count() as u64;
             now += length * SECOND;

@@ -3,12 +3,13 @@
 //! Invariant: a node judges itself by its best recent moments, and is judged by its usual ones.
 //!
 //! So nodes that are equally slow never relieve each other. The *delay* is the sum of what the processor time that it loses adds
-//! to a burst of work, its quickest sync, its quickest round trip with any peer, and its calls' shortest wait. A healthy node
+//! to a burst of work, its quickest sync, its quickest round trip with any fellow replica, and its calls' shortest wait. A healthy node
 //! has one slow link to a sick peer, and a sick one has only slow links. Every message carries its sender's delay.
 //!
 //! Its *sickness* is what has lasted of the first three, and so would meet any group that it led.
 
 use leasehold_machine::timing::{ELECTION_TIMEOUT, MS};
+use leasehold_proto::NodeId;
 
 const WINDOW: u64 = 250 * MS;
 
@@ -96,6 +97,8 @@ pub struct Vitals {
     quickest_sync: Option<u64>,
     quickest_round_trip: Option<u64>,
     has_distant_peer: bool,
+    /// The peers that share a group with it. No commit is quicker for any other being near.
+    fellows: Vec<NodeId>,
     hold_ups: Recent,
     /// Of processor time, in percent, and the same for steal time alone.
     losses: Recent,
@@ -120,6 +123,10 @@ impl Delay {
 
     pub fn of(micros: u64) -> Delay {
         Delay(micros.try_into().unwrap_or(u32::MAX))
+    }
+
+    pub fn micros(self) -> u64 {
+        self.0.into()
     }
 
     /// The link to its node is not down.
@@ -182,6 +189,11 @@ impl Vitals {
         stretch(loss) + (2 * ways.clone().min().unwrap_or(0)).saturating_sub(ways.max().unwrap_or(0))
     }
 
+    /// It usually loses so much processor time that it should lead nothing.
+    pub fn is_starved(&self) -> bool {
+        stretch(self.losses.median()) > MARGIN
+    }
+
     /// How long calls have waited, for about a second.
     pub fn queue(&self) -> u64 {
         self.queues.least(4)
@@ -241,7 +253,7 @@ impl Vitals {
     }
 
     /// Whether it has lately been held up for a whole election timeout.
-    fn has_stalled(&self) -> bool {
+    pub fn has_stalled(&self) -> bool {
         self.wary_windows > 0
     }
 
@@ -268,7 +280,19 @@ impl Vitals {
         lower(&mut self.quickest_sync, took);
     }
 
-    pub fn round_trip(&mut self, took: u64) {
+    /// In ascending order.
+    pub fn set_fellows(&mut self, fellows: Vec<NodeId>) {
+        self.fellows = fellows;
+    }
+
+    pub fn fellows(&self) -> &[NodeId] {
+        &self.fellows
+    }
+
+    pub fn round_trip(&mut self, with: NodeId, took: u64) {
+        if !self.fellows.is_empty() && self.fellows.binary_search(&with).is_err() {
+            return;
+        }
         lower(&mut self.quickest_round_trip, took);
         self.has_distant_peer |= took > MARGIN;
     }
@@ -346,7 +370,7 @@ mod tests {
     fn peers_hear_at_once_that_its_network_has_filled() {
         let mut vitals = Vitals::default();
         for window in 0..8 {
-            vitals.round_trip(if window < 7 { MS } else { 200 * MS });
+            vitals.round_trip(2, if window < 7 { MS } else { 200 * MS });
             vitals.tick(window * WINDOW, window * WINDOW, 0);
         }
         assert_eq!((vitals.delay(), vitals.advertised()), (Delay(1_000), Delay(200_000)));
@@ -357,7 +381,7 @@ mod tests {
         let sickness = |round_trip: fn(u64) -> u64, queue| {
             let mut vitals = Vitals::default();
             for window in 0..8 {
-                vitals.round_trip(round_trip(window) * MS);
+                vitals.round_trip(2, round_trip(window) * MS);
                 vitals.tick(window * WINDOW, window * WINDOW, queue * MS);
             }
             vitals.sickness(true).0 / 1_000
@@ -372,7 +396,7 @@ mod tests {
         let busy = |vitals: &mut Vitals, _| {
             for took in [80 * MS, MS, 30 * MS] {
                 vitals.synced(took);
-                vitals.round_trip(took);
+                vitals.round_trip(2, took);
             }
         };
         assert_eq!(delays(8, busy).last(), Some(&2));

@@ -95,7 +95,7 @@ impl Consensus {
                     leaving: io.leaving,
                     fit: self.is_fit(io),
                     votes: self.is_ready_to_vote(io),
-                    sickness: io.health.vitals.expected_sickness(),
+                    sickness: io.health.vitals.expected_sickness().max(self.succession.rest.delay(io.now)),
                     penalty: self.succession.rest.added_to(io.now, io.health.penalty(io.now)),
                     steal: Some(io.health.vitals.steal()),
                     applied: self.execution.applied.unwrap_or(0),

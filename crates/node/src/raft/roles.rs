@@ -4,12 +4,12 @@ use super::election::{Ballot, Turn, Voter};
 use super::read_index::ReadIndex;
 use super::{Action, Consensus, Outgoing};
 use crate::Event;
-use crate::health::{Delay, Failure, Reason};
+use crate::health::Reason;
 use crate::io::Io;
 use crate::record::Members;
 use crate::transport::message::Body;
 use leasehold_machine::position::LogEnd;
-use leasehold_machine::timing::{ELECTION_TIMEOUT, FAILOVER, STALL};
+use leasehold_machine::timing::{ELECTION_TIMEOUT, STALL};
 use leasehold_proto::{NodeId, Notice};
 use raft::eraftpb::{Message, MessageType};
 use raft::{CAMPAIGN_ELECTION, CAMPAIGN_PRE_ELECTION, StateRole};
@@ -177,8 +177,7 @@ impl Consensus {
         if old_leader == io.id {
             let why = why.or(self.end_transfer(io));
             let congested = self.complaints.withdraw(io.now, why.is_none()).then(|| {
-                io.health.penalize(io.now, Failure::Congested);
-                io.health.vitals.remember(io.now, Delay::of(FAILOVER));
+                self.was_congested(io);
                 Reason::Congested.in_words()
             });
             // Whoever has deposed it may be unable to stand, and the others still wait for its heartbeats.

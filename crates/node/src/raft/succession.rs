@@ -7,9 +7,9 @@ use crate::health::{
     Candidate, Delay, Failure, LONG_QUEUE, Load, Readiness, Reason, Rest, Term, View, heir, successor,
 };
 use crate::io::Io;
-use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, MS};
+use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, FAILOVER, MS};
 use leasehold_proto::shed::Shed;
-use leasehold_proto::{NodeId, Notice};
+use leasehold_proto::{META, NodeId, Notice};
 
 /// A follower that has not answered for this long is no transferee.
 const RECENT: u64 = ELECTION_TIMEOUT / 2;
@@ -21,7 +21,7 @@ const TRANSFER_GAP: u64 = 100 * MS;
 const SHUFFLED: usize = 40;
 
 /// A new leader meets a backlog, cold caches and all the group's callers at once. That is not held against it for this long.
-const SETTLING: u64 = 4_000 * MS;
+const SETTLING: u64 = 5_000 * MS;
 
 /// The measure takes this long to show what is left of the queue once a group has gone, and what once one has come.
 const MEASURING: (u64, u64) = (600 * MS, 1_500 * MS);
@@ -34,8 +34,8 @@ pub(super) struct Succession {
     /// Who stands first if the leader is lost: as this replica names it, or as its leader last did. Zero is nobody.
     pub heir: NodeId,
     pub rest: Rest,
-    /// Its node was slow before it took office.
-    was_slow: bool,
+    /// Its node was starved before it took office.
+    was_starved: bool,
     /// The group has brought its queue here from another replica, and so is merely hot.
     is_hot: bool,
 }
@@ -62,7 +62,7 @@ impl Consensus {
     }
 
     pub(super) fn begin_succession(&mut self, io: &mut Io) {
-        self.succession.was_slow = io.health.vitals.sickness(true).is_far_above(Delay::default());
+        self.succession.was_starved = io.health.vitals.is_starved();
         (self.succession.heir, io.health.census.measured_at) = (0, io.now + MEASURING.1);
     }
 
@@ -81,7 +81,8 @@ impl Consensus {
 
     fn begin_transfer(&mut self, io: &mut Io, to: NodeId, why: Reason) {
         io.health.census.promise(io.now, self.group, io.id, to);
-        if self.execution.applied.is_some() && !self.is_stalled(io) {
+        // Coordinators are connected to every node that leads a shard.
+        if self.execution.applied.is_some() && !self.is_stalled(io) && !io.health.census.leads_a_shard(to) {
             let coordinators = if io.tuning.shuffles_coordinators { SHUFFLED } else { self.execution.coordinators };
             if let Some(warning) = self.transfer.warn(io.now, to, coordinators) {
                 io.outputs.broadcasts.push(Notice::Successor {
@@ -112,11 +113,13 @@ impl Consensus {
             {
                 io.health.penalize(io.now, Failure::Slow)
             }
-            // Its processor may be slower, which no other measure shows.
-            Some((_, Reason::Outranked(Term::Queue))) if io.health.census.load(self.group) == Load::Whole => {
-                io.health.penalize(io.now, Failure::Slow)
+            Some((_, Reason::Outranked(Term::Queue))) => {
+                self.succession.rest.begin(io.now, io.health.vitals.queue());
+                // Its processor may be slower, which no other measure shows.
+                if io.health.census.load(self.group) == Load::Whole {
+                    io.health.penalize(io.now, Failure::Slow)
+                }
             }
-            Some((_, Reason::Outranked(Term::Queue))) => self.succession.rest.begin(io.now),
             Some((_, Reason::Outranked(Term::Delay) | Reason::Stalled | Reason::Unanswered)) => {
                 io.health.penalize(io.now, Failure::Outage)
             }
@@ -124,6 +127,15 @@ impl Consensus {
             _ => {}
         }
         transfer.map(|(_, why)| why.in_words())
+    }
+
+    /// For a leader that leaves office with a complaint. One that wakes from a stall has only a backlog to show for it.
+    pub(super) fn was_congested(&self, io: &mut Io) {
+        if io.health.vitals.has_stalled() {
+            return io.health.penalize(io.now, Failure::Outage);
+        }
+        io.health.penalize(io.now, Failure::Congested);
+        io.health.vitals.remember(io.now, Delay::of(FAILOVER));
     }
 
     fn view(&self, io: &Io) -> View {
@@ -149,14 +161,15 @@ impl Consensus {
                 && self.transfer.is_settled(io.now)
                 && !self.execution.sending_snapshot,
             waits_for_handoffs: self.transfer.waits_for_handoffs(io.now),
-            delay: if has_settled || self.succession.was_slow { vitals.sickness(is_free) } else { Delay::default() },
+            delay: if has_settled || self.succession.was_starved { vitals.sickness(is_free) } else { Delay::default() },
             queue: if minds_queue { vitals.queue() } else { 0 },
             load,
             leads: census.leads(&io.map, io.id, self.group),
             is_crowded: census.is_crowded
                 && self.transfer.may_even_load(io.now, self.leader_since, self.execution.coordinators)
                 && self.followers.iter().all(|it| !it.is_live(io.now) || self.is_close_behind(it.id)),
-            is_steady: io.now >= census.changed_at + STEADY,
+            // The oracle pauses everybody as it moves.
+            is_steady: self.group != META && io.now >= census.changed_at + STEADY,
         }
     }
 

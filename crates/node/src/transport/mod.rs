@@ -112,7 +112,7 @@ impl Transport {
         message: PeerMessage,
     ) -> Option<Delivery> {
         let round_trip = self.channel(message.reactor).links.round_trip(now, message.from, message.stamps);
-        round_trip.into_iter().for_each(|took| vitals.round_trip(took));
+        round_trip.into_iter().for_each(|took| vitals.round_trip(message.from, took));
         self.channel(message.reactor).receive(now, map, message)
     }
 

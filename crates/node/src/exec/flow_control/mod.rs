@@ -177,7 +177,9 @@ impl FlowControl {
                 }
                 Some(_) if !may_gain(node) => Condition::Away,
                 Some(follower) if follower.is_starved(io) => Condition::Starved,
-                Some(follower) if follower.sickness().is_far_above(io.health.vitals.delay()) => Condition::Sick,
+                Some(follower) if follower.sickness().min(delay).is_far_above(io.health.vitals.delay()) => {
+                    Condition::Sick
+                }
                 Some(_) => Condition::Well,
                 None => Condition::Away,
             }
