@@ -1,96 +1,128 @@
-//! Moves the meta group's replica off a starved node, while that is the only follower left.
+//! Moves a replica off a starved node, while that is the only follower that its group has left.
 //!
-//! Invariant: it begins an ordinary move, and none that leaves the replicas in fewer zones.
+//! Invariant: it begins only ordinary moves, and none that leaves a group's replicas in fewer zones.
 //!
 //! A timestamp is good only once a follower has said that no later leader exists. So with a zone away, every transaction in the
-//! cluster waits for one node. No clock may stand in for that node's word, but the group has next to nothing to copy.
+//! cluster waits for one node. No clock may stand in for that node's word, but the meta group has next to nothing to copy.
+//!
+//! A shard's copy loads the survivors just when they are busiest. So it is made only if the shard's commits are slow, and once
+//! that has lasted for as long as the copy will take.
 
+use super::planner::{MAX_ARRIVING, room_for};
+use super::split::pinned_groups;
 use super::usage::Usage;
 use leasehold_machine::timing::MS;
-use leasehold_proto::{ClusterMap, META, Move, NodeId};
+use leasehold_proto::{ClusterMap, GroupId, Move, NodeId};
+use std::collections::BTreeMap;
 
 /// An election's backlog is worked off sooner.
 const LASTING: u64 = 1_500 * MS;
 
-/// The only follower that answers, and the nodes that are much quicker than it.
+/// About what is copied in a microsecond.
+const COPIED_BYTES: u64 = 50;
+
+/// A follower that holds its group up, and the nodes that are much quicker than it.
 pub struct LastFollower {
+    pub group: GroupId,
     pub id: NodeId,
     pub quicker: Vec<NodeId>,
 }
 
-/// The follower that could have been replaced at every look since that time.
+/// The followers that could have been replaced at every look, each since that time.
 #[derive(Default)]
-pub struct Watch(Option<(NodeId, u64)>);
+pub struct Watch(BTreeMap<(GroupId, NodeId), u64>);
 
 impl Watch {
-    pub fn review(&mut self, micros: u64, map: &mut ClusterMap, usage: &Usage, last: &LastFollower) -> Option<Move> {
-        let watched = self.0.take();
-        let (from, to) = (last.id, replacement(micros, map, usage, last)?);
-        let since = watched.filter(|&(id, _)| id == from).map_or(micros, |(_, since)| since);
-        if micros < since + LASTING {
-            self.0 = Some((from, since));
-            return None;
+    /// Returns the moves that it has begun.
+    pub fn review(&mut self, micros: u64, map: &mut ClusterMap, usage: &Usage, last: &[LastFollower]) -> Vec<Move> {
+        let (watched, before) = (std::mem::take(&mut self.0), map.moves.len());
+        for last @ &LastFollower { group, id: from, .. } in last {
+            let Some(to) = replacement(map, usage, last) else { continue };
+            let since = watched.get(&(group, from)).copied().unwrap_or(micros);
+            if micros < since + LASTING + usage.weight(group).bytes / COPIED_BYTES {
+                self.0.insert((group, from), since);
+            } else {
+                super::placement::replicas_mut(map, group).push(to);
+                map.moves.push(Move { group, from, to, epoch: map.epoch + 1 });
+            }
         }
-        map.meta.push(to);
-        Some(*map.moves.push_mut(Move { group: META, from, to, epoch: map.epoch + 1 }))
+        map.moves[before..].to_vec()
     }
 }
 
-fn replacement(micros: u64, map: &ClusterMap, usage: &Usage, last: &LastFollower) -> Option<NodeId> {
-    let LastFollower { id: from, quicker } = last;
-    if !map.meta.contains(from) || map.moves.iter().any(|it| it.group == META) {
+fn replacement(map: &ClusterMap, usage: &Usage, last: &LastFollower) -> Option<NodeId> {
+    let (group, replicas) = (last.group, map.replicas(last.group));
+    let mut moving = map.moves.iter().map(|it| it.group).chain(pinned_groups(map));
+    if !replicas.contains(&last.id) || moving.any(|other| other == group) {
         return None;
     }
-    let staying = Vec::from_iter(map.meta.iter().copied().filter(|id| id != from));
+    let staying = Vec::from_iter(replicas.iter().copied().filter(|&id| id != last.id));
     let fits = |&id: &NodeId| {
-        !map.meta.contains(&id)
+        let arriving = || map.moves.iter().filter(|it| it.to == id).map(|it| it.group);
+        let needed = arriving().chain([group]).map(|group| room_for(usage, group)).sum::<u64>();
+        !replicas.contains(&id)
             && map.node(id).is_some_and(|node| !node.draining)
-            && usage.space(id).is_some_and(|space| space.spare > 0)
-            && map.zone_clashes(id, &staying) <= map.zone_clashes(*from, &staying)
+            && arriving().count() < MAX_ARRIVING
+            && usage.space(id).is_some_and(|space| space.spare > needed)
+            && map.zone_clashes(id, &staying) <= map.zone_clashes(last.id, &staying)
     };
-    // Its answers wait for the rounds of the shards that it leads.
-    let calls = |id| usage.report_of(micros, id).shards.iter().map(|(_, it)| u64::from(it.calls_per_sec)).sum::<u64>();
-    quicker.iter().copied().filter(fits).min_by_key(|&id| calls(id))
+    let mut held = BTreeMap::from_iter(last.quicker.iter().copied().filter(fits).map(|id| (id, 0)));
+    map.groups().flat_map(|it| map.replicas(it)).for_each(|id| held.get_mut(id).into_iter().for_each(|it| *it += 1));
+    held.into_iter().min_by_key(|&(_, count)| count).map(|(id, _)| id)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::usage::{Report, Space};
+    use crate::usage::{Report, Space, Weight};
+    use leasehold_proto::META;
 
-    /// Nine nodes in three zones. Returns the move that has begun after so many looks, a second apart.
-    fn moved(looks: &[bool], change: impl Fn(&mut ClusterMap, &mut Usage)) -> Option<(NodeId, NodeId)> {
+    const GB: u64 = 1 << 30;
+
+    /// Nine nodes in three zones. All groups are on the last three, and node 8 holds these up. Returns where they have
+    /// begun to move after so many looks, a second apart.
+    fn moved(groups: &[GroupId], looks: &[bool], change: impl Fn(&mut ClusterMap, &mut Usage)) -> Vec<NodeId> {
         let nodes = (0..9).map(|at| (format!("n{at}:1"), format!("z{}", at % 3))).collect();
-        let (mut map, mut usage) = (ClusterMap::new(1, nodes, 2, 3, 0).unwrap(), Usage::default());
-        map.meta = vec![7, 8, 9];
-        (1..=9).for_each(|id| has_spare(&mut usage, id, 1));
+        let (mut map, mut usage) = (ClusterMap::new(1, nodes, 6, 3, 0).unwrap(), Usage::default());
+        (map.meta, map.shards) = (vec![7, 8, 9], vec![vec![7, 8, 9]; 6]);
+        (1..=9).for_each(|id| has_spare(&mut usage, id, 3 * GB));
         change(&mut map, &mut usage);
         let mut watch = Watch::default();
         for (second, &is_starved) in (0..).zip(looks) {
-            let last = LastFollower { id: 8, quicker: (1..=7).filter(|_| is_starved).collect() };
-            watch.review(second * 1_000 * MS, &mut map, &usage, &last);
-            assert!(map.moves.len() <= 1);
+            let last = |&group| LastFollower { group, id: 8, quicker: (1..=7).filter(|_| is_starved).collect() };
+            watch.review(second * 1_000 * MS, &mut map, &usage, &Vec::from_iter(groups.iter().map(last)));
         }
-        map.moves.first().map(|it| (it.from, it.to))
+        map.moves.iter().map(|it| it.to).collect()
     }
 
     fn has_spare(usage: &mut Usage, id: NodeId, spare: u64) {
-        usage.hear(0, id, Report { space: Some(Space { free: 1, spare }), shards: Vec::new() });
+        usage.hear(0, id, Report { space: Some(Space { free: spare, spare }), shards: Vec::new() });
     }
 
     #[test]
     fn a_follower_is_replaced_once_and_only_if_it_stays_starved() {
-        assert_eq!(moved(&[true, true, false, true, true], |_, _| {}), None);
-        assert_eq!(moved(&[true; 9], |_, _| {}), Some((8, 2)));
+        assert_eq!(moved(&[META], &[true, true, false, true, true], |_, _| {}), []);
+        assert_eq!(moved(&[META], &[true; 9], |_, _| {}), [2]);
     }
 
     #[test]
     fn its_replacement_is_in_no_other_replicas_zone_and_has_room_and_stays() {
-        assert_eq!(moved(&[true; 3], |_, usage| has_spare(usage, 2, 0)), Some((8, 5)));
+        assert_eq!(moved(&[META], &[true; 3], |_, usage| has_spare(usage, 2, 0)), [5]);
         let none_in_its_zone = |map: &mut ClusterMap, usage: &mut Usage| {
             has_spare(usage, 2, 0);
             map.nodes[4].draining = true;
         };
-        assert_eq!(moved(&[true; 3], none_in_its_zone), None);
+        assert_eq!(moved(&[META], &[true; 3], none_in_its_zone), []);
+    }
+
+    #[test]
+    fn a_node_gets_a_few_shards_at_a_time_and_large_ones_only_later() {
+        let all = &[0, 1, 2, 3, 4, 5];
+        assert_eq!(moved(all, &[true; 9], |_, _| {}), [2, 5, 2, 5]);
+        let large = |_: &mut ClusterMap, usage: &mut Usage| {
+            let shards = all.iter().map(|&shard| (shard, Weight { bytes: GB, ..Weight::default() })).collect();
+            usage.hear(0, 7, Report { space: None, shards });
+        };
+        assert_eq!([moved(all, &[true; 20], large), moved(all, &[true; 30], large)], [vec![], vec![2, 5]]);
     }
 }

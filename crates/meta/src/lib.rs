@@ -243,16 +243,13 @@ impl Meta {
         self.leader.as_mut()?.splits.next_step(&self.applied.map, is_known, micros)
     }
 
-    /// For the leader, every second. Returns the move that it has begun.
-    pub fn review_last_follower(
-        &mut self,
-        micros: u64,
-        usage: &usage::Usage,
-        last: Option<LastFollower>,
-    ) -> Option<Move> {
-        let leader = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none())?;
-        let (mut watch, last) = (std::mem::take(&mut leader.last_follower), last?);
-        let begun = leader.change_map(|map| watch.review(micros, map, usage, &last));
+    /// For the leader, every second. Returns the moves that it has begun.
+    pub fn review_last_followers(&mut self, micros: u64, usage: &usage::Usage, last: &[LastFollower]) -> Vec<Move> {
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none()) else {
+            return Vec::new();
+        };
+        let mut watch = std::mem::take(&mut leader.last_follower);
+        let begun = leader.change_map(|map| watch.review(micros, map, usage, last));
         leader.last_follower = watch;
         begun
     }

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 
 /// The replicas that may be on their way to one node.
-const MAX_ARRIVING: usize = 2;
+pub(super) const MAX_ARRIVING: usize = 2;
 
 const MOVES_IN_PASS: usize = 64;
 
@@ -47,7 +47,7 @@ struct Host {
 type Order = (bool, usize, NodeId, usize);
 
 /// A replica needs its size, and as much again for compaction.
-fn room_for(usage: &Usage, group: GroupId) -> u64 {
+pub(super) fn room_for(usage: &Usage, group: GroupId) -> u64 {
     usage.weight(group).bytes.saturating_mul(2)
 }
 
@@ -204,7 +204,7 @@ mod tests {
                 Report { space: Some(Space { free, spare: free.saturating_sub(10 * GB) }), shards: vec![] },
             );
         }
-        let shards = map.born().map(|shard| (shard, Weight { bytes: 10 * GB, calls_per_sec: 0 })).collect();
+        let shards = map.born().map(|shard| (shard, Weight { bytes: 10 * GB, ..Weight::default() })).collect();
         usage.hear(0, 1, Report { space: None, shards });
         usage
     }

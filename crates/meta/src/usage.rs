@@ -3,6 +3,7 @@
 //! A report goes with each greeting to a node of the meta group. So it costs no message, and a new meta leader knows it all.
 
 use leasehold_machine::timing::MS;
+use leasehold_proto::format::Since;
 use leasehold_proto::{GroupId, MAX_SHARDS, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -29,6 +30,8 @@ pub struct Weight {
     pub bytes: u64,
     /// Only a meta leader of format 7 plans by it.
     pub calls_per_sec: u32,
+    /// Its commits are slow, and this is the only follower that answers.
+    pub held_up_by: Since<8, Option<NodeId>>,
 }
 
 #[derive(Default)]
@@ -49,6 +52,12 @@ impl Usage {
     pub fn report_of(&self, micros: u64, node: NodeId) -> Report {
         let led = self.shards.iter().filter(|&(_, &(_, from, at))| from == node && micros < at + LIFE / 2);
         Report { space: self.space(node), shards: led.map(|(&shard, &(weight, ..))| (shard, weight)).collect() }
+    }
+
+    /// The shards that are held up now, each with its last follower.
+    pub fn held_up(&self, micros: u64) -> impl Iterator<Item = (GroupId, NodeId)> {
+        let recent = self.shards.iter().filter(move |&(_, &(.., at))| micros < at + LIFE);
+        recent.filter_map(|(&shard, (weight, ..))| Some((shard, weight.held_up_by.0?)))
     }
 
     pub fn disks_known(&self) -> usize {

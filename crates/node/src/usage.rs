@@ -1,10 +1,12 @@
 //! [Reports](leasehold_meta::usage) the node's disk and load to the planner.
 
-use super::Node;
+use super::io::Io;
 use super::transport::message::Part;
-use leasehold_meta::Health;
+use super::{GREETING, Node};
 use leasehold_meta::usage::{Report, Space, Weight};
-use leasehold_proto::{META, Move};
+use leasehold_meta::{Health, LastFollower};
+use leasehold_proto::format::Since;
+use leasehold_proto::{META, Move, NodeId};
 
 impl Node {
     /// Called at every tick.
@@ -17,11 +19,14 @@ impl Node {
 
     /// Called every second. The first reactor collects what all say.
     pub(super) fn measure_usage(&mut self) {
+        let now = self.io.now;
         let serving = self.replicas.iter_mut().filter(|(_, replica)| replica.exec.is_serving());
         let shards = Vec::from_iter(serving.filter_map(|(&shard, replica)| {
+            let is_slow = replica.exec.has_slow_commits(now) && self.io.map.has(8);
+            let held_up_by = Since(replica.raft.last_follower(now).filter(|_| is_slow));
             let state = replica.exec.state()?;
             let calls_per_sec = state.machine.shard()?.load()?.calls_per_sec as u32;
-            Some((shard, Weight { bytes: state.store.scrub().total_bytes, calls_per_sec }))
+            Some((shard, Weight { bytes: state.store.scrub().total_bytes, calls_per_sec, held_up_by }))
         }));
         let io = &mut self.io;
         if io.place.is_first() {
@@ -34,12 +39,27 @@ impl Node {
 
     /// Called every second. Does nothing unless the node leads the meta group.
     pub(super) fn run_planner(&mut self, health: &Health) {
-        let last = self.replicas.get(&META).and_then(|replica| replica.raft.last_follower(&self.io));
+        let last = self.last_followers();
         let Some(meta) = self.replicas.get_mut(&META).and_then(|replica| replica.exec.serving_meta()) else { return };
-        if let Some(Move { from, to, .. }) = meta.review_last_follower(self.io.now, &self.greetings.usage, last) {
-            self.io.tell(META, format!("its last follower is slow, so that replica moves from node {from} to {to}"));
+        for Move { group, from, to, .. } in meta.review_last_followers(self.io.now, &self.greetings.usage, &last) {
+            self.io.tell(group, format!("its last follower is slow, so that replica moves from node {from} to {to}"));
         }
         meta.plan(self.io.now, health, &self.greetings.usage);
         self.woken.push(META);
+    }
+
+    /// Those that hold up the oracle, or a shard's commits.
+    fn last_followers(&self) -> Vec<LastFollower> {
+        let Io { id: own, now, transport, map, health, .. } = &self.io;
+        let Some(meta) = self.replicas.get(&META).filter(|replica| replica.raft.is_leader()) else { return Vec::new() };
+        let delay = |id| if id == *own { health.vitals.delay() } else { transport.delay_of(*now, id) };
+        let is_there = |&id: &NodeId| id == *own || transport.has_worked(*now, id, now.saturating_sub(2 * GREETING));
+        let quicker = |slow| {
+            let nodes = map.nodes.iter().map(|node| node.id).filter(is_there);
+            nodes.filter(|&id| delay(slow).is_far_above(delay(id))).collect()
+        };
+        let last =
+            meta.raft.last_follower(*now).map(|id| (META, id)).into_iter().chain(self.greetings.usage.held_up(*now));
+        last.map(|(group, id)| LastFollower { group, id, quicker: quicker(id) }).collect()
     }
 }

@@ -226,3 +226,27 @@ fn a_starved_last_follower_of_the_meta_group_is_replaced_and_then_slows_nobody()
     assert!(after.slowest_ms < 2 * usual.slowest_ms, "{after:?}");
     assert_eq!(crowd.violations(), []);
 }
+
+#[test]
+fn a_shards_last_follower_is_replaced_if_it_cannot_carry_the_log() {
+    let mut crowd = Crowd::new(1, 20, Capacity { bytes: 20_000_000, ..AMPLE });
+    crowd.power_off_follower();
+    let usual = crowd.run(2_000, 1_000, 5_000);
+    crowd.steal([0, 80, 0]);
+    let (during, after) = (crowd.run(10_000, 1_000, 5_000), crowd.run(1_000, 1_000, 5_000));
+    assert!(during.slowest_ms > 1_000 && during.failed == 0, "{during:?}");
+    assert!(after.refused == 0 && after.slowest_ms <= 2 * usual.slowest_ms, "{usual:?} {after:?}");
+    assert_eq!(crowd.violations(), []);
+}
+
+#[test]
+fn a_starved_last_follower_relays_nothing() {
+    let mut crowd = Crowd::new(1, 200, AMPLE);
+    crowd.power_off_follower();
+    crowd.run(2_000, 1_000, 100);
+    crowd.limit(Capacity { packets: 7_000, ..AMPLE });
+    assert!(crowd.run(2_000, 1_000, 100).relayed > 100);
+    crowd.steal([0, 50, 0]);
+    let (during, after) = (crowd.run(2_000, 1_000, 100), crowd.run(2_000, 1_000, 100));
+    assert_eq!((during.refused, after.refused, after.relayed), (0, 0, 0), "{during:?} {after:?}");
+}

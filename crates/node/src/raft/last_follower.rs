@@ -1,12 +1,9 @@
 //! Whether a follower is the last one that keeps up, so that every commit waits for it.
 //!
-//! Such a follower [answers before it applies](crate::answering), and the meta group's is replaced if it is starved. A wrong
+//! Such a follower [answers before it applies](crate::answering), relays nothing if it is starved, and may then be replaced. A wrong
 //! guess costs only time.
 
 use super::Consensus;
-use crate::GREETING;
-use crate::io::Io;
-use leasehold_meta::LastFollower;
 use leasehold_proto::NodeId;
 
 #[derive(Default)]
@@ -32,12 +29,9 @@ impl Consensus {
     }
 
     /// For a leader that hears only one of its followers.
-    pub fn last_follower(&self, io: &Io) -> Option<LastFollower> {
-        let answering = Vec::from_iter(self.voting_followers().filter(|it| it.is_answering(io.now)));
-        let (&[last], 2) = (&answering[..], self.voting_followers().count()) else { return None };
-        let (delay, nodes) = (|id| io.transport.delay_of(io.now, id), io.map.nodes.iter().map(|node| node.id));
-        let is_quicker = |&id: &NodeId| delay(last.id).is_finite() && delay(last.id).is_far_above(delay(id));
-        let is_there = |&id: &NodeId| io.transport.has_worked(io.now, id, io.now.saturating_sub(2 * GREETING));
-        Some(LastFollower { id: last.id, quicker: nodes.filter(is_quicker).filter(is_there).collect() })
+    pub fn last_follower(&self, now: u64) -> Option<NodeId> {
+        let mut answering = self.voting_followers().filter(|it| it.is_answering(now));
+        let only = answering.next().filter(|_| answering.next().is_none() && self.voting_followers().count() == 2);
+        only.map(|follower| follower.id)
     }
 }

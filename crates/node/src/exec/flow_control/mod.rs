@@ -62,6 +62,10 @@ impl FlowControl {
         };
     }
 
+    pub fn has_window(&self) -> bool {
+        self.window.of_each(1).is_some()
+    }
+
     pub fn coordinators(&self) -> usize {
         self.counted.max(self.callers.len())
     }
@@ -176,6 +180,8 @@ impl FlowControl {
                     Condition::Away
                 }
                 Some(_) if !may_gain(node) => Condition::Away,
+                // Every commit waits for it.
+                Some(it) if it.is_starved(io) && raft.last_follower(io.now) == Some(node) => Condition::Away,
                 Some(follower) if follower.is_starved(io) => Condition::Starved,
                 Some(follower) if follower.sickness().min(delay).is_far_above(io.health.vitals.delay()) => {
                     Condition::Sick
