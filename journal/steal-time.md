@@ -85,5 +85,5 @@ A shard that needs all three machines' packets pays about a second for the trans
 Steal is summed over the machine, so a host that takes from only one core of many goes unnoticed. An election, and a congested leader's choice, take no account of it.
 A shard whose leader has left two hosts within six minutes stays on the third.
 
-Nothing moves a starved *follower*, so a shard that has no other goes at its pace. `a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host` is expected to fail.
+A shard that has only a starved *follower* goes at its pace, [until that is replaced](a-starved-last-follower.md). `a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host` is expected to fail.
 It takes values of 5 kB to saturate the simulated follower. With 100 bytes nobody was refused.

@@ -189,8 +189,8 @@ fn a_busy_shard_refuses_nobody_until_its_leader_has_left_a_full_host() {
     }
 }
 
-/// This and the next are an open bug: journal/steal-time.md.
-/// What is left of the follower cannot carry the log, and three machines stand idle.
+/// This and the next are an open bug: journal/a-starved-last-follower.md.
+/// What is left of the follower cannot carry the log, and is not replaced soon enough.
 #[test]
 #[should_panic(expected = "the shard refuses")]
 fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
