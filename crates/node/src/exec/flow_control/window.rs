@@ -14,6 +14,10 @@ use leasehold_proto::CALL_BYTES;
 /// A link whose round trips take this much longer than usual is full. No healthy machine is held up for as long.
 const FULL: u64 = 60 * MS;
 
+/// A round trip passes the lines of new work, so it has waited for about a round at each node, however long those are. A full link
+/// lengthens them too, and would otherwise hide itself.
+const MOST_WAITED: u64 = 100 * MS;
+
 /// The usual round trip is the quickest of the last one to two such spans.
 const SPAN: u64 = 15_000 * MS;
 
@@ -51,7 +55,7 @@ impl Window {
 
     /// It has `waited` for the two nodes. `relays`: with a follower whose link is on the way of many calls.
     pub fn round_trip(&mut self, took: u64, waited: u64, relays: bool) {
-        let on_link = took.saturating_sub(waited);
+        let on_link = took.saturating_sub(waited.min(MOST_WAITED));
         lower(&mut self.quickest, took);
         lower(&mut self.quickest_on_link, on_link);
         self.slowest_relay = self.slowest_relay.max(if relays { on_link } else { 0 });
@@ -133,9 +137,9 @@ mod tests {
     fn a_follower_that_is_behind_is_no_full_link_and_does_not_make_a_distant_one_seem_near() {
         let window = &mut Window::default();
         assert_eq!(after(window, &[70, 70]), None);
-        assert_eq!(after_waits(window, &[400; 10], 1_000), None);
+        assert_eq!(after_waits(window, &[220; 10], 1_000), None);
         assert_eq!(after(window, &[70; 10]), None);
-        assert_eq!(after_waits(window, &[400, 400], 100), Some(60));
+        assert_eq!(after_waits(window, &[400, 400], 2_500), Some(60), "long lines hide no full link");
     }
 
     #[test]

@@ -145,7 +145,7 @@ fn a_first_lock_for_another_primary_waits_with_the_newcomers_and_its_rollback_be
     cluster.send(leader, SHARD, Request::Resolve { txn: txn.id, verdict, carried: None });
     assert_eq!(cluster.node(leader).backlog_bytes(), 0, "neither stands before a commit");
     cluster.pass(50);
-    assert!(cluster.replies.contains_key(&lock));
+    assert!(matches!(cluster.replies.get(&lock), Some(Response::Granted(_))), "{:?}", cluster.replies.get(&lock));
     let buyer = first_lock(&mut cluster, leader, 1, &key);
     cluster.pass(20);
     assert!(matches!(cluster.replies.get(&buyer), Some(Response::Granted(Granted { waited: false, .. }))));
