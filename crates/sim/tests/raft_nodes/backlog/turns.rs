@@ -140,12 +140,14 @@ fn a_first_lock_for_another_primary_waits_with_the_newcomers_and_its_rollback_be
         yielding: false,
         terms: Terms::default(),
     };
+    (1..=1_000).for_each(|number| _ = first_lock(&mut cluster, leader, 1_000 + number, &format!("{{{key}}}{number}")));
     let lock = cluster.send(leader, SHARD, Request::Lock(lock));
     let verdict = Verdict::RolledBack { reason: AbortReason::NeverOpened, floor: Timestamp::NONE };
-    cluster.send(leader, SHARD, Request::Resolve { txn: txn.id, verdict, carried: None });
+    let rollback = cluster.send(leader, SHARD, Request::Resolve { txn: txn.id, verdict, carried: None });
     assert_eq!(cluster.node(leader).backlog_bytes(), 0, "neither stands before a commit");
-    cluster.pass(50);
-    assert!(matches!(cluster.replies.get(&lock), Some(Response::Granted(_))), "{:?}", cluster.replies.get(&lock));
+    cluster.pass(20);
+    assert_eq!([lock, rollback].map(|call| cluster.replies.get(&call)), [None; 2]);
+    cluster.wait_for(50, |cluster| [lock, rollback].iter().all(|call| cluster.replies.contains_key(call)));
     let buyer = first_lock(&mut cluster, leader, 1, &key);
     cluster.pass(20);
     assert!(matches!(cluster.replies.get(&buyer), Some(Response::Granted(Granted { waited: false, .. }))));
