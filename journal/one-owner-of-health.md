@@ -1,5 +1,7 @@
 # One owner of health
 
+[one-ranking.md](one-ranking.md) has since replaced the rules here for moving a leader.
+
 ## The problem
 
 Stalled, slow and congested leaders each had a detector, and each fix had added a timer that held a change off. Together those could veto every successor:

@@ -1,5 +1,7 @@
 # Leaders that stayed piled on one node
 
+[one-ranking.md](one-ranking.md) has since replaced the rules here for moving a leader.
+
 ## The problem
 
 Two sale nights at 75,000 a second, on three nodes of one 32-core machine, refused 1.59 and 1.13 million of 4.5. Each met a spell in which the disk's writes took 2-4 ms in place of 0.2.

@@ -1,5 +1,7 @@
 # Planning by load and free space
 
+[one-ranking.md](one-ranking.md) has since replaced the rules here for moving a leader.
+
 **The problem.** The planner only counted. Two hot shards could share a leader's node for ever, and a lost zone's replicas were rebuilt on the others whether or not they had room.
 An operator could not see which shard or tag was worth [splitting](splits.md).
 

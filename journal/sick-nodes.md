@@ -1,5 +1,7 @@
 # Working around a sick node
 
+[one-ranking.md](one-ranking.md) has since replaced the rules here for moving a leader.
+
 [placement.md](placement.md) has since replaced the back-offs for a node that is slow again and again, and [one-owner-of-health.md](one-owner-of-health.md) what counts as slow.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Leaving a host that takes the processor
 
+[one-ranking.md](one-ranking.md) has since replaced the rules here for moving a leader.
+
 ## The problem
 
 On [two](fleet-4.md) [fleets](fleet-5.md) a tenth of the machines lost 30 to 60% of their time to their hosts, and their leaders stayed.

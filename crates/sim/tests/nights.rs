@@ -59,7 +59,7 @@ fn a_lost_zone_beside_a_slow_node_refuses_nobody() {
     assert!(night.percentile(99, 8..13) <= 100, "{night}");
 }
 
-/// An open bug: journal/a-cost-for-work.md.
+/// An open bug: journal/one-ranking.md.
 #[test]
 #[should_panic(expected = "checkouts late")]
 fn drawn_nights_refuse_and_delay_nobody_and_change_no_leader_needlessly() {
