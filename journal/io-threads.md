@@ -81,7 +81,26 @@ Gone: the front reactor's own code, clients' connections for each reactor, and c
 Three nodes and the driver on one otherwise idle machine of 32 EPYC cores, with the data in memory and the dense driver. Pairs are the checkout's p50 / p99 in ms. CPU is all three nodes' for each transaction, in µs, as reactors + I/O threads + the rest.
 The *small* shape has four cores pinned to each node, TLS, 6 shards and 400 clients. The *large* one has `--cores 11`, 12 shards and 20 clients, all sharing the 32 cores.
 
-THIRD
+63349bd7 in turn with 0.4.1, three times. It also has the other changes since 0.4.1. The host took much time around the first turn of the last six rows.
+
+| | 0.4.1 | With the threads |
+|---|---|---|
+| Small: ramp, thousands a second at a p99 of 100 | 22, 26, 26 | **44, 37, 52**, where the ramp ended |
+| Small, 18,000/s (once, in the first series) | 20.1 / 65; 164 + 0 + 19 | 6.1 / 11; 164 + 143 + 42 |
+| Large, 100,000/s | 12.9 / 23, 12.2 / 19, 12.0 / 18 | **45 / 722, 18.0 / 38, 16.5 / 32** |
+| Its CPU | 156, 157, 156 | 183, 167, 167 |
+| `hot-row` with `--cores 4`, commits a second | 1,854, 1,872, 1,766 | 1,941, 1,884, 1,714 |
+| With `--cores 11` | 2,216, 2,621, 2,436 | **2,094, 2,159, 2,112** |
+| `payment --clients 60` with `--cores 4` | 11,778, 12,319, 10,404 | 10,907, 12,370, 11,428 |
+| With `--cores 11` | 12,431, 15,323, 14,836 | 9,946, 15,442, 15,334 |
+| p50 at 300/s | 3.0, 3.1, 3.3 | 3.2, 3.2, 2.9 |
+| Its CPU | 6,527, 6,875, 7,120 | 7,217, 6,761, 6,863 |
+
+So four cores carry about 1.7 times as much, and use more CPU for it. Three things are worse:
+
+- **The large shape at 100,000.** The threads had come in, although one thread is enough for 20 clients. So a first reactor without shards now keeps the sockets of up to 64 clients, which is where 0.4.1 gave up its front reactor. **I have not timed that rule at this rate.** Without threads, `checkout --clients 640` did 92,200 and 98,700 a second against 0.4.1's 91,100 and 96,400.
+- **`hot-row` on a large node,** by 13% here. The series before had 2,680, 2,556 and 2,418 against 2,761, 3,131 and 2,362. No thread is in use there, and I have not found the cause.
+- **One thread at its very limit.** With no I/O thread the small shape had 48 / 161 at 18,000/s, where 0.4.1 had 20 / 65 in the first series. Two pinned cores at 11,000/s had 7.8 / 13 against 7.1 / 12. One run each.
 
 ### Each part
 
@@ -124,4 +143,4 @@ With 20 clients the sockets fit on one thread, and more threads only take cores 
 
 On four cores the reactor is full again, and its profile is flat: nothing but `memcmp` and the hash index reaches 2% of it. The I/O threads' time is mostly the kernel's, for each packet. So more needs fewer packets, and a cheaper lock table.
 
-The trigger counts elapsed time, so steal brings the threads in sooner. Whether they pay on a host that takes a quarter of the time is still not measured by a fair pair. Nor is a node that has 32 cores to itself.
+The trigger counts elapsed time, so steal brings the threads in sooner. I have no fair pair for a host that takes a quarter of the time, and no figure for a node that has 32 cores to itself.

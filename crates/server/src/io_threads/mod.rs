@@ -20,6 +20,7 @@ use crate::shared::Shared;
 use anyhow::Result;
 use leasehold_machine::timing::SOCKETS_OVERDUE;
 use leasehold_proto::Notice;
+use leasehold_proto::wire::REACTORS_WITH_META_APART;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use std::io;
@@ -36,6 +37,7 @@ pub const SET_TOKENS: Range<usize> = 1..FIRST_TOKEN;
 const ROUND_MICROS: u64 = 10_000;
 /// While the I/O threads are in use, a busy thread begins a round this long after its last, and nobody has to wake it.
 const PACE_MICROS: u64 = 250;
+const FEW_CLIENTS: usize = 64;
 const STALL_STEP: Duration = Duration::from_millis(1);
 const PARKED: Duration = Duration::from_secs(60);
 
@@ -104,6 +106,12 @@ impl SocketSet {
         }
         Ok(())
     }
+}
+
+/// A first reactor that has no shard is an I/O thread already. Few clients' calls share packets, so it is enough for them.
+fn threads_can_gain(shared: &Shared) -> bool {
+    let clients = || shared.outboxes.iter().map(|set| set.working.load(Relaxed)).sum::<usize>();
+    shared.settings.reactors < REACTORS_WITH_META_APART || clients() > FEW_CLIENTS
 }
 
 /// How long to sleep after a round that `began` then.
@@ -199,8 +207,13 @@ impl Sockets {
     pub fn after_round(&mut self, began: u64, now: u64) -> io::Result<()> {
         let shared = &self.shared;
         let verdict = self.load.as_mut().and_then(|it| it.after_round(began, now, || shared.io_micros.load(Relaxed)));
-        let moves =
-            |needed| if shared.settings.shuffles_sockets { rand::random_ratio(1, 5) } else { needed == self.is_host };
+        let moves = |needed| {
+            if shared.settings.shuffles_sockets {
+                rand::random_ratio(1, 5)
+            } else {
+                (needed && threads_can_gain(shared)) == self.is_host
+            }
+        };
         if verdict.is_some_and(moves) { self.move_sets(self.is_host) } else { Ok(()) }
     }
 

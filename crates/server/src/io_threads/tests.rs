@@ -229,3 +229,13 @@ fn only_a_connection_that_has_backed_up_is_not_read_and_only_for_so_long() {
     rig.shared.mailboxes[0].set_backed_up([].into_iter());
     assert_eq!(std::iter::repeat_with(|| call_ids(rig.round())).find(|ids| !ids.is_empty()), Some(vec![2, 3, 4]));
 }
+
+#[test]
+fn a_large_node_needs_no_threads_for_few_clients() {
+    let can_gain = |(reactors, clients)| {
+        let (shared, _) = Shared::new(Settings { reactors, ..Settings::for_tests() }).unwrap();
+        shared.outboxes[0].working.store(clients, SeqCst);
+        threads_can_gain(&shared)
+    };
+    assert_eq!([(2, 20), (5, 20), (5, 400)].map(can_gain), [true, false, true]);
+}
