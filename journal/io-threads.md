@@ -130,6 +130,11 @@ Pacing at 250 µs saves 5% of the CPU for no latency that shows. Longer saves up
 
 With 20 clients the sockets fit on one thread, and more threads only take cores from the others. So only the first reactor's own queue brings them in.
 
+### Leases
+
+On a busy machine, `storm`, `zombie` and `scripts/heartbeats` lost no lease. The first two ran with every round counted as long, so that a busy reactor always called the threads in. So did `handoff`, whose first ten cases were on time when I ended it.
+`heartbeats` left the payments 0.93 of their rate, where the target is 0.95. Two earlier tries of it gave no result: one was cut off at 90 s, and the other was refused while it opened its transactions, at a load average of 200.
+
 ## Wrong guesses
 
 - **That a large node's first reactor could have shards again.** `payment` fell from 14,700 to 13,500 and `checkout` from 87,000-89,000 to 77,000-83,000, since quiet sockets then wait behind a shard's round. It keeps only the meta group, which is two lines.
