@@ -54,6 +54,23 @@ Simulated nights, one seed each. [a-cost-for-work.md](a-cost-for-work.md) has th
 | Round trips only with nodes that share a group | A zone 70 ms from the two others leads none of 12 shards, and the median checkout takes 13 ms. A node of its own zone had made it look near. |
 | A leader that wakes from a pause is not congested | One of two paused nodes had been barred for six minutes |
 
+## On real processes
+
+The cluster of the problem, on 32 otherwise idle cores, at 06a012d2. That build also has I/O threads, the one queue and the cheaper last follower, so the gain is not the ranking's alone. It did not run in turn with 0.4.1. Every run is here.
+
+| Scene | Refused | Slowest, ms | p99 before, and during | Changes of leader |
+|---|---|---|---|---|
+| No fault | 0 | 56 | 26, 27 | 0 |
+| A slow node | 0 | 1,198 | 26, 30 | 2 |
+| A silent zone | 0 | 774 | 22, 29 | 10 |
+| Both | 0 | 1,569 | 42, 223 | 15 |
+| Both | 0 | 1,583 | 27, 93 | 13 |
+| Both | **3,542**, in two seconds | | 34, 89 | 16 |
+
+The logs of the last run were not kept, so its cause is unknown. On 16 cores beside heavy builds, at 12,000 a second, five runs refused nobody. But two of them had leaders leave healthy nodes as slow: three times, and up to six.
+
+`scripts/sick-node --rate 5000` had its usual p99 back after 2 s. The node then rested, so its slow disk and network met no leader. Of 40 `straggling` seeds three fail, each with a processor that is merely slower.
+
 ## What it costs: elections in the `sick` seeds
 
 The aim was no more than before. It is missed by 2%. Each row is seeds 0 to 1,499, and unrelated changes move the total by about 200.
@@ -81,6 +98,7 @@ The rest is the purpose of the change: a starved node no longer keeps a group th
 ## Open
 
 - A processor that is merely slower is found by its queue, in 1.5 to 2 s. At a quarter of the speed some checkouts then take over 1.5 s. `drawn_nights_refuse_and_delay_nobody_and_change_no_leader_needlessly` is expected to fail.
+- The planted bugs `slow_leader_is_forgotten`, `hot_shard_wanders` and `heirs_ignore_each_other` get past the tests that were meant for them. No other test is known to catch them.
 - Each sender gives one group in 100 ms, but a node does not limit how many senders give to it at once.
 - The late handoffs on starved, stuttering and slow-disk nodes are unchanged, and their tests still fail. There every replica is equally slow, so no choice of leader helps.
 - An operator's order of zones would be the first key of `best` in `health/ranking.rs`, a `Term` before `Delay`, and a filter in the census. Until then, of three zones that are equally far apart, any may lead.
