@@ -4,7 +4,7 @@ overload seat1
 advance 4s
 resume seat1
 overload seat2
-advance 200s
+advance 330s
 leaders seat
 ---
 seat: led by seat1, then seat2
