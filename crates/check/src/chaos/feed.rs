@@ -98,7 +98,8 @@ impl Followers<'_> {
                         .map(|(key, value)| (spell(&key), value.as_ref().map(spell)))
                         .collect();
                     let (consumer, commit_ts) = (consumer.clone(), committed.commit_ts.0);
-                    self.recorder.record(&match writes.iter().all(|(key, _)| self.is_published(key)) {
+                    let is_shown = !writes.is_empty() && writes.iter().all(|(key, _)| self.is_published(key));
+                    self.recorder.record(&match is_shown {
                         true => Event::Shown { t: now(), consumer, writes },
                         false => Event::Fed { t: now(), consumer, commit_ts, writes },
                     })?;
