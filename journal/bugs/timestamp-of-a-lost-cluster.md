@@ -28,7 +28,7 @@ The leap takes timestamps past 2^53 at once. Every cluster gets there in 26 days
 | `--prefix` and `--shard` | They leap too, since a cluster can be rebuilt from those. No name is lost. Before `finalize` they only pass the backup |
 | The cluster's own backup | No leap |
 
-**Limits.** A cluster is ahead of the line if it has leapt twice within days. One that is restored from an earlier backup of it then refuses its timestamps as the future, but reaches them within a week or two. A consumer that stays away until just that history window is not told. A clock that is behind has the same effect.
+**Limits.** A cluster is ahead of the line if it has leapt twice within days. One that is restored from an earlier backup of it then refuses its timestamps as the future, but reaches them within a week or two. A consumer that stays away until just that history window is not told. A clock that is behind has the same effect. This is open: `a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_never_issued_again` shows it, and is expected to fail.
 Before the restore a new cluster knows of no other, and takes any number that it has issued itself for its own.
 
 **Tests.** `a_timestamp_of_the_old_cluster_is_refused_after_a_restore` and the two after it, and those in `meta/src/foreign.rs`.

@@ -86,6 +86,16 @@ mod tests {
         assert!(leap(900 * DAY, 0) >= 907 * DAY);
     }
 
+    /// An open bug: journal/bugs/timestamp-of-a-lost-cluster.md. A clock that is behind at the last restore does the same.
+    #[test]
+    #[should_panic(expected = "will issue the old cluster's timestamps in 5 days")]
+    fn a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_never_issued_again() {
+        let first = leap(DAY, NOW);
+        let old = leap(first, NOW + SECOND);
+        let new = leap(DAY, NOW + DAY);
+        assert!(new > old, "the new cluster will issue the old cluster's timestamps in {} days", (old - new) / DAY);
+    }
+
     #[test]
     fn nightly_restores_of_each_others_backups_stay_on_the_line() {
         let last = (1..=1_000).fold(0, |last, night| leap(last + DAY, NOW + night * DAY));
