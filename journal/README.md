@@ -4,6 +4,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 An entry describes the code as it was then. The [manual](../README.md#manual) describes it as it is.
 
 [bugs/](bugs) has a report on each bug, with its cause, its fix and its test. The open ones are the README's [known issues](../README.md#known-issues).
+[patches/](patches) has the code of options that lost.
 
 ## Transactions and timestamps
 
@@ -17,6 +18,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [guard-keys](guard-keys.md): A lock shows what its earlier holders committed, even if they did not write the key.
 - [serializable](serializable.md): Serializable transactions check their reads at the commit.
 - [counters](counters.md): Counters take concurrent changes and reservations, without a queue.
+- [available](available.md): What is left of a counter, and baskets that shrink.
 - [rows-with-a-ttl](rows-with-a-ttl.md): Rows with a ttl wait in a queue, and are deleted by ordinary commits.
 - [reverse-scans](reverse-scans.md): Forward and reverse scans share one piece of code.
 - [old-snapshots](old-snapshots.md): An old snapshot keeps only the versions that it can see.
@@ -46,6 +48,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [extending-a-hold](extending-a-hold.md): Extending a hold moves its end forward, under the same handle.
 - [a-million-holds](a-million-holds.md): What a million idle holds may cost.
 - [sealed-reads](sealed-reads.md): A hold's reads are encrypted under its handle.
+- [published-rows](published-rows.md): A hold publishes rows for as long as it has their keys.
 
 ## Replication and elections
 
@@ -59,6 +62,9 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [congested-links](congested-links.md): A follower replaces a congested leader after proving its own link.
 - [one-owner-of-health](one-owner-of-health.md): One module judges a node's health and picks a successor.
 - [steal-time](steal-time.md): A leader steps down if its host keeps taking its processor time.
+- [one-ranking](one-ranking.md): One measure and one ranking choose every leader, in place of the earlier rules for slow nodes.
+- [cost-of-a-change-of-leader](cost-of-a-change-of-leader.md): Each step of a transfer and an election, timed.
+- [a-starved-last-follower](a-starved-last-follower.md): A slow last follower answers before it applies, relays nothing, and is replaced.
 - [handoffs-on-a-saturated-machine](handoffs-on-a-saturated-machine.md): Slow transfers keep clear of handoffs, and a slow election is no outage.
 - [excuses-for-p4](excuses-for-p4.md): Which late handoffs the judges excuse, and why.
 - [strictness-of-tests](strictness-of-tests.md): A second reader's check of the tests that were changed in this round.
@@ -103,11 +109,13 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 ## A node's threads and code
 
 - [reactors](reactors.md): A node divides its shards among reactor threads.
+- [io-threads](io-threads.md): Under load, other threads take clients' sockets and row lookups.
 - [rounds-and-wake-ups](rounds-and-wake-ups.md): Fewer rounds and wake-ups between the socket and the shard.
 - [shard-data-path](shard-data-path.md): Less time and fewer allocations in a shard.
 - [long-rounds](long-rounds.md): A backlog is worked off in bounded steps.
 - [slices](slices.md): Long reads run in slices, and idle watches share one reader.
 - [followers](followers.md): Followers pass calls on to a busy leader, and a client repeats only what it lacks.
+- [keeping-the-buckets](keeping-the-buckets.md): Why followers still take a share of the calls.
 - [node-parts](node-parts.md): How the node's code is divided, with one way to relay.
 - [shard-parts](shard-parts.md): How the shard leader's code is divided.
 - [node-loop](node-loop.md): Replaced by reactors: one loop with worker threads.
@@ -119,6 +127,8 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 
 - [overload](overload.md): One controller turns a queue's wait into a share of work to refuse.
 - [backlogs](backlogs.md): A passing backlog waits, and reads are refused before transactions.
+- [one-inbound-queue](one-inbound-queue.md): One queue for each reactor replaces four schedulers.
+- [one-rule-refuses](one-rule-refuses.md): Which rule refused beside a slow node, and why only the tolerance does now.
 - [admission](admission.md): The earlier controllers, and why coordinators refuse work themselves.
 
 ## Growing and upgrading a cluster
@@ -127,6 +137,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [splits-coordinator](splits-coordinator.md): A coordinator plans its transactions again after a split.
 - [forking-a-store](forking-a-store.md): The halves of a split share their files.
 - [placement](placement.md): Where replicas go, and when a leader goes back.
+- [shards-for-each-node](shards-for-each-node.md): How many shards a cluster gets, and who inherits a lost zone's.
 - [planning-by-load](planning-by-load.md): Leaders move for load, and replicas for free space.
 - [large-clusters](large-clusters.md): Removing work that grew with the number of nodes.
 - [strangers](strangers.md): A failure must not make all nodes dial each other.
@@ -158,6 +169,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [gateway-traces](gateway-traces.md): The gateway exports OpenTelemetry spans.
 - [python-client](python-client.md): One Python client serves threads and asyncio.
 - [typescript-client](typescript-client.md): The choices in the TypeScript client.
+- [go-and-java](go-and-java.md): The Go and Java clients use a stream for each transaction.
 - [conformance-suite](conformance-suite.md): One suite tests every client, through a driver.
 - [command-line](command-line.md): The choices in the command line.
 - [busy-event-loops](busy-event-loops.md): Pings reach a busy asyncio loop, and a hung one still loses its locks.
@@ -180,6 +192,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 
 - [judging-refusals](judging-refusals.md): The seeds and `check` judge refusals as well as commits.
 - [simulator-findings](simulator-findings.md): The simulator's design, and what its seeds found.
+- [a-cost-for-work](a-cost-for-work.md): Sale nights in the simulator, on nodes whose work takes time.
 - [chaos-findings](chaos-findings.md): The design of `chaos` and its checker, and what they found.
 - [sure-cases-in-chaos](sure-cases-in-chaos.md): Tests that failed by chance.
 - [review-findings](review-findings.md): What readings of the code found.
@@ -206,6 +219,10 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [fleet-4](fleet-4.md): Losing a zone at twice the peak, on 26 machines.
 - [fleet-5](fleet-5.md): 500 machines and 2 TB.
 - [fleet-6](fleet-6.md): Twice the peak on the full fleet.
+- [fleet-7](fleet-7.md): I/O threads and the ranking on twelve machines, where no goal was met.
 - [cost-of-0.4.1](cost-of-0.4.1.md): What the fixes after 0.4.0 cost the sale night.
 - [seeds-under-stricter-judges](seeds-under-stricter-judges.md): What new seeds found once the judges excused less.
 - [cost-of-format-8](cost-of-format-8.md): The sale night before and after the fixes of format 8.
+- [roofline](roofline.md): A transaction's processor time, its floor, and what each small change gained.
+- [fewer-packets](fewer-packets.md): A transaction's packets by kind, and why none of the cuts was kept.
+- [protocol-prototypes](protocol-prototypes.md): Five prototypes that remove work from the protocol, none of which saved processor time.
