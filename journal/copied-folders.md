@@ -17,9 +17,9 @@ The identity is in the node's record, so it needs format 8. It is first written 
 | It counts as a copy, once some voter is known to be an original (7cb6bf66) | Safe, but true folders that boot before they have recorded `finalize` wait for an operator: 3 of 4,000 seeds of one shape. Two narrower rules still left 1 and 5 of 600 `upgrading` seeds |
 | **A replica begins a new incarnation when it hears of `finalize`** | Chosen. Peers already refuse a folder from before a start that they know of, so only a copy taken since the last restart was ever missed. No true folder waits |
 
-That protects a shard from the moment that its third replica has heard the other two after `finalize`, which is one heartbeat.
+That protects a shard from the moment that its third replica has heard the other two after `finalize`. I took that for one heartbeat, but it [lasts while the third is away](bugs/copy-that-passes-for-its-folder.md#what-is-open).
 
-**A copy over the old files** [keeps that identity](bugs/copy-that-passes-for-its-folder.md). The only file that it must change is the WAL's newest segment.
+**A copy over the old files** [keeps that identity](bugs/copy-that-passes-for-its-folder.md). I thought that it must at least change the segment of its last record.
 
 | Option | Result, by reasoning |
 |---|---|
@@ -28,8 +28,15 @@ That protects a shard from the moment that its third replica has heard the other
 | Record its exact change time | Costs a second sync, and a power cut may lose either |
 | **Each record has the time, and the segment must not have changed over 250 ms later** | Chosen: 7 bytes a sync. A power cut can only make the change time earlier |
 
-`chown` looks exactly like `cp -a`, so it errs towards a copy. Recovery itself rewrites the last record, so a start adds a new one at once. If it found a copy, that record has a time of zero until the node has written its finding.
+`chown` looks exactly like `cp -a`, so it errs towards a copy. Recovery itself rewrites the last record, so it puts the time after it in the same write. If it found a copy, every time is zero until the node has written its finding.
 The identity is still needed: a copy of a running node is as young as its last record, and can be renamed into place.
+
+An independent tester, which is a model, broke the first version twice.
+
+| Find | Cause | Fix |
+|---|---|---|
+| `rsync -a` of a busy node's copy lost seats in 5 of 7 runs | It skips a file of equal size and second, so it left the full segment alone and only emptied the later ones | Those and the log's folder are checked too. Their change time must not be later than both the last record and their modification time |
+| A start that was killed in its first 10 ms made a true folder a copy | The start's time was in a new record, after the rewrite | It is in the rewrite |
 
 **The rules.** A copy uses no receipt. Two copies that lack proof wait for `--intact` if some voter is no copy. Three copies start by themselves, since that is how a whole cluster is moved. A marker still proves a copy current.
 

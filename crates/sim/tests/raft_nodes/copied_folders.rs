@@ -198,17 +198,20 @@ fn a_folder_is_recorded_only_from_finalize_on() {
     assert!(!serves_on_two_copies(&mut cluster));
 }
 
-#[test]
-fn two_copies_from_before_finalize_lose_nothing_after_it() {
+fn put_back_two_copies_from_before_finalize(third_hears_of_it: bool) {
     let mut cluster = Cluster::unborn(7, 3, |tuning| tuning.newest_format = 7).founded(7, 1, 600_000);
     cluster.tuning.newest_format = format::NEWEST;
     (1..=3).for_each(|id| cluster.kill(id));
     (1..=3).for_each(|id| cluster.start(id));
     cluster.pass(3_000);
     let copies = [1, 2].map(|id| (id, folder(&mut cluster, id)));
+    if !third_hears_of_it {
+        cluster.kill(3);
+        cluster.pass(2_000);
+    }
     assert_eq!(cluster.command(1, Command::Finalize(8)), Some(Response::Done));
     cluster.pass(2_000);
-    power_off(&mut cluster, 3);
+    third_hears_of_it.then(|| power_off(&mut cluster, 3));
     sell(&mut cluster, "seat");
     for (id, copy) in copies {
         power_off(&mut cluster, id);
@@ -217,6 +220,17 @@ fn two_copies_from_before_finalize_lose_nothing_after_it() {
     (1..=3).for_each(|id| cluster.start(id));
     cluster.pass(3_000);
     assert!(cluster.leader(SHARD).is_none() || cluster.has(1, "seat"), "the sold seat is free");
+}
+
+#[test]
+fn two_copies_from_before_finalize_lose_nothing_after_it() {
+    put_back_two_copies_from_before_finalize(true);
+}
+
+#[test]
+#[should_panic(expected = "the sold seat is free")]
+fn two_copies_from_before_finalize_lose_nothing_although_the_third_node_missed_it() {
+    put_back_two_copies_from_before_finalize(false);
 }
 
 /// Node 3's removal needs three of four voters, so it or node 2's left folder knows that the two are no majority.

@@ -98,7 +98,6 @@ impl Wal {
             is_overwritten,
             ..Recovered::default()
         };
-        let has_times = index.written.is_some();
         let shared = Arc::new(Shared {
             folder: folder.into(),
             reporter,
@@ -114,10 +113,6 @@ impl Wal {
         let ((messages, inbox), (prepared, ready), (nudge, nudges)) =
             (mpsc::channel(), mpsc::channel(), mpsc::sync_channel(1));
         spares.into_iter().for_each(|spare| drop(prepared.send(spare)));
-        if has_times {
-            // Recovery has written the last record again, which the next start must not take for another's work.
-            let _ = messages.send(Message::Leave(tail.segment.number));
-        }
         let scrubber = Scrubber {
             shared: shared.clone(),
             writer: messages.clone(),

@@ -5,11 +5,14 @@
 //! No program can set a file's change time. A power cut can only leave an earlier one. `chown` and `chmod` advance it too, and look
 //! exactly like `cp -a`.
 
+use super::record::Salt;
+use super::segment;
 use crate::error::{At, Result};
 use serde::{Deserialize, Serialize};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The writer may be held up between reading the clock and writing. No machine is stopped, restored and booted in less.
 const MARGIN: Duration = Duration::from_millis(250);
@@ -26,9 +29,41 @@ impl Written {
         Written(UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64))
     }
 
-    pub fn is_before_change_of(self, segment: &Path) -> Result<bool> {
-        let about = segment.metadata().reading(segment)?;
-        let changed = Duration::new(about.ctime().max(0) as u64, about.ctime_nsec() as u32);
-        Ok(changed > Duration::from_millis(self.0) + MARGIN)
+    /// For a start, which writes the last record again. It follows that record, until the next takes its place.
+    pub fn trailer(self, salt: Salt) -> [u8; 16] {
+        let sum = xxh3_64(&[self.0.to_le_bytes(), salt].concat());
+        (u128::from(sum) << 64 | u128::from(self.0)).to_le_bytes()
     }
+
+    /// From the bytes after the last record.
+    pub fn of_trailer(rest: &[u8], salt: Salt) -> Option<Written> {
+        let written = Written(u64::from_le_bytes(*rest.first_chunk()?));
+        rest.starts_with(&written.trailer(salt)).then_some(written)
+    }
+
+    /// Whether something else has changed the WAL since this write to that segment.
+    pub fn is_overwritten(self, folder: &Path, number: u64) -> Result<bool> {
+        let written = Duration::from_millis(self.0);
+        let mut is_overwritten = times(&segment::path(folder, number))?.changed > written + MARGIN;
+        // `rsync` skips a segment that was finished in the second of the copy, and undoes only the later ones. The node changes those
+        // and the folder at any time, but never gives them an earlier modification time.
+        let later = segment::list(folder)?.into_iter().filter(|&it| it > number).map(|it| segment::path(folder, it));
+        for path in later.chain([folder.into()]) {
+            let Times { modified, changed } = times(&path)?;
+            is_overwritten |= changed > written.max(modified) + MARGIN;
+        }
+        Ok(is_overwritten)
+    }
+}
+
+/// Since 1970.
+struct Times {
+    modified: Duration,
+    changed: Duration,
+}
+
+fn times(path: &Path) -> Result<Times> {
+    let about = path.metadata().reading(path)?;
+    let time = |seconds: i64, nanos: i64| Duration::new(seconds.max(0) as u64, nanos as u32);
+    Ok(Times { modified: time(about.mtime(), about.mtime_nsec()), changed: time(about.ctime(), about.ctime_nsec()) })
 }

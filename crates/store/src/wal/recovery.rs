@@ -8,9 +8,11 @@
 //! record that counts, so one that is damaged or missing costs nothing.
 
 use super::index::Index;
+use super::overwritten::Written;
 use super::record::{Head, Item};
 use super::segment::{self, BLOCK_BYTES, Contents, Segment};
 use super::writer::Tail;
+use crate::direct::Aligned;
 use crate::error::{At, Result, damaged};
 use crate::file;
 use bytes::Bytes;
@@ -45,18 +47,25 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
         return Ok(Found { index: Index::default(), files: 0..1, tail, spares: Vec::new(), is_overwritten: false });
     };
     let mut spares = spares.iter().map(Contents::open_for_writing).collect::<Result<Vec<_>>>()?;
-    let is_overwritten = match (&written, index.written) {
-        (Some((contents, _)), Some(last)) => last.is_before_change_of(&contents.path)?,
-        _ => false,
-    };
+    let mut is_overwritten = false;
     let tail = match written {
         None => Tail::empty(spares.remove(0)),
         Some((contents, record)) => {
+            let mut tail = Tail { last: newest, ..Tail::empty(contents.open_for_writing()?) };
+            let Segment { number, salt, .. } = tail.segment;
             // The last record may have been read from memory, its sync having failed or not ended.
             let block = record.start - record.start % BLOCK_BYTES;
-            let mut tail = Tail { block, last: newest, ..Tail::empty(contents.open_for_writing()?) };
-            tail.buffer.push(&contents.data[block..record.end]);
-            tail.sync(|_| ())?;
+            let mut again = Aligned::default();
+            again.push(&contents.data[block..record.end]);
+            if let Some(last) = index.written {
+                let last = Written::of_trailer(&contents.data[record.end..], salt).unwrap_or(last);
+                is_overwritten = last.is_overwritten(folder, number)?;
+                again.push(&if is_overwritten { Written::LONG_AGO } else { Written::now() }.trailer(salt));
+            }
+            again.resize(again.len().next_multiple_of(BLOCK_BYTES));
+            tail.segment.write_durably(&again, block)?;
+            tail.block = record.end - record.end % BLOCK_BYTES;
+            tail.buffer.push(&contents.data[tail.block..record.end]);
             tail
         }
     };

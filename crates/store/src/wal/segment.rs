@@ -87,6 +87,8 @@ impl Segment {
         file.set_len(bytes as u64).and_then(|()| file.sync_all()).writing(&draft)?;
         let path = path(folder, number);
         fs::rename(&draft, &path).writing(&path)?;
+        // A change time that is later than this would show a [copy](super::overwritten).
+        file.set_modified(std::time::SystemTime::now()).writing(&path)?;
         file::sync_parent(&path)?;
         Segment::open(path, number, salt, bytes)
     }

@@ -93,7 +93,7 @@ impl Writer {
         let mut stop = false;
         while !stop {
             let (mut writes, mut moves, mut bytes) = (Vec::new(), Vec::new(), 0);
-            let (mut sound_from, mut fences) = (None, Vec::new());
+            let (mut sound_from, mut fences) = (0, Vec::new());
             for message in self.inbox.recv().into_iter().chain(self.inbox.try_iter()) {
                 match message {
                     Message::Write(write) => {
@@ -101,7 +101,7 @@ impl Writer {
                         writes.push(write);
                     }
                     Message::Move(more) => moves.extend(more),
-                    Message::Leave(number) => sound_from = Some(number).max(sound_from),
+                    Message::Leave(number) => sound_from = number.max(sound_from),
                     Message::Fence(fence) => fences.push(fence),
                     Message::Stop => stop = true,
                 }
@@ -112,10 +112,10 @@ impl Writer {
             if self.shared.reporter.has_failed() {
                 break;
             }
-            if !writes.is_empty() || !moves.is_empty() || sound_from.is_some() {
+            if !writes.is_empty() || !moves.is_empty() || sound_from > 0 {
                 let began = Instant::now();
                 let format = self.format.settle()?;
-                self.commit(&writes, &moves, sound_from.unwrap_or(0), format)?;
+                self.commit(&writes, &moves, sound_from, format)?;
                 self.shared.timer.get().inspect(|timer| timer(began.elapsed()));
                 let gap = self.spacing.after(began, bytes);
                 if bytes < BATCH_BYTES {

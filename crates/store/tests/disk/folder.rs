@@ -164,3 +164,38 @@ fn neither_a_start_that_writes_nothing_nor_a_rename_looks_like_a_copy() {
         assert!(!Node::open(root.path()).recovered.is_overwritten);
     }
 }
+
+/// Each record starts with its segment's salt.
+#[test]
+fn a_start_needs_no_record_of_its_own_to_stay_an_original() {
+    let root = tempfile::tempdir().unwrap();
+    let records = || {
+        let segment = fs::read(root.path().join("data/log/0000000000.segment")).unwrap();
+        segment.windows(8).filter(|bytes| *bytes == &segment[..8]).count()
+    };
+    write_once(root.path());
+    let before = records();
+    std::thread::sleep(A_WHILE);
+    drop(Node::open(root.path()));
+    assert_eq!(records(), before);
+    assert!(!Node::open(root.path()).recovered.is_overwritten);
+}
+
+/// `rsync` leaves a file alone that has the copy's size, and its time to the second.
+#[test]
+fn a_copy_is_recognised_although_only_the_segments_after_its_last_record_are_put_back() {
+    let root = tempfile::tempdir().unwrap();
+    let [spare, copy] = ["data/log/0000000001.segment", "copy"].map(|name| root.path().join(name));
+    let cp =
+        |from, to| assert!(std::process::Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
+    let node = Node::open(root.path());
+    eventually("there is a spare segment", || spare.exists());
+    drop(node);
+    write_once(root.path());
+    cp(&spare, &copy);
+    std::thread::sleep(A_WHILE);
+    cp(&copy, &spare);
+    for _ in 0..2 {
+        assert!(Node::open(root.path()).recovered.is_overwritten);
+    }
+}
