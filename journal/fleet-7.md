@@ -6,7 +6,7 @@
 2. Is the customer's own shape, with one shard for three machines, no worse than with 0.4.1? Do followers' buckets still pay there?
 3. Is anybody refused at 30,000 a second while a zone is cut off? 0.4.1 refused 46,000.
 
-**No goal was met on these machines.** The new builds held 40,000 a second in one run of five, and 0.4.1 in one of two. With zones cut off they refused 66,000 to 94,000, and 0.4.1 refused 242,000. Every audit passed, and no lease was lost.
+**No goal was met on these machines.** The new builds held 40,000 a second in one run of six, and 0.4.1 in one of two. With zones cut off they refused 66,000 to 94,000, and 0.4.1 refused 242,000. Every audit passed, and no lease was lost.
 
 ## Method
 
@@ -19,7 +19,7 @@ Pairs of times are the checkout's p50 / p99 in ms. Every run is listed, in its o
 |---|---|---|---|---|---|
 | b0f0e7e9: threads and the ranking | 24 | 40,000 | None | 139 / 424 | 0.5, 1.9 |
 | | 24 | 60,000 | 108,125 | 230 | 0.5, 1.7 |
-| | 12 | 40,000 | 4 | 174 / 1,223 | 0.9, 2.1 |
+| | 12 | 40,000 | 4 | 174 / 1,223 | 0.8, 2.1 |
 | | 12 | 60,000 | 154,664 | 408 | 0.5, 2.2 |
 | | 12 | 30,000 for 115 s, with each zone cut off for 18 s | 65,777 | 153 | 0.5, 1.4 |
 | 0.4.1 | 4 | 30,000 | None | 90 / 245 | 0.4, 1.6 |
@@ -28,7 +28,7 @@ Pairs of times are the checkout's p50 / p99 in ms. Every run is listed, in its o
 | | 4 | 40,000 | 215,405 | 759 | 1.2, 2.1 |
 | The same without followers' buckets | 4 | 35,000 | 46,506 | 373 | 0.2, 1.6 |
 | 0.4.1 | 4 | 35,000 | 22,811 | 217 | 0.8, 1.6 |
-| b0f0e7e9 | 4 | 35,000 | 17,043 | 334 | 1.0, 2.1 |
+| b0f0e7e9 | 4 | 35,000 | 17,043 | 334 | 0.6, 2.1 |
 | 87655841: also the new overload rules | 24 | 40,000 | 14,496, in one second | 202 | 0.4, 1.4 |
 | | 24 | 50,000 | 74,599 | 220 | 0.5, 1.6 |
 | | 24 | 30,000 for 110 s, with the zones | 94,164 | 136 | 0.3, 1.5 |
@@ -45,7 +45,7 @@ One such reactor's profile was flat: 61% in our code, with no function above 2%,
 
 **Too few machines lead.** With 24 shards, four or five of the twelve led nothing at 40,000 a second. Some had lost two cores, but others only 0.2 to 0.5. The rest then carried three shards each. A follower that is a little slower than its peers could still carry one.
 
-**Machines count about 28 TCP segments for each transaction,** in and out together, and the leaders' 120,000 to 230,000 a second. [On one machine](packets.md) a transaction has 12 packets, counted once each. I did not reconcile the two.
+**Machines count about 28 TCP segments for each transaction,** in and out together, and the leaders' 120,000 to 230,000 a second. [On one machine](fewer-packets.md) a transaction has 12 packets, counted once each. I did not reconcile the two.
 
 **Refusals now come in bursts.** With 041d07cb nearly all were in the first 7 s of each cut, and most in its third and fourth. 0.4.1 refused for 20 s on end. I did not trace which rule refuses. With b0f0e7e9, 16,571 came in the second after a transfer of the meta group, which 041d07cb no longer makes for that reason.
 
