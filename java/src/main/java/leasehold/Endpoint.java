@@ -1,6 +1,8 @@
 package leasehold;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
@@ -78,7 +80,7 @@ final class Endpoint {
     /** Finds out what keeps every connection from working, since gRPC only says that it was closed. Empty if that may pass. */
     String diagnose() {
         String answer;
-        try (Socket plain = new Socket(Proxy.NO_PROXY)) {
+        try (Socket plain = new ProbeSocket()) {
             plain.connect(new InetSocketAddress(host, port), PATIENCE_MS);
             plain.setSoTimeout(PATIENCE_MS);
             answer = greet(tls == null ? plain : secure(plain));
@@ -96,20 +98,9 @@ final class Endpoint {
     }
 
     private static String greet(Socket socket) throws IOException {
-        IOException unsent = null;
-        try {
-            socket.getOutputStream().write(PREFACE.getBytes(StandardCharsets.ISO_8859_1));
-        } catch (IOException e) {
-            unsent = e;
-        }
-        // A refusal may be waiting all the same.
+        socket.getOutputStream().write(PREFACE.getBytes(StandardCharsets.ISO_8859_1));
         byte[] answer = new byte[256];
-        try {
-            return new String(
-                    answer, 0, Math.max(socket.getInputStream().read(answer), 0), StandardCharsets.ISO_8859_1);
-        } catch (IOException e) {
-            throw unsent == null ? e : unsent;
-        }
+        return new String(answer, 0, Math.max(socket.getInputStream().read(answer), 0), StandardCharsets.ISO_8859_1);
     }
 
     private Socket secure(Socket plain) throws IOException, GeneralSecurityException {
@@ -123,5 +114,26 @@ final class Endpoint {
         socket.setSSLParameters(parameters);
         socket.startHandshake();
         return socket;
+    }
+
+    /** Hides a failed write, since a refusal may be waiting all the same. TLS would close the socket with that unread. */
+    private static final class ProbeSocket extends Socket {
+        ProbeSocket() {
+            super(Proxy.NO_PROXY);
+        }
+
+        @Override
+        public OutputStream getOutputStream() throws IOException {
+            return new FilterOutputStream(super.getOutputStream()) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) {
+                    try {
+                        out.write(bytes, offset, length);
+                    } catch (IOException e) {
+                        // The next read gives the refusal, or the end of the connection.
+                    }
+                }
+            };
+        }
     }
 }
