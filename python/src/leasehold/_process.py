@@ -22,7 +22,7 @@ from pathlib import Path
 
 from leasehold import errors
 
-_THREAD_NAMES = {"event_engine", "lifeguard", "grpc_global_tim"}
+_THREAD_NAMES = {"event_engine", "lifeguard", "grpc_global_tim", "grpc_shutdown"}
 _STOP_SECONDS = 2.0
 _COLLECT_SECONDS = 0.1
 """gRPC usually stops sooner, without a garbage collection."""
