@@ -27,13 +27,22 @@ impl Clock {
         monotonic() - self.origin
     }
 
+    /// The origin as a Unix time, for comparing with other programs' records.
+    pub fn unix_origin(self) -> Micros {
+        read(ClockId::Realtime) - self.now()
+    }
+
     pub async fn sleep_until(self, moment: Micros) {
         sleep(moment - self.now()).await;
     }
 }
 
 pub fn monotonic() -> Micros {
-    let now = clock_gettime(ClockId::Monotonic);
+    read(ClockId::Monotonic)
+}
+
+fn read(clock: ClockId) -> Micros {
+    let now = clock_gettime(clock);
     now.tv_sec * SECOND + now.tv_nsec / 1_000
 }
 

@@ -16,5 +16,6 @@ mod messages;
 mod plan;
 mod retry;
 mod rows;
+mod steps;
 mod worker;
 mod workloads;

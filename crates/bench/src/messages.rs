@@ -15,7 +15,7 @@ use std::ops::Range;
 pub const MAX_LOAD_ROWS: u64 = 1 << 20;
 
 /// Changes whenever these messages do.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 /// From the leader to a worker.
 #[derive(Debug, Serialize, Deserialize)]
@@ -377,6 +377,10 @@ pub struct Sample {
     pub seats: u32,
     /// When it was meant to begin.
     pub began: Micros,
+    /// How long after that it did.
+    pub late: Micros,
+    /// How long after that it had its locks.
+    pub locking: Micros,
     pub ended: Micros,
     pub held: Micros,
 }
@@ -384,7 +388,7 @@ pub struct Sample {
 impl Sample {
     /// Of work that has no seats and no hold.
     pub fn plain(kind: Kind, end: End, began: Micros, ended: Micros) -> Sample {
-        Sample { kind, end, apart: false, seats: 0, began, ended, held: 0 }
+        Sample { kind, end, apart: false, seats: 0, began, late: 0, locking: 0, ended, held: 0 }
     }
 }
 

@@ -1,6 +1,7 @@
 //! One coordinator's part of the sale night: open-loop arrivals, and buyers at the hot sale.
 
 use super::Coordinator;
+use super::transact::Attempt;
 use crate::clock::{Micros, SECOND, duration, from_secs};
 use crate::messages::{End, HotAttempt, Kind, Sample, Steering, Window};
 use crate::plan::{self, Arrival, Night, Plan};
@@ -75,8 +76,9 @@ async fn serve(coordinator: Arc<Coordinator>, arrival: Arrival, due: Micros, see
         }
     };
     let (mut rng, mut met_holder) = (SmallRng::seed_from_u64(seed), false);
+    let began = coordinator.clock.now();
     loop {
-        let attempt = coordinator.attempt(&plan, WAIT).await;
+        let attempt = Attempt { began, ..coordinator.attempt(&plan, WAIT).await };
         met_holder |= attempt.met_holder;
         match &mut plan.writes.seats {
             Some(seats) if attempt.end == End::SoldOut => *seats = plan::anywhere(seats.show, seats.count, &mut rng),

@@ -19,6 +19,7 @@ const ZOMBIE_AGE: Micros = 10 * SECOND;
 pub struct Attempt {
     pub end: End,
     pub met_holder: bool,
+    pub began: Micros,
     /// When the lock call returned.
     pub answered: Micros,
     /// When it asked to commit or roll back.
@@ -31,7 +32,8 @@ pub struct Attempt {
 impl Attempt {
     pub fn sample(&self, kind: Kind, plan: &Plan, began: Micros, ended: Micros) -> Sample {
         let seats = plan.writes.seats.map_or(0, |seats| seats.count);
-        Sample { kind, end: self.end, apart: false, seats, began, ended, held: self.held }
+        let (late, locking) = (self.began - began, self.answered - self.began);
+        Sample { kind, end: self.end, apart: false, seats, began, late, locking, ended, held: self.held }
     }
 }
 
@@ -41,6 +43,7 @@ impl Coordinator {
         let mut attempt = Attempt {
             end: End::Refused,
             met_holder: false,
+            began,
             answered: began,
             released: None,
             held: 0,

@@ -26,7 +26,9 @@ impl Leader {
             found.add(findings);
             Ok(())
         };
-        let mut journals = stream::iter(actors).map(Actor::audit).buffer_unordered(self.lanes());
+        let finished = self.begin_phase("reading journals");
+        let read = async |actor: &Actor| actor.audit().await.inspect(|_| finished(actor.machine));
+        let mut journals = stream::iter(actors).map(read).buffer_unordered(self.lanes());
         while let Some(answer) = journals.next().await {
             take(answer?)?;
         }

@@ -76,6 +76,8 @@ async fn synchronise(worker: &Caller<Task>, clock: Clock) -> Result<(Micros, Clo
 #[derive(Clone)]
 pub struct Actor {
     worker: Arc<Caller<Task>>,
+    /// The worker's place in `--workers`.
+    pub(super) machine: usize,
     life: u32,
 }
 
@@ -124,15 +126,23 @@ impl Actor {
 impl Leader {
     /// Starts a coordinator process. Consecutive places are on different workers.
     pub async fn spawn(&self, place: usize, proxied: bool) -> Result<Actor> {
-        let actor =
-            Actor { worker: self.workers[place % self.workers.len()].clone(), life: self.lives.fetch_add(1, Relaxed) };
+        let machine = place % self.workers.len();
+        let actor = Actor { worker: self.workers[machine].clone(), machine, life: self.lives.fetch_add(1, Relaxed) };
         actor.worker.call(Task::Spawn { life: actor.life, proxied }).await.context("cannot start a coordinator")?;
         Ok(actor)
     }
 
     pub async fn spawn_many(&self, count: usize, proxied: impl Fn(usize) -> bool) -> Result<Vec<Actor>> {
-        let spawning = stream::iter(0..count).map(|place| self.spawn(place, proxied(place)));
-        spawning.buffered(self.lanes()).try_collect().await
+        let finished = self.begin_phase("starting coordinators");
+        let spawn = async |place| self.spawn(place, proxied(place)).await.inspect(|actor| finished(actor.machine));
+        stream::iter(0..count).map(spawn).buffered(self.lanes()).try_collect().await
+    }
+
+    /// Waits for the transactions that are still open.
+    pub async fn finish_all(&self, actors: &[Actor]) -> Result<()> {
+        let finished = self.begin_phase("last payments");
+        let finish = async |actor: &Actor| actor.tell(Order::Finish).await.map(|_| finished(actor.machine));
+        try_join_all(actors.iter().map(finish)).await.map(drop)
     }
 
     pub fn workers(&self) -> usize {
@@ -162,15 +172,18 @@ impl Leader {
         take: impl FnMut(Answer) -> Result<()>,
     ) -> Result<()> {
         let (total, tasks, take) = (tasks.len(), Mutex::new(tasks.into_iter()), Mutex::new(take));
-        let lane = async |worker: &Arc<Caller<Task>>| {
+        let finished = self.begin_phase(what);
+        let lane = async |(machine, worker): (usize, &Arc<Caller<Task>>)| {
             while let Some(task) = { tasks.lock().next() } {
                 let answer = worker.call(task).await?;
+                finished(machine);
                 take.lock()(answer)?;
             }
             anyhow::Ok(())
         };
-        let mut lanes =
-            std::pin::pin!(try_join_all(self.workers.iter().cycle().take(lanes.min(self.lanes())).map(lane)));
+        let mut lanes = std::pin::pin!(try_join_all(
+            self.workers.iter().enumerate().cycle().take(lanes.min(self.lanes())).map(lane)
+        ));
         loop {
             match timeout(Duration::from_secs(5), &mut lanes).await {
                 Ok(done) => return done.map(drop).with_context(|| format!("{what} failed")),

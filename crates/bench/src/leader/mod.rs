@@ -3,6 +3,7 @@
 mod audit;
 mod crew;
 mod inspect;
+mod phases;
 mod report;
 mod stock;
 mod tally;
@@ -20,6 +21,7 @@ use anyhow::{Context, Result};
 use leasehold::Client;
 use leasehold_local::Cluster;
 use parking_lot::Mutex;
+use phases::Phase;
 use std::fmt::Debug;
 use std::ops::RangeBounds;
 use std::sync::Arc;
@@ -45,6 +47,7 @@ pub struct Leader {
     pub report: Mutex<Report>,
     cluster: Option<Arc<Mutex<Cluster>>>,
     workers: Vec<Arc<Caller<Task>>>,
+    phases: Mutex<Vec<Phase>>,
     /// Then a lost lease or a late handoff is no violation.
     outside_faults: bool,
     lives: AtomicU32,
@@ -89,12 +92,20 @@ impl Leader {
         report.set("workers", workers.len());
         report.set("clock_error_ms", in_ms(clock_error));
         let (clock, run, report) = (setup.clock, setup.run, Mutex::new(report));
-        let (lives, scenes) = Default::default();
-        Ok(Leader { db, variant, clock, run, tally, report, cluster, workers, outside_faults, lives, scenes })
+        let (phases, lives, scenes) = Default::default();
+        Ok(Leader { db, variant, clock, run, tally, report, cluster, workers, phases, outside_faults, lives, scenes })
     }
 
     pub fn say(&self, what: impl AsRef<str>) {
         eprintln!("[{:6.1} s] {}", in_secs(self.clock.now()), what.as_ref());
+    }
+
+    /// Begins a phase, and gives the function that notes that a worker has finished some of it.
+    fn begin_phase(&self, name: &str) -> impl Fn(usize) {
+        let mut phases = self.phases.lock();
+        let number = phases.len();
+        phases.push(Phase::new(name, self.clock.now()));
+        move |worker| self.phases.lock()[number].note(worker, self.clock.now())
     }
 
     pub fn set(&self, name: &str, value: impl serde::Serialize) {
@@ -216,6 +227,8 @@ impl Leader {
             report.set_if_missing(name);
         }
         let Tally { leases_lost, zombie_commits, .. } = *tally;
+        let phases = self.phases.lock();
+        report.set("phases", Vec::from_iter(phases.iter().filter_map(|phase| phase.summary(self.clock.unix_origin()))));
         report.set("missed_targets", &tally.missed_targets);
         report.set("leases_lost", leases_lost);
         report.set("late_handoffs", tally.late_handoffs);

@@ -3,6 +3,7 @@
 use crate::clock::{Micros, SECOND, in_ms};
 use crate::latency::{Latencies, REFUSAL};
 use crate::messages::{Complaints, End, HotAttempt, Kind, Sample, Tick, Window};
+use crate::steps::{Parts, Steps};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -45,6 +46,8 @@ pub struct Tally {
     totals: BTreeMap<Kind, Totals>,
     /// The store time of [`Kind::Main`], for each worker.
     machines: BTreeMap<usize, Latencies>,
+    /// Of those of [`Kind::Main`] that were answered.
+    pub steps: Steps,
     /// By seconds since the window's start.
     seconds: BTreeMap<i64, Span>,
     pub hot: Vec<HotAttempt>,
@@ -63,6 +66,7 @@ impl Tally {
         self.window = window;
         self.totals.clear();
         self.machines.clear();
+        self.steps = Steps::default();
         self.seconds.clear();
     }
 
@@ -118,6 +122,10 @@ impl Tally {
             if sample.apart { &mut totals.apart } else { &mut totals.store_time }.record(took);
             if sample.kind == Kind::Main && !sample.apart {
                 self.machines.entry(worker).or_default().record(took);
+                if !refused {
+                    let (start, lock) = (sample.late, sample.locking);
+                    self.steps.record(Parts { start, lock, commit: took - start - lock });
+                }
             }
         }
     }
@@ -127,6 +135,12 @@ impl Tally {
         let mut p99s = Vec::from_iter(self.machines.values().filter_map(|latencies| latencies.ms(0.99)));
         p99s.sort_by(f64::total_cmp);
         p99s
+    }
+
+    /// Each worker's own p50 and p99.
+    pub fn machines(&self) -> Value {
+        let of = |(worker, took): (_, &Latencies)| json!({ "worker": worker, "p50_ms": took.ms(0.5), "p99_ms": took.ms(0.99) });
+        self.machines.iter().map(of).collect()
     }
 
     fn second_of(&self, moment: Micros) -> i64 {

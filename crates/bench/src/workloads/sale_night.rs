@@ -5,8 +5,8 @@ use super::cuts::{self, Fleet};
 use super::storm::{Size, Storm};
 use super::{Load, hot_sale, seconds};
 use crate::clock::{self, MILLISECOND, Micros, SECOND, in_secs};
-use crate::leader::{Actor, Leader, Stock};
-use crate::messages::{Kind, Order, Steering, Window};
+use crate::leader::{Leader, Stock};
+use crate::messages::{Kind, Steering, Window};
 use crate::plan::{HOT_BLOCK_SEATS, MERCHANTS, SEAT_MAP_SHARE, hot_block};
 use crate::rows::ORDER_BYTES;
 use anyhow::{Result, ensure};
@@ -100,7 +100,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
         open_sale(leader, &fleet, &args, window),
     )?;
     leader.say("waiting for the last payments");
-    Actor::tell_all(&fleet.running(), Order::Finish).await?;
+    leader.finish_all(&fleet.running()).await?;
 
     let answered = report(leader, window);
     leader.set_cpu(cpu, answered).await;
@@ -170,6 +170,10 @@ fn report(leader: &Leader, window: Window) -> u64 {
     let median_machine = machines.get(machines.len() / 2);
     report.set("median_machine_p99_ms", median_machine);
     report.set("worst_machine_p99_ms", machines.last());
+    report.set("machines", tally.machines());
+    report.set("typical_steps_ms", tally.steps.means_ms(0.45..0.55));
+    report.set("slowest_steps_ms", tally.steps.means_ms(0.99..1.0));
+    report.set("window_unix", [window.from, window.to].map(|moment| in_secs(leader.clock.unix_origin() + moment)));
     let [p50, p99] = [0.5, 0.99].map(|quantile| checkouts.store_time.ms(quantile).unwrap_or(0.0));
     leader.say(format!(
         "checkouts: p50 {p50:.1} ms, p99 {p99:.1} ms, the median machine's p99 {:.1} ms; {refused} refused",
