@@ -9,6 +9,7 @@ use crate::rows::{Run, Seats, Table};
 use leasehold::testing::Step;
 use leasehold_proto::ClusterMap;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// In one [`Task::Load`].
@@ -341,6 +342,9 @@ pub struct Tick {
     pub samples: Vec<Sample>,
     pub hot: Vec<HotAttempt>,
     pub refusals: Complaints,
+    /// Those of them that were for an overload, by cause and shard, and when the last came.
+    pub overloads: BTreeMap<(leasehold::Overload, Option<u32>), u64>,
+    pub overloaded_at: Micros,
     pub violations: Complaints,
     /// By a coordinator that was not cut.
     pub leases_lost: u64,

@@ -68,7 +68,7 @@ async fn run_reports_a_commit_that_its_closure_made_and_prevents_a_later_one() {
     let failed_later = store.db.run(async |mut txn| {
         txn.put("paid", "once");
         txn.commit_in_place().await?;
-        Err::<(), _>(Error::Overloaded)
+        Err::<(), _>(Error::from(leasehold_proto::Overload::Limit))
     });
     assert!(matches!(failed_later.await, Err(Error::Committed { .. })));
 

@@ -51,7 +51,7 @@ async fn teller(db: Client, number: u64, day: Arc<Day>) -> u64 {
                 sold += 1;
                 day.sales.fetch_add(1, SeqCst);
             }
-            Err(error) => assert!(matches!(error, Error::Overloaded | Error::RolledBack(_)), "{error}"),
+            Err(error) => assert!(matches!(error, Error::Overloaded { .. } | Error::RolledBack(_)), "{error}"),
         }
     }
     sold

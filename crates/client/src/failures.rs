@@ -84,16 +84,22 @@ mod tests {
 
     #[test]
     fn an_error_that_is_named_like_the_stores_is_the_applications() {
-        let failures = after(&[Error::Overloaded]);
+        let failures = after(&[Error::from(leasehold_proto::Overload::Limit)]);
         assert_eq!(failures.cause_of(&Checkout::Payment(Provider::Overloaded)), None);
         assert_eq!(failures.cause_of(&Error::Unavailable("the provider is Overloaded".into())), None);
-        assert_eq!(failures.cause_of(&Checkout::Seat { source: Error::Overloaded }), Some(Error::Overloaded));
-        assert_eq!(failures.cause_of(&Checkout::Both(Error::Overloaded, Error::TooOld)), None);
+        assert_eq!(
+            failures.cause_of(&Checkout::Seat { source: Error::from(leasehold_proto::Overload::Limit) }),
+            Some(Error::from(leasehold_proto::Overload::Limit))
+        );
+        assert_eq!(
+            failures.cause_of(&Checkout::Both(Error::from(leasehold_proto::Overload::Limit), Error::TooOld)),
+            None
+        );
     }
 
     #[test]
     fn an_error_that_is_passed_on_after_other_calls_is_the_stores() {
-        let mut failures = after(&[Error::Deadlock, Error::Overloaded]);
+        let mut failures = after(&[Error::Deadlock, Error::from(leasehold_proto::Overload::Limit)]);
         failures.carry_on();
         assert_eq!(failures.cause_of(&Checkout::Store(Error::Deadlock)), Some(Error::Deadlock));
     }

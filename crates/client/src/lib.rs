@@ -48,7 +48,7 @@ pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Out
 #[doc(hidden)]
 pub use leasehold_coordinator::{Doubt, Retry};
 pub use leasehold_proto as proto;
-pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, NamedSnapshot, Timestamp, Value, limits};
+pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, NamedSnapshot, Overload, Timestamp, Value, limits};
 pub use load::Loader;
 pub use past::At;
 #[doc(hidden)]

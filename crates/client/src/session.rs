@@ -181,7 +181,7 @@ mod tests {
         assert_eq!(txn.lease_length(), Duration::from_secs(5));
         txn.on_behalf()(Duration::ZERO);
         txn.try_put("seat", "ann").unwrap();
-        db.pause_after(&Error::Overloaded, &mut Default::default());
+        db.pause_after(&Error::from(leasehold_proto::Overload::Limit), &mut Default::default());
         assert!(backlog.try_recv().is_err(), "it has worked off the backlog");
 
         txn.put("count", "no number");

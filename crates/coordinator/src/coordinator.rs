@@ -559,6 +559,8 @@ impl Coordinator {
                 }
                 Some(Err(error)) => {
                     let running = entry.running.take().expect("it has just run");
+                    let refusal = txn.refusal.take().filter(|_| error == Overload::Limit.into());
+                    let error = refusal.map_or(error, Error::overloaded);
                     let error = running.of_resumer(txn, txn.of_guard(error));
                     // Giving up a detach may forget that its outcome is unknown.
                     let error = txn.commit_error().filter(|_| txn.commit_sent()).unwrap_or(error);

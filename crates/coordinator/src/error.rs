@@ -1,7 +1,7 @@
 //! Why an operation failed, and what is safe to do next.
 
 use crate::Token;
-use leasehold_proto::{AbortReason, GroupId, Holder, Key, Timestamp};
+use leasehold_proto::{AbortReason, GroupId, Holder, Key, Overload, Timestamp};
 use std::cell::RefCell;
 use std::fmt::{self, Debug};
 
@@ -49,8 +49,9 @@ pub enum Error {
     /// The transaction has lost its locks and can never commit.
     #[error("the transaction was rolled back: {}", explain(*.0))]
     RolledBack(AbortReason),
-    #[error("the store is overloaded and refuses new work")]
-    Overloaded,
+    /// New work was refused, and changed nothing. `shard` is the one that it was for, if the cause has one.
+    #[error("the store is overloaded and refuses new work{}: {cause}", for_shard(*.shard))]
+    Overloaded { cause: Overload, shard: Option<GroupId> },
     /// Most of a shard's disks are full. Reads, deletions and the transactions that had begun go on.
     #[error(
         "the disks of shard {shard} are full, so it refuses new writes until it has room again; see `leasehold status`"
@@ -116,7 +117,9 @@ impl Debug for Error {
             Error::StaleWrite { key } => f.debug_struct("StaleWrite").field("key", key).finish(),
             Error::Deadlock => f.write_str("Deadlock"),
             Error::RolledBack(reason) => f.debug_tuple("RolledBack").field(reason).finish(),
-            Error::Overloaded => f.write_str("Overloaded"),
+            Error::Overloaded { cause, shard } => {
+                f.debug_struct("Overloaded").field("cause", cause).field("shard", shard).finish()
+            }
             Error::DiskFull { shard } => f.debug_struct("DiskFull").field("shard", shard).finish(),
             Error::Unavailable(why) => f.debug_tuple("Unavailable").field(why).finish(),
             Error::TooOld => f.write_str("TooOld"),
@@ -133,7 +136,21 @@ impl Debug for Error {
     }
 }
 
+impl From<Overload> for Error {
+    fn from(cause: Overload) -> Error {
+        Error::Overloaded { cause, shard: None }
+    }
+}
+
 impl Error {
+    pub fn is_overloaded(&self) -> bool {
+        matches!(self, Error::Overloaded { .. })
+    }
+
+    pub(crate) fn overloaded((shard, cause): (GroupId, Overload)) -> Error {
+        Error::Overloaded { cause, shard: Some(shard).filter(|&shard| shard != leasehold_proto::META) }
+    }
+
     /// The `Debug` text of an application's error, and the values of this type that it holds.
     ///
     /// An arbitrary type cannot be downcast, but a derived `Debug` visits every field, and the alternate one of `anyhow` every cause.
@@ -161,7 +178,7 @@ impl Error {
         use AbortReason::*;
         match self {
             Error::Conflict { .. } | Error::Deadlock | Error::AlreadyResumed => true,
-            Error::Overloaded | Error::Unavailable(_) => true,
+            Error::Overloaded { .. } | Error::Unavailable(_) => true,
             Error::RolledBack(Requested | Expired | NeverOpened | Conflict | Blocked) => true,
             // Somebody wanted it to end.
             Error::RolledBack(Aborted | MaxHold) => false,
@@ -231,7 +248,7 @@ impl Error {
             Error::RolledBack(AbortReason::Expired | AbortReason::MaxHold | AbortReason::HoldExpired) => "expired",
             Error::RolledBack(AbortReason::Rebooted(_)) => "expired",
             Error::RolledBack(_) => "rolled_back",
-            Error::Overloaded => "overloaded",
+            Error::Overloaded { .. } => "overloaded",
             Error::DiskFull { .. } => "disk_full",
             Error::Unavailable(_) => "unavailable",
             Error::TooOld | Error::ForeignToken { .. } => "too_old",
@@ -249,6 +266,10 @@ impl Error {
 
 fn name(holder: &Option<Box<Holder>>) -> String {
     holder.as_ref().map_or("another transaction".into(), ToString::to_string)
+}
+
+fn for_shard(shard: Option<GroupId>) -> String {
+    shard.map_or(String::new(), |shard| format!(" for shard {shard}"))
 }
 
 fn lost(key: &Option<Key>) -> String {

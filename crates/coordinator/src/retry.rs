@@ -41,7 +41,7 @@ impl RetryBudget {
     pub fn after(&self, now: Micros, retry: &mut Retry, error: &Error, random: u64) -> Option<Micros> {
         let pause = retry.after(error, random)?;
         let spend = |at: Micros| Some(at.max(now) + RETRY_PRICE).filter(|&at| at <= now + LONG_PAUSE);
-        if *error != Error::Overloaded || self.paid_off_at.fetch_update(Relaxed, Relaxed, spend).is_ok() {
+        if !error.is_overloaded() || self.paid_off_at.fetch_update(Relaxed, Relaxed, spend).is_ok() {
             return Some(pause);
         }
         retry.failures = retry.failures.saturating_add(FORFEITED);
@@ -158,7 +158,7 @@ mod tests {
         assert_eq!(retry.after(&Error::Conflict { keys: vec!["seat".into()] }, u64::MAX), Some(0));
         let longest = |retry: &Retry| (0..2_000).filter_map(|n| retry.clone().after(&Error::Deadlock, n * MS)).max();
         assert_eq!(longest(&retry), Some(7 * MS));
-        (0..100).for_each(|_| _ = retry.after(&Error::Overloaded, 0));
+        (0..100).for_each(|_| _ = retry.after(&leasehold_proto::Overload::Limit.into(), 0));
         assert_eq!(longest(&retry), Some(1_023 * MS));
         assert_eq!(retry.after(&Error::RolledBack(AbortReason::Aborted), 0), None);
     }
@@ -182,8 +182,15 @@ mod tests {
             let mut retry = Retry::default();
             (1..).find(|_| budget.after(now, &mut retry, &error, 7).is_none() || retry.failures() >= Retry::ATTEMPTS)
         };
-        assert!((2_000..2_100).contains(&(0..1_000).filter_map(|_| attempts(0, Error::Overloaded)).sum::<u32>()));
-        assert_eq!([attempts(0, Error::Deadlock), attempts(LONG_PAUSE, Error::Overloaded)], [Some(10); 2]);
+        assert!(
+            (2_000..2_100).contains(
+                &(0..1_000).filter_map(|_| attempts(0, leasehold_proto::Overload::Limit.into())).sum::<u32>()
+            )
+        );
+        assert_eq!(
+            [attempts(0, Error::Deadlock), attempts(LONG_PAUSE, leasehold_proto::Overload::Limit.into())],
+            [Some(10); 2]
+        );
     }
 
     #[test]

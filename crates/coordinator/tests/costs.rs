@@ -148,7 +148,7 @@ fn a_client_full_of_locked_values_has_room_again_once_a_transaction_ends() {
     let full: Vec<_> = (0..MAX_CLIENT_LOCKED_BYTES / MAX_LOCKED_BYTES).map(|_| rig.begin()).collect();
     full.iter().for_each(|&txn| rig.lock(txn, 0..MOST_ROWS).unwrap());
     let late = rig.begin();
-    assert_eq!(rig.lock(late, 0..1), Err(Error::Overloaded));
+    assert_eq!(rig.lock(late, 0..1), Err(Overload::ClientMemory.into()));
     rig.coordinator.end(rig.now, full[0]);
     rig.lock(late, 0..MOST_ROWS).unwrap();
 }
@@ -172,7 +172,7 @@ fn a_transaction_that_has_ended_takes_no_room_although_it_is_not_dropped() {
         let [late, later] = [rig.begin(), rig.begin()];
         rig.lock(late, 0..MOST_ROWS).unwrap();
         rig.coordinator.end(rig.now, full[0]);
-        assert_eq!(rig.lock(later, 0..1), Err(Error::Overloaded), "the room is given back once");
+        assert_eq!(rig.lock(later, 0..1), Err(Overload::ClientMemory.into()), "the room is given back once");
     }
 }
 
@@ -220,7 +220,7 @@ fn the_coordinators_of_one_client_share_its_limit_on_locked_values() {
     let full: Vec<_> = (0..MAX_CLIENT_LOCKED_BYTES / MAX_LOCKED_BYTES).map(|_| first.begin()).collect();
     full.iter().for_each(|&txn| first.lock(txn, 0..MOST_ROWS).unwrap());
     let late = second.begin();
-    assert_eq!(second.lock(late, 0..1), Err(Error::Overloaded));
+    assert_eq!(second.lock(late, 0..1), Err(Overload::ClientMemory.into()));
     first.coordinator.end(first.now, full[0]);
     second.lock(late, 0..MOST_ROWS).unwrap();
 }

@@ -69,7 +69,7 @@ impl Rig {
                     Output::Send { node, call, .. } => self.queue.push_back((self.now, node, call)),
                     Output::Done { handle, result } => {
                         tally.granted += u32::from(result.is_ok());
-                        tally.refused += u32::from(result == Err(Error::Overloaded));
+                        tally.refused += u32::from(matches!(result, Err(Error::Overloaded { .. })));
                         self.coordinator.end(self.now, handle);
                     }
                     Output::Stopped { .. } | Output::InLine(..) | Output::FeedNews => unreachable!(),

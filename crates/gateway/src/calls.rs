@@ -199,7 +199,9 @@ mod tests {
 
     #[test]
     fn a_take_that_has_been_applied_fails_only_with_its_transaction() {
-        for error in [Error::TooOld, Error::Overloaded, Error::Unavailable("silent".into())] {
+        for error in
+            [Error::TooOld, Error::from(leasehold::Overload::ClientMemory), Error::Unavailable("silent".into())]
+        {
             assert_eq!(token_after_take(Err(error)), Ok(String::new()));
         }
         let ended = Error::RolledBack(AbortReason::Expired);

@@ -67,7 +67,9 @@ impl Kept {
 
     fn resize(&mut self, locking: usize) -> Result<()> {
         let of_calls = self.largest_message.max(self.locked + locking).saturating_sub(FREE_BYTES);
-        resize(&mut self.room, self.written.max(of_calls)).then_some(()).ok_or(Error::Overloaded)
+        resize(&mut self.room, self.written.max(of_calls))
+            .then_some(())
+            .ok_or(Error::from(leasehold::Overload::ClientMemory))
     }
 }
 

@@ -30,7 +30,7 @@ impl LongLock {
                     return Err(Error::Invalid(format!("a lock call is over the limit of {MAX_BYTES} bytes")));
                 }
                 let room = self.room.semaphore().clone().try_acquire_many_owned(bytes as u32);
-                self.room.merge(room.map_err(|_| Error::Overloaded)?);
+                self.room.merge(room.map_err(|_| Error::from(leasehold::Overload::ClientMemory))?);
                 self.keys.extend(part.keys);
                 Ok(None)
             }

@@ -88,7 +88,9 @@ pub async fn multiplex(
 
 async fn open(shared: &Arc<(Service, Caller)>, outbox: Outbox) -> Option<Lane> {
     if let Err(message) = shared.0.admit() {
-        outbox.send(Kind::Ended(api::Error { message, ..Error::Overloaded.into() }).into()).await;
+        outbox
+            .send(Kind::Ended(api::Error { message, ..Error::from(leasehold::Overload::ClientMemory).into() }).into())
+            .await;
         return None;
     }
     let (shared, (requests, inbox)) = (shared.clone(), mpsc::channel(2));

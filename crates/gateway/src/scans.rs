@@ -117,7 +117,7 @@ impl Scans {
         let (left, bytes) = (limit.unwrap_or(u64::MAX), size(&rest.start, &rest.end));
         self.open.insert(id, Scan { rest, reverse, left, earlier: Ok(BTreeMap::new()), bytes });
         self.bytes += bytes;
-        self.fits().then_some(()).ok_or(Error::Overloaded)
+        self.fits().then_some(()).ok_or(Error::from(leasehold::Overload::ClientMemory))
     }
 
     /// The last message of the answer. Those before it go to `outbox`.
@@ -194,7 +194,7 @@ impl Scans {
                 let rows = Vec::from_iter(rows.map(|(key, value)| (copy(key), value.as_ref().map(copy))));
                 let bytes: usize = rows.iter().map(|(key, value)| size(key, value)).sum();
                 let fits = resize(&mut self.room, (self.bytes + bytes).saturating_sub(FREE_BYTES));
-                fits.then_some((rows, bytes)).ok_or(Error::Overloaded)
+                fits.then_some((rows, bytes)).ok_or(Error::from(leasehold::Overload::ClientMemory))
             });
             match rows {
                 Ok((rows, bytes)) => {

@@ -75,7 +75,10 @@ pub async fn read_to_end<T>(mut inbox: Streaming<T>) {
 }
 
 fn flooded() -> api::Error {
-    api::Error { message: "the gateway has no room for more writes or keys".into(), ..Error::Overloaded.into() }
+    api::Error {
+        message: "the gateway has no room for more writes or keys".into(),
+        ..Error::from(leasehold::Overload::ClientMemory).into()
+    }
 }
 
 /// Returns the stream's last message, if anyone is there to read it.
@@ -348,7 +351,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_commit_after_another_gateways_goes_ahead_without_the_oracle_once_the_two_are_apart() {
         assert_eq!(wait_for(async { Ok(()) }).await, Duration::ZERO);
-        assert_eq!(wait_for(async { Err(Error::Overloaded) }).await, ORDERED_APART);
+        assert_eq!(wait_for(async { Err(Error::from(leasehold::Overload::ClientMemory)) }).await, ORDERED_APART);
         assert_eq!(wait_for(std::future::pending()).await, ORDERED_APART);
     }
 }

@@ -6,6 +6,7 @@
 //! it in their replies, and coordinators obey it.
 
 use leasehold_machine::timing::MS;
+use leasehold_proto::Overload;
 use leasehold_proto::shed::Shed;
 use leasehold_proto::tolerance::Tolerance;
 
@@ -46,6 +47,15 @@ impl Admission {
         self.reads.observe(now, reads);
         self.reads.keep_below(&self.transactions);
         self.shed = Shed::of(self.transactions.share()).max(Shed::of_reads(self.reads.share()));
+    }
+
+    /// Which wait it refuses for, if any.
+    pub fn cause(&self) -> Option<Overload> {
+        match (self.transactions.share() > 0.0, self.transactions.is_cut()) {
+            (true, true) => Some(Overload::LastingQueue),
+            (true, false) => Some(Overload::LongQueue),
+            (false, _) => (self.shed != Shed::NONE).then_some(Overload::ReadQueue),
+        }
     }
 
     /// Each backlog is a level and its limit.

@@ -25,6 +25,8 @@ pub struct Ways {
     pub shed: crate::shed::Shed,
     /// New work waits at the leader, so a slow answer is no sign of a queue in the network.
     pub has_backlog: bool,
+    /// Why it refuses what it does.
+    pub cause: crate::format::Since<8, crate::Overload>,
 }
 
 impl Ways {

@@ -107,6 +107,11 @@ impl Tolerance {
         self.share() > 0.5 && self.limit() < BURST * 7 / 8
     }
 
+    /// Whether overload has lowered what is tolerated.
+    pub fn is_cut(&self) -> bool {
+        self.limit() < BURST * 3 / 4
+    }
+
     pub fn refuses_all_at(&self, wait: u64) -> bool {
         wait >= self.limit() + SPAN
     }

@@ -199,7 +199,7 @@ impl Crowd {
                 self.figures.slowest_ms = self.figures.slowest_ms.max((self.world.now - began) / MS);
                 match result {
                     Ok(_) => self.figures.committed += 1,
-                    Err(Error::Overloaded) => self.figures.refused += 1,
+                    Err(Error::Overloaded { .. }) => self.figures.refused += 1,
                     Err(_) => self.figures.failed += 1,
                 }
                 self.world.end(txn);

@@ -68,6 +68,10 @@ impl Coordinator {
                 let mut tick = self.tick.lock();
                 tick.leases_lost += u64::from(*refusal == Error::RolledBack(AbortReason::Expired));
                 tick.refusals.note(refusal.kind());
+                if let Error::Overloaded { cause, shard } = *refusal {
+                    *tick.overloads.entry((cause, shard)).or_default() += 1;
+                    tick.overloaded_at = self.clock.now();
+                }
             }
         }
     }

@@ -230,6 +230,7 @@ impl Leader {
         let phases = self.phases.lock();
         report.set("phases", Vec::from_iter(phases.iter().filter_map(|phase| phase.summary(self.clock.unix_origin()))));
         report.set("missed_targets", &tally.missed_targets);
+        report.set("overloaded", Some(tally.overloads_by_cause()).filter(|causes| !causes.is_empty()));
         report.set("leases_lost", leases_lost);
         report.set("late_handoffs", tally.late_handoffs);
         report.set("zombie_commits", zombie_commits);
@@ -242,6 +243,7 @@ impl Leader {
         }
         if tally.refusals.count > 0 {
             eprintln!("{} attempts were refused: {}", tally.refusals.count, tally.refusals.first.join(", "));
+            eprintln!("overloaded, by cause: {:?}", tally.overloads_by_cause());
         }
         let Complaints { count, first } = tally.violations();
         report.set("violations", count);

@@ -52,6 +52,8 @@ pub struct Tally {
     seconds: BTreeMap<i64, Span>,
     pub hot: Vec<HotAttempt>,
     pub refusals: Complaints,
+    /// The attempts that were refused for an overload, by second, cause and shard.
+    overloads: BTreeMap<(i64, &'static str, Option<u32>), u64>,
     violations: Complaints,
     /// Locks that were freed later than promised.
     pub late_handoffs: u64,
@@ -75,6 +77,9 @@ impl Tally {
         tick.samples.into_iter().for_each(|sample| self.add_sample(worker, sample));
         self.hot.extend(tick.hot);
         self.refusals.add(tick.refusals);
+        for ((cause, shard), count) in tick.overloads {
+            *self.overloads.entry((self.second_of(tick.overloaded_at), cause.name(), shard)).or_default() += count;
+        }
         self.add_violations(tick.violations);
         self.leases_lost += tick.leases_lost;
         self.zombie_commits += tick.zombie_commits;
@@ -170,6 +175,20 @@ impl Tally {
         })
     }
 
+    pub fn overloads_by_cause(&self) -> BTreeMap<&'static str, u64> {
+        self.overloads.iter().fold(BTreeMap::new(), |mut sums, (&(_, cause, _), count)| {
+            *sums.entry(cause).or_default() += count;
+            sums
+        })
+    }
+
+    /// By "cause" or "cause/shard".
+    fn overloads_in(&self, second: i64) -> BTreeMap<String, u64> {
+        let name = |cause: &str, shard: Option<u32>| shard.map_or(cause.into(), |shard| format!("{cause}/{shard}"));
+        let counts = self.overloads.range((second, "", None)..(second + 1, "", None));
+        counts.map(|(&(_, cause, shard), &count)| (name(cause, shard), count)).collect()
+    }
+
     pub fn series(&self) -> Value {
         let point = |second| {
             let Span { committed, refused, seat_maps_refused, slowest, store_time, begun, payments, refusals } =
@@ -179,6 +198,7 @@ impl Tally {
                 "committed": committed,
                 "refused": refused,
                 "seat_maps_refused": seat_maps_refused,
+                "overloaded": self.overloads_in(second),
                 "p50_ms": store_time.ms(0.5),
                 "p99_ms": store_time.ms(0.99),
                 "histogram_ms": store_time.buckets(),

@@ -563,7 +563,7 @@ fn failure(error: &Error) -> Failure {
         Error::RolledBack(_) => Failure::Expired,
         _ if *error == Error::given_back() => Failure::Expired,
         _ if *error == Error::resumer_too_old() => Failure::TooOld,
-        Error::Overloaded | Error::Unavailable(_) => Failure::Unavailable,
+        Error::Overloaded { .. } | Error::Unavailable(_) => Failure::Unavailable,
         Error::TooOld => Failure::TooOld,
         _ => Failure::Other,
     }

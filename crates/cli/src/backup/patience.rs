@@ -58,9 +58,9 @@ mod tests {
             let read = || std::future::ready(if Instant::now() < back { Err(error.clone().into()) } else { Ok(()) });
             outage.repeat(read).await.is_ok()
         };
-        assert!(outlasts(Outage::Fail, PATIENCE / 2, Error::Overloaded).await);
-        assert!(!outlasts(Outage::Fail, PATIENCE * 3, Error::Overloaded).await);
-        assert!(outlasts(Outage::Wait, PATIENCE * 3, Error::Overloaded).await);
+        assert!(outlasts(Outage::Fail, PATIENCE / 2, Error::from(leasehold_proto::Overload::Limit)).await);
+        assert!(!outlasts(Outage::Fail, PATIENCE * 3, Error::from(leasehold_proto::Overload::Limit)).await);
+        assert!(outlasts(Outage::Wait, PATIENCE * 3, Error::from(leasehold_proto::Overload::Limit)).await);
         assert!(!outlasts(Outage::Wait, PATIENCE / 2, Error::TooOld).await);
     }
 

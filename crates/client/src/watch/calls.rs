@@ -112,7 +112,8 @@ mod tests {
         let (line, own, began) = (Line::default(), Handle::current(), Instant::now());
         let [mut first, mut second] = [(); 2].map(|()| Calls::default());
         first.start(&line, &own, vec![std::future::pending(); AT_ONCE]);
-        let refused = async { (FeedCall { shard: 0, round: 1 }, Err(crate::Error::Overloaded)) };
+        let refused =
+            async { (FeedCall { shard: 0, round: 1 }, Err(crate::Error::from(leasehold_proto::Overload::Limit))) };
         second.start(&line, &own, vec![refused]);
         assert!(second.next().await.is_some());
         assert!(began.elapsed() >= LONGEST_TURN);

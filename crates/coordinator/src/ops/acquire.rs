@@ -340,7 +340,7 @@ impl Acquire {
         txn.set_locked_bytes(world, self.held_bytes + bytes);
         let too_large = within("a set of locked rows", txn.locked_bytes, MAX_LOCKED_BYTES).err();
         let in_all = world.config.memory.locked_values.get();
-        let crowded = (bytes > 0 && in_all > MAX_CLIENT_LOCKED_BYTES).then_some(Error::Overloaded);
+        let crowded = (bytes > 0 && in_all > MAX_CLIENT_LOCKED_BYTES).then_some(Overload::ClientMemory.into());
         self.reading.failure = self.reading.failure.take().or(too_large).or(crowded);
     }
 

@@ -14,7 +14,7 @@ const SHORT_WAIT: Micros = 2 * tolerance::BURST;
 
 pub(crate) fn holds_back(op: &mut Op, txn: &mut Transaction, world: &mut World) -> bool {
     let shards = shards_to_enter(op, txn, world);
-    if shards.is_empty() || is_refused(op, &shards, txn, world) {
+    if shards.is_empty() || refusal(op, &shards, txn, world).is_some() {
         return false;
     }
     let (handle, now, give_up_at) = (txn.handle, world.now(), world.give_up_at());
@@ -35,15 +35,16 @@ pub(super) fn check(op: &Op, txn: &mut Transaction, world: &mut World) -> Result
         within("a range's bound", request.longest_bound(), limits::MAX_BOUND_BYTES)?;
     }
     let shards = shards_to_enter(op, txn, world);
-    if shards.is_empty() || !is_refused(op, &shards, txn, world) {
+    if shards.is_empty() {
         return Ok(());
     }
+    let Some(refusal) = refusal(op, &shards, txn, world) else { return Ok(()) };
     // The next try draws another priority.
     (txn.admitted_as, _) = (None, world.router.next_id());
     if let Op::Commit { .. } = op {
         txn.phase = Phase::Ending;
     }
-    Err(Error::Overloaded)
+    Err(Error::overloaded(refusal))
 }
 
 /// Whether a first call that starts over would stand behind others, in its primary's window.
@@ -55,18 +56,20 @@ pub(super) fn is_crowded_out(txn: &Transaction, world: &World) -> bool {
 /// Such a call goes back to the gate, where it needs no lease.
 pub(super) fn holds_back_again(txn: &Transaction, world: &mut World, primary: GroupId) -> Result<bool, Error> {
     match world.router.turn_of(txn.handle) {
-        Some(Turn::IsRefused) => Err(Error::Overloaded),
+        Some(Turn::IsRefused(refusal)) => Err(Error::overloaded(refusal)),
         _ => Ok(world.router.holds_back(txn.handle, &[primary], world.give_up_at())),
     }
 }
 
-fn is_refused(op: &Op, shards: &[GroupId], txn: &mut Transaction, world: &mut World) -> bool {
+fn refusal(op: &Op, shards: &[GroupId], txn: &mut Transaction, world: &mut World) -> Option<(GroupId, Overload)> {
     let priority = match op {
         Op::Get(_) | Op::Scan { .. } | Op::Page { .. } | Op::Available(_) => world.router.next_priority(),
         _ => Priority::of(*txn.admitted_as.get_or_insert_with(|| world.next_txn(&txn.options))),
     };
-    world.router.turn_of(txn.handle) == Some(Turn::IsRefused)
-        || shards.iter().any(|&shard| world.router.shed(shard).refuses(priority))
+    match world.router.turn_of(txn.handle) {
+        Some(Turn::IsRefused(refusal)) => Some(refusal),
+        _ => shards.iter().find_map(|&shard| Some((shard, world.router.refuses(shard, priority)?))),
+    }
 }
 
 /// None unless the transaction is new, and some shard is short of room.

@@ -75,7 +75,7 @@ pub(crate) fn refusal(response: Response) -> Error {
         Response::Invalid(why) => Error::Invalid(why),
         Response::Forbidden(why) => Error::Forbidden(why.0),
         Response::OtherOwner(why) => Error::Invalid(why.0),
-        Response::Overloaded => Error::Overloaded,
+        Response::Overloaded => Overload::Limit.into(),
         Response::LockMemoryFull => Error::Unavailable(
             "this client's transactions have their share of a node's memory for locks; end some of them".into(),
         ),
@@ -218,6 +218,9 @@ impl Running {
     }
 
     pub fn reply(&mut self, txn: &mut Transaction, world: &mut World, mut reply: Reply) {
+        if let (Response::Overloaded, Some(ways)) = (&reply.response, reply.ways) {
+            txn.refusal = Some((reply.group, ways.cause.0));
+        }
         // These are about another transaction.
         match self {
             Running::Extend(extend) => return extend.reply(reply.response),

@@ -77,7 +77,11 @@ impl Queued {
                 }
             },
             Stage::Aside { ends_at, until } if now >= until => {
-                return if now + TIME_FOR_A_REPEAT < ends_at { Err(Error::Overloaded) } else { Ok(Next::AskAgain) };
+                return if now + TIME_FOR_A_REPEAT < ends_at {
+                    Err(Overload::ClientMemory.into())
+                } else {
+                    Ok(Next::AskAgain)
+                };
             }
             Stage::Aside { .. } | Stage::InTurn => {}
         }

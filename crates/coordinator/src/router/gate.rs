@@ -6,8 +6,8 @@
 //! undo. Nor does it stand in the way of a holder's commit.
 
 use crate::{Handle, MS, Micros};
-use leasehold_proto::NodeId;
 use leasehold_proto::tolerance::{BURST, Tolerance};
+use leasehold_proto::{GroupId, NodeId, Overload};
 use std::collections::VecDeque;
 
 /// Once the leader has been silent for this long, they wait for an election, and not for room.
@@ -19,7 +19,7 @@ const LONGEST_WAIT: Micros = 2 * BURST;
 pub(crate) enum Turn {
     /// With when it began to wait.
     Begins(Micros),
-    IsRefused,
+    IsRefused((GroupId, Overload)),
 }
 
 struct Waiter {
@@ -72,11 +72,17 @@ impl Gate {
         if self.line.is_empty() { 0.0 } else { self.tolerance.share() }
     }
 
-    pub fn next(&mut self, now: Micros, heard_at: Micros, has_room: bool) -> Option<(Handle, Turn)> {
+    pub fn next(
+        &mut self,
+        now: Micros,
+        heard_at: Micros,
+        has_room: bool,
+        refusal: (GroupId, Overload),
+    ) -> Option<(Handle, Turn)> {
         let wait = self.wait(now, heard_at);
         let is_overdue = now >= self.line.front()?.give_up_at || self.tolerance.refuses_all_at(wait);
         let first = self.line.pop_front_if(|_| has_room || is_overdue)?;
         self.refused_after = if has_room { self.refused_after } else { wait };
-        Some((first.handle, if has_room { Turn::Begins(first.since) } else { Turn::IsRefused }))
+        Some((first.handle, if has_room { Turn::Begins(first.since) } else { Turn::IsRefused(refusal) }))
     }
 }

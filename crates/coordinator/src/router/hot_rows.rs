@@ -123,7 +123,7 @@ impl HotRows {
         self.paced.iter().find_map(|key| {
             let row = self.rows.get_mut(key)?;
             let route = row.route(routes);
-            row.gate.next(now, route.heard_at, row.has_room(now, route))
+            row.gate.next(now, route.heard_at, row.has_room(now, route), (row.shard, Overload::HotRow))
         })
     }
 }

@@ -12,7 +12,7 @@ use super::hot_rows::HotRows;
 use super::route::{LONG, Route, State};
 use super::{OpenCall, Router, Target};
 use crate::{Handle, MS, Micros};
-use leasehold_proto::shed::Shed;
+use leasehold_proto::shed::{Priority, Shed};
 use leasehold_proto::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -31,6 +31,7 @@ const PERIOD: Micros = 250 * MS;
 struct Shard {
     /// What its leader last said, and when.
     told: (Shed, Micros),
+    cause: Overload,
     has_backlog: bool,
     gate: Gate,
 }
@@ -88,9 +89,9 @@ impl Throttle {
             || self.shards.iter().any(|shard| !shard.gate.is_idle())
     }
 
-    pub fn hear(&mut self, now: Micros, shard: GroupId, Ways { shed, window, has_backlog, .. }: Ways) {
+    pub fn hear(&mut self, now: Micros, shard: GroupId, Ways { shed, window, has_backlog, cause, .. }: Ways) {
         let Some(shard) = self.shards.get_mut(shard as usize) else { return };
-        (shard.told, shard.has_backlog) = ((shed, now), has_backlog);
+        (shard.told, shard.cause, shard.has_backlog) = ((shed, now), cause.0, has_backlog);
         if shed.refuses_most_transactions() {
             shard.gate.tolerance.exhaust(now);
         }
@@ -126,8 +127,16 @@ impl Router {
             && !self.throttle.hot_rows.is_pacing()
     }
 
+    /// Why a new transaction for this shard should not be sent, if it should not.
+    pub fn refuses(&self, shard: GroupId, priority: Priority) -> Option<Overload> {
+        let Shard { cause, gate, .. } = &self.throttle.shards[shard as usize];
+        let at_gate = || self.routes[shard as usize].window.cause();
+        let by_gate = self.throttle.turn.is_none() && Shed::of(gate.share()).refuses(priority);
+        self.shed(shard).refuses(priority).then(|| if by_gate { at_gate() } else { *cause })
+    }
+
     /// The share of the new transactions for this shard that should not be sent.
-    pub fn shed(&self, shard: GroupId) -> Shed {
+    pub(super) fn shed(&self, shard: GroupId) -> Shed {
         let Shard { told: (told, at), gate, .. } = &self.throttle.shards[shard as usize];
         let told = told.min(Shed::of(MOST_OBEYED)).minus((self.now - at) as f64 / FADE as f64);
         // One that has had its turn has passed its gate.
@@ -138,7 +147,7 @@ impl Router {
     /// Whether a new transaction must wait before it turns to these shards. It does so at the gate with the longest wait.
     pub fn holds_back(&mut self, handle: Handle, shards: &[GroupId], give_up_at: Micros) -> bool {
         let waits_since = match self.turn_of(handle) {
-            Some(Turn::IsRefused) => return false,
+            Some(Turn::IsRefused(_)) => return false,
             Some(Turn::Begins(since)) => Some(since),
             None => None,
         };
@@ -174,8 +183,10 @@ impl Router {
     /// The next transaction that has waited enough.
     pub fn next_turn(&mut self) -> Option<Handle> {
         let Throttle { shards, hot_rows, held_back, turn, .. } = &mut self.throttle;
-        let mut gates = shards.iter_mut().zip(&self.routes).take_while(|_| !held_back.is_empty());
-        *turn = gates.find_map(|(shard, route)| shard.gate.next(self.now, route.heard_at, has_room(self.now, route)));
+        let mut gates = shards.iter_mut().zip(&self.routes).zip(0..).take_while(|_| !held_back.is_empty());
+        *turn = gates.find_map(|((shard, route), id)| {
+            shard.gate.next(self.now, route.heard_at, has_room(self.now, route), (id, route.window.cause()))
+        });
         *turn = turn.or_else(|| hot_rows.next_turn(self.now, &self.routes));
         turn.map(|(handle, _)| handle).inspect(|handle| _ = held_back.remove(handle))
     }

@@ -5,7 +5,7 @@
 //!
 //! After a change of leader every waiter asks again, and the commit that they all wait for must not stand behind them.
 
-use leasehold_proto::CALL_BYTES;
+use leasehold_proto::{CALL_BYTES, Overload};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -31,6 +31,11 @@ impl Window {
 
     fn is_limited(&self) -> bool {
         self.granted.is_some() || self.own.is_some()
+    }
+
+    /// Why calls wait for it.
+    pub fn cause(&self) -> Overload {
+        if self.own.is_some() { Overload::ClientLink } else { Overload::LeaderLink }
     }
 
     pub fn is_full(&self) -> bool {

@@ -64,6 +64,8 @@ pub(crate) struct Transaction {
     unanswered_resume: Option<Box<Txn>>,
     /// The number under which it passed the gate, for its first identity.
     pub admitted_as: Option<TxnId>,
+    /// The shard that has refused the running operation, and why.
+    pub refusal: Option<(GroupId, Overload)>,
     /// The committed value of each locked row.
     pub held: FxHashMap<Key, Option<Value>>,
     /// Some of those may have been locked without their values.
@@ -126,6 +128,7 @@ impl Transaction {
             identity: None,
             unanswered_resume: None,
             admitted_as: None,
+            refusal: None,
             held: FxHashMap::default(),
             has_bare_locks: false,
             locked_bytes: 0,

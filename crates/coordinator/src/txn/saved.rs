@@ -96,6 +96,7 @@ impl Transaction {
             deadline: _,
             closed_by: _,
             says_it_is_blind: _,
+            refusal: _,
         } = self;
         // Nothing reads the stored value of a row that is written.
         let kept =

@@ -104,13 +104,23 @@ impl Executor {
     }
 
     pub fn shed(&self, io: &Io, raft: &Consensus) -> Shed {
-        let backlogs = [
+        io.admission.shed(self.backlogs(io, raft)).max(io.inbound.shed())
+    }
+
+    fn cause_of_shed(&self, io: &Io, raft: &Consensus) -> Overload {
+        let causes = [Overload::Log, Overload::Replication, Overload::Store, Overload::Majority];
+        let full = self.backlogs(io, raft).into_iter().zip(causes).find(|((level, limit), _)| level > limit);
+        full.map(|(_, cause)| cause).or(io.admission.cause()).unwrap_or(Overload::FullQueue)
+    }
+
+    /// Each with its limit.
+    fn backlogs(&self, io: &Io, raft: &Consensus) -> [(usize, usize); 4] {
+        [
             (io.wal.unsynced_bytes(), 2 * OVERLOAD_BYTES),
             (raft.log().cached_bytes().saturating_sub(io.tuning.cached_bytes), OVERLOAD_BYTES),
             (self.state.as_ref().map_or(0, State::backlog), OVERLOAD_BYTES),
             (self.leader.as_ref().map_or(0, |leader| leader.answers.count()), OVERLOAD_ANSWERS),
-        ];
-        io.admission.shed(backlogs).max(io.inbound.shed())
+        ]
     }
 
     /// Runs `act` if the replica is serving. After an error it gives up its store.
@@ -229,6 +239,9 @@ impl Executor {
         if is_late && waited > tolerance::BURST / 2 {
             io.inbound.note_hopeless();
         }
+        if is_late {
+            self.flow_control.blame(io.now, Overload::TooLate);
+        }
         let is_refused = is_late || queued.is_refused(|| self.shed(io, raft));
         let due = match stage {
             Stage::Unread if !is_refused => io.inbound.park(io.now, queued, io.reservations.page_bytes()),
@@ -295,7 +308,11 @@ impl Executor {
         self.flow_control.serve(io, raft);
         if self.is_serving() {
             self.flow_control.line_waited(io.now, io.inbound.outlook().max(io.admission.delay()));
-            self.flow_control.refuses(io.now, self.shed(io, raft), io.inbound.is_empty() && !io.admission.is_pressed());
+            let shed = self.shed(io, raft);
+            if shed != Shed::NONE {
+                self.flow_control.blame(io.now, self.cause_of_shed(io, raft));
+            }
+            self.flow_control.refuses(io.now, shed, io.inbound.is_empty() && !io.admission.is_pressed());
         }
         if self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.tick_due)) {
             self.with_machine(io, raft, |machine, cx| machine.tick(cx));

@@ -40,7 +40,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                     let mut answers = history.last_copies.iter().filter(|(of, it, _)| of == shard && it == key);
                     undisturbed() && !answers.any(|(.., at)| (txn.began..=*when).contains(at))
                 }
-                Error::Overloaded => timeline.never(Trouble::Overload, from, *when) && undisturbed(),
+                Error::Overloaded { .. } => timeline.never(Trouble::Overload, from, *when) && undisturbed(),
                 // One full disk refuses nothing while the other replicas are well.
                 &Error::DiskFull { shard } => {
                     let count = |trouble: fn(_) -> _| {

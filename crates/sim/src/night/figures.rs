@@ -1,7 +1,8 @@
 //! What a night's buyers saw, and where its leaders went. Times count from the first buyer.
 
 use crate::swarm::Report;
-use leasehold_proto::{GroupId, META, NodeId};
+use leasehold_proto::{GroupId, META, NodeId, Overload};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeBounds;
 
@@ -18,6 +19,7 @@ pub struct Figures {
     pub checkouts: Vec<(u64, u64)>,
     /// The second in which each transaction began that was refused.
     pub refusals: Vec<u64>,
+    pub causes: BTreeMap<Overload, u64>,
     /// In any other way.
     pub failed: u64,
     pub changes: Vec<Change>,
@@ -54,6 +56,9 @@ impl fmt::Display for Figures {
             "{refused} refused, {failed} failed, slowest {} ms, {changes} changes of leader",
             self.slowest_ms()
         )?;
+        if refused > 0 {
+            writeln!(f, "refused for {:?}", self.causes)?;
+        }
         for (second, (busy, led)) in (0..).zip(self.busy_percent.iter().zip(&self.led)) {
             let refused = self.refusals.iter().filter(|&&it| it == second).count();
             let [p50, p99] = [50, 99].map(|percent| self.percentile(percent, second..=second).min(9_999));

@@ -243,7 +243,10 @@ impl Play<'_> {
                 match (result, hold) {
                     (Ok(_), Some(hold)) => self.figures.checkouts.push((second, (now - began - hold) / MS)),
                     (Ok(_), None) => {}
-                    (Err(Error::Overloaded), _) => self.figures.refusals.push(second),
+                    (Err(Error::Overloaded { cause, .. }), _) => {
+                        self.figures.refusals.push(second);
+                        *self.figures.causes.entry(cause).or_default() += 1;
+                    }
                     (Err(_), _) => self.figures.failed += 1,
                 }
                 self.world.end(txn);

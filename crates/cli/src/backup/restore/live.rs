@@ -74,7 +74,7 @@ impl Cluster for Live<'_> {
 }
 
 fn unless_shed(response: Response) -> Result<Response> {
-    if response == Response::Overloaded { bail!(Error::Overloaded) } else { Ok(response) }
+    if response == Response::Overloaded { bail!(Error::from(leasehold_proto::Overload::Limit)) } else { Ok(response) }
 }
 
 /// For a transaction that locks what it writes. A repeat waits for those locks, and so for this one's outcome.

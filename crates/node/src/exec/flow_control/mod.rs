@@ -41,6 +41,8 @@ pub struct FlowControl {
     open: OpenCalls,
     /// What coordinators are told to refuse, and the millisecond in which that was set.
     shed: (Shed, u64),
+    /// Why, and until when that holds.
+    cause: (Overload, u64),
     backlog_until: u64,
     next_period: u64,
     /// Those that have called since the last census, and how many that found.
@@ -106,11 +108,13 @@ impl FlowControl {
         }
         let ways = if self.spread.ways.leader == io.id { self.spread.ways } else { Ways::straight_to(io.id) };
         let window = self.window.of_each(self.coordinators());
+        let is_refusing = io.now < self.cause.1 || self.shed.0 != Shed::NONE;
+        let cause = format::Since(if is_refusing && io.map.has(8) { self.cause.0 } else { Overload::Limit });
         io.reply_with(
             to,
             group,
             term_and_clock,
-            Some(Ways { window, shed: self.shed.0, has_backlog: io.now < self.backlog_until, ..ways }),
+            Some(Ways { window, shed: self.shed.0, has_backlog: io.now < self.backlog_until, cause, ..ways }),
             response,
         );
     }
@@ -120,6 +124,13 @@ impl FlowControl {
         let (told, step) = (self.shed.0, (now / MS - self.shed.1) as f64 * SLEW);
         let least = if is_idle && step > SLEW { Shed::NONE } else { told.minus(2.0 * step) };
         self.shed = (shed.min(told.plus(step)).max(least), now / MS);
+    }
+
+    /// It refuses for this cause. One that has set others off is named for a moment longer.
+    pub fn blame(&mut self, now: u64, cause: Overload) {
+        if now >= self.cause.1 || cause == self.cause.0 || cause == Overload::TooLate {
+            self.cause = (cause, now + PERIOD);
+        }
     }
 
     /// The first in its lines has waited this long. Its answer takes a moment more.
