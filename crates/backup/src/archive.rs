@@ -57,6 +57,10 @@ pub struct Archive {
 pub struct Grant(Access, Seal);
 
 impl Grant {
+    pub fn url(&self) -> &str {
+        &self.0.url
+    }
+
     pub async fn open(self) -> Result<Archive> {
         Ok(Archive { store: Store::Bucket(Bucket::granted(self.0).await?), seal: self.1 })
     }

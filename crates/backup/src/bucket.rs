@@ -33,7 +33,7 @@ use std::time::{Duration, Instant};
 /// All that it takes to open a bucket.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Access {
-    url: String,
+    pub(crate) url: String,
     /// By name, since the node may have another version of the library, which numbers them differently.
     settings: Vec<(String, String)>,
     /// The key's id, its secret, and a session's token.

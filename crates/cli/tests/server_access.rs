@@ -11,7 +11,7 @@ use leasehold_proto::*;
 use server_support::*;
 use std::path::PathBuf;
 use std::time::Duration;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 
 const ACCOUNT: &str = "account/ann";
 const SEAT: &str = "seat/A1";
@@ -54,18 +54,7 @@ impl Shop {
     }
 
     async fn gateway(&self, name: &str) -> GatewayClient<Channel> {
-        let mut config = (*Tls::load(self.certs.join(name)).unwrap().client_config()).clone();
-        config.alpn_protocols = vec![b"h2".to_vec()];
-        let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(config));
-        let address = self.cluster.gateway().unwrap().address.clone();
-        let connect = tower::service_fn(move |_| {
-            let (connector, address) = (connector.clone(), address.clone());
-            async move {
-                let socket = tokio::net::TcpStream::connect(address).await?;
-                connector.connect("localhost".try_into().unwrap(), socket).await.map(hyper_util::rt::TokioIo::new)
-            }
-        });
-        GatewayClient::new(Endpoint::from_static("http://localhost").connect_with_connector(connect).await.unwrap())
+        gateway_client(&self.cluster.gateway().unwrap().address, &self.certs.join(name)).await.unwrap()
     }
 }
 

@@ -98,7 +98,8 @@ fn a_cluster_admits_each_certificate_only_in_its_role() {
         until_closed(stream);
     }
     let log = || std::fs::read_to_string(&cluster.node(0).log).unwrap();
-    eventually("the refusals are logged", || log().matches("role does not allow").count() == 3);
+    let count = |field| log().matches(&format!("{field}the certificate's role does not allow")).count();
+    eventually("the refusals are logged and audited", || ["error=", r#""reason":""#].map(count) == [3, 3]);
 
     let refused = Session::open(address, Some(&load(&certs, "monitor")), PATIENCE).err().unwrap();
     assert_eq!(Refusal::of(&refused), Some(&Refusal::Role));

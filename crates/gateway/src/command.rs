@@ -10,7 +10,7 @@ use leasehold::{Client, ClientBuilder, WatchMemory};
 use leasehold_flags::{self as flags, List};
 use leasehold_net::TLS_VARIABLE;
 use leasehold_proto::wire::Purpose;
-use leasehold_service::{http, logging, security};
+use leasehold_service::{audit, http, logging, security};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -59,6 +59,8 @@ pub struct Args {
     pub traces: Option<reqwest::Url>,
     #[command(flatten)]
     pub security: security::Args,
+    #[command(flatten)]
+    pub audit: audit::Args,
 }
 
 pub fn run(mut args: Args) -> Result<ExitCode> {
@@ -66,6 +68,7 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
     let from_variable = std::env::var_os(TLS_VARIABLE).filter(|dir| !dir.is_empty());
     args.security.tls = args.security.tls.or(from_variable.map(Into::into));
     let _log = logging::start();
+    let _trail = audit::start(&args.audit, args.security.tls.is_some())?;
     let exporter = args.traces.as_ref().map(Exporter::start).transpose().context("cannot export traces")?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args, exporter.as_ref()))?;
     Ok(ExitCode::SUCCESS)

@@ -3,6 +3,7 @@
 use crate::backoff::Backoff;
 use crate::group::{Groups, Members};
 use leasehold_net::{Access, Credential};
+use leasehold_service::audit::{self, Who};
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
@@ -26,6 +27,7 @@ pub struct Caller {
     pub groups: Arc<Groups>,
     /// `None` without TLS.
     credential: Option<Arc<Credential>>,
+    pub who: Option<Arc<Who>>,
 }
 
 impl Caller {
@@ -69,9 +71,10 @@ impl<T: AsRawFd + Unpin> Connection<T> {
     ) -> Self {
         let access = credential.as_ref().map_or(Access::all(), |credential| &credential.access);
         let groups = Arc::new(Groups::new(members, access.clone()));
+        let who = credential.as_ref().map(|credential| Who::certified(credential, address, ""));
         Connection {
             socket,
-            caller: Caller { address, longest: LongestLease::default(), groups, credential },
+            caller: Caller { address, longest: LongestLease::default(), groups, credential, who },
             backoff: Backoff::default(),
             read_bytes: 0,
             _place: place,
@@ -95,6 +98,7 @@ impl<T> Connected for Connection<T> {
 impl<T: AsyncRead + AsRawFd + Unpin> AsyncRead for Connection<T> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         if self.caller.credential.as_ref().is_some_and(|credential| credential.is_withdrawn()) {
+            self.caller.who.take().iter().for_each(audit::shut_out);
             return Poll::Ready(Err(io::ErrorKind::PermissionDenied.into()));
         }
         if self.read_bytes >= TURN_BYTES {

@@ -3,6 +3,7 @@
 //! The API is documented in `proto/leasehold/v1/gateway.proto`.
 
 mod arriving;
+mod audit;
 mod backlog;
 mod backoff;
 mod calls;
@@ -17,11 +18,13 @@ mod link;
 mod long_lock;
 mod metrics;
 mod multiplex;
+mod observers;
 mod pieces;
 mod reads;
 mod scans;
 mod service;
 mod snapshot;
+mod stream_audit;
 mod succession;
 mod traces;
 mod transact;

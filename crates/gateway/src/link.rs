@@ -13,7 +13,7 @@ use crate::api::response::Kind;
 use crate::api::{Ping, Request, Response};
 use crate::backlog::{Backlog, Full, Received};
 use crate::lease::{Lease, Pings};
-use crate::traces::Trace;
+use crate::observers::Observers;
 use crate::turns::Turns;
 use std::pin::pin;
 use std::sync::Arc;
@@ -59,13 +59,20 @@ pub struct Link<S> {
     backlog: Backlog,
     pings: Pings,
     lease: Arc<Lease>,
-    trace: Trace,
+    observers: Observers,
     turns: Turns,
 }
 
 impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
-    pub fn new(inbox: S, outbox: Outbox, backlog: Backlog, lease: Arc<Lease>, trace: Trace, turns: Turns) -> Self {
-        Link { inbox: Some(inbox), outbox, backlog, pings: Pings::new(), lease, trace, turns }
+    pub fn new(
+        inbox: S,
+        outbox: Outbox,
+        backlog: Backlog,
+        lease: Arc<Lease>,
+        observers: Observers,
+        turns: Turns,
+    ) -> Self {
+        Link { inbox: Some(inbox), outbox, backlog, pings: Pings::new(), lease, observers, turns }
     }
 
     /// The next request that has a call or writes.
@@ -73,7 +80,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
         loop {
             self.check()?;
             if let Some(received) = self.backlog.pop() {
-                self.trace.begin(&received.request);
+                self.observers.begin(&received.request);
                 return Ok(received);
             }
             if self.inbox.is_none() {
@@ -102,7 +109,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
 
     /// Sends an answer after which the stream goes on.
     pub async fn send(&mut self, answer: Response) -> Result<(), Gone> {
-        self.trace.answer(&answer);
+        self.observers.answer(&answer);
         let outbox = self.outbox.sender.clone();
         let room = self.while_alive(outbox.reserve()).await?.map_err(|_| Gone::Closed)?;
         room.send(Ok(self.with_lease(answer)));
@@ -112,7 +119,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     /// Sends `answer` right behind a ping, and gives the ping's number. A request that has not echoed that number was
     /// sent before its sender could read the answer.
     pub async fn send_behind_ping(&mut self, answer: Response) -> Result<u64, Gone> {
-        self.trace.answer(&answer);
+        self.observers.answer(&answer);
         let outbox = self.outbox.sender.clone();
         let room = self.while_alive(outbox.reserve_many(2)).await?.map_err(|_| Gone::Closed)?;
         let (number, ping) = self.ping();
@@ -195,7 +202,7 @@ mod tests {
         let ((requests, inbox), (sender, responses)) = (mpsc::channel(1), mpsc::channel(1));
         let backlog = Backlog::new(tokio::sync::Semaphore::new(0).into());
         let (outbox, lease) = (Outbox { sender, stream: 0 }, Lease::new(&Options { lease_ms, ..Options::default() }));
-        (Link::new(inbox.into(), outbox, backlog, lease.into(), Trace::default(), turns), (requests, responses))
+        (Link::new(inbox.into(), outbox, backlog, lease.into(), Observers::default(), turns), (requests, responses))
     }
 
     /// A message passes five tasks, as a ping does on its way to the socket.

@@ -2,6 +2,7 @@
 
 use crate::api::outcome::State;
 use crate::api::{self, GetOutcomeRequest, Response, WatchRequest};
+use crate::audit::{Answered, Asked, Audit};
 use crate::connection::Caller;
 use crate::encoded::Encoded;
 use crate::finish::finish;
@@ -15,7 +16,7 @@ use crate::turns::Turns;
 use crate::watch::{self, legacy};
 use leasehold::limits::MAX_FRAME_BYTES;
 use leasehold::{Client, Error, Outcome, Token, WatchMemory};
-use leasehold_net::Role;
+use leasehold_net::{Access, Role};
 use opentelemetry_sdk::trace::SdkTracer;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -57,12 +58,18 @@ impl Service {
     }
 
     /// Runs a watch in a task of its own, if there is room for one more.
-    fn feed<F>(self, watch: impl FnOnce(Service, watch::Outbox) -> F) -> Result<tonic::Response<Feed>, Status>
+    fn feed<F>(
+        self,
+        mut audit: Audit,
+        watch: impl FnOnce(Service, watch::Outbox) -> F,
+    ) -> Result<tonic::Response<Feed>, Status>
     where
         F: Future<Output = ()> + Send + 'static,
     {
         if self.metrics.watches.get() >= MAX_WATCHES {
-            return Err(Status::resource_exhausted(format!("the gateway has {MAX_WATCHES} watches open")));
+            let status = Status::resource_exhausted(format!("the gateway has {MAX_WATCHES} watches open"));
+            audit.answer(Err::<&(), _>(&status));
+            return Err(status);
         }
         self.metrics.watches.inc();
         let (outbox, messages) = mpsc::channel(1);
@@ -71,11 +78,15 @@ impl Service {
             self.turns.take(pin!(watch)).await;
             self.metrics.watches.dec();
         });
-        Ok(tonic::Response::new(ReceiverStream::new(messages)))
+        let audited = move |message: Result<api::Commits, Status>| {
+            audit.answer(message.as_ref());
+            message
+        };
+        Ok(tonic::Response::new(Box::pin(ReceiverStream::new(messages).map(audited))))
     }
 }
 
-type Feed = ReceiverStream<Result<api::Commits, Status>>;
+type Feed = tonic::codegen::BoxStream<api::Commits>;
 
 /// It has a service once the cluster has been reached.
 #[derive(Clone, Default)]
@@ -91,8 +102,26 @@ impl Methods {
     }
 
     /// Every method starts here, and uses only the client that it gets.
-    fn on_behalf_of<T>(&self, request: &tonic::Request<T>) -> Result<Service, Status> {
-        let access = Caller::of(request).access();
+    fn on_behalf_of(&self, request: &tonic::Request<impl Asked>) -> Result<(Service, Audit), Status> {
+        let caller = Caller::of(request);
+        let mut audit = Audit::begin(caller.who.as_ref(), request.get_ref());
+        let service = self.limited_to(caller.access()).inspect_err(|status| audit.answer(Err::<&(), _>(status)))?;
+        Ok((service, audit))
+    }
+
+    /// For a method with one answer.
+    async fn answer<T: Asked, A: Answered, F: Future<Output = Result<A, Status>>>(
+        &self,
+        request: tonic::Request<T>,
+        work: impl FnOnce(Service, T) -> F,
+    ) -> Result<tonic::Response<A>, Status> {
+        let (service, mut audit) = self.on_behalf_of(&request)?;
+        let answer = work(service, request.into_inner()).await;
+        audit.answer(answer.as_ref());
+        answer.map(tonic::Response::new)
+    }
+
+    fn limited_to(&self, access: &Access) -> Result<Service, Status> {
         if access.role < Role::Client {
             return Err(Status::permission_denied("a monitor's certificate is only for metrics and health"));
         }
@@ -110,42 +139,48 @@ impl Gateway for Methods {
     type WatchStream = Feed;
 
     async fn subscribe(&self, request: tonic::Request<api::Subscription>) -> Result<tonic::Response<Feed>, Status> {
-        let service = self.on_behalf_of(&request)?;
-        service.feed(|service, outbox| async move { watch::subscribe(&service, request.into_inner(), outbox).await })
+        let (service, audit) = self.on_behalf_of(&request)?;
+        service.feed(
+            audit,
+            |service, outbox| async move { watch::subscribe(&service, request.into_inner(), outbox).await },
+        )
     }
 
     async fn advance(
         &self,
         request: tonic::Request<api::AdvanceRequest>,
     ) -> Result<tonic::Response<api::Advanced>, Status> {
-        let service = self.on_behalf_of(&request)?;
-        match watch::advance(&service, request.into_inner()).await {
-            Ok(answer) => Ok(tonic::Response::new(answer)),
+        self.answer(request, async |service, request| match watch::advance(&service, request).await {
+            Ok(answer) => Ok(answer),
             Err(error) if error.is_transient() => Err(unanswered(error)),
             Err(error @ (Error::Forbidden(_) | Error::Incompatible(_))) => Err(unanswered(error)),
-            Err(error) => Ok(tonic::Response::new(api::Advanced { error: Some(error.into()), ..Default::default() })),
-        }
+            Err(error) => Ok(api::Advanced { error: Some(error.into()), ..Default::default() }),
+        })
+        .await
     }
 
     async fn watch(&self, request: tonic::Request<WatchRequest>) -> Result<tonic::Response<Feed>, Status> {
-        let service = self.on_behalf_of(&request)?;
-        service.feed(|service, outbox| async move { legacy::watch(&service, request.into_inner(), outbox).await })
+        let (service, audit) = self.on_behalf_of(&request)?;
+        service
+            .feed(audit, |service, outbox| async move { legacy::watch(&service, request.into_inner(), outbox).await })
     }
 
     async fn acknowledge(
         &self,
         request: tonic::Request<api::AcknowledgeRequest>,
     ) -> Result<tonic::Response<api::Acknowledged>, Status> {
-        let service = self.on_behalf_of(&request)?;
         let refused = |error: Error| api::Acknowledged { error: Some(error.into()), ..Default::default() };
-        Ok(tonic::Response::new(legacy::acknowledge(&service, request.into_inner()).await.unwrap_or_else(refused)))
+        self.answer(request, async |service, request| {
+            Ok(legacy::acknowledge(&service, request).await.unwrap_or_else(refused))
+        })
+        .await
     }
 
     async fn transact(
         &self,
         request: tonic::Request<Streaming<Encoded>>,
     ) -> Result<tonic::Response<Self::TransactStream>, Status> {
-        let (service, caller) = (self.on_behalf_of(&request)?, Caller::of(&request).clone());
+        let (service, caller) = (self.on_behalf_of(&request)?.0, Caller::of(&request).clone());
         service.admit().map_err(Status::resource_exhausted)?;
         let (sender, responses) = mpsc::channel(2);
         tokio::spawn(async move {
@@ -174,7 +209,7 @@ impl Gateway for Methods {
         &self,
         request: tonic::Request<Streaming<Encoded>>,
     ) -> Result<tonic::Response<Self::MultiplexStream>, Status> {
-        let (service, caller) = (self.on_behalf_of(&request)?, Caller::of(&request).clone());
+        let (service, caller) = (self.on_behalf_of(&request)?.0, Caller::of(&request).clone());
         let asked = request.metadata().get(NAME_HEADER).cloned();
         let (mut leg, body) = Leg::new(request.into_inner());
         let name = if let Some(first) = asked {
@@ -212,98 +247,112 @@ impl Gateway for Methods {
     }
 
     async fn finish(&self, request: tonic::Request<api::FinishRequest>) -> Result<tonic::Response<Response>, Status> {
-        let (db, request) = (self.on_behalf_of(&request)?.db, request.into_inner());
-        let answer = finish(&db, parse_token(&request.token)?, request).await.map_err(unanswered)?;
-        Ok(tonic::Response::new(answer.into()))
+        self.answer(request, async |Service { db, .. }, request| {
+            Ok(finish(&db, parse_token(&request.token)?, request).await.map_err(unanswered)?.into())
+        })
+        .await
     }
 
     async fn extend_hold(
         &self,
         request: tonic::Request<api::ExtendHoldRequest>,
     ) -> Result<tonic::Response<api::HoldExtended>, Status> {
-        let (db, api::ExtendHoldRequest { handle, ttl_ms }) = (self.on_behalf_of(&request)?.db, request.into_inner());
-        let extended = async { db.extend(handle.parse()?, Duration::from_millis(ttl_ms.into())).await };
-        Ok(tonic::Response::new(match extended.await {
-            Ok(left) => api::HoldExtended { error: None, left_ms: left.as_millis() as u32 },
-            Err(error) => api::HoldExtended { error: Some(error.into()), left_ms: 0 },
-        }))
+        self.answer(request, async |Service { db, .. }, api::ExtendHoldRequest { handle, ttl_ms }| {
+            let extended = async { db.extend(handle.parse()?, Duration::from_millis(ttl_ms.into())).await };
+            Ok(match extended.await {
+                Ok(left) => api::HoldExtended { error: None, left_ms: left.as_millis() as u32 },
+                Err(error) => api::HoldExtended { error: Some(error.into()), left_ms: 0 },
+            })
+        })
+        .await
     }
 
     async fn find_hold(
         &self,
         request: tonic::Request<api::FindHoldRequest>,
     ) -> Result<tonic::Response<api::FoundHold>, Status> {
-        let db = self.on_behalf_of(&request)?.db;
-        Ok(tonic::Response::new(match db.find_hold(request.into_inner().key).await {
-            Ok(Some(leasehold::FoundHold { value, left, handle })) => {
-                let (value, left_ms) = (Some(value), left.as_millis() as u32);
-                api::FoundHold { error: None, value, left_ms, handle: handle.to_string() }
-            }
-            none => api::FoundHold { error: none.err().map(Into::into), ..Default::default() },
-        }))
+        self.answer(request, async |Service { db, .. }, request| {
+            Ok(match db.find_hold(request.key).await {
+                Ok(Some(leasehold::FoundHold { value, left, handle })) => {
+                    let (value, left_ms) = (Some(value), left.as_millis() as u32);
+                    api::FoundHold { error: None, value, left_ms, handle: handle.to_string() }
+                }
+                none => api::FoundHold { error: none.err().map(Into::into), ..Default::default() },
+            })
+        })
+        .await
     }
 
     async fn get_available(
         &self,
         request: tonic::Request<api::GetAvailableRequest>,
     ) -> Result<tonic::Response<api::Available>, Status> {
-        let db = self.on_behalf_of(&request)?.db;
-        Ok(tonic::Response::new(match db.available(request.into_inner().key).await {
-            Ok(amount) => api::Available { error: None, amount },
-            Err(error) => api::Available { error: Some(error.into()), amount: 0 },
-        }))
+        self.answer(request, async |Service { db, .. }, request| {
+            Ok(match db.available(request.key).await {
+                Ok(amount) => api::Available { error: None, amount },
+                Err(error) => api::Available { error: Some(error.into()), amount: 0 },
+            })
+        })
+        .await
     }
 
     async fn list_snapshots(
         &self,
         request: tonic::Request<api::Empty>,
     ) -> Result<tonic::Response<api::NamedSnapshots>, Status> {
-        let db = self.on_behalf_of(&request)?.db;
-        let listed = db.snapshots().await.map_err(unanswered)?;
-        let heard = Some(db.timestamp().await.map_err(unanswered)?.0);
-        let snapshots =
-            listed.into_iter().map(|leasehold::NamedSnapshot { name, at, age_ms, left_ms, lost, .. }| {
-                api::NamedSnapshot { name, timestamp: at.0, age_ms, left_ms, lost }
-            });
-        Ok(tonic::Response::new(api::NamedSnapshots { snapshots: snapshots.collect(), heard }))
+        self.answer(request, async |service, _| list_snapshots(&service.db).await).await
     }
 
     async fn drop_snapshot(
         &self,
         request: tonic::Request<api::DropSnapshotRequest>,
     ) -> Result<tonic::Response<api::SnapshotDropped>, Status> {
-        let db = self.on_behalf_of(&request)?.db;
-        let api::DropSnapshotRequest { name, timestamp, heard } = request.into_inner();
-        let existed = match timestamp {
-            Some(at) => {
-                let heard = match heard {
-                    Some(heard) => leasehold::Timestamp(heard),
-                    None => db.timestamp().await.map_err(unanswered)?,
-                };
-                db.drop_snapshot_at(name, leasehold::Timestamp(at), heard).await.map(|()| true)
-            }
-            None => db.drop_snapshot(&name).await,
-        };
-        Ok(tonic::Response::new(api::SnapshotDropped { existed: existed.map_err(unanswered)? }))
+        self.answer(request, async |service, request| drop_snapshot(&service.db, request).await).await
     }
 
     async fn get_outcome(
         &self,
         request: tonic::Request<GetOutcomeRequest>,
     ) -> Result<tonic::Response<api::Outcome>, Status> {
-        let db = self.on_behalf_of(&request)?.db;
-        let GetOutcomeRequest { token, settle } = request.into_inner();
-        let token = parse_token(&token)?;
-        let outcome = if settle { db.settle(token).await } else { db.outcome(token).await };
-        let (state, timestamp, cause) = match outcome {
-            Ok(Outcome::Committed(at)) => (State::Committed, at.0, None),
-            Ok(Outcome::RolledBack(reason)) => (State::RolledBack, 0, Some(Error::RolledBack(reason).into())),
-            Ok(Outcome::Undecided) => (State::Undecided, 0, None),
-            Err(Error::TooOld | Error::ForeignToken { .. }) => (State::TooOld, 0, None),
-            Err(error) => return Err(unanswered(error)),
-        };
-        Ok(tonic::Response::new(api::Outcome { state: state.into(), timestamp, cause }))
+        self.answer(request, async |service, request| outcome(&service.db, request).await).await
     }
+}
+
+async fn list_snapshots(db: &Client) -> Result<api::NamedSnapshots, Status> {
+    let listed = db.snapshots().await.map_err(unanswered)?;
+    let heard = Some(db.timestamp().await.map_err(unanswered)?.0);
+    let snapshots = listed.into_iter().map(|leasehold::NamedSnapshot { name, at, age_ms, left_ms, lost, .. }| {
+        api::NamedSnapshot { name, timestamp: at.0, age_ms, left_ms, lost }
+    });
+    Ok(api::NamedSnapshots { snapshots: snapshots.collect(), heard })
+}
+
+async fn drop_snapshot(db: &Client, request: api::DropSnapshotRequest) -> Result<api::SnapshotDropped, Status> {
+    let api::DropSnapshotRequest { name, timestamp, heard } = request;
+    let existed = match timestamp {
+        Some(at) => {
+            let heard = match heard {
+                Some(heard) => leasehold::Timestamp(heard),
+                None => db.timestamp().await.map_err(unanswered)?,
+            };
+            db.drop_snapshot_at(name, leasehold::Timestamp(at), heard).await.map(|()| true)
+        }
+        None => db.drop_snapshot(&name).await,
+    };
+    Ok(api::SnapshotDropped { existed: existed.map_err(unanswered)? })
+}
+
+async fn outcome(db: &Client, GetOutcomeRequest { token, settle }: GetOutcomeRequest) -> Result<api::Outcome, Status> {
+    let token = parse_token(&token)?;
+    let outcome = if settle { db.settle(token).await } else { db.outcome(token).await };
+    let (state, timestamp, cause) = match outcome {
+        Ok(Outcome::Committed(at)) => (State::Committed, at.0, None),
+        Ok(Outcome::RolledBack(reason)) => (State::RolledBack, 0, Some(Error::RolledBack(reason).into())),
+        Ok(Outcome::Undecided) => (State::Undecided, 0, None),
+        Err(Error::TooOld | Error::ForeignToken { .. }) => (State::TooOld, 0, None),
+        Err(error) => return Err(unanswered(error)),
+    };
+    Ok(api::Outcome { state: state.into(), timestamp, cause })
 }
 
 fn parse_token(text: &str) -> Result<Token, Status> {

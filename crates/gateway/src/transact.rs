@@ -19,9 +19,11 @@ use crate::kept::Kept;
 use crate::lease::Lease;
 use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
+use crate::observers::Observers;
 use crate::scans::Scans;
 use crate::service::Service;
 use crate::snapshot;
+use crate::stream_audit::StreamAudit;
 use crate::traces::Trace;
 use leasehold::limits::{DEFAULT_LEASE_MS, MIN_LEASE_MS};
 use leasehold::{AbortReason, Client, Error, Retry, Transaction, TxnOptions};
@@ -47,8 +49,9 @@ pub async fn transact(
     let last = match timeout(PATIENCE, inbox.next()).await {
         Ok(Some(Ok(first))) => {
             let trace = Trace::of(&first, service.tracer.as_ref()).unwrap_or_default();
-            let last = run(service, caller, first, inbox, &outbox, &trace).await;
-            trace.end(last.as_ref());
+            let observers = Observers { trace, audit: StreamAudit::of(caller.who.as_ref()) };
+            let last = run(service, caller, first, inbox, &outbox, &observers).await;
+            observers.end(last.as_ref());
             last
         }
         other => {
@@ -88,7 +91,7 @@ async fn run(
     mut first: Request,
     inbox: impl Stream<Item = Result<Request, Status>> + Unpin,
     outbox: &Outbox,
-    trace: &Trace,
+    observers: &Observers,
 ) -> Option<Response> {
     let Service { db, metrics, write_room, turns, .. } = service;
     let ended = |error: api::Error| Some(Kind::Ended(metrics.failure(error)).into());
@@ -107,6 +110,7 @@ async fn run(
         Some(Call::Resume(handle)) => Some(handle),
         _ => None,
     };
+    handle.iter().for_each(|handle| observers.audit.resume(handle));
     let resumes = handle.is_some();
     let gone = |why: Gone, lease_ms| match why {
         Gone::Closed => None,
@@ -125,7 +129,7 @@ async fn run(
         Err(error) => return ended(error.into()),
     };
     let backlog = Backlog::new(write_room.clone());
-    let mut link = Link::new(inbox, outbox.clone(), backlog, lease.clone(), trace.clone(), turns.clone());
+    let mut link = Link::new(inbox, outbox.clone(), backlog, lease.clone(), observers.clone(), turns.clone());
     let opened = async {
         link.receive(first)?;
         link.during(open(db, caller, &asked, handle, &lease)).await

@@ -13,9 +13,10 @@ use crate::turns::Turns;
 use anyhow::Result;
 use leasehold::{ClientBuilder, WatchMemory};
 use leasehold_net::Tls;
+use leasehold_proto::wire::Refusal;
+use leasehold_service::audit;
 use opentelemetry_sdk::trace::SdkTracer;
 use std::convert::Infallible;
-use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
@@ -133,11 +134,14 @@ impl Worker {
             match door {
                 Door::Plain(server) => _ = server.send(Connection::new(socket, address, None, members, place)).await,
                 Door::Tls(tls, server) => {
-                    let mut config = (*tls.server_config()).clone();
+                    let (mut config, shown) = tls.accept_one();
                     config.alpn_protocols = vec![b"h2".to_vec()];
                     let handshake = pin!(TlsAcceptor::from(Arc::new(config)).accept(socket));
-                    let stream = tokio::time::timeout(HANDSHAKE, turns.take(handshake)).await??;
-                    let credential = tls.credential(stream.get_ref().1).ok_or(ErrorKind::PermissionDenied)?;
+                    let admitted = tokio::time::timeout(HANDSHAKE, turns.take(handshake))
+                        .await?
+                        .and_then(|stream| Ok((tls.credential(stream.get_ref().1).ok_or(Refusal::Role)?, stream)));
+                    let (credential, stream) =
+                        admitted.inspect_err(|error| audit::turned_away(&shown, address, error))?;
                     _ = server.send(Connection::new(stream, address, Some(credential), members, place)).await;
                 }
             }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use leasehold_net::{Session, TLS_VARIABLE, Tls};
 use leasehold_proto::GroupId;
 use std::fs::{self, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::Duration;
@@ -73,7 +74,8 @@ pub struct Cluster {
 impl Cluster {
     /// Creates a cluster in `options.dir` or reopens the one there, waits until it serves, and writes `cluster.json`.
     pub fn start(options: Options) -> Result<Cluster> {
-        fs::create_dir_all(&options.dir).with_context(|| format!("cannot create {}", options.dir.display()))?;
+        let folder = fs::DirBuilder::new().recursive(true).mode(0o700).create(&options.dir);
+        folder.with_context(|| format!("cannot create {}", options.dir.display()))?;
         let dir = options.dir.canonicalize()?;
         let lock = File::create(dir.join("cluster.lock"))?;
         ensure!(lock.try_lock().is_ok(), "{} is in use by a cluster that is running", dir.display());

@@ -37,6 +37,10 @@ impl Role {
     /// Every role's name ends in this, and no real host's does.
     pub const DOMAIN: &str = "leasehold.invalid";
 
+    pub fn name(self) -> &'static str {
+        self.dns_name().split_once('.').expect("it ends in the domain").0
+    }
+
     pub fn dns_name(self) -> &'static str {
         match self {
             Role::Monitor => "monitor.leasehold.invalid",

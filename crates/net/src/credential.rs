@@ -13,9 +13,29 @@ const DAY: u64 = 24 * 3600;
 /// How long before a certificate's end the warnings begin.
 const NOTICE: Duration = Duration::from_secs(30 * DAY);
 
+/// What tells a certificate from all others of its authority.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CertificateName {
+    /// The common name.
+    pub name: String,
+    /// In hexadecimal, as `openssl x509 -serial` prints it.
+    pub serial: String,
+}
+
+impl CertificateName {
+    pub fn read(certificate: &CertificateDer) -> Result<CertificateName, Box<dyn std::error::Error>> {
+        let certificate = Certificate::from_der(certificate)?;
+        let certificate = certificate.tbs_certificate();
+        let name = certificate.subject().common_name()?.map(|name| name.value().into_owned()).unwrap_or_default();
+        let serial = certificate.serial_number().as_bytes().iter().skip_while(|&&byte| byte == 0);
+        Ok(CertificateName { name, serial: serial.map(|byte| format!("{byte:02X}")).collect() })
+    }
+}
+
 #[derive(Debug)]
 pub struct Credential {
     pub name: String,
+    pub serial: String,
     pub access: Access,
     pub expires: SystemTime,
     /// Known only of a process's own certificate. rustls ignores an authority's end, but other TLS libraries do not.
@@ -27,7 +47,8 @@ pub struct Credential {
 
 impl Credential {
     pub fn read(certificate: &CertificateDer) -> Result<Credential, Box<dyn std::error::Error>> {
-        let (name, certificate) = (Credential::name_in(certificate)?, Certificate::from_der(certificate)?);
+        let CertificateName { name, serial } = CertificateName::read(certificate)?;
+        let certificate = Certificate::from_der(certificate)?;
         let certificate = certificate.tbs_certificate();
         let names = certificate.get_extension::<SubjectAltName>()?.map_or_else(Vec::new, |(_, names)| names.0);
         let (mut dns_names, mut uris, mut hosts) = (Vec::new(), Vec::new(), Vec::new());
@@ -47,18 +68,12 @@ impl Credential {
         Ok(Credential {
             access: Access::from_names(&name, &dns_names, &uris)?,
             name,
+            serial,
             expires: certificate.validity().not_after.to_system_time(),
             authority_expires: None,
             hosts,
             withdrawn: AtomicBool::new(false),
         })
-    }
-
-    /// The common name of an authority's certificate, or of any other.
-    pub fn name_in(certificate: &CertificateDer) -> Result<String, Box<dyn std::error::Error>> {
-        let certificate = Certificate::from_der(certificate)?;
-        let name = certificate.tbs_certificate().subject().common_name()?;
-        Ok(name.map(|name| name.value().into_owned()).unwrap_or_default())
     }
 
     /// Whether a running process can go on under it, and still be reached.

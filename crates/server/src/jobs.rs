@@ -10,6 +10,7 @@ use crate::shared::Shared;
 use leasehold_net::Tls;
 use leasehold_proto::wire::reactor_of;
 use leasehold_proto::{Bytes, Job, META, Notice, Reply, Response};
+use leasehold_service::audit::Entry;
 use rustc_hash::FxHashMap;
 use rustix::process::{getpriority_process, setpriority_process};
 use std::net::SocketAddr;
@@ -65,8 +66,8 @@ impl Home {
     }
 }
 
-/// Does a job, and returns the answer.
-pub type Worker = fn(Arc<Home>, Job) -> Pin<Box<dyn Future<Output = Bytes> + Send>>;
+/// Does a job, completes its line of the audit trail, and returns the answer.
+pub type Worker = fn(Arc<Home>, Job, Option<Entry>) -> Pin<Box<dyn Future<Output = Bytes> + Send>>;
 
 /// Those of one set of connections.
 pub(crate) struct Jobs {
@@ -81,10 +82,10 @@ impl Jobs {
     }
 
     /// It takes the place of the connection's last.
-    pub fn start(&mut self, connection: u64, id: u64, job: Job) {
+    pub fn start(&mut self, connection: u64, id: u64, job: Job, entry: Option<Entry>) {
         static TURNS: Semaphore = Semaphore::const_new(JOBS_AT_ONCE);
         self.cancel(connection);
-        let (shared, work) = (self.home.shared.clone(), (self.worker)(self.home.clone(), job));
+        let (shared, work) = (self.home.shared.clone(), (self.worker)(self.home.clone(), job, entry));
         let answer = move |response| {
             let reply = Reply {
                 id,

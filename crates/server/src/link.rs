@@ -75,6 +75,10 @@ impl Link {
         self.credential.as_ref().map_or(Access::all(), |credential| &credential.access)
     }
 
+    pub fn credential(&self) -> Option<&Credential> {
+        self.credential.as_deref()
+    }
+
     pub fn sealer(&self) -> Option<&Tls> {
         self.sealer.as_ref()
     }

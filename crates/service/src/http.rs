@@ -1,5 +1,6 @@
 //! A small HTTP listener for metrics and health checks, on a thread of its own.
 
+use crate::audit::{Act, Who};
 use anyhow::{Context, Result};
 use http_body_util::Full;
 pub use hyper::StatusCode;
@@ -8,7 +9,7 @@ use hyper::header::{CONTENT_TYPE, HOST};
 use hyper::http::uri::Authority;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
-use leasehold_net::Tls;
+use leasehold_net::{Shown, Tls};
 use leasehold_proto::Permissions;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -103,28 +104,35 @@ async fn secure<F: Future<Output = Page>>(
     const TLS_HANDSHAKE: u8 = 22;
     let mut first = [0];
     socket.peek(&mut first).await?;
+    let from = socket.peer_addr()?;
     let visitor = match tls {
         Some(tls) if first == [TLS_HANDSHAKE] => {
-            let stream = tokio_rustls::TlsAcceptor::from(tls.open_server_config()).accept(socket).await?;
+            let (config, shown) = tls.accept_anyone();
+            let handshake = tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(socket).await;
+            let stream = handshake.inspect_err(|error| crate::audit::turned_away(&shown, from, error))?;
             let credential = tls.credential(stream.get_ref().1);
             let visitor = credential.map_or(Visitor::Anonymous, |it| Visitor::Certified(it.access.permissions.clone()));
-            return answer(stream, visitor, page).await;
+            return answer(stream, Who::stranger(&shown, from), visitor, page).await;
         }
         Some(_) => Visitor::Anonymous,
         None if socket.local_addr()?.ip().to_canonical().is_loopback() => Visitor::Local,
         None => Visitor::Trusted,
     };
-    answer(socket, visitor, page).await
+    answer(socket, Who::stranger(&Shown::default(), from), visitor, page).await
 }
 
 async fn answer<F: Future<Output = Page>>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    stranger: Arc<Who>,
     visitor: Visitor,
     page: Arc<impl Fn(String, Visitor) -> F>,
 ) -> Result<()> {
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
         let page =
             visitor.refusal(&request).map_or_else(|| Ok(page(request.uri().path().to_owned(), visitor.clone())), Err);
+        if let Err(why) = page {
+            Act::new("http").begin(&stranger).refuse(why);
+        }
         async move {
             let Page { status, content_type, body } = match page {
                 Ok(page) => page.await,

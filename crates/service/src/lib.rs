@@ -1,5 +1,6 @@
-//! What every long-running process has: a log, pages over HTTP, and the flags and upkeep of TLS.
+//! What every long-running process has: a log, an audit trail, pages over HTTP, and the flags and upkeep of TLS.
 
+pub mod audit;
 pub mod http;
 pub mod logging;
 pub mod security;

@@ -10,7 +10,7 @@ use leasehold_machine::rows::StoreError;
 use leasehold_proto::format::{Format, NEWEST, OLDEST};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -94,6 +94,9 @@ impl Folder {
                 OLDEST
             }
         };
+        if let Err(error) = make_private(&lock) {
+            tracing::warn!(%error, ?path, "other users can read the data folder: give this node's user a folder of its own");
+        }
         let file = File::open(format_path(&path, format)).map_err(unusable)?;
         let about = file.metadata().map_err(unusable)?;
         let born = about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
@@ -101,6 +104,12 @@ impl Folder {
         let format = FormatFile { folder: path.clone(), named: format.into(), wanted: format.max(OLDEST).into(), file };
         Ok(Folder { path, id, lock, format: format.into() })
     }
+}
+
+/// Only the top folder. A change to anything in it would make it pass for a copy.
+fn make_private(folder: &File) -> io::Result<()> {
+    let mode = folder.metadata()?.mode();
+    if mode & 0o077 == 0 { Ok(()) } else { folder.set_permissions(fs::Permissions::from_mode(mode & !0o077)) }
 }
 
 impl FormatFile {

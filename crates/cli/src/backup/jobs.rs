@@ -17,6 +17,7 @@ use leasehold_proto::format::New;
 use leasehold_proto::wire::Purpose;
 use leasehold_proto::{Command, NodeId, Request, Response, format};
 use leasehold_server::jobs::Home;
+use leasehold_service::audit::{Act, Entry};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -39,6 +40,17 @@ pub enum Job {
 }
 
 impl Job {
+    fn act(&self) -> Act {
+        match self {
+            Job::Save { to, task } => {
+                let act = Act::new("backup").shard(task.unread.shard).range(&task.unread.start, task.end.as_deref());
+                to.iter().fold(act, |act, (grant, _)| act.target(grant.url()))
+            }
+            Job::Load { grant, .. } => Act::new("restore").target(grant.url()),
+            Job::Check { grant, .. } => Act::new("check_backup").target(grant.url()),
+        }
+    }
+
     async fn run(self, db: &Client, home: &Home) -> Result<Vec<u8>> {
         Ok(match self {
             Job::Load { grant, task } => format::encode(&task.run(db, &grant.open().await?).await?),
@@ -93,9 +105,13 @@ async fn until_silent(db: &Client, node: NodeId) -> Error {
 }
 
 /// The node's side.
-pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, Bytes> {
+pub fn work(home: Arc<Home>, job: leasehold_proto::Job, mut entry: Option<Entry>) -> BoxFuture<'static, Bytes> {
+    let job = format::decode::<(u64, Job)>(&job.0);
+    if let (Some(entry), Ok((_, job))) = (&mut entry, &job) {
+        *entry.act() = job.act();
+    }
     let run = async move {
-        let (cluster, job) = format::decode::<(u64, Job)>(&job.0)?;
+        let (cluster, job) = job?;
         let db = client(&home, matches!(job, Job::Load { .. })).await?;
         ensure!(cluster == db.map().cluster, Error::Unavailable("its address leads to another cluster".into()));
         match job.run(&db, &home).await {
@@ -110,7 +126,16 @@ pub fn work(home: Arc<Home>, job: leasehold_proto::Job) -> BoxFuture<'static, By
         Err(error) if error.downcast_ref() == Some(&Error::TooOld) => Outcome::TooOld,
         Err(error) => Outcome::Failed { why: output::message(&error), may_pass: may_pass(&error) },
     });
-    outcome.map(|outcome| format::encode(&outcome).into()).boxed()
+    let answer = |outcome| {
+        let result = match outcome {
+            Outcome::Done(_) => "ok",
+            Outcome::TooOld => "too_old",
+            Outcome::Failed { .. } | Outcome::Refused(_) => "failed",
+        };
+        entry.into_iter().for_each(|entry| entry.end(result));
+        format::encode(&outcome).into()
+    };
+    outcome.map(answer).boxed()
 }
 
 /// A restore has its own, since it may lock the rows that a backup must be refused.

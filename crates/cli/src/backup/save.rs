@@ -69,7 +69,7 @@ pub fn run(Args { location, key_file, rate_mib, follow, schedule, skip, common }
         Location::Standard => ensure!(!stdout().is_terminal(), "a backup is not text: send it to a pipe or a file"),
         Location::Url(_) => {}
     }
-    common.target.with_threads(4, Client::builder().name("leasehold backup"), async |db| {
+    common.target.with_threads(4, Client::builder().name(leasehold_service::audit::BACKUP_PROGRAM), async |db| {
         expect_role(db, &location)?;
         let shards = db.map().layout;
         ensure!(skipped.iter().all(|it| it.shard < shards), "--skip: the cluster's shards are 0 to {}", shards - 1);

@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test file uses some of it")]
 
 use leasehold::Client;
+use leasehold_gateway::api::gateway_client::GatewayClient;
 use leasehold_local::{Cluster, Options, free_ports};
 use leasehold_proto::wire::{self, Hello, Lane};
 use serde::Serialize;
@@ -11,6 +12,7 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
+use tonic::transport::{Channel, Endpoint};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_leasehold");
 pub const PATIENCE: Duration = Duration::from_secs(30);
@@ -105,4 +107,19 @@ pub async fn until<T>(mut look: impl AsyncFnMut() -> Option<T>) -> T {
         assert!(Instant::now() < deadline, "waited in vain");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
+}
+
+/// Under the certificate in `folder`.
+pub async fn gateway_client(address: &str, folder: &Path) -> Result<GatewayClient<Channel>, tonic::transport::Error> {
+    let mut config = (*leasehold_net::Tls::load(folder).unwrap().client_config()).clone();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    let (connector, address) = (tokio_rustls::TlsConnector::from(std::sync::Arc::new(config)), address.to_owned());
+    let connect = tower::service_fn(move |_| {
+        let (connector, address) = (connector.clone(), address.clone());
+        async move {
+            let socket = tokio::net::TcpStream::connect(address).await?;
+            connector.connect("localhost".try_into().unwrap(), socket).await.map(hyper_util::rt::TokioIo::new)
+        }
+    });
+    Endpoint::from_static("http://localhost").connect_with_connector(connect).await.map(GatewayClient::new)
 }

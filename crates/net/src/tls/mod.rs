@@ -11,6 +11,7 @@
 
 mod files;
 pub mod pem;
+mod shown;
 mod signing;
 mod verifier;
 
@@ -23,17 +24,20 @@ use parking_lot::Mutex;
 use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::crypto::CryptoProvider;
 use rustls::crypto::tls13::HkdfExpander;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{AlertDescription, CertificateError, ClientConfig, CommonState, RootCertStore, ServerConfig};
+pub use shown::Shown;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
-use verifier::InTurn;
+use verifier::{InTurn, Noting};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
@@ -80,7 +84,8 @@ struct Loaded {
     authorities: Arc<dyn ClientCertVerifier>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
-    open_server: Arc<ServerConfig>,
+    /// It also accepts a caller with no certificate.
+    open_verifier: Arc<dyn ClientCertVerifier>,
     /// Keyed by the private key, which a cluster's nodes share.
     seals: Box<dyn HkdfExpander>,
 }
@@ -166,9 +171,16 @@ impl Tls {
         self.loaded().server.clone()
     }
 
-    /// Also accepts callers with no certificate, who then have no [`Tls::credential`].
-    pub fn open_server_config(&self) -> Arc<ServerConfig> {
-        self.loaded().open_server.clone()
+    /// The same for one connection, with the certificate that will be shown on it.
+    pub fn accept_one(&self) -> (ServerConfig, Shown) {
+        let loaded = self.loaded();
+        loaded.noting(&loaded.verifier)
+    }
+
+    /// Also accepts a caller with no certificate, who then has no [`Tls::credential`].
+    pub fn accept_anyone(&self) -> (ServerConfig, Shown) {
+        let loaded = self.loaded();
+        loaded.noting(&loaded.open_verifier)
     }
 
     /// The name that every node answers to, whatever its address.
@@ -261,19 +273,12 @@ impl Loaded {
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(of_servers))
             .with_client_auth_cert(files.chain.clone(), files.key.clone_key())?;
-        let server = |verifier| {
-            let mut server = ServerConfig::builder_with_provider(provider.clone())
-                .with_protocol_versions(&[&rustls::version::TLS13])?
-                .with_client_cert_verifier(verifier)
-                .with_single_cert(files.chain.clone(), files.key.clone_key())?;
-            // A resumed session would not check again that the certificate is still valid.
-            server.send_tls13_tickets = 0;
-            Ok::<_, rustls::Error>(Arc::new(server))
-        };
         let authorities = clients(roots.clone()).build()?;
         let verifier: Arc<dyn ClientCertVerifier> = Arc::new(InTurn { all: authorities.clone(), each: each.clone() });
-        let open = Arc::new(InTurn { all: clients(roots).allow_unauthenticated().build()?, each });
-        let (server, open_server) = (server(verifier.clone())?, server(open)?);
+        let open_verifier = Arc::new(InTurn { all: clients(roots).allow_unauthenticated().build()?, each });
+        let key =
+            SingleCertAndKey::from(CertifiedKey::from_der(files.chain.clone(), files.key.clone_key(), &provider)?);
+        let server = Arc::new(server_config(provider.clone(), verifier.clone(), Arc::new(key))?);
         let suite = provider.cipher_suites.iter().find_map(|suite| suite.tls13()).ok_or("TLS 1.3 has no cipher")?;
         let seals = suite.hkdf_provider.extract_from_secret(Some(b"leasehold issued"), files.key.secret_der());
         Ok(Loaded {
@@ -283,9 +288,15 @@ impl Loaded {
             authorities,
             client: Arc::new(client),
             server,
-            open_server,
+            open_verifier,
             seals,
         })
+    }
+
+    fn noting(&self, verifier: &Arc<dyn ClientCertVerifier>) -> (ServerConfig, Shown) {
+        let (provider, shown) = (self.server.crypto_provider().clone(), Shown::default());
+        let verifier = Arc::new(Noting { all: verifier.clone(), shown: shown.clone() });
+        (server_config(provider, verifier, self.server.cert_resolver.clone()).expect("the provider has served"), shown)
     }
 
     fn check_unexpired(&self) -> Result<(), String> {
@@ -318,6 +329,20 @@ impl Loaded {
     fn review(&self, chain: &[CertificateDer], credential: &Credential) {
         credential.set_withdrawn(verify(&*self.verifier, chain, credential).is_err());
     }
+}
+
+fn server_config(
+    provider: Arc<CryptoProvider>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    key: Arc<dyn ResolvesServerCert>,
+) -> Result<ServerConfig, rustls::Error> {
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(key);
+    // A resumed session would not check again that the certificate is still valid.
+    (server.send_tls13_tickets, server.session_storage) = (0, Arc::new(rustls::server::NoServerSessionStorage {}));
+    Ok(server)
 }
 
 /// Whether or not it has expired. A node's certificate is a client's too, since nodes dial each other.

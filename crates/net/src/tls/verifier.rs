@@ -4,6 +4,7 @@
 //!
 //! rustls finds a list by its authority's name, and the authorities that 0.1.0 and 0.2.0 made all have the same one.
 
+use super::Shown;
 use rustls::CertificateError::{BadSignature, UnknownIssuer};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -95,5 +96,34 @@ impl ClientCertVerifier for InTurn<dyn ClientCertVerifier> {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         self.verify(|one| one.verify_client_cert(own, issuers, now))
+    }
+}
+
+/// Keeps the caller's certificate, whatever `all` makes of it.
+#[derive(Debug)]
+pub struct Noting {
+    pub all: Arc<dyn ClientCertVerifier>,
+    pub shown: Shown,
+}
+
+impl ClientCertVerifier for Noting {
+    signatures!();
+
+    fn client_auth_mandatory(&self) -> bool {
+        self.all.client_auth_mandatory()
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.all.root_hint_subjects()
+    }
+
+    fn verify_client_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        issuers: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.shown.0.get_or_init(|| own.clone().into_owned());
+        self.all.verify_client_cert(own, issuers, now)
     }
 }

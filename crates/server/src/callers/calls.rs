@@ -80,6 +80,7 @@ impl Calls {
         let (link, cluster) = (&mut connection.link, self.node.cluster());
         if let Notice::Reply(Reply { id: call, issued, response, .. }) = &mut notice {
             self.stopwatch.stop(id, *call, response, now);
+            connection.audit.reply(*call, response, now);
             connection.issued = connection.issued.max(*issued);
             *issued = link.sealed(*issued);
             if let Response::Status(status) = response {
@@ -129,6 +130,7 @@ impl Reader for Calls {
     fn take(&mut self, id: u64, connection: &mut Connection, now: u64) -> io::Result<bool> {
         let Some((mut call, bytes)) = connection.link.take::<Call>(Limit::CALL)? else { return Ok(false) };
         if let Some(response) = self.screen(id, connection, &mut call, now) {
+            connection.audit.screened(&call, &response);
             let Call { id, group, recoveries, .. } = call;
             let reply =
                 Reply { id, group, term: 0, clock: 0, issued: Default::default(), recoveries, ways: None, response };
@@ -139,9 +141,10 @@ impl Reader for Calls {
         if let Request::Command(command) = &call.request
             && let Command::Job(job) = &**command
         {
-            self.jobs.start(id, call.id, job.clone());
+            self.jobs.start(id, call.id, job.clone(), connection.audit.job(&call));
             return Ok(true);
         }
+        connection.audit.call(&call, now);
         self.stopwatch.start(id, &call, now);
         let reactor = reactor_for(&call, self.letters.len());
         let mut arrival = Arrival::new(connection.arrived, id, call, bytes);

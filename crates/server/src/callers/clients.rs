@@ -6,6 +6,7 @@
 //! The first set also accepts every connection, and hands it on after its hello: a peer's to a reactor, and a client's to
 //! the set with the fewest.
 
+use super::audit::Audit;
 use super::calls::Calls;
 use super::connection::{Class, Connection, Kind};
 use super::connections::{CLOSE_BYTES, Connections};
@@ -17,7 +18,7 @@ use crate::link::Link;
 use crate::mailbox::Letter;
 use crate::outbox::ToClients;
 use crate::shared::Shared;
-use leasehold_net::rustls;
+use leasehold_net::{Tls, rustls};
 use leasehold_service::limited;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
@@ -190,9 +191,10 @@ impl Clients {
     fn admit(&mut self, socket: TcpStream, from: SocketAddr) -> io::Result<Option<u64>> {
         let probe = Duration::from_secs(10);
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))?;
-        let tls = self.shared.settings.tls.as_ref().map(|tls| rustls::ServerConnection::new(tls.server_config()));
-        let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
-        let id = self.connections.insert(Connection::new(Link::new(socket, tls)?, from, Clock.now()));
+        let (tls, shown) = self.shared.settings.tls.as_ref().map(Tls::accept_one).unzip();
+        let tls = tls.map(|tls| rustls::ServerConnection::new(tls.into())).transpose().map_err(io::Error::other)?;
+        let connection = Connection::new(Link::new(socket, tls.map(Into::into))?, from, Clock.now());
+        let id = self.connections.insert(Connection { audit: shown.map_or(Audit::Off, Audit::Stranger), ..connection });
         Ok(self.shared.room().enter(id))
     }
 

@@ -1,5 +1,6 @@
 //! One connection: who is on it, and how far it has been served.
 
+use super::audit::Audit;
 use crate::link::Link;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Issued, NodeId, OldClient};
@@ -64,6 +65,7 @@ pub struct Connection {
     pub issued: Issued,
     /// As it counts in [`super::OldClients`].
     pub old_client: Option<Box<OldClient>>,
+    pub audit: Audit,
 }
 
 impl Connection {
@@ -86,6 +88,7 @@ impl Connection {
             counted: 0,
             issued: Issued::default(),
             old_client: None,
+            audit: Audit::Off,
         }
     }
 

@@ -204,6 +204,7 @@ impl Connections {
             unwanted.extend(
                 connection.link.check_trust().and(connection.link.check_format(format)).err().map(|error| (id, error)),
             );
+            connection.audit.sweep(now);
             connection.link.shrink();
             connection.recount(&mut self.buffered);
         }
@@ -217,6 +218,7 @@ impl Connections {
         if error.kind() == ErrorKind::InvalidData {
             limited!(warn, from = %connection.from, %error, "closed a connection");
         }
+        connection.audit.closed(connection.from, error, connection.link.check_trust().is_err());
         self.closed.push((id, connection, error.kind()));
     }
 

@@ -3,6 +3,7 @@
 //! Invariant: nothing reaches the node before a matching hello, and a peer's message only under a node's certificate. A
 //! connection that was meant for another node is refused, so that its caller looks the name up again.
 
+use super::audit::Audit;
 use super::connection::{Class, Connection, Kind};
 use super::connections::Reader;
 use crate::link::hello;
@@ -36,6 +37,7 @@ impl Reader for Greeter<'_> {
         let reactor = usize::from(theirs.reactor) % settings.reactors;
         connection.offer = (reactor == usize::from(theirs.reactor)).then_some((theirs.lane, theirs.start));
         (connection.kind, connection.class) = (kind, class);
+        connection.audit = Audit::of(link.credential(), connection.from, &theirs.name);
         connection.old_client = self.shared.old_clients.connected(connection.from.ip(), theirs);
         match kind {
             Kind::Peer(peer) => self.node.farewell(peer).iter().for_each(|farewell| link.push(farewell)),

@@ -1,6 +1,8 @@
 //! The connections that a node reads. Clients' and strangers' are in sets that any thread can serve, and peers' stay with
 //! a reactor.
 
+mod acts;
+mod audit;
 mod calls;
 mod clients;
 mod connection;

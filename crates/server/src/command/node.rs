@@ -14,7 +14,7 @@ use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
 use leasehold_node::{Config, Expected, Node, Tuning};
 use leasehold_proto::ClusterName;
-use leasehold_service::{http, logging, security};
+use leasehold_service::{audit, http, logging, security};
 use leasehold_shard::{LockBudget, TableTuning};
 use leasehold_store::DataFolder;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
@@ -85,6 +85,8 @@ pub struct Args {
     pub metrics: Option<SocketAddr>,
     #[command(flatten)]
     pub security: security::Args,
+    #[command(flatten)]
+    pub audit: audit::Args,
 }
 
 pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
@@ -111,6 +113,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     let connections = (rlimit::increase_nofile_limit(u64::MAX)? / 2).min(MAX_CONNECTIONS) as usize;
     grow_descriptor_table(&listener, 2 * connections);
     let _log = logging::start();
+    let _trail = audit::start(&args.audit, tls.is_some())?;
     security::watch(tls.clone())?;
     let cores = args.cores.map_or_else(std::thread::available_parallelism, Ok)?.get();
     let (reactors, io_threads) = (cores::reactors(cores), cores::io_threads(cores).max(args.shuffle_sockets.into()));

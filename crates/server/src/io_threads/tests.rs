@@ -40,7 +40,7 @@ impl Rig {
         let (address, mut listener) = (listener.local_addr().unwrap(), Some(listener));
         let home = Arc::new(Home { advertised: String::new(), bound: address, shared: shared.clone() });
         let set = |number| {
-            let jobs = Jobs::new(home.clone(), |_, _| Box::pin(std::future::pending()));
+            let jobs = Jobs::new(home.clone(), |_, _, _| Box::pin(std::future::pending()));
             let calls = Calls::new(shared.clone(), jobs, disk.early_lookups());
             SocketSet::new(number, Clients::new(number, shared.clone(), listener.take(), calls).unwrap())
         };

@@ -71,7 +71,7 @@ pub fn run(Common { target, json }: Common, settings: Settings) -> Result<()> {
         let (stop, stopped) = tokio::sync::watch::channel(());
         let mut following = pin!(async {
             let place = Place::take(&settings).await?;
-            let db = target.connect_when_up(Client::builder().name("leasehold backup")).await?;
+            let db = target.connect_when_up(Client::builder().name(leasehold_service::audit::BACKUP_PROGRAM)).await?;
             super::save::expect_role(&db, &settings.location)?;
             let opened = Outage::Wait.repeat(|| place.open(&db)).await?;
             let archive = opened.archive.clone();

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use leasehold::{Client, Cursor};
 use leasehold_backup::*;
 use std::fs::{self, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::task::JoinSet;
@@ -44,7 +45,7 @@ impl Place {
             Location::Url(url) => (open_bucket(url).await?, url.clone(), None),
             Location::Path(path) => {
                 ensure!(!path.is_file(), "it is a file, and --follow needs a folder");
-                fs::create_dir_all(path)?;
+                fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
                 let folder = File::open(path)?;
                 folder.try_lock().context("another backup is writing to it")?;
                 (Store::Folder(path.clone()), path.canonicalize()?.display().to_string(), Some(folder))

@@ -9,7 +9,7 @@ mod scopes;
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags::{self as flags, List, spelling};
 use leasehold_net::rustls::pki_types::CertificateDer;
-use leasehold_net::{Access, Credential, Role, Tls, pem};
+use leasehold_net::{Access, CertificateName, Role, Tls, pem};
 use leasehold_proto::{Key, Permissions};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::PublicKeyData;
@@ -105,7 +105,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let authorities = pem::certificates(&home.join(Tls::AUTHORITY_FILE)).map_err(register::plain);
     let authorities = authorities.with_context(|| unreadable(Tls::AUTHORITY_FILE))?;
     let own = own(&authorities, &key).with_context(|| format!("cannot use the authority in {}", home.display()))?;
-    let issuer = Issuer::new(authority(&Credential::name_in(&own).map_err(register::plain)?), key);
+    let issuer = Issuer::new(authority(&CertificateName::read(&own).map_err(register::plain)?.name), key);
     let mut register = Register::open(&args.dir, own, &issuer)?;
     if let Some(which) = &args.revoke {
         return register.revoke(which).map(|()| ExitCode::SUCCESS);

@@ -9,7 +9,7 @@ use super::{AUTHORITY, AUTHORITY_DAYS, DAY, replace};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use leasehold_net::pem::{self, RevocationList};
 use leasehold_net::rustls::pki_types::CertificateDer;
-use leasehold_net::{Credential, Tls};
+use leasehold_net::{CertificateName, Credential, Tls};
 use rcgen::{CertificateRevocationListParams, Issuer, KeyIdMethod, KeyPair, RevokedCertParams};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -49,7 +49,7 @@ impl Certificate {
 
     fn new(der: CertificateDer<'static>) -> Result<Certificate> {
         let serial = webpki::EndEntityCert::try_from(&der)?.serial().to_vec();
-        Ok(Certificate { name: Credential::name_in(&der).map_err(plain)?, serial, der })
+        Ok(Certificate { name: CertificateName::read(&der).map_err(plain)?.name, serial, der })
     }
 
     /// `None` if that is a name, and not the path of a certificate or of its folder.
