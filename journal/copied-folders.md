@@ -17,7 +17,7 @@ The identity is in the node's record, so it needs format 8. It is first written 
 | It counts as a copy, once some voter is known to be an original (7cb6bf66) | Safe, but true folders that boot before they have recorded `finalize` wait for an operator: 3 of 4,000 seeds of one shape. Two narrower rules still left 1 and 5 of 600 `upgrading` seeds |
 | **A replica begins a new incarnation when it hears of `finalize`** | Chosen. Peers already refuse a folder from before a start that they know of, so only a copy taken since the last restart was ever missed. No true folder waits |
 
-That protects a shard from the moment that its third replica has heard the other two after `finalize`. I took that for one heartbeat, but it [lasts while the third is away](bugs/copy-that-passes-for-its-folder.md#what-is-open).
+That protects a shard from the moment that its third replica has heard the other two after `finalize`. I took that for one heartbeat, but it lasts while the third is away, so [`finalize` waits for it](bugs/copy-that-passes-for-its-folder.md#the-third-replica-missed-finalize).
 
 **A copy over the old files** [keeps that identity](bugs/copy-that-passes-for-its-folder.md). I thought that it must at least change the segment of its last record.
 

@@ -2,8 +2,11 @@
 //!
 //! The checks spare the operator an outage, and safety does not rest on them. A node that goes back after them is shut
 //! out with its folder unharmed, until it runs the new build again.
+//!
+//! It succeeds only once every replica would know a copy of a peer's folder from before the new format for an old one.
 
 use crate::admin::{POLL, tell_meta};
+use crate::damage::group_name;
 use crate::inspect::formats::{self, describe};
 use crate::inspect::locks::{self, Lock};
 use crate::inspect::restore;
@@ -11,15 +14,15 @@ use crate::inspect::survey::{Absence, Survey};
 use crate::output;
 use crate::spelling::spell;
 use crate::target::{Dialler, Target};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use leasehold_proto::format::NEWEST;
 use leasehold_proto::limits::MAX_LEASE_MS;
-use leasehold_proto::{Command, Format, OldClient};
+use leasehold_proto::{Command, Format, META, OldClient};
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-/// How long the nodes get to hear of it.
+/// How long the replicas get to hear of it, and of each other.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// End an upgrade: let the cluster use the new build's format. No node can go back afterwards
@@ -49,6 +52,7 @@ fn finalize(args: &Args) -> Result<String> {
     }
     let format = Some(formats::newest(&survey)).filter(|&newest| newest > survey.map.format).unwrap_or(NEWEST);
     if survey.map.format >= format {
+        wait_for_replicas(&dialler, survey, format)?;
         return Ok(format!("The cluster has format {format} already."));
     }
     let mut obstacles = obstacles(&survey, format, args);
@@ -64,17 +68,46 @@ fn finalize(args: &Args) -> Result<String> {
         ));
     }
     tell_meta(&dialler, Command::Finalize(format))?;
+    wait_for_replicas(&dialler, survey, format)?;
+    Ok(format!("The cluster has format {format}."))
+}
+
+fn wait_for_replicas(dialler: &Dialler, mut survey: Survey, format: Format) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
-    let has_heard = |survey: Survey| survey.nodes.values().flatten().all(|status| status.format >= format);
-    while !Survey::take(&dialler).is_ok_and(has_heard) {
-        if Instant::now() >= deadline {
-            return Ok(format!(
-                "The cluster has format {format}, but not every node has heard of it: see `leasehold status`."
-            ));
+    loop {
+        let awaited = awaited(&survey, format);
+        if awaited.is_empty() {
+            return Ok(());
+        } else if Instant::now() >= deadline {
+            awaited.iter().for_each(|what| output::note(format_args!("{what}")));
+            bail!(
+                "the cluster has format {format}, but the upgrade has not ended: until it has, two folders that are put back from \
+                 copies can lose commits. See `leasehold status`, and run `leasehold finalize` again"
+            );
         }
         std::thread::sleep(POLL);
+        survey = Survey::take(dialler).unwrap_or(survey);
     }
-    Ok(format!("The cluster has format {format}."))
+}
+
+fn awaited(survey: &Survey, format: Format) -> Vec<String> {
+    let unfinalized = survey.map.unfinalized(|node, group| survey.replica(node, group));
+    let nodes = survey.nodes.iter().filter_map(|(&node, status)| {
+        let groups = Vec::from_iter(unfinalized.iter().filter(|(of, _)| *of == node).map(|&(_, group)| group));
+        let what = match (status, &groups[..]) {
+            (Ok(status), _) if status.format < format => "has not heard of the new format".into(),
+            (_, []) => return None,
+            (Ok(_), [first, ..]) => format!(
+                "has {} that must first catch up and hear from all peers, such as that of {}",
+                output::count(groups.len(), "replica"),
+                group_name(Some(*first).filter(|&it| it != META))
+            ),
+            (Err(Absence::Down(why)), _) => format!("does not answer ({why}). Start it, or drain and remove it"),
+            (Err(Absence::Refused(why)), _) => format!("refuses this command: {why}"),
+        };
+        Some(format!("Node {} {what}.", spell(survey.address(node))))
+    });
+    nodes.collect()
 }
 
 /// How long an old client that is running may yet take to show that. It needs to once it has hung up, or its nodes have restarted.

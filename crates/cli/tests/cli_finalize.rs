@@ -173,3 +173,18 @@ fn a_client_that_has_been_idle_since_before_finalize_can_publish_find_and_count(
     site.ok(&["finalize", "--ignore-silent-clients"]);
     shells.iter_mut().zip(lines).for_each(|(shell, line)| _ = shell.ok(&[line]));
 }
+
+/// The node is killed between the command's checks and its request.
+#[test]
+fn finalize_does_not_succeed_before_every_replica_has_heard_its_peers() {
+    let (mut site, finalize) = (unfinalized_with(3, 2, 3), &["finalize", "--ignore-silent-clients"]);
+    site.cluster.kill(2);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let db = runtime.block_on(leasehold::Client::connect(site.cluster.endpoints())).unwrap();
+    runtime.block_on(db.call_leader(META, Request::Command(Command::Finalize(format::NEWEST).into()))).unwrap();
+    let refusal = site.refused(finalize);
+    assert!(refusal.contains(&format!("Node {} does not answer", site.cluster.node(2).address)), "{refusal}");
+    assert!(refusal.contains("the upgrade has not ended") && refusal.matches("Node ").count() == 1, "{refusal}");
+    site.cluster.restart(2).unwrap();
+    site.ok(finalize);
+}

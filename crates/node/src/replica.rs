@@ -286,6 +286,7 @@ impl Replica {
             elections: raft.elections(),
             activity,
             snapshot: format::Since(self.receiver.progress()),
+            starts: format::Since(raft.recorded_starts(io)),
         }
     }
 }

@@ -216,6 +216,33 @@ pub struct ReplicaStatus {
     pub activity: Activity,
     /// The id of the snapshot that it is receiving, and how many chunks of that it has.
     pub snapshot: crate::format::Since<7, Option<(u64, u64)>>,
+    /// The count of each replica's last start that its disk has. It is empty until its own is later than that of any copy
+    /// from before format 8.
+    pub starts: crate::format::Since<8, Vec<(NodeId, u64)>>,
+}
+
+impl ReplicaStatus {
+    fn start_of(&self, node: NodeId) -> Option<u64> {
+        self.starts.0.iter().find(|(of, _)| *of == node).map(|(_, count)| *count)
+    }
+}
+
+impl ClusterMap {
+    /// The replicas that could take a peer's folder from before format 8 for a current one, or whose own could be taken so.
+    pub fn unfinalized<'a>(
+        &self,
+        status: impl Fn(NodeId, GroupId) -> Option<&'a ReplicaStatus>,
+    ) -> Vec<(NodeId, GroupId)> {
+        let is_done = |node, group| {
+            let Some(own) = status(node, group).filter(|it| it.start_of(node).is_some()) else { return false };
+            // A peer without a start is listed by itself.
+            let knows = |&peer| own.start_of(peer) >= status(peer, group).and_then(|it| it.start_of(peer));
+            self.replicas(group).iter().all(knows)
+        };
+        let groups = self.groups().filter(|&group| self.planned() != Some(group));
+        let all = groups.flat_map(|group| self.replicas(group).iter().map(move |&node| (node, group)));
+        all.filter(|&(node, group)| !is_done(node, group)).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

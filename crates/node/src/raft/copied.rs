@@ -14,6 +14,7 @@
 
 use super::Consensus;
 use crate::io::Io;
+use crate::record::RecoveryState;
 use leasehold_proto::NodeId;
 
 /// A voter that has reported.
@@ -37,6 +38,15 @@ impl Consensus {
             self.incarnations.renew(&io.wal, &mut io.rng);
             (self.has_unmarked_copies, self.stable.changed) = (false, true);
         }
+    }
+
+    /// For `finalize`, which ends only once all its peers have recorded that. A copy of a bad disk knows that it is bad.
+    pub fn recorded_starts(&self, io: &Io) -> Vec<(NodeId, u64)> {
+        let has_superseded = !self.has_unmarked_copies || self.recovery.state() == RecoveryState::Bad;
+        if !io.map.has(8) || !has_superseded || !self.incarnations.are_all_durable(&io.wal) {
+            return Vec::new();
+        }
+        self.incarnations.record().into_iter().map(|(id, it)| (id, it.start.count)).collect()
     }
 
     pub(super) fn check_copy_is_current(&mut self) {

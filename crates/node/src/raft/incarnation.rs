@@ -45,6 +45,7 @@ pub(super) struct Incarnations {
     /// A peer has accepted `own`.
     accepted: bool,
     peers: Known,
+    peers_recorded_in: u64,
 }
 
 impl Incarnations {
@@ -52,7 +53,7 @@ impl Incarnations {
     pub fn new(id: NodeId, mut peers: Known) -> Incarnations {
         let own = find(&peers, id);
         peers.retain(|(of, _)| *of != id);
-        Incarnations { id, own, previous: own, recorded_in: 0, accepted: false, peers }
+        Incarnations { id, own, previous: own, recorded_in: 0, accepted: false, peers, peers_recorded_in: 0 }
     }
 
     /// Begins a new incarnation, which the next WAL write must record.
@@ -84,6 +85,11 @@ impl Incarnations {
 
     pub fn is_durable(&self, wal: &Wal) -> bool {
         wal.is_synced(self.recorded_in)
+    }
+
+    /// Whether the disk has all of [`Incarnations::record`].
+    pub fn are_all_durable(&self, wal: &Wal) -> bool {
+        wal.is_synced(self.recorded_in.max(self.peers_recorded_in))
     }
 
     /// The worst that this replica has started with since it was known as in `then`.
@@ -128,6 +134,7 @@ impl Incarnations {
             if known.merge(heard) != known {
                 self.peers.retain(|(of, _)| *of != id);
                 self.peers.push((id, known.merge(heard)));
+                self.peers_recorded_in = wal.next_write();
                 news.restarted.push(id);
             }
             if id != from && known.merge(heard) != heard.merge(known) {

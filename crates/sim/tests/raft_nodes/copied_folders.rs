@@ -198,20 +198,34 @@ fn a_folder_is_recorded_only_from_finalize_on() {
     assert!(!serves_on_two_copies(&mut cluster));
 }
 
-fn put_back_two_copies_from_before_finalize(third_hears_of_it: bool) {
-    let mut cluster = Cluster::unborn(7, 3, |tuning| tuning.newest_format = 7).founded(7, 1, 600_000);
+/// What `finalize` waits for.
+fn unfinalized(cluster: &mut Cluster) -> Vec<(NodeId, GroupId)> {
+    let map = cluster.node(1).info().map().unwrap().clone();
+    let replicas = (1..=3).flat_map(|id| [SHARD, META].map(|group| (id, cluster.replica(id, group))));
+    let replicas = Vec::from_iter(replicas.filter_map(|(id, status)| Some((id, status?))));
+    map.unfinalized(|id, group| replicas.iter().find(|(of, it)| (*of, it.group) == (id, group)).map(|(_, it)| it))
+}
+
+/// The third node loses power in the very step in which `finalize` succeeds.
+fn put_back_two_copies_from_before_finalize(seed: u64, third_misses_it: bool) {
+    let mut cluster = Cluster::unborn(seed, 3, |tuning| tuning.newest_format = 7).founded(seed, 1, 600_000);
     cluster.tuning.newest_format = format::NEWEST;
     (1..=3).for_each(|id| cluster.kill(id));
     (1..=3).for_each(|id| cluster.start(id));
     cluster.pass(3_000);
     let copies = [1, 2].map(|id| (id, folder(&mut cluster, id)));
-    if !third_hears_of_it {
+    if third_misses_it {
         cluster.kill(3);
         cluster.pass(2_000);
     }
     assert_eq!(cluster.command(1, Command::Finalize(8)), Some(Response::Done));
-    cluster.pass(2_000);
-    third_hears_of_it.then(|| power_off(&mut cluster, 3));
+    if third_misses_it {
+        cluster.pass(2_000);
+        assert_eq!(unfinalized(&mut cluster), [(3, SHARD), (3, META)]);
+        cluster.start(3);
+    }
+    cluster.wait_for(2_000, |cluster| unfinalized(cluster).is_empty());
+    power_off(&mut cluster, 3);
     sell(&mut cluster, "seat");
     for (id, copy) in copies {
         power_off(&mut cluster, id);
@@ -219,18 +233,17 @@ fn put_back_two_copies_from_before_finalize(third_hears_of_it: bool) {
     }
     (1..=3).for_each(|id| cluster.start(id));
     cluster.pass(3_000);
-    assert!(cluster.leader(SHARD).is_none() || cluster.has(1, "seat"), "the sold seat is free");
+    assert!(cluster.leader(SHARD).is_none() || cluster.has(1, "seat"), "the sold seat is free with seed {seed}");
 }
 
 #[test]
 fn two_copies_from_before_finalize_lose_nothing_after_it() {
-    put_back_two_copies_from_before_finalize(true);
+    (0..12).for_each(|seed| put_back_two_copies_from_before_finalize(seed, false));
 }
 
 #[test]
-#[should_panic(expected = "the sold seat is free")]
 fn two_copies_from_before_finalize_lose_nothing_although_the_third_node_missed_it() {
-    put_back_two_copies_from_before_finalize(false);
+    (0..12).for_each(|seed| put_back_two_copies_from_before_finalize(seed, true));
 }
 
 /// Node 3's removal needs three of four voters, so it or node 2's left folder knows that the two are no majority.
