@@ -51,3 +51,51 @@ def a_new_authority_is_taken_up(w: World) -> None:
         app.get("seat")
     shutil.copytree(ours / "client", theirs / "client", dirs_exist_ok=True)
     eventually(lambda: tries(lambda: [app.get("seat")], "unavailable"))
+
+
+@case(has_list=[False, True])
+def a_change_of_authority_costs_no_lease_and_then_the_old_one_is_refused(w: World, has_list: bool) -> None:
+    def follow(way: Proxy, **files: str) -> None:
+        dials = way.accepted
+        for name, text in files.items():
+            (folder / f"{name}.pem").write_text(text)
+        eventually(lambda: app.get("seat") is None and way.accepted > dials)
+
+    w.needs("renewal")
+    old, new = (certs(w.folder / name, *HOSTS) for name in ("old", "new"))
+    if has_list:
+        certs(old, "--revoke", "monitor")
+    cluster, folder = Secured(w, old), Path(shutil.copytree(old / "client", w.folder / "app"))
+    both = "".join((one / "client/ca.pem").read_text() for one in (old, new))
+    (old / "gateway/ca.pem").write_text(both)
+    app = w.client(way := Proxy(cluster.gateway_with(old / "gateway").address), tls=str(folder), lease_ms=LONG_MS)
+    basket = app.transaction()
+    basket.lock(["basket"])
+
+    follow(way, ca=both)
+    follow(way, **{name: (new / f"client/{name}.pem").read_text() for name in ("cert", "key")})
+    shutil.copy(new / "client/ca.pem", folder)
+    eventually(lambda: not tries(lambda: [app.get("seat")], "unavailable"))
+    with fails("unavailable", saying="not accepted"):
+        app.get("seat")
+    basket.put("basket", "ann")
+    assert basket.commit()
+
+
+@case()
+def files_that_the_gateway_refuses_cost_no_call_and_can_be_corrected(w: World) -> None:
+    def renew(source: Path) -> None:
+        for name in "cert.pem", "key.pem":
+            shutil.copy(source / name, folder)
+
+    w.needs("renewal")
+    ours, theirs = (certs(w.folder / name, *HOSTS) for name in ("ours", "theirs"))
+    folder = Path(shutil.copytree(ours / "client", w.folder / "app"))
+    app = w.client(Secured(w, ours).gateway, tls=str(folder), timeout_ms=LONG_MS)
+    app.put("seat", "ann")
+    renew(theirs / "client")
+    eventually(lambda: app.get("seat") == "ann" and '"act":"connect","result":"forbidden"' in w.log())
+    assert app.run(lambda txn: txn.lock(["seat"])) == ["ann"]
+    # The gateway's audit trail names only an operator's calls.
+    renew(ours / "operator")
+    eventually(lambda: app.get("seat") == "ann" and '"act":"get","keys":["seat"]' in w.log())

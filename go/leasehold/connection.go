@@ -2,7 +2,6 @@ package leasehold
 
 import (
 	"context"
-	"crypto/tls"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +21,7 @@ type connection struct {
 	*endpoint
 	channel  *grpc.ClientConn
 	born     time.Time
-	builtOn  *tls.Config
+	builtOn  *certificates
 	diagnose func() string
 
 	wasHeard atomic.Bool

@@ -52,7 +52,7 @@ func shuffle[T any](items []T) {
 }
 
 // certificates identifies those that a new connection would use.
-func (e *endpoint) certificates() *tls.Config {
+func (e *endpoint) certificates() *certificates {
 	if e.tls == nil {
 		return nil
 	}

@@ -82,6 +82,10 @@ func (p *pool) choose() (wanted, spare *connection, err error) {
 			p.leave(one, true)
 			return p.choose()
 		}
+		if !to.certificates().stillTrust(one.builtOn) {
+			p.retire(func(other *connection) bool { return other == one })
+			return p.choose()
+		}
 		one.isStale = one.isStale || one.builtOn != to.certificates()
 		isFree := !one.isStale && one.calls < crowd
 		switch {

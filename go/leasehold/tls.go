@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ import (
 type tlsFolder struct {
 	path string
 	// config is replaced whenever the files are.
-	config atomic.Pointer[tls.Config]
+	config atomic.Pointer[certificates]
 
 	mu      sync.Mutex
 	files   [3]string
@@ -31,6 +32,16 @@ type tlsFolder struct {
 	revoked map[identity]bool
 	open    map[*securedConn]identity
 	failure string
+}
+
+type certificates struct {
+	*tls.Config
+	authorities string
+}
+
+// stillTrust says whether ca.pem has at most been added to since the earlier ones.
+func (c *certificates) stillTrust(earlier *certificates) bool {
+	return c == earlier || strings.Contains(c.authorities, earlier.authorities)
 }
 
 type identity struct{ issuer, serial string }
@@ -98,11 +109,11 @@ func (f *tlsFolder) readCertificates() error {
 		return f.unusable("cert.pem and key.pem", err)
 	}
 	f.files = files
-	f.config.Store(&tls.Config{
+	f.config.Store(&certificates{authorities: files[0], Config: &tls.Config{
 		RootCAs: roots, NextProtos: []string{"h2"},
 		// Otherwise Go sends none if the gateway names other authorities, and the refusal would blame that.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil },
-	})
+	}})
 	return nil
 }
 

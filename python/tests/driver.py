@@ -175,6 +175,6 @@ def answer(request: dict[str, Any]) -> None:
 
 threading.Thread(target=loop.run_forever, daemon=True).start()
 optional = ["multiplex", "keep_alive", *["event_loop"] * IS_ASYNC]
-say(features=["stall", "reuse", *["cancel"] * IS_ASYNC, *optional])
+say(features=["stall", "reuse", "renewal", *["cancel"] * IS_ASYNC, *optional])
 for line in sys.stdin:
     threading.Thread(target=answer, args=[json.loads(line)], daemon=True).start()

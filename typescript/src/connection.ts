@@ -8,7 +8,7 @@ import { diagnose } from "./diagnosis.js";
 import { Forbidden, Incompatible, Invalid, type LeaseholdError, Overloaded, Unavailable } from "./errors.js";
 import { Session } from "./session.js";
 import { Countdown, now } from "./time.js";
-import type { TlsFolder } from "./tls.js";
+import type { Certificates, TlsFolder } from "./tls.js";
 
 const REVIEW_MS = 1000;
 const CROWD = 64;
@@ -47,10 +47,12 @@ export class Connection {
   heardAt = -Infinity;
   /** A call has timed out on it. */
   isSilent = false;
+  hasAwaitedRenewal = false;
   readonly #calls = new Set<grpc.Call>();
   /** The calls that may last long. */
   #streams = 0;
   #client: grpc.Client | undefined;
+  #certificates: Certificates | undefined;
   #unanswered: Countdown | undefined;
   #diagnosis: Promise<string | undefined> | undefined;
   #onIdle: (() => void) | undefined;
@@ -82,6 +84,16 @@ export class Connection {
 
   get works(): boolean {
     return !this.isSilent && this.#client?.getChannel().getConnectivityState(false) === grpc.connectivityState.READY;
+  }
+
+  /** The TLS files have changed since it was made. gRPC's channel keeps the old ones, even when it dials again. */
+  get isOutdated(): boolean {
+    return this.#client !== undefined && this.#certificates !== this.endpoint.tls?.certificates;
+  }
+
+  /** More than an addition has changed `ca.pem`. */
+  get hasLostAuthority(): boolean {
+    return this.endpoint.tls?.certificates.ca.includes(this.#certificates?.ca ?? "") === false;
   }
 
   /** Proxies allow 100 streams on a connection, and gRPC makes any more wait. */
@@ -179,14 +191,16 @@ export class Connection {
 
   /** Credentials for a channel, which from then on is watched for gateways that have been revoked. */
   #secure(tls: TlsFolder): grpc.ChannelCredentials {
+    tls.refresh();
+    this.#certificates = tls.certificates;
     const { secureContext, checkServerIdentity } = tls.optionsFor(this.endpoint.host);
     const peers = (this.#peers = new Map<string, Buffer>());
-    let reviewed = tls.revoked.size;
+    let reviewed = tls.revocations;
     this.#review = setInterval(() => {
-      tls.revoked.refresh();
-      if (tls.revoked.size === reviewed) return;
-      reviewed = tls.revoked.size;
-      if (![...peers.values()].some((peer) => tls.revoked.has(peer))) return;
+      tls.refresh();
+      if (tls.revocations === reviewed) return;
+      reviewed = tls.revocations;
+      if (![...peers.values()].some((peer) => tls.isRevoked(peer))) return;
       if (peers === this.#peers) this.#startAfresh();
       for (const call of this.#callsAt(peers)) call.cancel();
     }, REVIEW_MS).unref();

@@ -94,7 +94,7 @@ export class Feed {
     let total: Countdown | undefined;
     try {
       for (let failures = 0; ;) {
-        if (!this.#source && this.gateways.feeds.isMoving) await this.gateways.feeds.moved();
+        if (!this.#source && this.gateways.feeds.isMoving()) await this.gateways.feeds.moved();
         this.closed.throwIfAborted();
         const source = (this.#source ??= new Source(this.gateways.feeds.current(), { ...this.subscription }));
         let message;

@@ -7,7 +7,7 @@ import { Connection, type Endpoint } from "./connection.js";
 import { Invalid, Overloaded, Unavailable } from "./errors.js";
 import { clientClosed, mayBeTheGateways } from "./kinds.js";
 import { Countdown, now, sleep, waitAtMost } from "./time.js";
-import { readTlsFolder } from "./tls.js";
+import { TlsFolder } from "./tls.js";
 import { refuse, text } from "./values.js";
 
 /** The first try is short, since the connection may be stuck while a new one would work. */
@@ -26,7 +26,7 @@ export interface Question<Answer> {
 
 /** In random order. */
 export function endpointsOf(addresses: unknown, folder: string | undefined): Endpoint[] {
-  const tls = folder ? readTlsFolder(folder) : undefined;
+  const tls = folder ? new TlsFolder(folder) : undefined;
   const listed = [addresses].flat().flatMap((one) => text("a gateway's address", one).match(/[^\s,]+/g) ?? []);
   if (listed.length === 0) throw new Invalid("a gateway's address is missing");
   const endpoints: Endpoint[] = [];
@@ -95,14 +95,30 @@ export class Gateways {
     return connection;
   }
 
-  /** Await `moved` then, so that a call after a failure gets the new connection if that comes soon. */
-  get isMoving(): boolean {
+  /** Ask it before `current`. Await `moved` then, so that the call gets a new connection if that comes soon. */
+  isMoving(): boolean {
+    if (this.#connections[0]?.isOutdated && !this.#closed) this.#takeUpFiles(this.#connections[0]);
     return this.#dials.size > 0 && now() < this.#failedAt + MOVE_MS;
   }
 
   async moved(): Promise<void> {
     const dial = this.#connections[0] && this.#dials.get(this.#connections[0]);
     if (dial) await waitAtMost(this.#failedAt + MOVE_MS - now(), dial.ended);
+  }
+
+  /** The calls that are open go on under the old certificate. */
+  #takeUpFiles(connection: Connection): void {
+    const successor = this.#dials.get(connection)?.successor;
+    if (connection.hasLostAuthority || !connection.works) {
+      this.#replace(connection, new Connection(connection.endpoint));
+    } else if (successor?.isOutdated) {
+      successor.close();
+    } else if (!successor) {
+      this.#dialSuccessor(connection);
+      // The gateway may refuse the new files for long, so only the first dial is waited for.
+      if (!connection.hasAwaitedRenewal) this.#failedAt = now();
+      connection.hasAwaitedRenewal = true;
+    }
   }
 
   /** A connection that works is replaced only once the new one does, since its name may no longer resolve. */
@@ -188,7 +204,7 @@ export class Gateways {
     signal?.addEventListener("abort", asking.cancel);
     try {
       for (let tries = 1, refusals = 0; ; tries++) {
-        if (this.isMoving) await this.moved();
+        if (this.isMoving()) await this.moved();
         signal?.throwIfAborted();
         const connection = this.current();
         try {

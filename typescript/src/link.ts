@@ -103,7 +103,7 @@ export class Link {
     let total: Countdown | undefined;
     try {
       for (let others = size - 1; ; others--) {
-        if (this.gateways.isMoving) await this.gateways.moved();
+        if (this.gateways.isMoving()) await this.gateways.moved();
         if (this.#isClosed) throw new Unavailable("the stream was cancelled");
         total ??= new Countdown(timeoutMs, () => undefined);
         const stream = (this.#stream = this.gateways.current().session.open(this.#options.leaseMs));

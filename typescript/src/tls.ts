@@ -2,6 +2,8 @@
  * Reads a `client` folder from `leasehold certs`.
  *
  * Invariant: a certificate that `revoked.pem` has listed stays refused, whatever becomes of the file.
+ *
+ * Invariant: files that cannot be used never replace those that can.
  */
 
 import { X509Certificate } from "node:crypto";
@@ -12,77 +14,96 @@ import { AsnConvert } from "@peculiar/asn1-schema";
 import { Certificate, CertificateList, type Name } from "@peculiar/asn1-x509";
 import { Invalid } from "./errors.js";
 
-export interface TlsFolder {
-  path: string;
-  revoked: Revoked;
-  optionsFor(host: string): { secureContext: SecureContext; checkServerIdentity: typeof checkServerIdentity };
+/** Replaced whenever the files are. */
+export interface Certificates {
+  ca: string;
+  cert: string;
+  key: string;
+  context: SecureContext;
 }
 
-export function readTlsFolder(folder: string): TlsFolder {
-  const read = (name: string): string => readFileSync(join(folder, name), "utf8").replace(/^\uFEFF/, "");
-  let files = "ca.pem";
-  try {
-    const ca = read("ca.pem");
-    // Given an empty file, Node would trust the public authorities.
-    new X509Certificate(ca);
-    files = "revoked.pem";
-    // The process may change its directory.
-    const revoked = new Revoked(resolve(folder, files));
-    files = "cert.pem and key.pem";
-    const context = createSecureContext({ ca, cert: Buffer.from(read("cert.pem")), key: Buffer.from(read("key.pem")) });
-    // Node's `crl` option would refuse every gateway of an authority that has no list yet, as during a change of authority.
-    return {
-      path: folder,
-      revoked,
-      optionsFor: (host) => ({
-        secureContext: context,
-        checkServerIdentity(_, peer) {
-          revoked.refresh();
-          if (revoked.has(peer.raw)) return new Error("it has been revoked");
-          return checkServerIdentity(host, peer);
-        },
-      }),
-    };
-  } catch (cause) {
-    throw new Invalid(`cannot use ${files} in ${folder} for TLS: ${String(cause)}`, { cause });
-  }
-}
+export class TlsFolder {
+  certificates: Certificates;
+  /** The process may change its directory. */
+  readonly #absolute: string;
+  readonly #revoked = new Set<string>();
+  #list: string | undefined;
+  #failure = "";
 
-class Revoked {
-  readonly #identities = new Set<string>();
-  #pem: string | undefined;
-  #failure: string | undefined;
-
-  constructor(private readonly path: string) {
-    this.#read();
+  constructor(readonly path: string) {
+    this.#absolute = resolve(path);
+    this.certificates = this.#readCertificates();
+    this.#readList();
   }
 
   /** It only grows. */
-  get size(): number {
-    return this.#identities.size;
+  get revocations(): number {
+    return this.#revoked.size;
   }
 
-  has(certificate: Buffer): boolean {
+  isRevoked(certificate: Buffer): boolean {
     const { issuer, serialNumber } = AsnConvert.parse(certificate, Certificate).tbsCertificate;
-    return this.#identities.has(identity(issuer, serialNumber));
+    return this.#revoked.has(identity(issuer, serialNumber));
   }
 
+  /** Node's `crl` option would refuse every gateway of an authority that has no list yet, as in a change of authority. */
+  optionsFor(host: string): { secureContext: SecureContext; checkServerIdentity: typeof checkServerIdentity } {
+    return {
+      secureContext: this.certificates.context,
+      checkServerIdentity: (_, peer) => {
+        this.refresh();
+        return this.isRevoked(peer.raw) ? new Error("it has been revoked") : checkServerIdentity(host, peer);
+      },
+    };
+  }
+
+  /** Takes up the files that are usable. */
   refresh(): void {
-    let failure;
-    try {
-      this.#read();
-    } catch (cause) {
-      failure = `cannot use ${this.path}, so only the earlier revocations hold: ${String(cause)}`;
-      if (failure !== this.#failure) process.emitWarning(failure, "LeaseholdWarning");
+    let failure = "";
+    for (const read of [
+      () => (this.certificates = this.#readCertificates(this.certificates)),
+      () => this.#readList(),
+    ]) {
+      try {
+        read();
+      } catch (error) {
+        failure += `: ${(error as Error).message}`;
+      }
+    }
+    if (failure && failure !== this.#failure) {
+      process.emitWarning(`keeping the earlier TLS files${failure}`, "LeaseholdWarning");
     }
     this.#failure = failure;
   }
 
-  #read(): void {
-    if (!lstatSync(this.path, { throwIfNoEntry: false })) return;
-    const pem = readFileSync(this.path, "utf8");
-    if (pem !== this.#pem) for (const one of revokedBy(pem)) this.#identities.add(one);
-    this.#pem = pem;
+  #readCertificates(earlier?: Certificates): Certificates {
+    const [ca, cert, key] = [this.#read("ca.pem"), this.#read("cert.pem"), this.#read("key.pem")];
+    if (ca === earlier?.ca && cert === earlier.cert && key === earlier.key) return earlier;
+    // Given an empty file, Node would trust the public authorities.
+    this.#using("ca.pem", () => new X509Certificate(ca));
+    // The authority may be an intermediate one.
+    const options = { ca, cert: Buffer.from(cert), key: Buffer.from(key), allowPartialTrustChain: true };
+    return { ca, cert, key, context: this.#using("cert.pem and key.pem", () => createSecureContext(options)) };
+  }
+
+  #readList(): void {
+    const name = "revoked.pem";
+    if (!this.#using(name, () => lstatSync(join(this.#absolute, name), { throwIfNoEntry: false }))) return;
+    const pem = this.#read(name);
+    if (pem !== this.#list) for (const one of this.#using(name, () => revokedBy(pem))) this.#revoked.add(one);
+    this.#list = pem;
+  }
+
+  #read(name: string): string {
+    return this.#using(name, () => readFileSync(join(this.#absolute, name), "utf8").replace(/^\uFEFF/, ""));
+  }
+
+  #using<Result>(files: string, work: () => Result): Result {
+    try {
+      return work();
+    } catch (cause) {
+      throw new Invalid(`cannot use ${files} in ${this.path} for TLS: ${String(cause)}`, { cause });
+    }
   }
 }
 

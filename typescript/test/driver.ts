@@ -155,6 +155,6 @@ async function answer(request: { id: number; on: string; call: string; with: Opt
   }
 }
 
-say({ features: ["stall", "reuse", "cancel", "event_loop", "multiplex", "keep_alive"] });
+say({ features: ["stall", "reuse", "renewal", "cancel", "event_loop", "multiplex", "keep_alive"] });
 for await (const line of createInterface(process.stdin)) void answer(JSON.parse(line) as never);
 process.exit();

@@ -16,7 +16,7 @@ from leasehold import _peers, _process, errors
 from leasehold._endpoint import Endpoint
 from leasehold._session import Session
 from leasehold._stream import now
-from leasehold._tls import Tls, Trusted
+from leasehold._tls import Files, Tls, Trusted
 from leasehold._wire import Answer, Call, State, Wire
 from leasehold.v1 import gateway_pb2 as pb
 
@@ -55,6 +55,7 @@ class Channel:
         self.asked_at: float | None = None
         """When the first stream was opened since the gateway was last heard."""
         self.heard_at = 0.0
+        self.has_awaited_renewal = False
         self._wire: Wire | None = None
         self.session = Session(self)
         self._questions: set[asyncio.Future[None]] = set()
@@ -63,6 +64,7 @@ class Channel:
         self._checking: asyncio.Task[errors.Unavailable | None] | None = None
         self._retired: dict[asyncio.Task[None], Wire] = {}
         self._trusted: Trusted = None
+        self._files: Files | None = None
         self._calls = weakref.WeakKeyDictionary[Call[Any], Trusted]()
         self._is_reviewed = False
         self._finite = weakref.WeakSet[Call[Any]]()
@@ -76,6 +78,15 @@ class Channel:
     @property
     def is_crowded(self) -> bool:
         return self._wire is not None and self._wire.streams >= _CROWD
+
+    @property
+    def is_outdated(self) -> bool:
+        """The TLS files have changed since it was made. gRPC's channel keeps the old ones, even when it dials again."""
+        return self._wire is not None and (tls := self.endpoint.tls) is not None and self._files is not tls.files
+
+    @property
+    def has_lost_authority(self) -> bool:
+        return bool((tls := self.endpoint.tls) and self._files and not tls.still_trusts(self._files.authorities))
 
     def must_check(self) -> bool:
         if not (tls := self.endpoint.tls):
@@ -231,7 +242,7 @@ class Channel:
             credentials = None
             if tls := self.endpoint.tls:
                 self._trusted = None if tls.accepts(None) else self.endpoint.checked(only_latest)
-                credentials = tls.credentials(self._trusted)
+                credentials, self._files = tls.credentials(self._trusted), tls.files
                 self._review_later(tls)
             self._wire = Wire(self._target, credentials, _OPTIONS)
         return self._wire

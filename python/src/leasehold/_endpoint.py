@@ -32,11 +32,15 @@ class Endpoint:
         self._checked: set[bytes] = set()
         """Gateways behind one address may differ, and their certificates may be renewed."""
         self._latest: set[bytes] = set()
+        self._authorities = b""
+        """Under which those have passed."""
 
     def checked(self, only_latest: bool) -> frozenset[bytes]:
-        """The certificates that have passed, and have not been revoked since."""
+        """The certificates that have passed, and have not been revoked since, nor their authority dropped."""
+        if not self.tls or not self.tls.still_trusts(self._authorities):
+            return frozenset()
         passed = self._latest if only_latest else self._checked
-        return frozenset(one for one in passed if self.tls and self.tls.accepts(frozenset([one])))
+        return frozenset(one for one in passed if self.tls.accepts(frozenset([one])))
 
     async def check_certificates(self, dials: int) -> errors.Unavailable | None:
         """Dials each of its IP addresses so many times, and trusts those that pass. Gives an error if none does."""
@@ -45,8 +49,11 @@ class Endpoint:
         except (OSError, UnicodeError) as error:
             return errors.Unavailable(f"gateway {self.address}: {error}")
         passed: set[bytes] = set()
+        authorities = self.tls.files.authorities if self.tls else b""
         causes = await self._probe([*hosts], dials, passed)
-        self._checked |= passed
+        if self.tls and not self.tls.still_trusts(self._authorities):
+            self._checked, self._latest = set(), set()
+        self._checked, self._authorities = self._checked | passed, authorities
         if passed:
             self._latest = passed
             return None

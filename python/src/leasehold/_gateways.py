@@ -133,6 +133,8 @@ class Gateways:
 
     async def moved(self) -> None:
         """Await it before `current`, so that a call after a failure gets the new connection if that comes soon."""
+        if self._channels[0].is_outdated:
+            self._take_up_files(self._channels[0])
         if (dial := self._dials.get(self._channels[0])) and (left := self._failed_at + _MOVE_SECONDS - now()) > 0:
             await asyncio.wait([dial[0]], timeout=left)
 
@@ -154,6 +156,16 @@ class Gateways:
             self._replace(channel, Channel(channel.endpoint))
         elif channel.is_connected and self._dial_successor(channel):
             self._failed_at = now()
+
+    def _take_up_files(self, channel: Channel) -> None:
+        """The calls that are open go on under the old certificate."""
+        if channel.has_lost_authority or not channel.is_connected:
+            self._replace(channel, Channel(channel.endpoint))
+        elif (dial := self._dials.get(channel)) and dial[1].is_outdated:
+            self._settle(dial[1].close())
+        # The gateway may refuse the new files for long, so only the first dial is waited for.
+        elif self._dial_successor(channel) and not channel.has_awaited_renewal:
+            self._failed_at, channel.has_awaited_renewal = now(), True
 
     def _dial_successor(self, channel: Channel) -> bool:
         """Says whether that has begun only now."""

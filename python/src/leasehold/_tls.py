@@ -1,13 +1,17 @@
 """The client's certificates, and the gateways that it must not trust.
 
 Invariant: a certificate that `revoked.pem` has listed stays refused, whatever becomes of the file.
+
+Invariant: files that cannot be used never replace those that can.
 """
 
+import contextlib
 import logging
 import os
 import ssl
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import grpc
 
@@ -21,31 +25,37 @@ _NO_CHECK_TIME = 0x200000
 """OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which `ssl` has no name."""
 
 
+class Files(NamedTuple):
+    authorities: bytes
+    key: bytes
+    chain: bytes
+
+
 class Tls:
     """A folder that `leasehold certs` wrote."""
 
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self.folder = Path(folder).expanduser()
-        # gRPC would take files that it cannot use, and fail only later, without a reason.
-        self.context = self._check()
-        self.fetching = self._check()
-        """It asks only for the authority's signature. gRPC judges the name and the dates when it connects."""
-        self.fetching.check_hostname = False
-        self.fetching.verify_flags |= _NO_CHECK_TIME
-        # Read once, so that a later connection cannot take up files that nobody has checked.
-        self._files = [(self.folder / name).read_bytes() for name in ("ca.pem", "key.pem", "cert.pem")]
         # The process may change its directory.
-        self._list_path = self.folder.absolute() / "revoked.pem"
+        self._path = self.folder.absolute()
+        self.files = Files(b"", b"", b"")
+        """Those that have passed the check. gRPC would take any, and fail only later, without a reason."""
         self._list: bytes | None = None
         self._revoked: set[Hashable] = set()
-        self._failure = self._read_list()
+        self._failure = self._read_certificates(is_first=True) or self._read_list()
         if self._failure:
             raise errors.Invalid(self._failure)
 
     def refresh(self) -> None:
-        earlier, self._failure = self._failure, self._read_list()
+        """Takes up the files that are usable."""
+        failures = filter(None, (self._read_certificates(), self._read_list()))
+        earlier, self._failure = self._failure, "; ".join(failures) or None
         if self._failure and self._failure != earlier:
-            logging.getLogger("leasehold").warning("%s. Only the earlier revocations hold", self._failure)
+            logging.getLogger("leasehold").warning("keeping the earlier TLS files: %s", self._failure)
+
+    def still_trusts(self, authorities: bytes) -> bool:
+        """Whether `ca.pem` has at most been added to since it held these."""
+        return authorities in self.files.authorities
 
     def accepts(self, trusted: Trusted) -> bool:
         """Whether none of these is revoked."""
@@ -54,7 +64,7 @@ class Tls:
         return trusted is not None and self._revoked.isdisjoint(map(identity, trusted))
 
     def credentials(self, trusted: Trusted) -> grpc.ChannelCredentials:
-        roots, key, chain = (file.removeprefix(b"\xef\xbb\xbf") for file in self._files)
+        roots, key, chain = (file.removeprefix(b"\xef\xbb\xbf") for file in self.files)
         if trusted is not None:
             if not trusted:
                 # gRPC would trust the system's authorities.
@@ -65,19 +75,49 @@ class Tls:
     def _read_list(self) -> str | None:
         """Says what is wrong with it, if anything."""
         try:
-            if os.path.lexists(self._list_path) and (pem := self._list_path.read_bytes()) != self._list:
+            if os.path.lexists(path := self._path / "revoked.pem") and (pem := path.read_bytes()) != self._list:
                 self._list, self._revoked = pem, self._revoked | listed_in(pem)
         except (OSError, ValueError) as error:
             return f"cannot use revoked.pem in {self.folder} for TLS: {error}"
         return None
 
-    def _check(self) -> ssl.SSLContext:
-        context, files = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), "ca.pem"
-        context.set_alpn_protocols(["h2"])
+    def _read_certificates(self, is_first: bool = False) -> str | None:
+        """Says what is wrong with them, if anything."""
         try:
-            context.load_verify_locations(self.folder / "ca.pem")
-            files = "cert.pem and key.pem"
-            context.load_cert_chain(self.folder / "cert.pem", self.folder / "key.pem", password="")
+            while (files := self._read_files()) != self.files or is_first:
+                context, fetching = self._check(), self._check()
+                # That reads them again, and a renewal may come in between.
+                if files == self._read_files():
+                    # It asks only for the authority's signature. gRPC judges the name and the dates when it connects.
+                    fetching.check_hostname = False
+                    fetching.verify_flags |= _NO_CHECK_TIME
+                    self.files, self.context, self.fetching = files, context, fetching
+                    break
+        except errors.Invalid as error:
+            return str(error)
+        return None
+
+    def _read_files(self) -> Files:
+        def read(name: str) -> bytes:
+            with self._using(name):
+                return (self._path / name).read_bytes()
+
+        return Files(*map(read, ("ca.pem", "key.pem", "cert.pem")))
+
+    def _check(self) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.set_alpn_protocols(["h2"])
+        # The authority may be an intermediate one.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        with self._using("ca.pem"):
+            context.load_verify_locations(self._path / "ca.pem")
+        with self._using("cert.pem and key.pem"):
+            context.load_cert_chain(self._path / "cert.pem", self._path / "key.pem", password="")
+        return context
+
+    @contextlib.contextmanager
+    def _using(self, files: str) -> Iterator[None]:
+        try:
+            yield
         except OSError as error:
             raise errors.Invalid(f"cannot use {files} in {self.folder} for TLS: {error}") from None
-        return context

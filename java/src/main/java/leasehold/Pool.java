@@ -96,7 +96,12 @@ final class Pool {
                 leave(one, true);
                 return choose();
             }
-            one.isStale |= !Objects.equals(one.builtOn, to.certificates());
+            boolean isOutdated = !Objects.equals(one.builtOn, to.certificates());
+            if (isOutdated && !to.certificates().stillTrust(one.builtOn)) {
+                retire(one);
+                continue;
+            }
+            one.isStale |= isOutdated;
             boolean isFree = !one.isStale && one.users.get() <= CROWD;
             if (one.isReady()) {
                 if (isFree) {

@@ -49,7 +49,12 @@ final class TlsFolder {
     record Identity(X500Principal issuer, BigInteger serial) {}
 
     /** Replaced whenever the files are. */
-    record Certificates(List<String> files, KeyManager own, X509ExtendedTrustManager authorities) {}
+    record Certificates(List<String> files, KeyManager own, X509ExtendedTrustManager authorities) {
+        /** Whether ca.pem has at most been added to since the earlier ones. */
+        boolean stillTrust(Certificates earlier) {
+            return files.get(0).contains(earlier.files.get(0));
+        }
+    }
 
     final Path path;
     private final Set<Identity> revoked = ConcurrentHashMap.newKeySet();
