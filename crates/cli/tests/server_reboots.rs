@@ -22,7 +22,7 @@ fn an_orderly_reboot_needs_no_operator_and_a_power_cut_does() {
         (0..4).for_each(|seat| put(&site, &format!("seat/{round}/{seat}")));
         // A replica that is still catching up gives no receipt.
         eventually(|| site.run(&["status"]), |ran| ran.code == 0 && !ran.out.contains("recovering"));
-        site.cluster.shut_down(node).unwrap();
+        site.cluster.terminate(node).unwrap();
         boot(&mut site, node);
     }
     assert_eq!(eventually(|| site.run(&["scan"]), |ran| ran.code == 0).out.lines().count(), 12);
@@ -32,6 +32,34 @@ fn an_orderly_reboot_needs_no_operator_and_a_power_cut_does() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     let status = site.run(&["status"]);
     assert!(status.code == 1 && status.out.contains("waits to hear from"), "{status:?}");
+}
+
+#[test]
+fn beside_a_dead_node_the_others_restart_together_on_their_markers() {
+    let mut site = Site::start(3, 4);
+    site.cluster.kill(2);
+    put(&site, "seat/1");
+    [0, 1].into_iter().for_each(|node| site.cluster.terminate(node).unwrap());
+    [0, 1].into_iter().for_each(|node| site.cluster.restart(node).unwrap());
+    put(&site, "seat/2");
+}
+
+/// The holder of node 0's receipts dies, and the third node returns.
+#[test]
+fn status_names_the_holder_that_a_stopped_node_waits_for_and_an_operator_can_give_it_up() {
+    let mut site = Site::start(3, 2);
+    site.cluster.kill(2);
+    put(&site, "seat/1");
+    site.cluster.terminate(0).unwrap();
+    site.cluster.kill(1);
+    [0, 2].into_iter().for_each(|node| site.cluster.restart(node).unwrap());
+    let [stopped, holder] = [0, 1].map(|node| site.cluster.node(node).address.clone());
+    let advice = format!("Start {holder}. If the missing disks are gone for good, `leasehold accept-risk {stopped}");
+    eventually(|| site.run(&["status"]), |ran| ran.out.contains("left a receipt") && ran.out.contains(&advice));
+    let accepted = site.run(&["accept-risk", &stopped, "--intact", "--yes"]);
+    assert_eq!(accepted.code, 0, "{accepted:?}");
+    put(&site, "seat/2");
+    assert_eq!(eventually(|| site.run(&["scan"]), |ran| ran.code == 0).out.lines().count(), 2);
 }
 
 fn copy(from: &std::path::Path, to: &std::path::Path) {

@@ -238,11 +238,11 @@ impl Node {
         self.relay.is_in_use(self.io.now)
     }
 
-    /// After [`Node::transfer_leaders`], if the machine is about to boot. Its replicas stop, and each leaves a receipt with a peer.
+    /// After [`Node::transfer_leaders`]: its replicas stop, and leave receipts with their peers.
     pub fn give_receipts(&mut self) {
         self.io.leaving = true;
         for (&group, replica) in &mut self.replicas {
-            replica.raft.give_receipt(&mut self.io);
+            replica.raft.stop(&mut self.io);
             replica.react(&mut self.io);
             self.woken.push(group);
         }

@@ -26,7 +26,7 @@ const SLOW_ROUND_MICROS: u64 = 150_000;
 const TRANSFER_MICROS: u64 = 2_000_000;
 /// After the leaders have been transferred, clients still have to hear of the new ones.
 const LINGER_MICROS: u64 = 100_000;
-/// How long a node whose machine is shutting down waits for its peers to take its receipts.
+/// How long a node that stops waits for its peers to take its receipts.
 const RECEIPT_MICROS: u64 = 1_000_000;
 
 pub struct Reactor {
@@ -205,7 +205,7 @@ impl Reactor {
         Ok(self.sockets.after_round(began, now)?)
     }
 
-    /// Transfers its groups' leaders, leaves receipts if the machine stops too, and waits for the other reactors to do the same.
+    /// Transfers its groups' leaders, leaves receipts, and waits for the other reactors to do the same.
     fn may_exit(&mut self, now: u64) -> bool {
         let node = &mut self.node;
         let exit_at = self.exit_at.get_or_insert_with(|| {
@@ -219,8 +219,8 @@ impl Reactor {
         if !self.shared.leading.iter().any(|leading| leading.load(SeqCst)) {
             *exit_at = (now + LINGER_MICROS).min(*exit_at);
         }
-        if now < *exit_at || !self.shared.machine_stops.load(SeqCst) {
-            return now >= *exit_at;
+        if now < *exit_at {
+            return false;
         }
         node.give_receipts();
         self.shared.owes_receipts[self.number].store(!node.receipts_kept(), SeqCst);

@@ -70,8 +70,6 @@ pub struct Shared {
     pub stop: Arc<AtomicBool>,
     /// Each reactor that still leads a group that another node could take, or relays calls.
     pub leading: Vec<AtomicBool>,
-    /// Its machine is shutting down too.
-    pub machine_stops: Arc<AtomicBool>,
     /// Each reactor whose receipts have yet to reach their holders then.
     pub owes_receipts: Vec<AtomicBool>,
     pub work: Work,
@@ -99,7 +97,6 @@ impl Shared {
             histograms: Histograms::default(),
             stop: Arc::default(),
             leading: polls.iter().map(|_| true.into()).collect(),
-            machine_stops: Arc::default(),
             owes_receipts: polls.iter().map(|_| true.into()).collect(),
             work: polls.iter().map(|_| 0.into()).collect(),
             socket_moves: 0.into(),

@@ -140,6 +140,12 @@ fn power_cuts_beside_a_dead_replica_break_no_promise() {
 }
 
 #[test]
+fn orderly_stops_beside_a_dead_replica_break_no_promise() {
+    let judges_one = |seeds| run_all(Shape::Rebooting, seeds).get("judged: orderly stops beside a dead replica") > 0;
+    assert!([160..180, 180..220, 220..260, 260..320].into_iter().any(judges_one));
+}
+
+#[test]
 fn two_given_up_disks_that_return_together_break_no_promise() {
     let tally = run_all(Shape::Returning, 0..8);
     for what in ["fault: two given-up disks return", "coordinators restarted with a new name"] {

@@ -50,6 +50,11 @@ fn baskets() {
 }
 
 #[test]
+fn stops() {
+    tell_all("stops");
+}
+
+#[test]
 fn costs() {
     tell_all("costs");
 }

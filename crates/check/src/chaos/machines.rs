@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rand::Rng;
 use serde_json::Value;
 
 use super::disks;
@@ -79,15 +80,17 @@ impl Nemesis<'_> {
         self.cluster.kill(dead);
         let from;
         if how == NodeFault::Reboot {
-            self.sleep(1_000..2_000);
-            from = self.announce("reboot in order", &[rebooted]);
-            self.cluster.shut_down(rebooted)?;
+            self.sleep(0..2_000);
+            from = self.announce("stop in order", &[rebooted]);
+            self.cluster.terminate(rebooted)?;
         } else {
             std::thread::sleep(RECEIPTS);
             from = self.announce("lose power, and boot", &[rebooted]);
             self.cluster.kill(rebooted);
         }
-        take_markers(&self.cluster.node(rebooted).dir)?;
+        if how == NodeFault::PowerCut || self.rng.random_ratio(3, 4) {
+            take_markers(&self.cluster.node(rebooted).dir)?;
+        }
         self.sleep(0..2_000);
         self.cluster.restart(rebooted)?;
         self.record(FaultKind::Disk, rebooted, from, "rebooted")?;
@@ -100,12 +103,11 @@ impl Nemesis<'_> {
             && before["moves"].get(0).is_none()
             && before["split"].is_null()
             && from - dead_from < DEAD_AFTER_SECS * 1_000_000;
-        if how == NodeFault::PowerCut
-            && is_settled
-            && !(has_meta(dead) && has_meta(rebooted))
+        if is_settled
+            && (how == NodeFault::Reboot || !(has_meta(dead) && has_meta(rebooted)))
             && let Some(problems) = self.operator.wait_until(PATIENCE, serves)?
         {
-            self.stage.incident(format!("a power cut beside a dead node has stopped a shard: {problems}"));
+            self.stage.incident(format!("a boot beside a dead node has stopped a shard: {problems}"));
         }
         self.sleep(2_000..4_000);
         self.cluster.restart(dead)?;

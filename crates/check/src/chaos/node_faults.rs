@@ -56,7 +56,7 @@ pub enum NodeFault {
     LoneCopy,
     /// A node moves to another machine, and later starts on the folder that it left on the first
     MoveBack,
-    /// One node is dead while another's machine reboots in order
+    /// One node is dead while another stops in order, and mostly comes back without its marker, as in a new container
     Reboot,
     /// One node is dead while another's machine loses power and boots
     PowerCut,

@@ -34,7 +34,7 @@ impl Consensus {
     /// A copy from before format 8 has neither sign. So on hearing of that format a replica begins a new
     /// [incarnation](super::incarnation), as at a start, and its peers then know such a copy to be old.
     pub(super) fn supersede_unmarked_copies(&mut self, io: &mut Io) {
-        if self.has_unmarked_copies && io.map.has(8) && self.recovery.is_proven() && !self.receipts.has_given() {
+        if self.has_unmarked_copies && io.map.has(8) && self.recovery.is_proven() && !self.is_stopping() {
             self.incarnations.renew(&io.wal, &mut io.rng);
             (self.has_unmarked_copies, self.stable.changed) = (false, true);
         }

@@ -33,6 +33,7 @@ mod recovery;
 mod refound;
 mod roles;
 mod stable;
+mod stop;
 mod succession;
 mod transfer;
 
@@ -131,6 +132,7 @@ pub(super) struct Consensus {
     recovery: Recovery,
     receipts: Receipts,
     bonds: Bonds,
+    stop: Option<stop::Stop>,
     logged_boot: Option<LoggedBoot>,
     incarnations: Incarnations,
     /// The other members, while it leads.
@@ -191,6 +193,7 @@ impl Consensus {
             recovery: Recovery::new(recovery, risked, &mut io.rng),
             receipts: Receipts::default(),
             bonds: Bonds::new(io.now, bond.filter(|_| recovery == RecoveryState::Proven)),
+            stop: None,
             logged_boot: logged_boot.0,
             incarnations: Incarnations::new(io.id, incarnations),
             followers: Vec::new(),
@@ -326,7 +329,7 @@ impl Consensus {
             return;
         }
         self.tick_recovery(io);
-        self.tick_receipt(io);
+        self.tick_stop(io);
         self.tick_bond(io);
         if heartbeat {
             self.log_boot(io);

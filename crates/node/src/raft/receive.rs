@@ -24,10 +24,9 @@ impl Consensus {
             _ if is_ignored => {}
             Body::Report { nonce, report } => self.hear_report(io, from, nonce, *report),
             Body::Receipt(receipt) => self.hear_receipt(io, from, *receipt),
-            Body::ReceiptKept => self.hear_receipt_kept(),
             Body::BondCancelled(bond) => self.hear_bond_cancelled(io, from, bond),
             Body::Booted(boot) => self.hear_logged_boot(io, *boot.0),
-            Body::Superseded => {}
+            Body::Superseded | Body::ReceiptKept => {}
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),
             Body::Vote { pre: false, granted: true } if term == self.term() => {

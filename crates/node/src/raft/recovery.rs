@@ -452,7 +452,7 @@ impl Recovery {
 impl Consensus {
     /// Whether it votes, and answers leaders.
     pub fn takes_part(&self) -> bool {
-        self.recovery.floor.is_some() && !self.receipts.has_given() && !self.is_foreign()
+        self.recovery.floor.is_some() && !self.is_stopping() && !self.is_foreign()
     }
 
     /// Its term, if it cannot have forgotten a vote in a later one. Who asks for that is no peer, and cannot fence it.
@@ -534,7 +534,7 @@ impl Consensus {
 
     /// Reports only what is durable, since the asker will wait for a log that new.
     pub(super) fn report(&mut self, io: &mut Io, to: NodeId, nonce: u64) {
-        if self.receipts.has_given() {
+        if self.is_stopping() {
             // It is about to stop, so it must not be chosen to hold a receipt.
             return;
         }
@@ -561,9 +561,7 @@ impl Consensus {
     }
 
     pub(super) fn hear_report(&mut self, io: &mut Io, from: NodeId, nonce: u64, report: Report) {
-        if self.receipts.has_given() && report.disk == RecoveryState::Proven {
-            self.offer_receipt(io, from);
-        }
+        self.hear_report_while_stopping(io, from, nonce, report.disk);
         if self.recovery.hear(from, nonce, report) {
             self.try_to_rejoin(io);
         }
@@ -671,6 +669,7 @@ impl Consensus {
         } else if self.is_foreign() && risk.intact {
             return false;
         }
+        let was_bound = self.give_up_sole_holder(io);
         let overrules = (self.is_outdated() || self.is_foreign()) && !risk.intact;
         if overrules {
             self.overrule_later_unsafe_recovery(io, risk.unix_micros);
@@ -685,7 +684,7 @@ impl Consensus {
                 self.begin_incarnation(io);
             }
         }
-        overrules || !self.recovery.is_proven()
+        overrules || was_bound || !self.recovery.is_proven()
     }
 
     /// For the operator: what its recovery waits for, unless that is over.
@@ -698,6 +697,10 @@ impl Consensus {
         } else if self.is_outdated() || self.recovery.has_only_old_logs(&self.own(io)) {
             let why = "a recovery has gone on from another disk, so this one counts as empty or old; it waits to hear from that one";
             return Some(why.into());
+        } else if let Some(holder) = self.sole_holder() {
+            return Some(format!(
+                "it stopped beside a silent peer, and left a receipt; it waits to hear from node {holder}"
+            ));
         }
         let over = self.recovery.is_proven() && io.wal.is_synced(self.recovery.recorded_in);
         (!over).then(|| self.recovery.describe(&self.own(io), self.leader()))

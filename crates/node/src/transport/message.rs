@@ -267,7 +267,7 @@ pub(crate) enum Body {
         nonce: u64,
         report: Box<Report>,
     },
-    /// The sender's machine is shutting down, or the third voter is silent.
+    /// The sender is stopping, or the third voter is silent.
     Receipt(Box<Receipt>),
     ReceiptKept,
     /// Asks the holder never to show a receipt of that bond.

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 const MAX_CONNECTIONS: u64 = 70_000;
 
-/// Run one storage node until SIGTERM, or SIGUSR1 if its machine is shutting down
+/// Run one storage node until SIGTERM
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The node's data folder. It is created if need be
@@ -129,10 +129,10 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
         connections,
         buffer_bytes,
     })?;
-    signal_hook::flag::register(SIGTERM, shared.stop.clone())?;
-    signal_hook::flag::register(SIGINT, shared.stop.clone())?;
-    signal_hook::flag::register(SIGUSR1, shared.machine_stops.clone())?;
-    signal_hook::flag::register(SIGUSR1, shared.stop.clone())?;
+    // The systemd unit of 0.4 sends SIGUSR1 at a shutdown.
+    for signal in [SIGTERM, SIGINT, SIGUSR1] {
+        signal_hook::flag::register(signal, shared.stop.clone())?;
+    }
 
     let options = leasehold_store::Options { memory_bytes, purge_period: *args.purge_within, ..Default::default() };
     let listening = shared.clone();

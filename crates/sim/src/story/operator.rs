@@ -11,9 +11,9 @@
 //! | `split box`, `plan box` | Gives that tag a shard of its own. Time passes until the first replica is born, or the map has the plan |
 //! | `skip 48h` | Sets the oracle forward to there, as a restore does |
 //! | `fill NODE` | Its disk is nearly full |
-//! | `stop NODE` | It transfers its groups, as at SIGTERM |
-//! | `shut down NODE` | It also gives receipts, as at SIGUSR1 |
-//! | `old builds`, `upgrade WHO..`, `downgrade WHO..` | The first sets the cluster up. The others restart nodes in turn |
+//! | `stop NODE` | It transfers its groups, which is the first half of an orderly stop |
+//! | `shut down NODE` | It also gives receipts. `kill` then keeps its marker, and `power off` does not |
+//! | `old builds`, `upgrade WHO..`, `downgrade WHO..` | The first sets the cluster up. The others restart running nodes in turn |
 //! | `finalize`, `formats GROUP` | The first makes none of the command's checks. The second tells of each node's build and folder |
 //! | `await NODE WORDS..`, `await end of split` | Lets time pass until the node logs these words, or no split is planned |
 //! | `leaders GROUP` | Who has led it, in order |
@@ -84,7 +84,9 @@ impl Story {
                 *self.world.upgrade() = Upgrade::Rolling.max(*self.world.upgrade());
                 for node in Vec::from_iter(whom.iter().flat_map(|who| self.nodes(who))) {
                     self.world.go_back(node, if verb == "upgrade" { 0 } else { NEVER });
-                    self.restart(node);
+                    if self.world.status(node).is_some() {
+                        self.restart(node);
+                    }
                 }
             }
             ["finalize"] => {

@@ -1,4 +1,4 @@
-//! One replica of a shard after another is away, long enough for the others to exchange receipts, while those lose power.
+//! One replica of a shard after another is away, long enough for the others to exchange receipts, while those lose power or stop.
 
 use super::mix::pick;
 use super::{Cue, Run};
@@ -7,7 +7,7 @@ use crate::net::{Cut, Host};
 use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::Trouble;
 use crate::world::{Damage, Fault, Way};
-use leasehold_proto::{GroupId, NodeId};
+use leasehold_proto::{GroupId, META, NodeId};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -17,12 +17,16 @@ const RECEIPTS: Micros = 2 * SECOND;
 /// From a boot until every shard serves again.
 const REJOIN: Micros = 2 * SECOND;
 
-/// A power cut beside a node that stays away, which must need no operator if nothing else happens.
+/// For an orderly stop, which may wait for a peer that has only just fallen silent.
+const STOP: Micros = 600 * MS;
+
+/// A power cut or an orderly stop beside a node that stays away, which must need no operator if nothing else happens.
 pub(super) struct PowerCut {
     away: NodeId,
     booted: NodeId,
     from: Micros,
     cut_at: Micros,
+    stop_at: Option<Micros>,
     epoch: u64,
 }
 
@@ -37,11 +41,17 @@ impl Run {
         let [away, booted, other, ..] = replicas[..] else { return };
         let is_calm = self.world.nodes().all(|node| !self.world.timeline.has(Trouble::Node(node), now));
         let crash = |node, power, damage| Fault::Crash { node, power, damage };
-        let mut steps = Vec::new();
+        let (mut steps, mut stops) = (Vec::new(), Vec::new());
         let lasting = if is_calm && self.world.rng.random() {
             let (after, down) = (RECEIPTS + self.within(500 * MS), self.within(SECOND));
-            steps.push((after, crash(booted, true, None), down));
-            let cut = PowerCut { away, booted, from: now, cut_at: now + after, epoch: map.epoch };
+            let stop = down.is_multiple_of(2).then_some(after - RECEIPTS);
+            let after = stop.map_or(after, |stop| stop + STOP);
+            match stop {
+                Some(stop) => stops.push((stop, Cue::Stop(booted, !down.is_multiple_of(8), down))),
+                None => steps.push((after, crash(booted, true, None), down)),
+            }
+            let (cut_at, stop_at) = (now + after, stop.map(|stop| now + stop));
+            let cut = PowerCut { away, booted, from: now, cut_at, stop_at, epoch: map.epoch };
             self.cues.push(now + after + down + REJOIN, Cue::Rejoined(cut));
             after + down + REJOIN + 1
         } else {
@@ -56,7 +66,10 @@ impl Run {
                     rng,
                     &[(true, None), (true, Some(Old)), (true, Some(Old)), (false, None), (false, Some(moves))],
                 );
-                if rng.random_bool(chance) {
+                let strikes = rng.random_bool(chance);
+                if strikes && damage.is_none() && down.is_multiple_of(2) {
+                    stops.push((after, Cue::Stop(node, power, down)));
+                } else if strikes {
                     steps.push((after, crash(node, power, damage), down));
                 } else if rng.random_ratio(3, 4) {
                     self.world.back_up(node);
@@ -70,28 +83,43 @@ impl Run {
         let ways = [cut.clone(), cut, Fault::Pause { host, suspend: false }, crash(away, rng.random(), None)];
         steps.push((0, pick(rng, &ways), lasting));
         let rest = pick(rng, &[0, 0, 0, 0, 20 * MS, 3 * SECOND]);
-        self.pending += steps.len();
+        self.pending += steps.len() + stops.len();
+        stops.into_iter().for_each(|(after, stop)| self.cues.push(now + after, stop));
         for (after, fault, lasting) in steps {
             self.cues.push(now + after, Cue::Strike(fault, lasting));
         }
         self.cues.push(now + lasting + rest, Cue::Absence(Some(shard)));
     }
 
-    pub(super) fn check_rejoined(&mut self, PowerCut { away, booted, from, cut_at, epoch }: PowerCut) {
+    pub(super) fn stop(&mut self, node: NodeId, power: bool, lasting: Micros) {
+        if self.world.status(node).is_none() {
+            return self.pending -= 1;
+        }
+        self.world.give_receipts(node);
+        self.world.back_up(node);
+        self.cues.push(self.world.now + STOP, Cue::Strike(Fault::Crash { node, power, damage: None }, lasting));
+    }
+
+    pub(super) fn check_rejoined(&mut self, PowerCut { away, booted, from, cut_at, stop_at, epoch }: PowerCut) {
         let (map, timeline, now) = (self.world.newest_map().clone(), &self.world.timeline, self.world.now);
         let is_as_planned = |node| match node {
             _ if node == away => timeline.began(Trouble::Node(node), from, now).count() == 1,
-            _ if node == booted => timeline.began(Trouble::Node(node), from, now).eq([cut_at]),
+            _ if node == booted => {
+                timeline.began(Trouble::Node(node), from, now).eq(stop_at.into_iter().chain([cut_at]))
+            }
             _ => timeline.never(Trouble::Node(node), from, now),
         };
         let is_promised = self.world.nodes().all(is_as_planned)
             && timeline.never(Trouble::Stopped(booted), now - REJOIN, now)
             && [Trouble::Noise, Trouble::Leap].into_iter().all(|trouble| timeline.never(trouble, from, now))
             && (map.epoch == epoch && map.moves.is_empty() && map.planned().is_none())
-            && !(map.meta.contains(&away) && map.meta.contains(&booted));
+            && (stop_at.is_some() || !(map.meta.contains(&away) && map.meta.contains(&booted)));
         let has_both = |&shard: &GroupId| [away, booted].iter().all(|node| map.replicas(shard).contains(node));
-        for shard in map.born().filter(has_both).filter(|_| is_promised) {
-            self.world.findings.tally.count("judged: power cuts beside a dead replica");
+        for shard in map.born().chain([META]).filter(has_both).filter(|_| is_promised) {
+            self.world.findings.tally.count(match stop_at {
+                Some(_) => "judged: orderly stops beside a dead replica",
+                None => "judged: power cuts beside a dead replica",
+            });
             if self.world.leader(shard).is_none() {
                 let evidence = format!("shard {shard} does not serve at {}, after n{booted} has booted", At(now));
                 self.world.findings.broken(Promise::Service, evidence);

@@ -33,7 +33,7 @@ pub enum Shape {
     Filling,
     /// Hosts take much of their machines' time during a longer small, sick, counting or splitting run.
     Stealing,
-    /// Machines lose power while a peer is away. In half of the runs, no other fault strikes the nodes.
+    /// Machines lose power or stop while a peer is away. In half of the runs, no other fault strikes the nodes.
     Rebooting,
     /// Two disks are given up by an unsafe recovery, and come back together. No other fault strikes the nodes.
     Returning,

@@ -71,6 +71,8 @@ enum Cue {
     Strike(Fault, Micros),
     /// A node's machine shuts down, and is off for so long.
     ShutDown(NodeId, Micros),
+    /// The same, with time for all its receipts. It loses its marker or not.
+    Stop(NodeId, bool, Micros),
     Relieve(usize),
     Inspect,
 }
@@ -262,6 +264,7 @@ impl Run {
             Cue::Inspect => self.world.inspect(),
             Cue::Strike(fault, lasting) => self.strike_if_possible(fault, lasting),
             Cue::ShutDown(node, lasting) => self.shut_down(node, lasting),
+            Cue::Stop(node, power, lasting) => self.stop(node, power, lasting),
             Cue::Rejoined(cut) => self.check_rejoined(cut),
             _ if self.calm => {}
             Cue::Absence(last) => self.absence(last),

@@ -35,7 +35,13 @@ impl Timeline {
     /// A bond without cause excuses nothing.
     pub fn bind(&mut self, group: GroupId, [giver, holder, ignored]: [NodeId; 3], now: Micros) {
         let causes = [Trouble::Node(ignored), Trouble::Shunned(ignored), Trouble::Noise];
-        if moments(now.saturating_sub(SILENCE), now).all(|at| causes.iter().any(|&cause| self.has(cause, at))) {
+        let is_silent = |at| causes.iter().any(|&cause| self.has(cause, at));
+        let has_cause = match (self.has(Trouble::Leaving(giver), now), group) {
+            (true, META) => is_silent(now),
+            (true, _) => true,
+            (false, _) => group != META && moments(now.saturating_sub(SILENCE), now).all(is_silent),
+        };
+        if has_cause {
             self.bonds.push(Bond { group, giver, holder, ignored, from: now, until: NEVER });
         }
     }
@@ -66,9 +72,12 @@ impl Timeline {
             || partings.any(|spell| (spell.from + LAPSE..spell.until).contains(&at))
     }
 
-    fn can_cancel(&self, &Bond { giver, holder, from, .. }: &Bond, at: Micros) -> bool {
+    fn can_cancel(&self, &Bond { group, giver, holder, from, .. }: &Bond, at: Micros) -> bool {
         let is_well =
             |node, at| [Trouble::Node(node), Trouble::Noise].iter().all(|&it| self.never(it, at, at + ROUND_TRIP));
+        if group == META {
+            return is_well(giver, at) && is_well(holder, at);
+        }
         let has_meta = |at: Micros| {
             self.majority(META, at, at + ROUND_TRIP)
                 && self.failures(META, at.saturating_sub(ELECTION), at + ROUND_TRIP).next().is_none()
