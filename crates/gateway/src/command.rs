@@ -10,7 +10,7 @@ use leasehold::{Client, ClientBuilder, WatchMemory};
 use leasehold_flags::{self as flags, List};
 use leasehold_net::TLS_VARIABLE;
 use leasehold_proto::wire::Purpose;
-use leasehold_service::{audit, http, logging, security};
+use leasehold_service::{audit, container, http, logging, security};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -41,8 +41,9 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
     /// Memory for open transactions' writes and keys. Past it, writes and large calls are refused. Watches share
-    /// a quarter as much
-    #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = flags::size(flags::MIB, 1..=1 << 24))]
+    /// a quarter as much [default: a quarter of its container's limit, or else 1024]
+    #[arg(long, default_value_t = container::memory_mib(), hide_default_value = true, value_name = "MIB")]
+    #[arg(value_parser = flags::size(flags::MIB, 1..=1 << 24))]
     pub memory_mib: u64,
     /// How long open transactions may go on after SIGTERM
     #[arg(long, default_value = "20s", value_name = "TIME")]

@@ -86,9 +86,12 @@ impl Cluster {
         let tls = options.certs.as_ref().map(|certs| Tls::load(certs.join("operator"))).transpose()?;
         // The nodes share the machine. A later `--cores` overrides this one.
         let cores = std::thread::available_parallelism()?.get().div_ceil(layout.addresses.len());
-        let node_args =
-            [vec![format!("--cores={cores}")], options.node_args.clone(), tls_args(options.certs.as_deref(), "node")?]
-                .concat();
+        let mut shares = vec![format!("--cores={cores}")];
+        // Each would otherwise size its memory by the whole container.
+        if !options.node_args.iter().any(|arg| arg.starts_with("--memory-mib")) {
+            shares.push("--memory-mib=1024".into());
+        }
+        let node_args = [shares, options.node_args.clone(), tls_args(options.certs.as_deref(), "node")?].concat();
         let mut cluster = Cluster { dir, binary, nodes: Vec::new(), gateway: None, tls, lock };
         for address in &layout.addresses {
             let links = options.proxied.then(|| Links::new(&layout.addresses)).transpose()?;

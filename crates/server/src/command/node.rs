@@ -14,7 +14,7 @@ use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
 use leasehold_node::{Config, Expected, Node, Tuning};
 use leasehold_proto::ClusterName;
-use leasehold_service::{audit, http, logging, security};
+use leasehold_service::{audit, container, http, logging, security};
 use leasehold_shard::{LockBudget, TableTuning};
 use leasehold_store::DataFolder;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
@@ -54,9 +54,11 @@ pub struct Args {
     #[arg(long)]
     pub zone: Option<String>,
     /// Memory for cached rows and recent writes. Connections' buffers may take a quarter as much again
-    #[arg(long, default_value_t = 1024, value_name = "MIB", value_parser = flags::size(flags::MIB, 16..=1 << 24))]
+    /// [default: a quarter of its container's limit, or else 1024]
+    #[arg(long, default_value_t = container::memory_mib(), hide_default_value = true, value_name = "MIB")]
+    #[arg(value_parser = flags::size(flags::MIB, 16..=1 << 24))]
     pub memory_mib: u64,
-    /// Cores that it may count on. They decide how many threads serve its shards [default: the machine's]
+    /// Cores that it may count on. They decide how many threads serve its shards [default: its container's or machine's]
     #[arg(long, overrides_with = "cores")]
     pub cores: Option<NonZeroUsize>,
     /// How long another node may be silent before its replicas are rebuilt elsewhere
@@ -166,7 +168,8 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
         observe(shared.clone(), address, tls, args.dir.clone(), resources)?;
     }
 
-    tracing::info!(%bound, dir = ?args.dir, connections, reactors, io_threads, version = crate::version(), "started");
+    let (dir, memory_mib, version) = (&args.dir, args.memory_mib, crate::version());
+    tracing::info!(%bound, ?dir, cores, memory_mib, connections, reactors, io_threads, version, "started");
     // Whoever started the node may wait for this line, or may be gone.
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
     let mut listener = Some(mio::net::TcpListener::from_std(listener));

@@ -42,12 +42,13 @@ impl Run {
         let is_calm = self.world.nodes().all(|node| !self.world.timeline.has(Trouble::Node(node), now));
         let crash = |node, power, damage| Fault::Crash { node, power, damage };
         let (mut steps, mut stops) = (Vec::new(), Vec::new());
-        let lasting = if is_calm && self.world.rng.random() {
+        let cuts_power = is_calm && self.world.rng.random();
+        let lasting = if cuts_power || is_calm && now.is_multiple_of(3) {
             let (after, down) = (RECEIPTS + self.within(500 * MS), self.within(SECOND));
-            let stop = down.is_multiple_of(2).then_some(after - RECEIPTS);
+            let stop = (!cuts_power).then_some(after - RECEIPTS);
             let after = stop.map_or(after, |stop| stop + STOP);
             match stop {
-                Some(stop) => stops.push((stop, Cue::Stop(booted, !down.is_multiple_of(8), down))),
+                Some(stop) => stops.push((stop, Cue::Stop(booted, !down.is_multiple_of(4), down))),
                 None => steps.push((after, crash(booted, true, None), down)),
             }
             let (cut_at, stop_at) = (now + after, stop.map(|stop| now + stop));
