@@ -129,12 +129,16 @@ impl Connections {
     }
 
     /// Gives the class its part of a round.
+    ///
+    /// Of strangers the latest goes first. If a crowd's handshakes took turns, each caller could give up before its own was
+    /// done, and dial again, so that none ever got through.
     pub fn read(&mut self, class: Class, reader: &mut impl Reader) {
         if self.ready[class as usize].is_empty() {
             return;
         }
         let deadline = Clock.now() + ROUND_MICROS;
-        while let Some(id) = self.ready[class as usize].pop_front() {
+        let next = if class == Class::Stranger { VecDeque::pop_back } else { VecDeque::pop_front };
+        while let Some(id) = next(&mut self.ready[class as usize]) {
             if let Err(error) = self.turn(id, reader) {
                 self.close(id, &error);
             }
@@ -261,6 +265,35 @@ impl Connections {
         while self.buffered > self.budget {
             let (&largest, _) = self.all.iter().max_by_key(|(_, other)| other.counted).expect("one holds them");
             self.close(largest, &invalid("it holds the most of the node's buffers, which are full".to_owned()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::Link;
+
+    impl Reader for Vec<u64> {
+        fn take(&mut self, id: u64, _: &mut Connection, _: u64) -> io::Result<bool> {
+            self.push(id);
+            Err(ErrorKind::Other.into())
+        }
+    }
+
+    #[test]
+    fn the_latest_stranger_goes_first_and_others_take_turns() {
+        let (poll, listener) = (mio::Poll::new().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let (mut all, at) =
+            (Connections::new(poll.registry().try_clone().unwrap(), 0, (0, 1)), listener.local_addr().unwrap());
+        for (class, expected) in [(Class::Stranger, [2, 1, 0]), (Class::Client, [0, 1, 2])] {
+            let link = || Link::new(mio::net::TcpStream::connect(at).unwrap(), None).unwrap();
+            let ids = [(); 3].map(|()| all.insert(Connection { class, ..Connection::new(link(), at, 0) }));
+            let mut served = Vec::new();
+            while all.has_work() {
+                all.read(class, &mut served);
+            }
+            assert_eq!(served, expected.map(|place| ids[place]));
         }
     }
 }
