@@ -68,8 +68,12 @@ impl Cluster {
     }
 
     pub fn founded(self, seed: u64, shards: u32, history_ms: u64) -> Cluster {
+        self.founded_in(|_| String::new(), seed, shards, history_ms)
+    }
+
+    pub fn founded_in(self, zone: fn(NodeId) -> String, seed: u64, shards: u32, history_ms: u64) -> Cluster {
         let (count, mut cluster) = (self.hosts.len() as NodeId, self);
-        let nodes = (1..=count).map(|id| (format!("n{id}:1"), String::new())).collect();
+        let nodes = (1..=count).map(|id| (format!("n{id}:1"), zone(id))).collect();
         let starts = (1..=count).map(|id| cluster.node(id).status().start).collect();
         let mut map = ClusterMap::new(seed + 1, nodes, shards, 3, history_ms).unwrap();
         map.format = map.format.min(cluster.tuning.newest_format);

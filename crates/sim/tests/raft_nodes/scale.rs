@@ -15,8 +15,17 @@ fn large() -> NodeId {
 
 /// With a shard for each node, as far as that goes.
 fn settled(nodes: NodeId) -> Cluster {
-    let mut cluster = Cluster::with_nodes(7, nodes, MAX_SHARDS.min(nodes as u32 - 1));
+    settle(Cluster::with_nodes(7, nodes, MAX_SHARDS.min(nodes as u32 - 1)))
+}
+
+fn settle(mut cluster: Cluster) -> Cluster {
     cluster.pass(3_000);
+    // The nodes were founded one by one, so a group may have elected a leader before its first replica was there.
+    let shards = cluster.node(1).map().unwrap().shards.clone();
+    while (0..).zip(&shards).any(|(shard, replicas)| !cluster.node(replicas[0]).leads(shard)) {
+        assert!(cluster.now_ms < 20_000, "the leaders have not returned to their places");
+        cluster.pass(500);
+    }
     cluster
 }
 
@@ -70,6 +79,38 @@ fn a_node_hears_as_little_in_a_large_cluster_as_in_a_small_one() {
     }
 }
 
+/// How long it takes until every group has a leader that serves.
+fn await_leaders(cluster: &mut Cluster, groups: impl Iterator<Item = GroupId>) -> u64 {
+    let mut leaderless = BTreeSet::from_iter(groups);
+    cluster.events.clear();
+    cluster.wait_for(5_000, |cluster| {
+        for (_, event) in cluster.events.drain(..) {
+            if let Event::Leading { group, .. } = event {
+                leaderless.remove(&group);
+            }
+        }
+        leaderless.is_empty()
+    })
+}
+
+#[test]
+fn a_large_cluster_has_all_its_leaders_on_time_after_a_lost_zone_and_a_restart() {
+    let nodes = std::env::var("NODES").map_or(72, |_| large());
+    let (zone, shards) = (|id| format!("z{}", id % 3), default_shards(nodes as usize));
+    let mut cluster = settle(Cluster::unborn(7, nodes, |_| {}).founded_in(zone, 7, shards, 600_000));
+    let map = cluster.node(1).map().unwrap().clone();
+    let is_lost = |id: &NodeId| zone(*id) == zone(map.meta[0]);
+    let orphans = Vec::from_iter(map.groups().filter(|&group| is_lost(&map.replicas(group)[0])));
+    (1..=nodes).filter(is_lost).for_each(|id| cluster.kill(id));
+    let failover = await_leaders(&mut cluster, orphans.iter().copied());
+
+    (1..=nodes).for_each(|id| cluster.kill(id));
+    (1..=nodes).for_each(|id| cluster.start(id));
+    let restart = await_leaders(&mut cluster, map.groups());
+    println!("{nodes} nodes: {} elections in {failover} ms, and a restart in {restart} ms", orphans.len());
+    assert!(failover.max(restart) < 700);
+}
+
 #[test]
 fn the_oracle_is_asked_by_a_bounded_number_of_nodes() {
     for (nodes, most_hops) in [(64, 2), (large(), 4)] {
@@ -87,6 +128,9 @@ fn the_oracle_is_asked_by_a_bounded_number_of_nodes() {
         hops.sort_unstable();
         assert_eq!(hops[hops.len() * 3 / 4], most_hops, "{hops:?}");
 
+        // A node that has not asked for long has yet to try the link to its combiner.
+        (1..=nodes).for_each(|node| _ = cluster.send(node, META, Request::Timestamp));
+        cluster.pass(50);
         let before = asked(&mut cluster);
         for _ in 0..200 {
             (1..=nodes).for_each(|node| _ = cluster.send(node, META, Request::Timestamp));
