@@ -12,6 +12,8 @@ tests:
       - { series: 'leasehold_recovering{instance="db1",group="1"}', values: 1x40 }
       - { series: 'leasehold_recovering{instance="db2",group="2"}', values: 0x40 }
       - { series: 'leasehold_crowded_groups{instance="db1"}', values: 3x40 }
+      - { series: 'leasehold_misplaced_leaders{instance="db1"}', values: 2x40 }
+      - { series: 'leasehold_misplaced_leaders{instance="db2"}', values: 0x40 }
       - { series: 'leasehold_overloaded{instance="db1"}', values: 1x40 }
       - { series: 'leasehold_overloaded{instance="db2"}', values: 0x40 }
       - { series: 'leasehold_commit_seconds_bucket{instance="db1",le="0.1"}', values: 0+50x40 }
@@ -43,6 +45,7 @@ tests:
           - { labels: '{alertname="LeaseholdFrequentElections",group="1"}', value: 1 }
           - { labels: '{alertname="LeaseholdReplicaRecovering",instance="db1"}', value: 1 }
           - { labels: '{alertname="LeaseholdReplicasCrowded"}', value: 1 }
+          - { labels: '{alertname="LeaseholdLeadersMisplaced"}', value: 1 }
           - { labels: '{alertname="LeaseholdOverloaded",instance="db1"}', value: 1 }
           - { labels: '{alertname="LeaseholdSlowCommits",instance="db1"}', value: 1 }
           - { labels: '{alertname="LeaseholdLeasesExpiring"}', value: 1 }

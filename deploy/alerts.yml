@@ -76,6 +76,13 @@ groups:
         annotations:
           summary: "The loss of one zone would stop {{ $value }} groups. Run leasehold status."
 
+      # The metric has already waited for a minute.
+      - alert: LeaseholdLeadersMisplaced
+        expr: sum(leasehold_misplaced_leaders) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} groups are led outside the zone that should lead. Run leasehold status."
+
       - alert: LeaseholdOverloaded
         expr: avg_over_time(leasehold_overloaded[5m]) > 0.5
         for: 5m

@@ -3,7 +3,7 @@
 mod accept_risk;
 mod copies;
 
-use crate::inspect::formats::describe;
+use crate::inspect::formats::{describe, of_cluster};
 use crate::inspect::health::names;
 use crate::inspect::survey::{Survey, node_status};
 use crate::output::{self, count};
@@ -11,7 +11,7 @@ use crate::spelling::spell;
 use crate::target::{Dialler, Target};
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags as flags;
-use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response};
+use leasehold_proto::{Command, GroupId, META, NodeId, Request, Response, format};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -34,6 +34,17 @@ pub enum Admin {
     },
     /// Make the cluster forget a drained node
     RemoveNode(NodeArgs),
+    /// Say which zones should lead, where zones are far apart. Repeated, it forgives their nodes' past failures
+    LeadFrom {
+        /// The zones, best first and separated by commas. Those that are left out come last
+        #[arg(value_parser = flags::list(clap::builder::StringValueParser::new()), required_unless_present = "anywhere")]
+        zones: Option<flags::List<String>>,
+        /// Let any zone lead, as in a new cluster
+        #[arg(long, conflicts_with = "zones")]
+        anywhere: bool,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Forget a consumer of the change feed, and let the history go that is kept for it
     DropConsumer {
         /// As `leasehold status` shows it
@@ -71,6 +82,7 @@ pub fn run(command: Admin) -> Result<ExitCode> {
         Admin::AddNode(args) => add(&args.target.dialler()?, &args.node),
         Admin::DrainNode { args, no_wait } => drain(&args.target.dialler()?, &args.node, no_wait),
         Admin::RemoveNode(args) => remove(&args.target.dialler()?, &args.node),
+        Admin::LeadFrom { zones, target, .. } => lead_from(&target.dialler()?, zones.unwrap_or_default()),
         Admin::DropConsumer { name, target } => drop_consumer(&target.dialler()?, name),
         Admin::AcceptRisk { args, shard, intact, yes } => {
             accept_risk::run(&args.target.dialler()?, &args.node, shard, intact, yes)
@@ -170,6 +182,14 @@ fn remove(dialler: &Dialler, address: &str) -> Result<String> {
     Ok(format!("Removed {address}. Stop it, and delete its folder."))
 }
 
+fn lead_from(dialler: &Dialler, zones: Vec<String>) -> Result<String> {
+    let words = crate::inspect::zones::in_words(&Vec::from_iter(zones.iter().map(spell)));
+    // A node of an earlier build could not read the command, and so could not say why it refuses.
+    format::require(8, of_cluster(&Survey::take(dialler)?)).map_err(anyhow::Error::msg)?;
+    tell_meta(dialler, Command::LeadFrom(format::New(zones)))?;
+    Ok(format!("{words} See `leasehold status`."))
+}
+
 fn drop_consumer(dialler: &Dialler, name: String) -> Result<String> {
     let mut survey = Survey::take(dialler)?;
     let now = survey.ask_leaders([(META, Request::Timestamp)]).remove(&META);
@@ -178,9 +198,7 @@ fn drop_consumer(dialler: &Dialler, name: String) -> Result<String> {
     let known = meta.activity.consumers.iter().find(|it| it.name == name || spell(&it.name) == name);
     let known = known.with_context(|| format!("the cluster has no consumer {name:?}: see `leasehold status`"))?;
     let command = match now {
-        Some(Response::Timestamp(now)) => {
-            Command::DropConsumerUnlessStale(leasehold_proto::format::New((known.name.clone(), now)))
-        }
+        Some(Response::Timestamp(now)) => Command::DropConsumerUnlessStale(format::New((known.name.clone(), now))),
         _ => bail!("the meta group did not answer: see `leasehold status`"),
     };
     tell_meta(dialler, command)?;

@@ -60,6 +60,15 @@ fn the_promises_hold_while_files_are_damaged() {
 }
 
 #[test]
+fn the_promises_hold_while_regions_are_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    let args = "chaos --secs 15 --seed 1 --nodes 3 --tasks 3 --regions --faults lose-zone,lead-from --json --dir";
+    let (report, log) = leasehold_with_log(args, dir.path());
+    assert_judged(&report, &["p1_durable_writes", "p2_outcomes", "p3_rows", "fed"]);
+    assert!(log.contains("cut the zone off") || log.contains(": kill"), "no zone was lost:\n{log}");
+}
+
+#[test]
 fn the_promises_hold_while_shards_split() {
     let dir = tempfile::tempdir().unwrap();
     let args = "chaos --secs 15 --seed 1 --shards 2 --tasks 3 --think 30ms --faults split --json --dir";

@@ -64,6 +64,14 @@ fn a_restore_from_before_finalize_calls_no_row_absent() {
     assert_eq!(target.report(&["get", "gate"])["kind"], "damaged");
 }
 
+#[test]
+fn lead_from_is_refused_until_finalize() {
+    let site = unfinalized();
+    assert!(site.refused(&["lead-from", "--anywhere"]).contains("`leasehold finalize`"));
+    site.ok(&["finalize", "--ignore-silent-clients"]);
+    assert!(site.ok(&["lead-from", "--anywhere"]).contains("Any zone may lead"));
+}
+
 /// The marker is all that 0.4.0 left of one. Most shards, and some nodes, do not have it.
 #[test]
 fn nor_does_one_that_0_4_0_left_unfinished() {

@@ -36,6 +36,44 @@ fn a_cluster_is_not_healthy_until_its_replicas_have_spread_over_the_zones() {
 }
 
 #[test]
+fn leaders_go_to_the_zone_that_the_operator_names_and_a_wrong_list_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let (nodes, metrics) = ([(); 3].map(|()| free_address()), free_address());
+    let _running = [0, 1, 2].map(|at| {
+        let mut command = std::process::Command::new(BINARY);
+        command.args(["node", "--cores", "1", "--zone", ["a", "b", "c"][at], "--listen", &nodes[at], "--dir"]);
+        command.arg(dir.path().join(at.to_string())).args(["--metrics", &metrics].into_iter().filter(|_| at == 0));
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        Process::spawn(command).unwrap()
+    });
+    let ask = |line: &str| {
+        let ran = run(&[&Vec::from_iter(line.split(' ')), &["--endpoints", &nodes.join(",")][..]].concat());
+        String::from_utf8([ran.stdout, ran.stderr].concat()).unwrap()
+    };
+    let status = || serde_json::from_str::<serde_json::Value>(&ask("status --json")).unwrap();
+    let leads_all = |zone: &str| {
+        let first = &status()["zones"][0];
+        first["name"] == zone && first["leads"] == 4 && first["round_trips_us"].as_object().unwrap().len() == 2
+    };
+    assert!(ask("init --shards 3 --lead-from b,d").contains("no cluster was created: no node is in the zone \"d\""));
+    assert!(ask("init --shards 3 --lead-from b,a").contains("Created"));
+    eventually("b leads", || leads_all("b"));
+
+    for (line, why) in
+        [("lead-from c,d", "no node is in"), ("lead-from c,c", "twice"), ("lead-from c --anywhere", "cannot")]
+    {
+        assert!(ask(line).contains(why), "{}", ask(line));
+    }
+    assert!(ask("status").contains("Leaders belong in b, or else in a."));
+    assert!(ask("lead-from c").contains("Leaders belong in c."));
+    eventually("c leads", || leads_all("c"));
+    assert!(http_get(&metrics, "/metrics").contains("\nleasehold_misplaced_leaders 0\n"));
+
+    assert!(ask("lead-from --anywhere").contains("Any zone may lead."));
+    eventually("all lead", || status()["zones"].as_array().unwrap().iter().all(|zone| zone["leads"] != 0));
+}
+
+#[test]
 fn init_gives_each_of_seven_nodes_two_shards_to_lead() {
     let dir = tempfile::tempdir().unwrap();
     let nodes = [(); 7].map(|()| free_address());

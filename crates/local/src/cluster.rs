@@ -33,10 +33,26 @@ pub struct Options {
     pub node_args: Vec<String>,
     /// Puts a proxy on each link between nodes, which [`Cluster::cut`] needs.
     pub proxied: bool,
+    /// Spreads the nodes over three zones. Their distances need `proxied`.
+    pub regions: Option<Regions>,
     /// A folder that `leasehold certs` wrote. Every link then uses TLS.
     pub certs: Option<PathBuf>,
     /// Also runs a gateway, on this port.
     pub gateway_port: Option<u16>,
+}
+
+/// The zones a, b and c, with the round trips from a to b, from a to c, and from b to c.
+#[derive(Clone, Copy, Debug)]
+pub struct Regions(pub [Duration; 3]);
+
+impl Regions {
+    pub fn zone(node: usize) -> &'static str {
+        ["a", "b", "c"][node % 3]
+    }
+
+    pub fn round_trip(self, from: usize, to: usize) -> Duration {
+        if from % 3 == to % 3 { Duration::ZERO } else { self.0[from % 3 + to % 3 - 1] }
+    }
 }
 
 impl Options {
@@ -52,6 +68,7 @@ impl Options {
             history: None,
             node_args: Vec::new(),
             proxied: false,
+            regions: None,
             certs: None,
             gateway_port: None,
         }
@@ -93,9 +110,11 @@ impl Cluster {
         }
         let node_args = [shares, options.node_args.clone(), tls_args(options.certs.as_deref(), "node")?].concat();
         let mut cluster = Cluster { dir, binary, nodes: Vec::new(), gateway: None, tls, lock };
-        for address in &layout.addresses {
-            let links = options.proxied.then(|| Links::new(&layout.addresses)).transpose()?;
-            cluster.spawn_new(address, &node_args, links)?;
+        for (node, address) in layout.addresses.iter().enumerate() {
+            let round_trip = |to| options.regions.map_or(Duration::ZERO, |it| it.round_trip(node, to));
+            let links = options.proxied.then(|| Links::distant(&layout.addresses, round_trip)).transpose()?;
+            let zone = options.regions.map(|_| format!("--zone={}", Regions::zone(node)));
+            cluster.spawn_new(address, &[&node_args, zone.as_slice()].concat(), links)?;
         }
         (0..cluster.nodes.len()).try_for_each(|node| cluster.nodes[node].await_listening())?;
         if !layout.created {

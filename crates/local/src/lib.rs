@@ -11,7 +11,7 @@ mod process;
 mod proxy;
 mod service;
 
-pub use cluster::{Cluster, Options};
+pub use cluster::{Cluster, Options, Regions};
 pub use interrupt::{Interrupt, Interrupts};
 pub use layout::free_ports;
 pub use process::{Process, Usage, usage};

@@ -1,4 +1,4 @@
-//! A TCP proxy on loopback that holds or drops traffic, one way or both.
+//! A TCP proxy on loopback that delays, holds or drops traffic, one way or both.
 //!
 //! Invariant: what comes out of a connection is a prefix of what went in.
 //!
@@ -8,12 +8,14 @@
 use leasehold_net::ROUTES_VARIABLE;
 use std::io;
 use std::sync::LazyLock;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::Instant;
 
 /// Proxies have their own threads, so that a busy or blocked caller cuts nothing by accident.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -43,13 +45,18 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn start(target: &str) -> io::Result<Proxy> {
+        Proxy::distant(target, Duration::ZERO)
+    }
+
+    /// It adds so much to each round trip.
+    pub fn distant(target: &str, round_trip: Duration) -> io::Result<Proxy> {
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?.to_string();
         let _runtime = RUNTIME.enter();
         let (outbound, inbound) = (watch::Sender::default(), watch::Sender::default());
         let flows = (outbound.subscribe(), inbound.subscribe());
-        let task = RUNTIME.spawn(accept(TcpListener::from_std(listener)?, target.to_owned(), flows));
+        let task = RUNTIME.spawn(accept(TcpListener::from_std(listener)?, target.to_owned(), flows, round_trip / 2));
         Ok(Proxy { address, target: target.to_owned(), outbound, inbound, task })
     }
 
@@ -85,18 +92,18 @@ impl Drop for Proxy {
 
 type Flows = (watch::Receiver<Flow>, watch::Receiver<Flow>);
 
-async fn accept(listener: TcpListener, target: String, flows: Flows) {
+async fn accept(listener: TcpListener, target: String, flows: Flows, delay: Duration) {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-            Ok((near, _)) = listener.accept() => drop(connections.spawn(relay(near, target.clone(), flows.clone()))),
+            Ok((near, _)) = listener.accept() => drop(connections.spawn(relay(near, target.clone(), flows.clone(), delay))),
             Some(_) = connections.join_next() => {}
-            else => tokio::time::sleep(std::time::Duration::from_millis(10)).await,
+            else => tokio::time::sleep(Duration::from_millis(10)).await,
         }
     }
 }
 
-async fn relay(mut near: TcpStream, target: String, (outbound, mut inbound): Flows) -> io::Result<()> {
+async fn relay(mut near: TcpStream, target: String, (outbound, mut inbound): Flows, delay: Duration) -> io::Result<()> {
     let Ok(mut far) = TcpStream::connect(target).await else {
         let _ = inbound.wait_for(|flow| *flow == Flow::Pass).await;
         return Ok(());
@@ -105,13 +112,40 @@ async fn relay(mut near: TcpStream, target: String, (outbound, mut inbound): Flo
     far.set_nodelay(true)?;
     let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
     tokio::select! {
-        _ = pump(from_near, to_far, outbound) => Ok(()),
-        _ = pump(from_far, to_near, inbound) => Ok(()),
+        _ = carry(from_near, to_far, outbound, delay) => Ok(()),
+        _ = carry(from_far, to_near, inbound, delay) => Ok(()),
+    }
+}
+
+/// Pumps the bytes, and the end of them, each after `delay`.
+async fn carry(mut from: ReadHalf<'_>, to: WriteHalf<'_>, flow: watch::Receiver<Flow>, delay: Duration) -> Option<()> {
+    if delay.is_zero() {
+        return pump(from, to, flow).await;
+    }
+    let ((mut arriving, arrived), (sending, mut sent)) = (tokio::io::duplex(32 << 10), mpsc::channel(1_024));
+    let send = async move {
+        let mut buffer = vec![0; 32 << 10];
+        loop {
+            let count = from.read(&mut buffer).await.unwrap_or(0);
+            if sending.send((Instant::now() + delay, buffer[..count].to_vec())).await.is_err() || count == 0 {
+                break;
+            }
+        }
+    };
+    let arrive = async move {
+        while let Some((at, bytes)) = sent.recv().await {
+            tokio::time::sleep_until(at).await;
+            _ = arriving.write_all(&bytes).await;
+        }
+    };
+    tokio::select! {
+        ended = pump(arrived, to, flow) => ended,
+        _ = async { tokio::join!(send, arrive, std::future::pending::<()>()) } => None,
     }
 }
 
 /// Ends once `from` has closed or lost bytes, and the other side may know it.
-async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut flow: watch::Receiver<Flow>) -> Option<()> {
+async fn pump(mut from: impl AsyncRead + Unpin, mut to: WriteHalf<'_>, mut flow: watch::Receiver<Flow>) -> Option<()> {
     let mut buffer = vec![0; 32 << 10];
     let mut writable = true;
     loop {
@@ -137,7 +171,13 @@ pub struct Links(Vec<Proxy>);
 
 impl Links {
     pub fn new(nodes: &[String]) -> io::Result<Links> {
-        nodes.iter().map(|node| Proxy::start(node)).collect::<io::Result<_>>().map(Links)
+        Links::distant(nodes, |_| Duration::ZERO)
+    }
+
+    /// With the round trip to each node, by its place in the list.
+    pub fn distant(nodes: &[String], round_trip: impl Fn(usize) -> Duration) -> io::Result<Links> {
+        let proxies = nodes.iter().enumerate().map(|(at, node)| Proxy::distant(node, round_trip(at)));
+        proxies.collect::<io::Result<_>>().map(Links)
     }
 
     /// `advertised=actual,...`, which sends a process's connections through these proxies.
@@ -170,7 +210,6 @@ mod tests {
     use super::*;
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
-    use std::time::Duration;
 
     fn link() -> (TcpStream, Proxy, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -195,6 +234,19 @@ mod tests {
         assert_eq!(hear(&mut far, 200), None);
         proxy.heal();
         assert_eq!(hear(&mut far, 5_000).unwrap(), b"ask");
+    }
+
+    #[test]
+    fn a_distant_proxy_delays_each_byte_and_then_the_close() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let proxy = Proxy::distant(&listener.local_addr().unwrap().to_string(), Duration::from_millis(200)).unwrap();
+        let (mut near, began) = (TcpStream::connect(proxy.address()).unwrap(), Instant::now());
+        near.write_all(b"ask").unwrap();
+        drop(near);
+        let mut far = listener.accept().unwrap().0;
+        assert_eq!(hear(&mut far, 5_000).unwrap(), b"ask");
+        assert!(began.elapsed() >= Duration::from_millis(100));
+        assert_eq!(hear(&mut far, 5_000).unwrap(), b"");
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub struct MapV2 {
 impl From<MapV2> for ClusterMap {
     fn from(MapV2 { cluster, epoch, nodes, meta, shards, slots, history_ms, moves, last_node }: MapV2) -> ClusterMap {
         let (layout, parents, format) = (shards.len() as Layout, Vec::new(), format::FIRST);
-        let recoveries = Default::default();
+        let (recoveries, lead_from) = Default::default();
         ClusterMap {
             cluster,
             epoch,
@@ -36,6 +36,7 @@ impl From<MapV2> for ClusterMap {
             parents,
             format,
             recoveries,
+            lead_from,
         }
     }
 }

@@ -65,6 +65,7 @@ fn replacement(map: &ClusterMap, usage: &Usage, last: &LastFollower) -> Option<N
             && arriving().count() < MAX_ARRIVING
             && usage.space(id).is_some_and(|space| space.spare > needed)
             && map.zone_clashes(id, &staying) <= map.zone_clashes(last.id, &staying)
+            && map.rank(id) == map.rank(last.id)
     };
     let mut held = BTreeMap::from_iter(last.quicker.iter().copied().filter(fits).map(|id| (id, 0)));
     map.groups().flat_map(|it| map.replicas(it)).for_each(|id| held.get_mut(id).into_iter().for_each(|it| *it += 1));

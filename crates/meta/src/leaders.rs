@@ -18,16 +18,16 @@ pub fn even_out_counts(map: &mut ClusterMap, silent: &[NodeId], zone_of: impl Fn
         (*node, *zone)
     };
     map.shards.iter().for_each(|replicas| _ = lead(replicas[0], 1));
-    for replicas in &mut map.shards {
-        let from = replicas[0];
-        let may_lead = |&at: &usize| !silent.contains(&replicas[at]);
+    for shard in 0..map.shards.len() {
+        let (replicas, from) = (&map.shards[shard], map.shards[shard][0]);
+        let may_lead = |&at: &usize| !silent.contains(&replicas[at]) && map.rank(replicas[at]) <= map.rank(from);
         let candidates = (1..replicas.len()).filter(may_lead).map(|at| (at, lead(replicas[at], 0)));
         if let Some((at, (node, zone))) = candidates.min_by_key(|(_, led)| *led)
             && (node + 1, zone + 1) < lead(from, 0)
         {
             lead(from, -1);
             lead(replicas[at], 1);
-            replicas.swap(0, at);
+            map.shards[shard].swap(0, at);
         }
     }
 }

@@ -47,6 +47,7 @@ pub fn command(map: &mut ClusterMap, command: Command) -> Result<(), String> {
             return Err(format!("the build of the meta group's leader does not know format {format}"));
         }
         Command::Finalize(format) => map.format = map.format.max(format),
+        Command::LeadFrom(format::New(zones)) => map.set_lead_zones(zones).map_err(|why| why.to_string())?,
         _ => return Err("that command does not change the map".into()),
     }
     Ok(())

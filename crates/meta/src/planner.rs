@@ -1,4 +1,5 @@
-//! Decides where replicas should move: apart by zone, off disks that are nearly full, and then evenly by number.
+//! Decides where replicas should move: apart by zone, off disks that are nearly full, into the zones that should lead, and then
+//! evenly by number.
 //!
 //! It runs on the meta leader's loop, so a pass compares each group with a short list of nodes and not with all,
 //! and starts a bounded number of moves.
@@ -16,7 +17,7 @@ pub(super) const MAX_ARRIVING: usize = 2;
 const MOVES_IN_PASS: usize = 64;
 
 /// One more than a group's replicas. However those lie, the best node for the group is then among this many of the
-/// least loaded in this many of the zones.
+/// least loaded in this many of the zones, or in those that should lead.
 const SHORTLIST: usize = 4;
 
 /// What the meta leader's node has heard of the others.
@@ -33,6 +34,7 @@ struct Host {
     id: NodeId,
     /// Zero for a node that has none.
     zone: usize,
+    rank: Rank,
     /// Its replicas, once the moves under way are done.
     load: usize,
     arriving: usize,
@@ -58,6 +60,8 @@ struct Hosts {
     open: BTreeSet<Order>,
     /// What the mean shard needs.
     usual_room: u64,
+    /// Those of the map's list that have a node.
+    lead_zones: Vec<usize>,
     shortlist: Vec<Host>,
 }
 
@@ -70,7 +74,8 @@ impl Hosts {
             // Until it has reported, it gets only the replicas that cannot wait.
             let space = usage.space(id).unwrap_or(Space { free: u64::MAX, spare: 0 });
             let needs_relief = usage.space(id).is_some_and(|space| space.spare == 0);
-            by_id.insert(id, Host { id, zone, load: 0, arriving: 0, draining, space, needs_relief });
+            by_id
+                .insert(id, Host { id, zone, rank: map.rank(id), load: 0, arriving: 0, draining, space, needs_relief });
         }
         for id in map.groups().flat_map(|group| staying_replicas(map, group)) {
             by_id.entry(id).and_modify(|host| host.load += 1);
@@ -81,16 +86,17 @@ impl Hosts {
         }
         let usual_room = map.born().map(|shard| room_for(usage, shard) / u64::from(map.layout)).sum();
         let open = by_id.values().filter(|host| !host.draining && !health.silent.contains(&host.id));
-        let mut hosts =
-            Hosts { open: open.map(|host| host.order(usual_room)).collect(), usual_room, by_id, shortlist: Vec::new() };
+        let open = open.map(|host| host.order(usual_room)).collect();
+        let lead_zones = map.lead_zones().iter().filter_map(|zone| zones.get(zone.as_str()).copied()).collect();
+        let mut hosts = Hosts { open, usual_room, lead_zones, by_id, shortlist: Vec::new() };
         hosts.draw_up_shortlist();
         hosts
     }
 
     fn draw_up_shortlist(&mut self) {
-        let mut zones: Vec<(usize, usize)> = Vec::new();
+        let mut zones = Vec::from_iter(self.lead_zones.iter().map(|&zone| (zone, 0)));
         let listed = self.open.iter().filter(|&&(.., zone)| {
-            if zones.len() < SHORTLIST && zones.iter().all(|&(listed, _)| listed != zone) {
+            if zones.len() < self.lead_zones.len() + SHORTLIST && zones.iter().all(|&(listed, _)| listed != zone) {
                 zones.push((zone, 0));
             }
             let room = zones.iter_mut().find(|(listed, count)| *listed == zone && *count < SHORTLIST);
@@ -119,10 +125,11 @@ impl Hosts {
             return None;
         }
         let hosts: Vec<&Host> = replicas.iter().map(|id| &self.by_id[id]).collect();
-        // Lower is better: first for the zones, then for the disk, then for the load.
+        // Lower is better: first for clashes of zones, then for the disk, the zone's rank and the load.
         let rank = |from: &Host, host: &Host| {
             let clashes = hosts.iter().filter(|other| other.id != from.id && other.zone == host.zone && host.zone != 0);
-            (clashes.count(), host.needs_relief && room > 0, host.load + usize::from(host.id != from.id))
+            let (clashes, load) = (clashes.count(), host.load + usize::from(host.id != from.id));
+            (clashes, host.needs_relief && room > 0, zone_cost(clashes, host.rank), load)
         };
         let fits =
             |to: &&Host| !replicas.contains(&to.id) && room < if repairing { to.space.free } else { to.space.spare };
@@ -178,6 +185,9 @@ pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage, arrived: &[Mov
                 hosts.begin(from, to, room_for(usage, group));
             }
         }
+    }
+    for group in map.groups().filter(|group| !moving.contains(group)) {
+        replicas_mut(map, group).sort_by_key(|id| hosts.by_id[id].rank);
     }
     if map.moves.is_empty() {
         super::leaders::even_out_counts(map, &health.silent, |id| hosts.by_id[&id].zone);
@@ -255,6 +265,51 @@ mod tests {
             assert!((9..=11).contains(&map.shards.iter().filter(|replicas| replicas[0] == node).count()));
         }
         assert!(map.shards.iter().all(|replicas| replicas.iter().all(|&node| map.zone_clashes(node, replicas) == 0)));
+    }
+
+    fn lead_from(map: &mut ClusterMap, zones: &str) {
+        command(map, Command::LeadFrom(format::New(zones.chars().map(String::from).collect()))).unwrap();
+    }
+
+    /// The ways in which the groups' replicas lie, each as their zones in the map's order.
+    fn zones(map: &ClusterMap) -> Vec<String> {
+        let of = |group| map.replicas(group).iter().map(|&id| map.node(id).unwrap().zone.as_str()).collect();
+        BTreeSet::from_iter(map.groups().map(of)).into_iter().collect()
+    }
+
+    #[test]
+    fn every_group_gets_a_replica_in_each_listed_zone_and_the_first_zone_leads_evenly() {
+        let mut map = cluster(&["a", "b", "c", "d", "e", "f", "g"].repeat(3), 59);
+        lead_from(&mut map, "gcf");
+        settle(&mut map, &Health::default());
+        assert_eq!(zones(&map), ["gcf"]);
+        assert_eq!([7, 14, 21].map(|id| held(&map, id)), [20; 3]);
+
+        lead_from(&mut map, "");
+        settle(&mut map, &Health::default());
+        assert!((1..=21).all(|id| (8..=9).contains(&held(&map, id))));
+    }
+
+    #[test]
+    fn a_new_cluster_with_a_list_needs_no_change() {
+        for (nodes, shards) in [(3, 12), (6, 12), (9, 18), (12, 8), (183, 60)] {
+            let first = cluster(&["a", "b", "c"].repeat(nodes / 3), shards).led_from(vec!["b".into()]).unwrap();
+            let mut map = first.clone();
+            plan(&mut map, &Health::default());
+            assert!(map == first, "{nodes} nodes and {shards} shards: {:?}", map.moves);
+        }
+    }
+
+    #[test]
+    fn a_lost_zone_is_rebuilt_away_from_the_zone_that_leads_and_gets_its_replicas_back() {
+        for (lost, expected) in [(1, "bcc"), (2, "acc"), (3, "abb")] {
+            let mut map = cluster(&["a", "b", "c"].repeat(2), 12);
+            lead_from(&mut map, "ab");
+            settle(&mut map, &Health { silent: vec![lost, lost + 3], dead: vec![lost, lost + 3] });
+            assert_eq!(zones(&map), [expected]);
+            settle(&mut map, &Health::default());
+            assert_eq!(zones(&map), ["abc"]);
+        }
     }
 
     #[test]

@@ -14,6 +14,9 @@ use std::task::Poll;
 /// Less than it takes to finish one unsafe recovery, change disks and begin another.
 const CLOCKS_APART_SECS: u64 = 10;
 
+/// Witnesses whose answers take within so many microseconds of each other share the work.
+const ALIKE: u64 = 4_000;
+
 /// A client's call, as its connection has brought it to the reactor that serves it.
 #[derive(Debug)]
 pub struct Arrival {
@@ -60,6 +63,12 @@ impl Node {
             Request::Command(ref command) if let Command::Admit(format::New(cluster)) = **command => {
                 self.admit(cluster).map_or_else(Response::Invalid, |()| Response::Done)
             }
+            Request::Command(ref command) if let Command::Init(founding) = &**command => {
+                match self.init(founding.clone()) {
+                    Ok(write) => return self.after_sync.push_back((write, from)),
+                    Err(why) => Response::Invalid(why),
+                }
+            }
             _ if let Err(why) = self.check_format(&request) => match self.leader_of(group) {
                 Some(_) => Response::Invalid(why),
                 // A node that has been away hears of the format no later than of a leader.
@@ -71,12 +80,6 @@ impl Node {
             Request::Command(ref command) if let Command::AcceptRisk(risk) = **command => {
                 match self.date_unsafe_recovery(risk.unix_micros) {
                     Ok(unix_micros) => return self.accept_risk(from, Risk { unix_micros, ..risk }, false),
-                    Err(why) => Response::Invalid(why),
-                }
-            }
-            Request::Command(ref command) if let Command::Init(founding) = &**command => {
-                match self.init(founding.clone()) {
-                    Ok(write) => return self.after_sync.push_back((write, from)),
                     Err(why) => Response::Invalid(why),
                 }
             }
@@ -233,12 +236,18 @@ impl Node {
         let followers = || self.io.map.meta.iter().copied().filter(|&id| id != leader && leader != own);
         // One of them may be the last leader, whose death is why this node asks.
         let in_turn = followers().cycle().skip((own as usize + request.turn) % followers().count().max(1));
-        let is_down = |id| !self.io.transport.delay_of(self.io.now, id).is_finite();
-        let witness = in_turn.take(followers().count()).min_by_key(|&id| (id != own, is_down(id)));
+        let witness = in_turn.take(followers().count()).min_by_key(|&id| (id != own, self.wait_for(id) / ALIKE));
         self.io.send_for(META, leader, Part::ForLeader { group: META, hops: 1, work: work(witness) });
         if let Some(witness) = witness {
-            self.send_for_oracle(witness, Part::AskTerm { id });
+            self.io.send(witness, Part::AskTerm { id });
         }
+    }
+
+    /// What a witness adds to a timestamp by being far away, slow or down.
+    fn wait_for(&self, witness: NodeId) -> u64 {
+        let delay = self.io.transport.delay_of(self.io.now, witness);
+        let slowness = if delay.is_far_above(self.io.health.vitals.delay()) { delay.micros() } else { 0 };
+        self.io.transport.distances.of(witness) + slowness
     }
 
     /// One other node helps too, in turn, for a node that is cut off from most of the meta group.
@@ -256,7 +265,7 @@ impl Node {
         untried.into_iter().for_each(|to| self.io.send(to, Part::Ping));
     }
 
-    /// To a combiner or a witness. If that is slow, the next request goes to another.
+    /// To a combiner. If that is slow, the next request goes to another.
     fn send_for_oracle(&mut self, to: NodeId, part: Part) {
         if self.io.transport.delay_of(self.io.now, to).is_far_above(self.io.health.vitals.delay()) {
             self.io.oracle.pass_over();

@@ -108,6 +108,7 @@ impl Node {
             start,
             now: micros,
             health: Default::default(),
+            lead_zones: Default::default(),
             throttle,
             reservations: super::reservations::Reservations::new(),
             tuning: config.tuning,
@@ -262,6 +263,7 @@ impl Node {
         self.orphans.extend(orphans.into_iter().map(|store| (0, store)));
         replicas.into_iter().for_each(|(group, record, last_index)| self.add_replica(group, record, last_index));
         self.io.transport.follow_map(&self.io.map);
+        self.io.lead_zones.follow_map(self.io.now, &self.io.map);
         self.io.oracle.follow_map(id, self.io.place, &self.io.map, self.io.tuning.oracle_askers);
         let place = self.io.place;
         // An unsafe recovery of the meta group may have forgotten a split.

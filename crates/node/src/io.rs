@@ -38,6 +38,7 @@ pub(super) struct Io {
 
     pub now: u64,
     pub health: Health,
+    pub lead_zones: super::lead_zones::LeadZones,
     /// When the node may next transfer a group that can wait.
     pub next_transfer_at: u64,
     /// The node is shutting down.

@@ -34,6 +34,7 @@ mod info;
 mod invitation;
 mod io;
 mod issued;
+mod lead_zones;
 mod map_history;
 mod mend;
 mod oracle_client;
@@ -183,6 +184,8 @@ impl Node {
 
     /// Of this reactor alone.
     pub fn status(&self) -> NodeStatus {
+        let distances = self.io.transport.distances.measured().filter(|_| self.io.map.has(8));
+        let misplaced = self.io.lead_zones.misplaced(self.io.now).filter(|&group| self.leads(group));
         NodeStatus {
             cluster: self.io.map.cluster,
             node: self.io.id,
@@ -202,6 +205,8 @@ impl Node {
             last_move: self.maps.last_move(self.io.now),
             traffic: self.io.traffic,
             replicas: self.replicas.values().map(|replica| replica.status(&self.io)).collect(),
+            distances: format::Since(distances.collect()),
+            misplaced: format::Since(misplaced.collect()),
         }
     }
 
@@ -306,6 +311,8 @@ impl Node {
             self.next_greeting = now + GREETING;
             let fellows = self.replicas.values().flat_map(|replica| replica.raft.others(&self.io));
             self.io.health.vitals.set_fellows(BTreeSet::from_iter(fellows).into_iter().collect());
+            let leaders = self.replicas.iter().map(|(&group, replica)| (group, replica.raft.leader()));
+            self.io.lead_zones.watch(now, &self.io.map, leaders);
             self.begin_greetings();
             self.destroy_orphans();
             if self.needs_room_for_history() && self.io.disk.is_nearly_full() {

@@ -28,6 +28,7 @@ pub(crate) struct MapDelta {
     splits: Vec<(GroupId, Slots)>,
     /// If they have changed.
     recoveries: format::Since<8, Option<Recoveries>>,
+    lead_from: format::Since<8, Option<LeadFrom>>,
 }
 
 fn checksum(map: &ClusterMap) -> u64 {
@@ -51,6 +52,7 @@ impl MapDelta {
             format: new.format,
             splits: children.filter_map(|child| Some((new.parent(child)?, new.slots_of(child, child + 1)))).collect(),
             recoveries: format::Since((new.recoveries != old.recoveries).then(|| new.recoveries.0.clone())),
+            lead_from: format::Since((new.lead_from != old.lead_from).then(|| new.lead_from.0.clone())),
         }
     }
 
@@ -66,6 +68,7 @@ impl MapDelta {
             ..map.clone()
         })?;
         map.recoveries.0 = self.recoveries.0.unwrap_or(map.recoveries.0);
+        map.lead_from.0 = self.lead_from.0.unwrap_or(map.lead_from.0);
         for (parent, slots) in self.splits {
             map.shards.get(parent as usize).filter(|_| map.shards.len() < MAX_SHARDS as usize)?;
             map.plan_split(parent, slots.iter());
@@ -136,7 +139,8 @@ mod tests {
         let old = ClusterMap::new(1, nodes, 1, 3, 0).unwrap();
         let mut new = ClusterMap { epoch: 3, ..old.clone() };
         let add = Command::AddNode { address: "new:1".into(), zone: "z".into() };
-        for change in [add, Command::RemoveNode { node: 4 }, Command::Drain { node: 2 }] {
+        let lead = Command::LeadFrom(format::New(vec!["z".into()]));
+        for change in [add, lead, Command::RemoveNode { node: 4 }, Command::Drain { node: 2 }] {
             command(&mut new, change).unwrap();
         }
         new.meta.push(8);

@@ -229,7 +229,7 @@ impl OracleClient {
         Some(Request { id: self.next - 1, combiner, detour: retry, with_helpers, turn: self.retries })
     }
 
-    /// Moves on to the next combiner or witness.
+    /// Moves on to the next combiner.
     pub fn pass_over(&mut self) {
         self.retries += 1;
     }

@@ -41,6 +41,8 @@ pub enum Command {
     Restored(crate::format::New<8, crate::restore::ForeignBackup>),
     /// To an empty node, whatever the group and the format: it may join this cluster, once that dials it.
     Admit(crate::format::New<8, crate::ClusterName>),
+    /// To [`crate::META`]: the zones that should lead, the best first. With none, any may.
+    LeadFrom(crate::format::New<8, Vec<String>>),
 }
 
 /// Bulk work for a node's background threads. It may hold credentials.
@@ -117,6 +119,10 @@ pub struct NodeStatus {
     /// started. The server fills it in.
     pub commit_latency: Vec<(u64, u64)>,
     pub replicas: Vec<ReplicaStatus>,
+    /// The quickest round trip, in microseconds, that it has lately had with each zone.
+    pub distances: crate::format::Since<8, Vec<(String, u64)>>,
+    /// The groups that it leads, and that have for a minute been led outside the first of the map's zones.
+    pub misplaced: crate::format::Since<8, Vec<GroupId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -153,6 +159,10 @@ impl NodeStatus {
         own.snapshots_sent += more.snapshots_sent;
         own.snapshots_installed += more.snapshots_installed;
         self.overloaded |= other.overloaded;
+        self.distances.0.extend(other.distances.0);
+        self.distances.0.sort();
+        self.distances.0.dedup_by(|longer, shorter| longer.0 == shorter.0);
+        self.misplaced.0.extend(other.misplaced.0);
         self.replicas.extend(other.replicas);
         self.replicas.sort_by_key(|replica| replica.group);
     }

@@ -126,6 +126,11 @@ impl Endpoints {
                 "1 if the disk is nearly full, 2 if full, 3 if its reserve is used up",
                 status.room as u64,
             ),
+            (
+                "misplaced_leaders",
+                "Groups that it leads, after a minute outside the zone that should lead",
+                status.misplaced.0.len() as u64,
+            ),
             ("connections", "Accepted connections", report.connections as u64),
             ("buffered_bytes", "Requests and replies in connections' buffers", report.buffered as u64),
             (

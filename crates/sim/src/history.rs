@@ -24,6 +24,8 @@ pub fn plus(value: Option<Value>, delta: i64) -> Option<Value> {
 
 #[derive(Default)]
 pub struct History {
+    /// The longest round trip between two zones.
+    pub distance: Micros,
     pub txns: Vec<TxnRecord>,
     /// The newest that any node has had, also while all that have it are down. It tells who had which key under any layout.
     pub map: ClusterMap,

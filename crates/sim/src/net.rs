@@ -57,7 +57,35 @@ pub enum Cut {
     Hold,
 }
 
+/// Three zones that are far apart. Node `n` is in the zone `(n - 1) % 3`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Regions {
+    /// Between the zones 0 and 1, 0 and 2, and 1 and 2.
+    pub round_trips: [Micros; 3],
+    /// Application `n` is in the zone at the place `n % 3`.
+    pub apps: [u64; 3],
+}
+
+impl Regions {
+    pub fn zone_of(&self, host: Host) -> u64 {
+        match host {
+            Host::Node(node) => (node - 1) % 3,
+            Host::App(app) => self.apps[app % 3],
+        }
+    }
+
+    pub fn farthest(&self) -> Micros {
+        self.round_trips.into_iter().max().unwrap_or(0)
+    }
+
+    fn one_way(&self, from: Host, to: Host) -> Micros {
+        let (from, to) = (self.zone_of(from), self.zone_of(to));
+        if from == to { 0 } else { self.round_trips[(from + to - 1) as usize] / 2 }
+    }
+}
+
 pub struct Net {
+    pub regions: Regions,
     /// What these hosts send takes so much longer.
     pub delays: FxHashMap<Host, Micros>,
     /// The least and the greatest one-way latency.
@@ -69,9 +97,9 @@ pub struct Net {
 }
 
 impl Net {
-    pub fn new(latency: (Micros, Micros)) -> Net {
+    pub fn new(latency: (Micros, Micros), regions: Regions) -> Net {
         let (delays, noise, cuts, last_arrival) = Default::default();
-        Net { delays, latency, noise, cuts, last_arrival }
+        Net { regions, delays, latency, noise, cuts, last_arrival }
     }
 
     /// The arrival times of a message that is sent now and of its copy, and whether either comes in time.
@@ -82,7 +110,7 @@ impl Net {
         link: (Host, Host, Lane),
     ) -> ([Option<Micros>; 2], bool) {
         let last = self.last_arrival.entry(link).or_default();
-        let now = now + self.delays.get(&link.0).unwrap_or(&0);
+        let now = now + self.delays.get(&link.0).unwrap_or(&0) + self.regions.one_way(link.0, link.1);
         *last = (now + rng.random_range(self.latency.0..=self.latency.1)).max(*last);
         let (due, noise) = (*last, self.noise);
         if noise == Noise::default() {

@@ -59,6 +59,14 @@ fn stormy_and_echoing_seeds_keep_every_promise() {
     run_all(Shape::Echoing, (0..20).chain([91016882]));
 }
 
+#[test]
+fn distant_zones_keep_every_promise_and_the_first_leads_again() {
+    let tally = run_all(Shape::Regions, 0..16);
+    for what in ["fault: zone lost", "lists of zones given", "judged: zones that lead", "judged: locks freed on time"] {
+        assert!(tally.get(what) > 0, "no seed has any of: {what}");
+    }
+}
+
 /// In the one that is listed, an entry that came after its leader's resignation delayed the election.
 #[test]
 fn counters_keep_every_promise() {

@@ -60,6 +60,11 @@ fn costs() {
 }
 
 #[test]
+fn regions() {
+    tell_all("regions");
+}
+
+#[test]
 fn lists() {
     tell_all("lists");
 }

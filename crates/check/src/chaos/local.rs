@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use leasehold::proto::{META, Request, Timestamp};
-use leasehold_local::{Cluster, Options, Proxy};
+use leasehold_local::{Cluster, Options, Proxy, Regions};
 use rand::Rng;
 use serde::Serialize;
 use tempfile::TempDir;
@@ -51,6 +51,8 @@ pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
     let by_seed = [3, 3, 3, 4, 4, 5][load::rng(seed, "size").random_range(0..6)].max(least);
     let nodes = args.local.nodes.or(args.local.give_up_disks.then_some(3)).unwrap_or(by_seed) as usize;
     ensure!(nodes >= least as usize, "these faults need at least {least} nodes");
+    let needs_regions = args.local.faults.iter().flatten().any(NodeFault::needs_regions);
+    ensure!(args.local.regions || !needs_regions, "these faults need --regions");
     let mut temporary = None;
     let dir = match &args.dir {
         Some(dir) => dir.clone(),
@@ -83,7 +85,9 @@ pub fn run(args: &Args, seed: u64) -> Result<ExitCode> {
 fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String>> {
     let (history, logs, data) = (dir.join("history"), dir.join("logs"), dir.join("cluster"));
     eprintln!("Seed {seed}: {nodes} nodes and {} coordinators for {} s", args.local.coordinators, args.secs);
+    let regions = args.local.regions.then(|| Regions([12, 70, 70].map(Duration::from_millis)));
     let mut cluster = Cluster::start(Options {
+        regions,
         binary: args.local.upgrade_from.clone(),
         nodes,
         shards: args.local.shards,
@@ -94,7 +98,10 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
     })?;
     [&history, &logs].into_iter().try_for_each(fs::create_dir)?;
     let endpoints = cluster.endpoints();
-    let doors = endpoints.iter().map(|node| Proxy::start(node)).collect::<Result<Vec<_>, _>>()?;
+    // The coordinators are in the first zone.
+    let door =
+        |(at, node): (_, &String)| Proxy::distant(node, regions.map_or(Duration::ZERO, |it| it.round_trip(0, at)));
+    let doors = endpoints.iter().enumerate().map(door).collect::<Result<Vec<_>, _>>()?;
     let recorder = Arc::new(Recorder::create(&load::file_of(&history, AUDITOR), 0)?);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let auditor = Arc::new(runtime.block_on(load::connect(&endpoints, AUDITOR, &recorder, seed))?);
@@ -120,6 +127,7 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
         runtime: runtime.handle().clone(),
     };
     let operator = Operator { binary: std::env::current_exe()?, endpoints: cluster.endpoints() };
+    ensure!(!args.local.regions || operator.run(&["lead-from", "a,b"])?, "`lead-from` was refused");
     let (spare, done) = (data.join("spare"), AtomicBool::new(false));
     let followers = Followers {
         stage: &stage,
@@ -144,6 +152,7 @@ fn record(args: &Args, seed: u64, nodes: usize, dir: &Path) -> Result<Vec<String
             spare: &spare,
             operator: &operator,
             change: None,
+            has_regions: args.local.regions,
         };
         let result = harm(&fleet, nemesis).and_then(|()| finish(&fleet, &runtime, watcher));
         let end = result.and_then(|()| Ok(runtime.block_on(fleet.auditor.db().timestamp())?));

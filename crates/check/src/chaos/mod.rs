@@ -20,6 +20,7 @@ mod membership;
 mod node_faults;
 pub mod operator;
 mod recorded;
+mod regions;
 mod rot;
 mod splits;
 mod stage;
@@ -80,6 +81,9 @@ pub struct LocalArgs {
     /// What to do to the nodes [default: all of them]
     #[arg(long, value_parser = flags::list(clap::builder::EnumValueParser::<NodeFault>::new()))]
     pub faults: Vec<List<NodeFault>>,
+    /// Spread the nodes over three zones that are 12 and 70 ms apart. Whole zones are then lost too, and `lead-from` changes
+    #[arg(long, conflicts_with_all = ["give_up_disks", "upgrade_to", "upgrade_from"])]
+    pub regions: bool,
     /// Leave the coordinators alone
     #[arg(long)]
     pub spare_coordinators: bool,

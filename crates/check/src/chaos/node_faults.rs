@@ -72,6 +72,10 @@ pub enum NodeFault {
     Straggle,
     /// A shard is split, and a node may be killed meanwhile
     Split,
+    /// A zone's nodes are killed or cut off together. Needs --regions
+    LoseZone,
+    /// Another zone should lead. Needs --regions
+    LeadFrom,
 }
 
 impl NodeFault {
@@ -79,9 +83,14 @@ impl NodeFault {
         matches!(self, Self::Replace | Self::StayDead | Self::Starve)
     }
 
+    pub(super) fn needs_regions(&self) -> bool {
+        matches!(self, Self::LoseZone | Self::LeadFrom)
+    }
+
     /// A gentle choice leaves every shard a majority, which P4 and P5 need in order to be judged.
-    fn weight(&self, nodes: usize, gentle: bool) -> u32 {
+    fn weight(&self, nodes: usize, gentle: bool, has_regions: bool) -> u32 {
         match self {
+            _ if self.needs_regions() => 6 * u32::from(has_regions),
             Self::None => 0,
             _ if self.needs_a_spare_node() && nodes == 3 => 0,
             Self::TwoBadDisks if nodes > 3 => 0,
@@ -102,6 +111,7 @@ pub struct Nemesis<'a> {
     pub spare: &'a Path,
     pub operator: &'a Operator,
     pub change: Option<Change>,
+    pub has_regions: bool,
 }
 
 impl Nemesis<'_> {
@@ -122,9 +132,8 @@ impl Nemesis<'_> {
             let gentle = self.stage.time_left() > half;
             let fault = match allowed.choose(&mut self.rng) {
                 Some(fault) => *fault,
-                None => {
-                    *NodeFault::value_variants().choose_weighted(&mut self.rng, |fault| fault.weight(nodes, gentle))?
-                }
+                None => *NodeFault::value_variants()
+                    .choose_weighted(&mut self.rng, |fault| fault.weight(nodes, gentle, self.has_regions))?,
             };
             let since = now();
             self.cause(fault, bad_disk)?;
@@ -172,6 +181,8 @@ impl Nemesis<'_> {
                 self.move_back(nodes[0], bad_disk, nodes[1])
             }
             NodeFault::Split => self.split(nodes[0]),
+            NodeFault::LoseZone => self.lose_zone(nodes[0]),
+            NodeFault::LeadFrom => self.lead_from(),
             NodeFault::Reboot | NodeFault::PowerCut => self.reboot(nodes[0], nodes[1], fault),
             NodeFault::TwoBadDisks if nodes.len() == 3 => self.two_bad_disks(nodes[0], nodes[1], nodes[2]),
             NodeFault::TwoBadDisks => Ok(()),

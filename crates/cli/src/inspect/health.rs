@@ -3,6 +3,7 @@
 use super::consumers::{self, Consumer};
 use super::formats::{self, OldClient};
 use super::survey::{Absence, Survey};
+use super::zones;
 use crate::damage::Lost;
 use crate::output::count;
 use crate::spelling::spell;
@@ -23,6 +24,9 @@ pub struct Health {
     /// Splits that would help. They do not make it unhealthy.
     pub hints: Vec<Problem>,
     pub nodes: Vec<Node>,
+    pub zones: Vec<zones::Zone>,
+    /// The zones that should lead, the best first.
+    pub lead_from: Vec<String>,
     pub old_clients: Vec<OldClient>,
     pub shards: Vec<Group>,
     pub meta: Group,
@@ -246,7 +250,7 @@ impl Health {
                 advice,
             });
         }
-        problems.extend(nodes.iter().filter_map(|node| node_problem(survey, node)));
+        problems.extend(nodes.iter().filter_map(|node| node_problem(survey, node)).chain(zones::problem(survey)));
         problems.extend(super::growth::problems(survey).chain(expiry_problems(survey, &nodes)));
         let consumers = consumers::list(survey);
         problems.extend(consumers.iter().filter_map(Consumer::problem).chain(restore));
@@ -282,6 +286,8 @@ impl Health {
             healthy: problems.is_empty(),
             problems,
             hints: super::hints::of(&survey.map, &shards),
+            zones: zones::list(survey, &nodes),
+            lead_from: survey.map.lead_zones().iter().map(spell).collect(),
             nodes,
             shards,
             meta,

@@ -11,3 +11,4 @@ pub mod locks;
 pub mod restore;
 pub mod status;
 pub mod survey;
+pub mod zones;

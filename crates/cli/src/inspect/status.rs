@@ -78,6 +78,7 @@ fn print(health: &Health) -> Result<()> {
         [node.address.clone(), state.into(), replicas, leads, calls, free, uptime, build, node.zone.clone()]
     });
     output::table(["NODE", "STATE", "REPLICAS", "LEADS", "CALLS/S", "FREE", "UPTIME", "BUILD", "ZONE"], nodes)?;
+    super::zones::print(&health.zones, &health.lead_from)?;
     output::line("")?;
 
     let groups = health.shards.iter().chain([&health.meta]).map(|group| {

@@ -246,8 +246,9 @@ impl Router {
 
     /// The one timer of a route.
     pub(super) fn watch(&mut self, target: Target, owed: Owed) {
-        if let Target::Leader(group) = target {
-            self.dial_successor(group);
+        match target {
+            Target::Leader(group) => self.dial_successor(group),
+            Target::AnyNode => self.keep_timestamps_near(),
         }
         let now = self.now;
         let route = self.route_to(target);
@@ -262,6 +263,20 @@ impl Router {
             _ if route.doubted.is_some() => self.search(target),
             _ if owed.quiet >= patience || owed.oldest.min(waited) >= CHECK_PERIOD => self.check(target),
             _ => {}
+        }
+    }
+
+    /// A search for timestamps ends at any node, and the map's order of zones may change. So they follow the leaders to a better zone.
+    fn keep_timestamps_near(&mut self) {
+        let &mut Route { via, asked_at, .. } = self.route_to(Target::AnyNode);
+        // That leader may be the very node that has just failed to reach the oracle.
+        if self.map.rank(via) == 0 || asked_at > 0 && self.now < asked_at + 5 * LONG {
+            return;
+        }
+        let is_better = |it: &&Route| self.now < it.heard_at + LONG && self.map.rank(it.via) < self.map.rank(via);
+        let shards = self.routes[..self.map.shards.len()].iter().filter(|it| it.term > 0 && it.doubted.is_none());
+        if let Some(route) = shards.filter(is_better).max_by_key(|it| it.heard_at) {
+            self.fail_over(Target::AnyNode, route.via);
         }
     }
 

@@ -34,6 +34,24 @@ fn router(nodes: u64, shards: u32) -> Router {
     Router::new(Arc::new(ClusterMap::new(1, nodes, shards, 3, 60_000).unwrap()), 0, 10_000 * MS)
 }
 
+#[test]
+fn timestamps_follow_the_leaders_to_a_better_zone() {
+    let nodes = (1..=3).map(|node| (format!("n{node}:1"), format!("z{node}"))).collect();
+    let map = ClusterMap::new(1, nodes, 1, 3, 60_000).unwrap();
+    let mut rig = Rig::new(Router::new(Arc::new(map.clone()), 0, 10_000 * MS));
+    let asked = |rig: &mut Rig| {
+        for request in [get(1), Request::Timestamp] {
+            rig.open(request);
+            rig.run(200);
+        }
+        rig.answered_by
+    };
+    (rig.leader, rig.term) = (2, 3);
+    assert_eq!(asked(&mut rig), 1, "with no list, any node will do");
+    rig.router.adopt_map(&ClusterMap { epoch: 2, ..map.led_from(vec!["z2".into()]).unwrap() });
+    assert_eq!(asked(&mut rig), 2);
+}
+
 impl Rig {
     fn new(router: Router) -> Rig {
         let (followers, silent, deaf_relays, black_holes, jammed, parked, sent, answered_by) = Default::default();

@@ -109,7 +109,9 @@ impl Forwarded {
     /// Whether its leader has yet to read the last burst. What goes round a silent link gets no echo, and waits for none.
     fn awaits_leader(&mut self, io: &Io, leader: Option<NodeId>) -> bool {
         let leader = leader.filter(|&it| it != io.id && !io.transport.is_silent(io.now, it));
-        self.burst_ended_at.take_if(|at| leader.is_none_or(|it| io.transport.lag_of(io.now, it) < io.now - *at));
+        self.burst_ended_at.take_if(|at| {
+            leader.is_none_or(|it| io.transport.lag_of(io.now, it) + io.transport.distances.of(it) < io.now - *at)
+        });
         self.burst_ended_at.is_some_and(|at| io.now < at + LATE)
     }
 

@@ -78,6 +78,8 @@ impl Census {
             if followers.iter().any(|&id| !is_here(id)) {
                 followers.retain(|&id| !is_here(id));
             }
+            let rank = followers.iter().map(|&id| map.rank(id)).min();
+            followers.retain(|&id| Some(map.rank(id)) == rank);
             self.place(map, group, followers);
         }
         self.heirs = self.orphans.iter().map(|(group, followers)| (*group, followers[0])).collect();

@@ -41,6 +41,11 @@ impl Health {
         self.penalties.lock().unwrap().at(now)
     }
 
+    /// Whether a failure `since` then still keeps groups in a zone of a worse rank.
+    pub fn is_exiled(&self, now: u64, since: u64) -> bool {
+        self.penalties.lock().unwrap().is_exiled(now, since)
+    }
+
     /// The node has lost a group.
     pub fn penalize(&self, now: u64, failure: Failure) {
         self.penalties.lock().unwrap().add(now, failure);

@@ -7,6 +7,7 @@
 use super::Delay;
 use leasehold_machine::timing::{FAILOVER, MS};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 const SECOND: u64 = 1_000 * MS;
 
@@ -74,11 +75,18 @@ pub(super) struct Penalties {
     last: Option<(u64, Failure)>,
     /// The longest that another outage makes it suspect.
     next_rest: u16,
+    /// While its penalty may keep groups in a zone of a worse rank, where every call takes longer.
+    exile: Range<u64>,
 }
 
 impl Penalties {
     pub fn at(&self, now: u64) -> Penalty {
         Penalty(self.clear_at.saturating_sub(now).div_ceil(SECOND).min(MOST.into()) as u16)
+    }
+
+    /// For a failure `since` then.
+    pub fn is_exiled(&self, now: u64, since: u64) -> bool {
+        self.exile.start >= since && now < self.exile.end
     }
 
     /// Groups that are lost together count once.
@@ -90,6 +98,9 @@ impl Penalties {
             let seconds = before.after(failure).0.min(most);
             self.next_rest = FIRST_REST.max(2 * (seconds - FORGIVEN));
             self.clear_at = now + u64::from(seconds) * SECOND;
+            let last = if before.0 > 0 { self.exile.end - self.exile.start } else { 0 };
+            let next = (if counted.is_none() { 2 * last } else { last }).max(u64::from(FIRST_REST) * SECOND);
+            self.exile = now..now + next.min(u64::from(seconds - FORGIVEN) * SECOND);
         }
         self.last = Some((now, counted.map_or(failure, |worst| worst.max(failure))));
     }
@@ -115,6 +126,10 @@ impl Rest {
 
     pub fn is_over(&self, now: u64) -> bool {
         now >= self.until
+    }
+
+    pub fn has_begun_since(&self, since: u64) -> bool {
+        self.until - self.length >= since
     }
 
     /// The least delay that the replica tells its leader. Some of that queue may have been passing.

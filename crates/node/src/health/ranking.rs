@@ -5,12 +5,14 @@
 //! A leader that works gives way only to a follower that is far ahead of it in some [`Term`], since that delays every caller.
 
 use super::{Delay, LONG_QUEUE, Load, Penalty};
-use leasehold_proto::NodeId;
+use leasehold_proto::{NodeId, Rank};
 use std::cmp::Reverse;
 
 /// What a follower outranks its leader in, the weightiest first.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Term {
+    /// The operator's order of zones.
+    Zone,
     /// The delay of the leader's processor, disk and network.
     Delay,
     /// The wait of the leader's calls, if the group may leave that behind.
@@ -40,6 +42,7 @@ impl Reason {
             Reason::Stalled => "its disk has stalled",
             Reason::Congested => "its link is congested",
             Reason::Unanswered => "its heartbeats go unanswered",
+            Reason::Outranked(Term::Zone) => "another zone should lead",
             Reason::Outranked(Term::Delay) => "its node is slow",
             Reason::Outranked(Term::Queue) => "calls wait far longer here than at a follower",
             Reason::Outranked(Term::Share) => "its node or zone leads more than its share",
@@ -76,6 +79,15 @@ pub struct Candidate {
     pub inherits: usize,
     /// The census gives it this one too.
     pub is_heir: bool,
+    pub rank: Rank,
+    pub distance: u64,
+}
+
+impl Candidate {
+    /// Beside a replica of this `rank`. Callers are taken to be where the leaders should be, so a worse zone adds its distance.
+    fn delay_beside(&self, rank: Rank) -> Delay {
+        Delay::of(self.delay.micros() + if self.rank > rank { self.distance } else { 0 })
+    }
 }
 
 /// What a leader knows of itself.
@@ -102,23 +114,29 @@ pub struct View {
     pub is_crowded: bool,
     /// The groups have been where they are for a while, so none is about to return to its place in the map.
     pub is_steady: bool,
+    pub rank: Rank,
 }
 
 impl View {
     fn is_outranked(&self, by: &Candidate, term: Term) -> bool {
         match term {
-            Term::Delay => self.delay.is_far_above(by.delay),
+            Term::Zone => by.rank < self.rank && !by.penalty.is_suspect() && !self.waits_for_handoffs,
+            Term::Delay => self.delay.is_far_above(by.delay_beside(self.rank)),
             Term::Queue => {
                 // A follower may look quick only because it lacks this group's load, and only a change of leader can tell.
                 let least = match self.load {
                     Load::Trifle => return false,
+                    Load::Part if by.rank > self.rank => LONG_QUEUE,
                     Load::Part if by.leads + 1 < self.leads => LONG_QUEUE / 10,
                     Load::Part => LONG_QUEUE / 2,
                     Load::Whole if by.delay.is_far_above(Delay::default()) => return false,
                     Load::Whole => LONG_QUEUE,
                 };
-                self.queue >= least && Delay::of(self.queue / 4) > by.delay && !self.waits_for_handoffs
+                self.queue >= least
+                    && Delay::of(self.queue / 4) > by.delay_beside(self.rank)
+                    && !self.waits_for_handoffs
             }
+            Term::Share if by.rank > self.rank => false,
             Term::Share => {
                 let gains =
                     if by.is_preferred { by.leads < self.leads } else { self.is_steady && by.leads + 1 < self.leads };
@@ -128,12 +146,13 @@ impl View {
     }
 }
 
-/// The first of the best. An operator's order of zones would come before the delay, here and as a [`Term`].
+/// The first of the best.
 fn best(candidates: impl Iterator<Item = Candidate> + Clone) -> Option<Candidate> {
-    let quickest = candidates.clone().map(|it| it.delay).min()?;
+    let rank = candidates.clone().map(|it| it.rank).min()?;
+    let quickest = candidates.clone().map(|it| it.delay_beside(rank)).min()?;
     candidates.min_by_key(|it| {
-        let health = (it.delay.is_far_above(quickest), it.penalty.is_suspect(), Reverse(it.readiness));
-        (health, it.leads, it.penalty.doubt(), !it.is_heir)
+        let health = (it.delay_beside(rank).is_far_above(quickest), it.penalty.is_suspect());
+        (health, it.rank, Reverse(it.readiness), it.leads, it.penalty.doubt(), !it.is_heir)
     })
 }
 
@@ -148,7 +167,7 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
     let ready = |least| candidates.clone().filter(move |it| it.readiness >= least);
     let first = best(ready(Readiness::Fit));
     // What a congested leader hears is late, so it goes only by what changes slowly.
-    let challenger = candidates.clone().filter(|it| it.could_win).min_by_key(|it| it.penalty.doubt());
+    let challenger = candidates.clone().filter(|it| it.could_win).min_by_key(|it| (it.penalty.doubt(), it.rank));
     let is_last_follower = ready(Readiness::Fit).count() == 1;
     let ahead_in = |term| {
         let ahead = ready(Readiness::Proven).filter(move |it| view.is_at_leisure && view.is_outranked(it, term));
@@ -165,6 +184,7 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
         (Reason::Congested, challenger.filter(|_| view.is_congested)),
         // Any link that is full may lose that many.
         (Reason::Unanswered, first.filter(|it| view.is_unanswered && !it.penalty.is_in_doubt())),
+        ahead_in(Term::Zone),
         ahead_in(Term::Delay),
         ahead_in(Term::Queue),
         ahead_in(Term::Share),
@@ -191,6 +211,8 @@ mod tests {
             leads: 0,
             inherits: 0,
             is_heir: false,
+            rank: 0,
+            distance: 0,
         }
     }
 

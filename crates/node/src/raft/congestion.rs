@@ -170,7 +170,7 @@ impl Consensus {
             return;
         }
         let bytes = if is_reluctant { WIDE_TRIAL } else { load.saturating_mul(MARGIN as u32) };
-        let demand = Demand { bytes, round_trip: u64::from(lag) / MARGIN };
+        let demand = Demand { bytes, round_trip: u64::from(lag) / MARGIN, distance: io.transport.distances.of(other) };
         let is_able = self.is_fit(io) && !self.members.is_being_removed(io.id);
         let is_seen = io.transport.lag_of(io.now, from) >= LINK_TIMEOUT || !has_served;
         let lasting = if is_seen { LASTING_IF_SEEN } else { LASTING };

@@ -50,6 +50,7 @@ pub(super) struct Voter {
     pub is_syncing_vote: bool,
     pub leader: Option<NodeId>,
     pub log: LogEnd,
+    pub distance: u64,
 }
 
 /// A replica's place among those who could stand.
@@ -58,11 +59,13 @@ pub(super) struct Turn {
     /// The followers before it: the leader's heir, and then those in the map's order.
     pub ahead: u64,
     pub fit: bool,
+    /// To the farthest of the other voters.
+    pub distance: u64,
 }
 
 impl Turn {
     fn delay(self) -> u64 {
-        (self.ahead + if self.fit { 0 } else { 2 }) * STAGGER
+        self.ahead * (STAGGER + self.distance) + if self.fit { 0 } else { 2 * STAGGER }
     }
 
     pub fn timeout(self) -> u64 {
@@ -164,7 +167,7 @@ impl Election {
             self.campaign_at = now;
         } else if pre && log >= voter.log && term > voter.term {
             // Two who grant each other's pre-votes would split the real ones.
-            self.campaign_at = self.campaign_at.max(now + STAGGER);
+            self.campaign_at = self.campaign_at.max(now + STAGGER + voter.distance);
             return log > voter.log || from < voter.id;
         }
         false
@@ -207,7 +210,7 @@ impl Election {
         !std::mem::take(&mut self.invited)
     }
 
-    /// `lost`: what its node's hold-ups add to an election.
+    /// `lost`: what its node's hold-ups and its voters' distance add to an election.
     pub fn became_candidate(&mut self, now: u64, log: LogEnd, lost: u64, rng: &mut SmallRng) {
         self.voted_for_founder = log == LogEnd::FOUNDING;
         (self.attempts, self.voted_at, self.votes) = (self.attempts + 1, now, Some(BTreeSet::new()));

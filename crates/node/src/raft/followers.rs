@@ -7,7 +7,7 @@ use crate::health::{Delay, Steal};
 use crate::io::Io;
 use crate::transport::TEST_INTERVAL;
 use crate::transport::message::{Body, HeartbeatAck, RaftHeartbeat};
-use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT};
+use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, HEARTBEAT};
 use leasehold_proto::NodeId;
 use leasehold_proto::format::Since;
 use raft::eraftpb::{Message, MessageType};
@@ -15,7 +15,7 @@ use raft::eraftpb::{Message, MessageType};
 /// The entries that go to a follower whose log may not fit them, unless a single one is larger.
 const PROBE_BYTES: u64 = 4 << 10;
 
-/// A follower that lacks more entries than this is not close behind.
+/// A follower that lacks more entries than this, besides those that its distance keeps on their way, is not close behind.
 const MAX_LAG: u64 = 256;
 
 #[derive(Default)]
@@ -33,6 +33,9 @@ pub struct Follower {
     /// It has answered one since the last was sent.
     has_answered: bool,
     next_test_at: u64,
+    /// Where the leader's log ended at the last heartbeat, and by how much it then grew in the time of the follower's distance.
+    last_end: Option<u64>,
+    on_the_way: u64,
 }
 
 impl Follower {
@@ -130,7 +133,8 @@ impl Consensus {
     }
 
     pub(super) fn is_close_behind(&self, id: NodeId) -> bool {
-        self.matched(id) > 0 && self.matched(id) + MAX_LAG >= self.log_end().index
+        let on_the_way = self.followers.iter().find(|it| it.id == id).map_or(0, |it| it.on_the_way);
+        self.matched(id) > 0 && self.matched(id) + MAX_LAG + on_the_way >= self.log_end().index
     }
 
     /// Whether it has no store, or the entries that it needs next have been trimmed.
@@ -241,6 +245,11 @@ impl Consensus {
         if heartbeat && self.is_leader() {
             self.send_heartbeats(io.now);
             self.give_receipt_if_one_is_silent(io);
+            let end = self.log_end().index;
+            for it in &mut self.followers {
+                let grown = end - it.last_end.replace(end).unwrap_or(end);
+                it.on_the_way = grown * io.transport.distances.of(it.id) / HEARTBEAT;
+            }
         }
     }
 }

@@ -89,13 +89,14 @@ impl Consensus {
                     self.raft.raft_log.maybe_commit(commit.index, commit.term);
                 }
                 (self.everyone, self.leaders_base) = (everyone, base);
+                let (sickness, penalty) = self.record_for(io, from);
                 let ack = HeartbeatAck {
                     round,
                     leaving: io.leaving,
                     fit: self.is_fit(io),
                     votes: self.is_ready_to_vote(io),
-                    sickness: io.health.vitals.expected_sickness().max(self.succession.rest.delay(io.now)),
-                    penalty: self.succession.rest.added_to(io.now, io.health.penalty(io.now)),
+                    sickness,
+                    penalty,
                     steal: Some(io.health.vitals.steal()),
                     applied: self.execution.applied.unwrap_or(0),
                     needs_snapshot: self.execution.applied.is_none(),

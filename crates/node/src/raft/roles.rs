@@ -205,7 +205,7 @@ impl Consensus {
             self.send_heartbeats(io.now);
             self.actions.push_back(Action::TookOffice(self.log_end().index));
         } else if self.raft.state == StateRole::Candidate {
-            self.election.became_candidate(io.now, self.log_end(), io.health.vitals.lost_in_election(), &mut io.rng);
+            self.election.became_candidate(io.now, self.log_end(), self.lost_in_election(io), &mut io.rng);
         }
         if leader != 0 {
             self.actions.push_back(Action::NewLeader);
@@ -217,20 +217,37 @@ impl Consensus {
 
     fn voter(&self, io: &Io) -> Voter {
         let (vote, is_syncing_vote) = (self.raft.vote, self.is_syncing_vote(io));
-        Voter { id: io.id, term: self.term(), vote, is_syncing_vote, leader: self.leader(), log: self.log_end() }
+        Voter {
+            id: io.id,
+            term: self.term(),
+            vote,
+            is_syncing_vote,
+            leader: self.leader(),
+            log: self.log_end(),
+            distance: self.distance(io),
+        }
     }
 
     fn turn(&self, io: &Io) -> Turn {
         let (listed, heir) = (io.map.replicas(self.group), self.succession.heir);
         let in_order = listed.iter().filter(|&&id| id == heir).chain(listed.iter().filter(|&&id| id != heir));
         let ahead = in_order.filter(|&&id| id != self.raft.leader_id).take_while(|&&id| id != io.id);
-        Turn { ahead: ahead.count() as u64, fit: self.is_fit(io) }
+        Turn { ahead: ahead.count() as u64, fit: self.is_fit(io), distance: self.distance(io) }
+    }
+
+    /// To the farthest of the other voters.
+    fn distance(&self, io: &Io) -> u64 {
+        self.members().voters.iter().map(|&id| io.transport.distances.of(id)).max().unwrap_or(0)
+    }
+
+    fn lost_in_election(&self, io: &Io) -> u64 {
+        io.health.vitals.lost_in_election() + self.distance(io)
     }
 
     /// How long it gives somebody else to win this term.
     fn forbearance(&self, io: &Io) -> u64 {
         let usual = self.transfer.recall_after(self.term()).unwrap_or_else(|| self.turn(io).timeout());
-        usual + io.health.vitals.lost_in_election()
+        usual + self.lost_in_election(io)
     }
 
     fn store_delay(&self, io: &Io) -> u64 {

@@ -4,7 +4,7 @@ use super::Action;
 use super::Consensus;
 use super::followers::Follower;
 use crate::health::{
-    Candidate, Delay, Failure, LONG_QUEUE, Load, Readiness, Reason, Rest, Term, View, heir, successor,
+    Candidate, Delay, Failure, LONG_QUEUE, Load, Penalty, Readiness, Reason, Rest, Term, View, heir, successor,
 };
 use crate::io::Io;
 use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, FAILOVER, MS};
@@ -75,6 +75,16 @@ impl Consensus {
         }
     }
 
+    /// What a follower tells its `leader` of itself. For one in a zone of a worse rank it forgets its failures sooner.
+    pub(super) fn record_for(&self, io: &Io, leader: NodeId) -> (Delay, Penalty) {
+        let (rest, since) = (&self.succession.rest, io.lead_zones.ordered_at);
+        let is_resting = !rest.is_over(io.now) && rest.has_begun_since(since);
+        if io.map.rank(io.id) < io.map.rank(leader) && !is_resting && !io.health.is_exiled(io.now, since) {
+            return (io.health.vitals.sickness(true), Penalty::default());
+        }
+        (io.health.vitals.expected_sickness().max(rest.delay(io.now)), rest.added_to(io.now, io.health.penalty(io.now)))
+    }
+
     pub fn announced_successor(&self, now: u64) -> Option<NodeId> {
         self.transfer.announced(now)
     }
@@ -96,7 +106,7 @@ impl Consensus {
             }
         }
         io.next_transfer_at = io.now + TRANSFER_GAP;
-        self.transfer.begin(io.now, to, why);
+        self.transfer.begin(io.now, to, why, io.transport.distances.of(to));
         self.actions.push_back(Action::BeganTransfer);
     }
 
@@ -131,7 +141,9 @@ impl Consensus {
 
     /// For a leader that leaves office with a complaint. One that wakes from a stall has only a backlog to show for it.
     pub(super) fn was_congested(&self, io: &mut Io) {
-        if io.health.vitals.has_stalled() {
+        // A long link is given longer before it counts as down, so a cut looks like congestion for a moment.
+        let is_cut = |it: &Follower| io.now >= it.heard_at + DOUBT && io.transport.distances.of(it.id) > 0;
+        if io.health.vitals.has_stalled() || !self.has_majority(|it| !is_cut(it)) {
             return io.health.penalize(io.now, Failure::Outage);
         }
         io.health.penalize(io.now, Failure::Congested);
@@ -170,6 +182,7 @@ impl Consensus {
                 && self.followers.iter().all(|it| !it.is_live(io.now) || self.is_close_behind(it.id)),
             // The oracle pauses everybody as it moves.
             is_steady: self.group != META && io.now >= census.changed_at + STEADY,
+            rank: io.map.rank(io.id),
         }
     }
 
@@ -197,6 +210,8 @@ impl Consensus {
                 leads: io.health.census.leads(&io.map, id, self.group),
                 inherits: io.health.census.inherits(id, Some(self.group)),
                 is_heir: self.transfer.announced(io.now).or(io.health.census.heir(self.group)) == Some(id),
+                rank: io.map.rank(id),
+                distance: io.transport.distances.of(id),
             }
         })
     }

@@ -91,6 +91,8 @@ struct UnderWay {
     to: NodeId,
     why: Reason,
     since: u64,
+    /// What it gets where commits are quick.
+    timeout: u64,
     invited: bool,
 }
 
@@ -122,7 +124,7 @@ impl Transfer {
     /// For a leader whose log ends at `last`. Returns whether a transfer under way has run out of time.
     pub fn tick(&mut self, now: u64, last: u64, committed: u64, slack: u64) -> bool {
         self.time_commits(now, last, committed);
-        let Some(under_way) = self.under_way.as_ref().filter(|it| now >= it.since + self.allowance(TIMEOUT) + slack)
+        let Some(under_way) = self.under_way.as_ref().filter(|it| now >= it.since + self.allowance(it.timeout) + slack)
         else {
             return false;
         };
@@ -185,8 +187,10 @@ impl Transfer {
         self.warned_until.filter(|until| now < until + DRAIN).and(Some(self.warned_of))
     }
 
-    pub fn begin(&mut self, now: u64, to: NodeId, why: Reason) {
-        (self.under_way, self.settled_until) = (Some(UnderWay { to, why, since: now, invited: false }), now + INTERVAL);
+    pub fn begin(&mut self, now: u64, to: NodeId, why: Reason, distance: u64) {
+        let timeout = ELECTION_TIMEOUT.min(TIMEOUT + 2 * distance);
+        self.under_way = Some(UnderWay { to, why, since: now, timeout, invited: false });
+        self.settled_until = now + INTERVAL;
     }
 
     /// The transferee, once, when it is time to ask it to stand in `term`.

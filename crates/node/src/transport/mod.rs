@@ -10,6 +10,7 @@
 //! Each reactor has a table of its own, and talks to the peer's reactor of the same number. Where a peer has more reactors,
 //! one of this node's also returns the echoes that another number is owed.
 
+mod distances;
 mod leaders;
 mod links;
 pub mod message;
@@ -25,6 +26,7 @@ pub(super) use trials::{Demand, PROMPT};
 pub(super) use leasehold_proto::format::size as encoded_size;
 
 use super::health::{Delay, Vitals};
+use distances::Distances;
 use leasehold_machine::timing::LINK_TIMEOUT;
 use leasehold_proto::wire::Lane;
 use leasehold_proto::{Bytes, ClusterMap, Issued, NodeId};
@@ -78,6 +80,7 @@ impl Delivery {
 
 pub(super) struct Transport {
     pub meter: Meter,
+    pub distances: Distances,
     trials: Trials,
     start: u64,
     own: u8,
@@ -88,8 +91,8 @@ pub(super) struct Transport {
 impl Transport {
     /// `start` is drawn anew at each start of the node.
     pub fn new(start: u64, reactor: usize) -> Transport {
-        let (meter, trials) = Default::default();
-        Transport { meter, trials, start, own: reactor as u8, channels: BTreeMap::new() }
+        let (meter, distances, trials) = Default::default();
+        Transport { meter, distances, trials, start, own: reactor as u8, channels: BTreeMap::new() }
     }
 
     /// Also through `helpers` if the link is down. An `urgent` part cannot wait to find that out, and goes through them
@@ -112,7 +115,9 @@ impl Transport {
         message: PeerMessage,
     ) -> Option<Delivery> {
         let round_trip = self.channel(message.reactor).links.round_trip(now, message.from, message.stamps);
-        round_trip.into_iter().for_each(|took| vitals.round_trip(message.from, took));
+        if let Some(took) = round_trip {
+            vitals.round_trip(message.from, self.distances.round_trip(now, message.from, took));
+        }
         self.channel(message.reactor).receive(now, map, message)
     }
 
@@ -149,15 +154,19 @@ impl Transport {
         self.channels.get(&self.own)?.links.answered_at(peer)
     }
 
-    /// For how long the oldest message has been on its way to the peer, on any lane, until its echo is back.
+    /// For how long the oldest message has been on its way to the peer, on any lane, until its echo is back. The distance
+    /// does not count.
     pub fn lag_of(&self, now: u64, peer: NodeId) -> u64 {
-        self.channels.get(&self.own).map_or(0, |channel| {
+        let lag = self.channels.get(&self.own).map_or(0, |channel| {
             channel.links.lag_of(now, peer).max(channel.outgoing.get(&peer).map_or(0, |outgoing| outgoing.wait(now)))
-        })
+        });
+        lag.saturating_sub(self.distances.of(peer))
     }
 
+    /// Without the distance.
     pub fn last_round_trip(&self, peer: NodeId) -> u64 {
-        self.channels.get(&self.own).map_or(0, |channel| channel.links.last_round_trip(peer))
+        let took = self.channels.get(&self.own).map_or(0, |channel| channel.links.last_round_trip(peer));
+        took.saturating_sub(self.distances.of(peer))
     }
 
     /// Whether the link has just met such a demand. If not, it is tried.
@@ -181,6 +190,7 @@ impl Transport {
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
+        self.distances.follow_map(map);
         for Channel { links, outgoing, incoming, .. } in self.channels.values_mut() {
             links.retain(|id| map.node(id).is_some());
             outgoing.retain(|&id, _| map.node(id).is_some());

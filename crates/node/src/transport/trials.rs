@@ -28,6 +28,8 @@ pub struct Demand {
     pub bytes: u32,
     /// The longest that an empty message may take.
     pub round_trip: u64,
+    /// If it is known, it stands in for the empty message. Each step may take it twice, since TCP's window grows only by round trips.
+    pub distance: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -78,11 +80,13 @@ impl Trials {
             }
             _ => *PAUSE.start(),
         };
+        let round_trip = (demand.distance > 0).then_some(2 * demand.distance);
+        let bytes = round_trip.map_or(0, |_| *BYTES.start());
         self.0.insert(
             peer,
-            Trial { demand, state: State::Running { bytes: 0, round_trip: None }, since: now, pause, asked_at: now },
+            Trial { demand, state: State::Running { bytes, round_trip }, since: now, pause, asked_at: now },
         );
-        Some(step(now, reactor, 0))
+        Some(step(now, reactor, bytes))
     }
 
     /// The step that left at `sent_at` has been answered. Returns the next.
@@ -115,7 +119,7 @@ mod tests {
 
     /// Whether a link passes for a megabyte, and the longest that a step took on it in milliseconds.
     fn tried(bytes_per_ms: u64, round_trip_ms: u64) -> (bool, u64) {
-        let (mut trials, demand) = (Trials::default(), Demand { bytes: 1 << 20, round_trip: 40 * MS });
+        let (mut trials, demand) = (Trials::default(), Demand { bytes: 1 << 20, round_trip: 40 * MS, distance: 0 });
         let (mut now, mut longest) = (MS, 0);
         let mut next = trials.ask(now, 0, 2, demand);
         while let Some(Part::Trial { sent_at, padding, .. }) = next {

@@ -1,6 +1,6 @@
 //! How a new cluster's replicas and leaders are spread, and when leaders have become uneven.
 
-use super::ClusterMap;
+use super::{ClusterMap, Rank, zone_cost};
 use crate::{GroupId, NodeId};
 use std::collections::{BTreeMap, HashMap};
 
@@ -58,7 +58,7 @@ impl ClusterMap {
     pub(super) fn place(&mut self, shards: u32, replicas: usize) {
         for _ in 0..replicas {
             let free = self.nodes.iter().rev().map(|node| node.id).filter(|id| !self.meta.contains(id));
-            let id = free.min_by_key(|&id| self.zone_clashes(id, &self.meta)).expect("there are enough nodes");
+            let id = free.min_by_key(|&id| self.zone_fit(id, &self.meta)).expect("there are enough nodes");
             self.meta.push(id);
         }
         // A replica of the meta group counts as half a shard's.
@@ -70,7 +70,7 @@ impl ClusterMap {
             for place in 0..replicas {
                 let free = self.nodes.iter().map(|node| node.id).zip(&mut held).filter(|(id, _)| !group.contains(id));
                 let leads = |id| [Site::Node(id), self.site(id)].map(|site| led.get(&site).copied().unwrap_or(0));
-                let rank = |id, held| (self.zone_clashes(id, &group), (place == 0).then(|| leads(id)), held);
+                let rank = |id, held| (self.zone_fit(id, &group), (place == 0).then(|| leads(id)), held);
                 let (id, held) = free.min_by_key(|(id, held)| rank(*id, **held)).expect("there are enough nodes");
                 *held += 2;
                 group.push(id);
@@ -81,7 +81,14 @@ impl ClusterMap {
         }
         self.mix_followers(&mut groups);
         self.choose_heirs(&mut groups);
+        groups.iter_mut().for_each(|group| group.sort_by_key(|&id| self.rank(id)));
         self.shards = groups;
+    }
+
+    /// Of `node` beside `others`. Lower is better.
+    fn zone_fit(&self, node: NodeId, others: &[NodeId]) -> (usize, Rank) {
+        let clashes = self.zone_clashes(node, others);
+        (clashes, zone_cost(clashes, self.rank(node)))
     }
 
     /// Swaps followers between shards, so that a node that fails leaves its load to many. Each keeps its number of replicas.
@@ -98,7 +105,8 @@ impl ClusterMap {
                 let old = [groups[a].clone(), groups[b].clone()];
                 let mut new = old.clone();
                 (new[0][i], new[1][j]) = (old[1][j], old[0][i]);
-                if old[0].contains(&new[0][i]) || old[1].contains(&new[1][j]) || clashes(&new) > clashes(&old) {
+                let is_repeat = old[0].contains(&new[0][i]) || old[1].contains(&new[1][j]);
+                if is_repeat || self.rank(old[0][i]) != self.rank(old[1][j]) || clashes(&new) > clashes(&old) {
                     continue;
                 }
                 if pairs.replace(self, &old, &new) < 0 {

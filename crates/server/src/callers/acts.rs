@@ -120,6 +120,7 @@ fn of_command(command: &Command) -> Act {
         Command::AbandonShard { .. } => Act::new("abandon_shard"),
         Command::Finalize(format) => Act::new("finalize").target(format_args!("format {format}")),
         Command::Restored(_) => Act::new("restore"),
+        Command::LeadFrom(New(zones)) => Act::new("lead_from").target(zones.join(",")),
         Command::Job(_) => Act::new("job"),
     }
 }

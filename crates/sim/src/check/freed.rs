@@ -19,7 +19,14 @@ pub const ELECTION: Micros = 700 * MS;
 pub const TRANSFER: Micros = 300 * MS;
 
 /// A serving leader answers an inspection within this time, so the last before a deadline is made then.
-pub const LAST_LOOK: Micros = 50 * MS;
+pub fn last_look(history: &History) -> Micros {
+    50 * MS + history.distance
+}
+
+/// What the round trips of a pre-vote, a vote and a first entry add to an election between distant zones.
+pub fn travel(history: &History) -> Micros {
+    3 * history.distance
+}
 
 /// As long as an election timeout.
 const NOW_AND_THEN: Micros = 300 * MS;
@@ -125,7 +132,7 @@ impl Run<'_> {
             for key in keys.filter(|key| self.ran_from(it, shard, key, due) == silence.from) {
                 let looks = || timely().filter(|look| self.history.map.owner(key, look.layout) == look.shard);
                 // A run plans inspections for this deadline only if a transaction with this lease was open.
-                if looks().all(|look| (look.at, look.shard) != (due - LAST_LOOK, shard)) {
+                if looks().all(|look| (look.at, look.shard) != (due - last_look(self.history), shard)) {
                     continue;
                 }
                 if self.history.verdicts.get(&id).is_none_or(|&(_, decided)| decided > silence.from) {
@@ -161,12 +168,13 @@ impl Run<'_> {
     /// A shard with a majority is without a leader only for a transfer, or for an election after a failure.
     fn led(&self, &Inspection { at, shard, answered, .. }: &Inspection, findings: &mut Findings) {
         let (from, due) = (at.saturating_sub(SECOND), at + TRANSFER);
-        let mut failures = self.timeline.failures(shard, from, due + LAST_LOOK);
+        let latest = due + travel(self.history) + last_look(self.history);
+        let mut failures = self.timeline.failures(shard, from, latest);
         let settled = failures.next().is_none_or(|failure| failure + ELECTION <= due) && failures.next().is_none();
         let filled = |node| self.timeline.began(Trouble::Filled(node), due.saturating_sub(ELECTION), due).count() > 0;
-        if settled && !self.timeline.hosts(shard).any(filled) && self.timeline.majority(shard, from, due + LAST_LOOK) {
+        if settled && !self.timeline.hosts(shard).any(filled) && self.timeline.majority(shard, from, latest) {
             findings.tally.count("judged: leaders");
-            if answered > due + LAST_LOOK {
+            if answered > latest {
                 let evidence = format!("shard {shard} had a majority but no leader from {} to {}", At(at), At(due));
                 findings.broken(Promise::Freed, evidence);
             }

@@ -21,7 +21,7 @@ mod snapshots;
 mod strays;
 mod versions;
 
-pub use freed::{ELECTION, HANDOFF, LAST_LOOK, TRANSFER};
+pub use freed::{ELECTION, HANDOFF, TRANSFER, last_look, travel};
 pub use strays::GIVEN_BACK;
 
 use crate::history::{History, TxnRecord};

@@ -8,12 +8,13 @@
 //! the load uneven. Every character has a coordinator, which never checks a lease itself, and one transaction at a time.
 //! After each command 50 ms pass, unless it ends in `&`.
 //!
-//! The commands are listed in [`cast`], [`cost`], [`stage`] and [`operator`]. The checks that judge a seed also
+//! The commands are listed in [`cast`], [`cost`], [`stage`], [`operator`] and [`regions`]. The checks that judge a seed also
 //! judge a story.
 
 mod cast;
 mod cost;
 mod operator;
+mod regions;
 mod stage;
 mod words;
 
@@ -75,7 +76,9 @@ pub fn tell(script: &str, trace: bool) -> Telling {
     if let Some(time) = script.lines().find_map(|line| line.strip_prefix("dead after ")) {
         setup.tuning.dead_after_ms = words::duration(time) / MS;
     }
-    let mut story = Story::new(setup, script.lines().any(|line| line == "own machines"), trace);
+    regions::set_up(&mut setup, script);
+    let own_machines = setup.zones > 0 || script.lines().any(|line| line == "own machines");
+    let mut story = Story::new(setup, own_machines, trace);
     story.advance(if script.lines().any(|line| line == "new cluster") { 100 * MS } else { 2 * SECOND });
     let (mut retold, mut lines) = (String::new(), script.lines());
     while let Some(line) = lines.next() {
@@ -122,6 +125,11 @@ impl Story {
         }
         let command = line.trim_end_matches(" &");
         match command.split_once(": ") {
+            Some((who, what))
+                if let Some((limit, who)) = who.strip_prefix("within ").and_then(|it| it.split_once(' ')) =>
+            {
+                self.time(words::duration(limit), who, what)
+            }
             Some((who, what)) => match who.strip_prefix("measure under ").and_then(|rest| rest.split_once(' ')) {
                 Some((limit, who)) => self.measure(limit.parse().expect("a number of messages"), who, what),
                 None => self.act(who, what),

@@ -128,7 +128,7 @@ impl Story {
                 let fewest = self.fewest_voters(self.group(name).expect("a group"), words::duration(time));
                 self.output.push(format!("{name}: never fewer than {fewest} voters"));
             }
-            _ => panic!("no such command: {:?}", words.plain),
+            _ => self.direct_regions(words),
         }
     }
 
@@ -150,7 +150,7 @@ impl Story {
         }
     }
 
-    fn command(&mut self, command: Command) {
+    pub(super) fn command(&mut self, command: Command) {
         let leader = self.world.leader(META).expect("a meta leader");
         self.world.ask(leader, 0, META, Request::Command(command.into()));
     }

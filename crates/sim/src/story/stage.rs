@@ -63,6 +63,9 @@ impl Story {
         if let Some(number) = who.strip_prefix("spare") {
             return vec![Host::Node(self.world.map.last_node + number.parse::<u64>().expect("a spare's number"))];
         }
+        if let Some(nodes) = self.zone(who) {
+            return nodes;
+        }
         let name = who.trim_end_matches(".leader").trim_end_matches(['1', '2', '3']);
         let Some(group) = self.group(name) else { return vec![Host::App(self.character(who))] };
         let replicas = self.world.map.replicas(self.founder(group));

@@ -62,6 +62,7 @@ impl Run {
         let audit = self.audit()?;
         self.await_feeds()?;
         self.await_mended()?;
+        self.await_lead_zone()?;
         Ok(audit)
     }
 
@@ -228,7 +229,9 @@ impl Run {
     fn locks(&mut self) -> Option<Vec<(GroupId, LockInfo)>> {
         let first = self.world.history.inspections.len();
         self.world.inspect();
-        self.run_until(self.world.now + (50 * MS).max(3 * self.mix.setup.latency.1));
+        self.run_until(
+            self.world.now + (50 * MS).max(3 * self.mix.setup.latency.1) + self.mix.setup.regions.farthest(),
+        );
         let mut locks = Vec::new();
         for look in &self.world.history.inspections[first..] {
             locks.extend(look.locks.as_ref()?.iter().map(|lock| (look.shard, lock.clone())));

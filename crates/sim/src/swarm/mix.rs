@@ -6,6 +6,7 @@
 use super::nemesis::{AppFault, NodeFault};
 use super::plan::Kind;
 use super::shows::{self, KEYS_OF_A_SHOW, ON_SALE};
+use crate::net;
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Setup, Upgrade};
 use leasehold_node::Tuning;
@@ -56,6 +57,9 @@ pub enum Shape {
     /// A sale night on nodes whose work takes time: some are slow, a zone is lost, or a show is hot. It judges refusals and
     /// changes of leader too.
     Straggling,
+    /// A small, stormy, sick, counting, splitting or sparing run over three distant zones. Whole zones are cut off, crash and return,
+    /// and the operator changes which should lead.
+    Regions,
     /// 400 coordinators, and 60 shards of three replicas, each replica on its own node.
     Customer,
 }
@@ -239,6 +243,18 @@ impl Mix {
                 let resizing = vec![Kind::Resizing; base.kinds.len() * pick(rng, &[1, 9])];
                 Mix { kinds: [&base.kinds[..], &resizing].concat(), ..base }
             }
+            Shape::Regions => {
+                use Shape::*;
+                let base = pick(rng, &[Small, Small, Small, Stormy, Sick, Counting, Splitting, Sparing]);
+                let mut mix = Mix::draw(rng, base);
+                let round_trips = pick(rng, &[[2, 70, 70], [12, 70, 70], [12, 70, 70], [12, 30, 20], [20; 3], [70; 3]]);
+                let apps = pick(rng, &[[0; 3], [0, 0, 1], [0, 1, 2]]);
+                mix.setup.regions = net::Regions { round_trips: round_trips.map(|ms| ms * MS), apps };
+                (mix.setup.zones, mix.setup.lead_from) = (3, super::regions::list(rng, 12));
+                mix.setup.nodes = mix.setup.nodes.max(pick(rng, &[3, 6, 6]));
+                mix.node_faults.retain(|_| rng.random());
+                Mix { node_gap: 2 * mix.node_gap, length: mix.length + 6 * SECOND, ..mix }
+            }
             Shape::Customer => Mix {
                 setup: Setup { nodes: 183, shards: 60, latency: (400, MS), sync: (300, 2 * MS), ..small.setup },
                 length: 20 * SECOND,
@@ -289,6 +305,8 @@ impl Mix {
         let setup = Setup {
             copies_files: true,
             zones: 0,
+            regions: net::Regions::default(),
+            lead_from: Vec::new(),
             scale: None,
             nodes: pick(rng, &[3, 3, 3, 3, 4, 4, 5, 9]),
             shards: pick(rng, &[1, 2, 2, 3, 3, 4]),

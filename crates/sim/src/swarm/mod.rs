@@ -12,6 +12,7 @@ mod mix;
 mod nemesis;
 mod operator;
 mod plan;
+mod regions;
 mod relapse;
 mod retries;
 mod returns;
@@ -22,7 +23,7 @@ mod upgrades;
 
 pub use mix::Shape;
 
-use crate::check::{ELECTION, Findings, HANDOFF, LAST_LOOK, Promise, TRANSFER};
+use crate::check::{ELECTION, Findings, HANDOFF, Promise, TRANSFER, last_look};
 use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
 use crate::world::{Fault, Habits, Happening, TxnIndex, Upgrade, World};
@@ -58,6 +59,8 @@ enum Cue {
     Rot,
     FillDisks,
     FillHosts,
+    LoseZone,
+    LeadFrom,
     Absence(Option<GroupId>),
     Rejoined(absences::PowerCut),
     AppFault,
@@ -135,6 +138,9 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
     if shape == Shape::Slow {
         run.world.timeline.begin(Trouble::Noise, 0);
     }
+    if shape == Shape::Regions && run.mix.setup.lead_from.is_empty() {
+        run.forget_distances();
+    }
     if run.mix.setup.sync.1 > 100 * MS {
         run.world.timeline.begin(Trouble::SlowDisks, 0);
     }
@@ -171,6 +177,8 @@ impl Run {
             (shape == Shape::Stealing, Cue::FillHosts),
             (self.mix.setup.upgrade != Upgrade::None, Cue::Upgrade),
             (shape == Shape::Rebooting, Cue::Absence(None)),
+            (shape == Shape::Regions, Cue::LoseZone),
+            (shape == Shape::Regions, Cue::LeadFrom),
         ];
         for (_, cue) in tracks.into_iter().filter(|track| track.0) {
             self.cues.push(self.world.now + self.world.rng.random_range(0..2 * SECOND), cue);
@@ -205,7 +213,7 @@ impl Run {
         let parts = rng.random_range(1..=self.world.map.shards.len().min(2));
         let pause = [FEED_PAUSE, 300 * MS, 2 * SECOND][rng.random_range(0..3)];
         // The smallest pages take a round trip for each item of the change log, which a distant consumer has no time for.
-        let least = if self.mix.setup.latency.1 > 10 * MS { 2_000 } else { 1 };
+        let least = if self.mix.setup.latency.1 > 10 * MS || self.mix.setup.zones > 0 { 2_000 } else { 1 };
         let page = mix::pick(rng, &[1, 200, 2_000, 20_000, usize::MAX]).max(least);
         let name = rng.random::<bool>().then(|| "outbox".to_owned());
         let after = if rng.random() { self.age() } else { Timestamp::NONE };
@@ -272,6 +280,8 @@ impl Run {
             Cue::Rot => self.rot(),
             Cue::FillDisks => self.fill_disks(),
             Cue::FillHosts => self.fill_hosts(),
+            Cue::LoseZone => self.lose_zone(),
+            Cue::LeadFrom => self.change_lead_zones(),
             Cue::AppFault => self.app_fault(),
             Cue::GatewayFault(app) => self.gateway_fault(app),
             Cue::Noise => self.noise(),
@@ -290,7 +300,13 @@ impl Run {
                     let open = self.world.history.txns.iter().filter(|txn| txn.app == app && txn.ended.is_none());
                     let leases: BTreeSet<_> = open.map(|txn| txn.lease_ms).chain([self.mix.lease_ms]).collect();
                     let ends = leases.into_iter().map(|lease_ms| from + Micros::from(lease_ms) * MS);
-                    let after = [HANDOFF / 2, HANDOFF * 3 / 4, HANDOFF - LAST_LOOK, HANDOFF, HANDOFF + SECOND];
+                    let after = [
+                        HANDOFF / 2,
+                        HANDOFF * 3 / 4,
+                        HANDOFF - last_look(&self.world.history),
+                        HANDOFF,
+                        HANDOFF + SECOND,
+                    ];
                     ends.flat_map(|end| after.map(|after| end + after)).collect()
                 }
                 Trouble::Node(_) | Trouble::LostWork(..) => vec![from + ELECTION - TRANSFER, from + SECOND + 1],

@@ -24,7 +24,7 @@ impl Run {
             // A node's number is its machine's, so no machine may be added under a second one.
             0 | 1 if self.world.nodes().contains(&spare) => {
                 self.world.admit(spare);
-                Command::AddNode { address: address(spare), zone: node.zone }
+                Command::AddNode { address: address(spare), zone: self.mix.setup.zone(spare) }
             }
             0 if node.id > 1 => Command::AddNode { address: node.address, zone: node.zone },
             2 => Command::RemoveNode { node: 1 },

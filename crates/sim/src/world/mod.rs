@@ -35,7 +35,7 @@ pub use upgrade::Upgrade;
 
 use crate::check::{self, Findings};
 use crate::history::History;
-use crate::net::{Host, Net};
+use crate::net::{Host, Net, Regions};
 use crate::time::{At, Clock, MS, Micros, NEVER, Queue, SECOND};
 use crate::trouble::Timeline;
 use leasehold_coordinator::{Answer, Error};
@@ -56,6 +56,9 @@ pub struct Setup {
     pub nodes: u64,
     /// Node `n` is in the zone `(n - 1) % zones`. With none, the nodes name no zone.
     pub zones: u64,
+    pub regions: Regions,
+    /// The zones that should lead at the start.
+    pub lead_from: Vec<u64>,
     pub shards: u32,
     pub history_ms: u64,
     pub tuning: Tuning,
@@ -85,6 +88,8 @@ impl Default for Setup {
             copies_files: false,
             nodes: 3,
             zones: 0,
+            regions: Regions::default(),
+            lead_from: Vec::new(),
             shards: 3,
             history_ms: DEFAULT_HISTORY_MS,
             tuning: Tuning::default(),
@@ -101,15 +106,20 @@ impl Default for Setup {
     }
 }
 
+pub fn zone_name(zone: u64) -> String {
+    format!("z{zone}")
+}
+
 impl Setup {
-    fn zone(&self, node: NodeId) -> String {
-        (node - 1).checked_rem(self.zones).map_or_else(String::new, |zone| format!("z{zone}"))
+    pub fn zone(&self, node: NodeId) -> String {
+        (node - 1).checked_rem(self.zones).map_or_else(String::new, zone_name)
     }
 
     pub fn map(&self) -> ClusterMap {
         let nodes = (1..=self.nodes).map(|id| (server::address(id), self.zone(id))).collect();
         let map = ClusterMap::new(1, nodes, self.shards, 3, self.history_ms).expect("a cluster that can exist");
-        ClusterMap { format: self.upgrade.format(), ..map }
+        let zones = self.lead_from.iter().copied().map(zone_name).collect();
+        ClusterMap { format: self.upgrade.format(), ..map }.led_from(zones).expect("zones that it has")
     }
 }
 
@@ -199,14 +209,19 @@ impl World {
             rng: SmallRng::seed_from_u64(seed),
             layout: map.layout,
             scanned: None,
-            history: History { map: map.clone(), logs_undated: map.has(8), ..History::default() },
+            history: History {
+                map: map.clone(),
+                distance: setup.regions.farthest(),
+                logs_undated: map.has(8),
+                ..History::default()
+            },
             map: Arc::new(map),
             timeline: Timeline::default(),
             findings: Findings::default(),
             trace: trace.then(String::new),
             events: 0,
             queue: Queue::default(),
-            net: Net::new(setup.latency),
+            net: Net::new(setup.latency, setup.regions),
             setup,
             links: links::Links::default(),
             sick: sickness::Sick::default(),

@@ -76,7 +76,7 @@ impl World {
         for node in self.newest_map().replicas(shard).to_vec() {
             self.ask(node, inspection as u64 + 1, shard, Request::Locks { prefix: Key::new(), limit: 10_000 });
         }
-        if self.now < at + TRANSFER {
+        if self.now < at + TRANSFER + crate::check::travel(&self.history) {
             self.queue.push(self.now + 100 * MS, Event::Inspect(inspection));
         }
     }

@@ -21,7 +21,7 @@ use leasehold_proto::*;
 use open_calls::OpenCalls;
 use rand::Rng;
 use rustc_hash::FxHashSet;
-use spread::{CROWD, Condition, Spread, machine_leads_another};
+use spread::{CROWD, Condition, STARVED_HOP, Spread, machine_leads_another};
 use window::Window;
 
 /// How often a leader looks at its load.
@@ -182,7 +182,7 @@ impl FlowControl {
         let is_crowded = self.coordinators() >= CROWD && !io.tuning.shuffles_coordinators;
         let may_gain = |node| !is_crowded || !machine_leads_another(&io.map, node, raft.group);
         let condition = |node| {
-            let delay = io.transport.delay_of(io.now, node);
+            let (delay, distance) = (io.transport.delay_of(io.now, node), io.transport.distances.of(node));
             match raft.voting_followers().find(|follower| follower.id == node && follower.is_live(io.now)) {
                 Some(_) if !delay.is_finite() => Condition::Away,
                 // Its coordinators move before they would all fall to one leader at once, but not to a starved one.
@@ -193,11 +193,11 @@ impl FlowControl {
                 Some(_) if !may_gain(node) => Condition::Away,
                 // Every commit waits for it.
                 Some(it) if it.is_starved(io) && raft.last_follower(io.now) == Some(node) => Condition::Away,
-                Some(follower) if follower.is_starved(io) => Condition::Starved,
+                Some(follower) if follower.is_starved(io) => Condition::Costly(STARVED_HOP + distance),
                 Some(follower) if follower.sickness().min(delay).is_far_above(io.health.vitals.delay()) => {
                     Condition::Sick
                 }
-                Some(_) => Condition::Well,
+                Some(_) => Condition::at(distance),
                 None => Condition::Away,
             }
         };
@@ -221,8 +221,9 @@ impl FlowControl {
             }
             Body::Load { queue_delay, sent_at } if raft.is_leader() && sent_at <= io.now => {
                 let waited = u64::from(queue_delay) + io.admission.delay();
-                self.window.round_trip(io.now - sent_at, waited, self.spread.relays(from));
-                self.spread.hear(io.now, from, queue_delay.into(), io.now - sent_at);
+                let took = (io.now - sent_at).saturating_sub(io.transport.distances.of(from));
+                self.window.round_trip(took, waited, self.spread.relays(from));
+                self.spread.hear(io.now, from, queue_delay.into(), took);
             }
             _ => {}
         }

@@ -24,8 +24,8 @@ const CALM_PERIODS: u32 = 5;
 /// A sick machine looks well once it is idle, so it gets nobody for this long.
 const REST: u64 = 20_000 * MS;
 
-/// What a way through a starved follower adds to a call. It is worth that only while calls wait longer for the leader.
-const STARVED_HOP: u64 = 10 * MS;
+/// What a way through a starved follower adds to a call. Its host takes much of its time, and more than the leader's does.
+pub const STARVED_HOP: u64 = 10 * MS;
 
 /// Fewer coordinators than this send their calls in batches anyway, and relaying would only add work.
 pub const CROWD: usize = 32;
@@ -33,10 +33,17 @@ pub const CROWD: usize = 32;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Condition {
     Well,
-    /// Its host takes much of its time, and more than the leader's does.
-    Starved,
+    /// It is starved or far away, which adds so much to a call. It is worth that only while calls wait longer for the leader.
+    Costly(u64),
     Away,
     Sick,
+}
+
+impl Condition {
+    /// Of a follower that is well.
+    pub fn at(distance: u64) -> Condition {
+        if distance > BUSY { Condition::Costly(distance) } else { Condition::Well }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -113,17 +120,17 @@ impl Spread {
             let ((node, buckets), (_, others)) = (self.ways.followers[place], self.ways.followers[1 - place]);
             // A queue on its link shows as a longer round trip than the other's. One round trip may be a little late by chance.
             let theirs = reports[place].map(|(delay, round_trip, _)| delay.max((round_trip - quickest) / 4));
-            let is_starved = condition(node) == Condition::Starved;
+            let hop = if let Condition::Costly(hop) = condition(node) { hop } else { 0 };
             self.ways.followers[place].1 = match theirs {
                 _ if condition(node) == Condition::Away || now < follower.rests_until => 0,
-                _ if is_starved && delay < STARVED_HOP => buckets.saturating_sub(1),
+                _ if delay < hop => buckets.saturating_sub(1),
                 Some(theirs) if theirs > BUSY.max(2 * delay) => buckets.saturating_sub(step(theirs - delay)),
                 // More than an even share would swamp it, and commits may be waiting for it too.
-                Some(theirs) if is_crowded && is_starved && delay > 2 * theirs => buckets
+                Some(theirs) if is_crowded && hop > 0 && delay > 2 * theirs => buckets
                     .saturating_add(step(delay))
                     .min(ROUTING_BUCKETS / 3)
                     .min(ROUTING_BUCKETS.saturating_sub(others)),
-                Some(theirs) if is_crowded && !is_starved && (self.orphaned > 0 || delay > BUSY.max(2 * theirs)) => {
+                Some(theirs) if is_crowded && hop == 0 && (self.orphaned > 0 || delay > BUSY.max(2 * theirs)) => {
                     buckets
                         .saturating_add(step(delay).max(std::mem::take(&mut self.orphaned)))
                         .min(ROUTING_BUCKETS.saturating_sub(others))
@@ -177,11 +184,25 @@ mod tests {
         let buckets = [2 * BUSY, 2 * STARVED_HOP, 2 * BUSY].map(|delay| {
             for _ in 0..ROUTING_BUCKETS {
                 spread.hear(0, 2, 0, MS);
-                spread.adjust(0, delay, 400, |_| Condition::Starved);
+                spread.adjust(0, delay, 400, |_| Condition::Costly(STARVED_HOP));
             }
             spread.ways.followers[0].1
         });
         assert_eq!(buckets, [0, ROUTING_BUCKETS / 3, 0]);
+    }
+
+    #[test]
+    fn a_distant_follower_relays_only_while_calls_wait_for_longer_than_its_distance() {
+        let mut spread = Spread::default();
+        spread.seat(1, &[2, 3]);
+        let buckets = [10, 30, 10].map(|delay| {
+            for _ in 0..ROUTING_BUCKETS {
+                [2, 3].into_iter().for_each(|node| spread.hear(0, node, 0, MS));
+                spread.adjust(0, delay * MS, 400, |node| Condition::at(if node == 2 { 12 * MS } else { 70 * MS }));
+            }
+            spread.ways.followers.map(|(_, buckets)| buckets)
+        });
+        assert_eq!(buckets, [[0, 0], [ROUTING_BUCKETS / 3, 0], [0, 0]]);
     }
 
     #[test]
