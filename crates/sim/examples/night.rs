@@ -7,7 +7,7 @@ use leasehold_sim::night::{self, Night};
 
 #[derive(Parser)]
 struct Args {
-    /// calm, slow, zone, both, hot, or a seed of the shape `straggling`
+    /// calm, slow, zone, both, hot, fleet, fleet-zone, wide, or a seed of the shape `straggling`
     #[arg(required = true)]
     scenes: Vec<String>,
     /// For the named scenes
@@ -19,6 +19,9 @@ struct Args {
     /// In place of the scene's
     #[arg(long)]
     shards: Option<u32>,
+    /// The percent that the usual host takes, in the last three named scenes
+    #[arg(long, default_value_t = 18)]
+    steal: u64,
     /// Print every message, fault and operation
     #[arg(long)]
     trace: bool,
@@ -34,12 +37,23 @@ fn main() -> Result<(), String> {
             ("zone", _) => (Night::calm().with_lost_zone(), args.seed),
             ("both", _) => (Night::calm().with_slow_node().with_lost_zone(), args.seed),
             ("hot", _) => (Night { hot_percent: 40, ..Night::calm() }, args.seed),
+            ("fleet", _) => (Night::small_fleet().with_busy_hosts(args.seed, args.steal), args.seed),
+            ("fleet-zone", _) => {
+                let night = Night { rate: 54_000, scale: 90, secs: 30, ..Night::small_fleet() };
+                (night.with_busy_hosts(args.seed, args.steal).with_zone_lost(10_000..22_000), args.seed)
+            }
+            ("wide", _) => {
+                let night = Night { nodes: 30, shards: 60, rate: 75_000, ..Night::small_fleet() };
+                (night.with_busy_hosts(args.seed, args.steal), args.seed)
+            }
             _ => return Err(format!("there is no scene {scene}")),
         };
         let night =
             Night { rate: args.rate.unwrap_or(night.rate), shards: args.shards.unwrap_or(night.shards), ..night };
         let figures = night.play(seed, args.trace);
         print!("{}{scene}: {night:?}\n{figures}", figures.report.trace);
+        let [p50, p99] = [50, 99].map(|percent| figures.percentile(percent, 5..));
+        println!("from second 5 on: {p50} / {p99} ms");
         figures.report.findings.violations.iter().take(3).for_each(|violation| println!("{violation:.400}"));
     }
     Ok(())

@@ -26,6 +26,8 @@ pub struct Figures {
     /// For each second and node: the processor time that it used, and the shards that it led at the end.
     pub busy_percent: Vec<Vec<u64>>,
     pub led: Vec<Vec<usize>>,
+    /// The same for what each busy host took.
+    pub stolen_percent: Vec<Vec<u64>>,
     /// Of the simulator's own checks.
     pub report: Report,
 }
@@ -63,6 +65,9 @@ impl fmt::Display for Figures {
             let refused = self.refusals.iter().filter(|&&it| it == second).count();
             let [p50, p99] = [50, 99].map(|percent| self.percentile(percent, second..=second).min(9_999));
             write!(f, "{second:2} s: {p50:4} / {p99:4} ms, {refused:3} refused, busy {busy:3?}, lead {led:?}")?;
+            if let stolen @ [_, ..] = &self.stolen_percent[second as usize][..] {
+                write!(f, ", stolen {stolen:2?}")?;
+            }
             for Change { group, to, .. } in self.changes.iter().filter(|it| it.ms / 1_000 == second) {
                 if *group == META { write!(f, " meta>n{to}")? } else { write!(f, " {group}>n{to}")? }
             }

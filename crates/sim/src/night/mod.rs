@@ -6,7 +6,7 @@
 mod figures;
 mod seeds;
 
-pub use crate::world::Sickness;
+pub use crate::world::{BusyHost, Sickness};
 pub use figures::{Change, Figures};
 pub use seeds::draw;
 
@@ -72,6 +72,18 @@ impl Night {
         }
     }
 
+    /// Twelve nodes with two shards each, whose threads would be 55% busy if their hosts took nothing.
+    pub fn small_fleet() -> Night {
+        Night { nodes: 12, shards: 24, rate: 72_000, scale: 120, secs: 40, ..Night::calm() }
+    }
+
+    /// Every node is on a [`BusyHost`].
+    pub fn with_busy_hosts(mut self, seed: u64, usual: u64) -> Night {
+        let sick = |node| Mishap::Sick(node, Sickness::Wandering(BusyHost { seed: 1_000 * seed + node, usual }));
+        self.mishaps.extend((1..=self.nodes).map(|node| (0..self.secs * 1_000, sick(node))));
+        self
+    }
+
     /// From second 2, a node of the first zone runs for 6 ms in every 20.
     pub fn with_slow_node(mut self) -> Night {
         let sickness = Sickness::Rhythm { runs: 6 * MS, period: 20 * MS };
@@ -80,8 +92,12 @@ impl Night {
     }
 
     /// The zone that leads the meta group is silent from second 5 to 15.
-    pub fn with_lost_zone(mut self) -> Night {
-        self.mishaps.push((5_000..15_000, Mishap::SilentZone((self.nodes - 1) % self.zones)));
+    pub fn with_lost_zone(self) -> Night {
+        self.with_zone_lost(5_000..15_000)
+    }
+
+    pub fn with_zone_lost(mut self, ms: Range<u64>) -> Night {
+        self.mishaps.push((ms, Mishap::SilentZone((self.nodes - 1) % self.zones)));
         self
     }
 
@@ -156,6 +172,8 @@ impl Play<'_> {
             self.run_until(second + SECOND);
             let shares = busy(&self.world).into_iter().zip(before).map(|(now, then)| now.saturating_sub(then) / 10_000);
             self.figures.busy_percent.push(shares.collect());
+            let stolen = self.world.nodes().filter_map(|node| self.world.busy_host(node));
+            self.figures.stolen_percent.push(stolen.map(|it| (100.0 * it.share(second + SECOND / 2)) as u64).collect());
             let leaders = Vec::from_iter(self.world.map.born().filter_map(|shard| self.world.leader(shard)));
             let led = self.world.nodes().map(|node| leaders.iter().filter(|&&it| it == node).count());
             self.figures.led.push(led.collect());

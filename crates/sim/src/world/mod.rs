@@ -6,6 +6,7 @@
 //! inflicts faults, and the world records everything for the checks.
 
 mod app;
+mod busy_host;
 mod capacity;
 mod cold_rows;
 mod consumer;
@@ -23,6 +24,7 @@ mod sickness;
 mod upgrade;
 mod witness;
 
+pub use busy_host::BusyHost;
 pub use capacity::Capacity;
 pub use consumer::Habits;
 pub use fault::{Fault, Way};

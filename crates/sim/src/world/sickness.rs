@@ -1,6 +1,7 @@
 //! Nodes that go on working, but badly.
 
 use super::World;
+use super::busy_host::{self, BusyHost};
 use super::links::{Message, Packet};
 use super::reactors::Reactors;
 use crate::net::Host;
@@ -53,6 +54,7 @@ pub enum Sickness {
     FullHost(u64),
     /// Likewise, but only while it leads a group, as a host does that enforces a quota.
     Capped(u64),
+    Wandering(BusyHost),
     /// It stands still for longer than an election timeout between any two rounds.
     Starved,
     /// It stands still for 0.2 s in each 0.3 s, out of step with its neighbours.
@@ -86,7 +88,7 @@ impl Sickness {
             SlowProcessor | SlowWhenBusy | Contended | NoisyHost | SlowDisk | SlowNetwork => Some(Trouble::Slow(node)),
             Rhythm { .. } | Speed(_) | SlowSync(_) => Some(Trouble::Slow(node)),
             Congested { .. } => Some(Trouble::Congested(node)),
-            FullHost(_) | Capped(_) | Starved | Stuttering | LosesPacketsOver(_) => None,
+            FullHost(_) | Capped(_) | Wandering(_) | Starved | Stuttering | LosesPacketsOver(_) => None,
         }
     }
 }
@@ -135,8 +137,12 @@ impl Sick {
     pub fn sample_steal(&mut self, node: NodeId, now: Micros) -> Option<(Micros, Micros)> {
         let at = self.sampled_at.entry(node).or_default();
         (now >= *at + SECOND / 4).then(|| *at = now)?;
-        let stolen = self.steal(node) * SECOND / 400;
+        let stolen = self.busy_host(node).map_or(self.steal(node), |host| host.steal(now)) * SECOND / 400;
         Some((stolen, SECOND / 4 - stolen))
+    }
+
+    pub fn busy_host(&self, node: NodeId) -> Option<BusyHost> {
+        self.of(node).find_map(|it| if let Sickness::Wandering(host) = it { Some(host) } else { None })
     }
 
     fn is_starved(&self, node: NodeId) -> bool {
@@ -159,6 +165,7 @@ impl Sick {
     fn stall(&self, node: NodeId, at: Micros) -> (Micros, Micros) {
         let rhythm = self.of(node).find_map(|it| match it {
             Sickness::Rhythm { runs, period } => Some((period - runs, period, 3 * MS * node)),
+            Sickness::Wandering(host) => Some((host.stall(0, at + 7 * MS * node), busy_host::PERIOD, 7 * MS * node)),
             _ => None,
         });
         let (stall, period, phase) = match rhythm {
@@ -217,6 +224,10 @@ impl Sick {
 }
 
 impl World {
+    pub fn busy_host(&self, node: NodeId) -> Option<BusyHost> {
+        self.sick.busy_host(node)
+    }
+
     pub(super) fn sicken(&mut self, node: NodeId, sickness: Sickness) {
         self.sick.nodes.push((node, sickness));
         sickness.trouble(node).into_iter().for_each(|trouble| self.timeline.begin(trouble, self.now));
@@ -250,6 +261,7 @@ impl World {
             | Sickness::SlowSync(_)
             | Sickness::SlowDisk
             | Sickness::NoisyHost
+            | Sickness::Wandering(_)
             | Sickness::FullHost(_) => {}
         }
     }
