@@ -1,8 +1,10 @@
 //! [Reports](leasehold_meta::usage) the node's disk and load to the planner.
 
+use super::health::{Delay, is_reserved};
 use super::io::Io;
 use super::transport::message::Part;
 use super::{GREETING, Node};
+use leasehold_machine::timing::MS;
 use leasehold_meta::usage::{Report, Space, Weight};
 use leasehold_meta::{Health, LastFollower};
 use leasehold_proto::format::Since;
@@ -54,10 +56,13 @@ impl Node {
         let Some(meta) = self.replicas.get(&META).filter(|replica| replica.raft.is_leader()) else { return Vec::new() };
         let delay = |id| if id == *own { health.vitals.delay() } else { transport.delay_of(*now, id) };
         let is_there = |&id: &NodeId| id == *own || transport.has_worked(*now, id, now.saturating_sub(2 * GREETING));
-        let quicker = |slow| {
-            let nodes = map.nodes.iter().map(|node| node.id).filter(is_there);
-            nodes.filter(|&id| delay(slow).is_far_above(delay(id))).collect()
-        };
+        let mut nodes = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_there));
+        nodes.retain(|&id| !is_reserved(map, id));
+        nodes.sort_by_cached_key(|&id| delay(id));
+        // One that is only less slow would be the next to be replaced.
+        let usual = nodes.get(nodes.len() / 2).map_or(Delay::MAX, |&id| delay(id));
+        let is_quicker = |id, slow| delay(id) <= usual.max(Delay::of(5 * MS)) && delay(slow).is_far_above(delay(id));
+        let quicker = |slow| nodes.iter().copied().filter(|&id| is_quicker(id, slow)).collect();
         let last =
             meta.raft.last_follower(*now).map(|id| (META, id)).into_iter().chain(self.greetings.usage.held_up(*now));
         last.map(|(group, id)| LastFollower { group, id, quicker: quicker(id) }).collect()

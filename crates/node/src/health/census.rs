@@ -5,6 +5,7 @@
 //! So their heirs are spread evenly without a word between them. It needs only the greetings, and each peer's delay.
 
 use super::Delay;
+use crate::oracle_client::FEW_NODES;
 use leasehold_machine::timing::ELECTION_TIMEOUT;
 use leasehold_proto::{ClusterMap, GroupId, META, NodeId};
 use rustc_hash::FxHashMap;
@@ -15,10 +16,18 @@ const TRIFLE: u64 = 20;
 /// The search for room goes this far, so that a census of a large cluster stays cheap.
 const MOST_REACHED: usize = 16;
 
+/// A [reserved](is_reserved) node counts as leading so many times the even share.
+const RESERVATION: usize = 4;
+
+/// Every transaction waits for the meta group's nodes. In a large cluster that can spare them, they lead a shard only in need.
+pub fn is_reserved(map: &ClusterMap, node: NodeId) -> bool {
+    map.nodes.len() > FEW_NODES && map.handicap(node, map.shards.len()) > 0
+}
+
 /// How much of its reactor's work a group is.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Load {
-    /// Or the busiest of several, which stays as the others leave. Or the meta group, beside any shard.
+    /// Or by far the busiest of several, which stays as the others leave. Or the meta group, beside any shard.
     #[default]
     Trifle,
     Part,
@@ -64,7 +73,7 @@ impl Census {
         if leads != self.leads {
             (self.leads, self.changed_at) = (leads, now);
         }
-        self.is_crowded = map.is_crowded(own, leader);
+        self.is_crowded = map.is_crowded(own, leader) || is_reserved(map, own);
         let is_here = |id| map.site(id) == map.site(own);
         leaders.retain(|&(id, _)| is_here(id));
         // Node by node, so that the groups of one node are spread too.
@@ -116,6 +125,7 @@ impl Census {
     /// As a candidate for `group`. Shards keep off the meta group's nodes where the others have room.
     pub fn leads(&self, map: &ClusterMap, node: NodeId, group: GroupId) -> usize {
         let handicap = if group == META { 0 } else { map.handicap(node, map.shards.len()) };
+        let handicap = if is_reserved(map, node) { RESERVATION * handicap } else { handicap };
         let promised = || self.promised.iter().filter(|it| *it.0 != group).map(|it| it.1);
         let (gives, gets) =
             (promised().filter(|it| it.0 == node).count(), promised().filter(|it| it.1 == node).count());
@@ -147,10 +157,14 @@ impl Census {
     /// The calls a second of each shard that this reactor leads.
     pub fn weigh(&mut self, calls: impl Iterator<Item = (GroupId, u64)>) {
         self.calls = calls.collect();
-        self.busiest = self.calls.iter().max_by_key(|&(&group, &calls)| (calls, group)).map(|(&group, &most)| {
-            let is_alone = self.calls.iter().all(|(&other, &calls)| other == group || calls * TRIFLE < most);
-            (group, if is_alone { Load::Whole } else { Load::Trifle })
-        });
+        self.busiest =
+            self.calls.iter().max_by_key(|&(&group, &calls)| (calls, group)).map(|(&group, &most)| {
+                match self.calls.iter().filter(|it| *it.0 != group).map(|it| *it.1).max() {
+                    Some(next) if 2 * next >= most => (group, Load::Part),
+                    Some(next) if next * TRIFLE >= most => (group, Load::Trifle),
+                    _ => (group, Load::Whole),
+                }
+            });
     }
 
     pub fn load(&self, group: GroupId) -> Load {
@@ -203,13 +217,14 @@ mod tests {
     }
 
     #[test]
-    fn the_busiest_shard_stays_unless_it_is_alone() {
+    fn a_shard_that_is_by_far_the_busiest_stays_unless_it_is_alone() {
         let loads = |calls: [u64; 3]| {
             let mut census = Census::default();
             census.weigh((0..).zip(calls));
             [0, 1, 2, META].map(|group| census.load(group))
         };
-        assert_eq!(loads([900, 800, 10]), [Load::Trifle, Load::Part, Load::Trifle, Load::Trifle]);
+        assert_eq!(loads([900, 800, 10]), [Load::Part, Load::Part, Load::Trifle, Load::Trifle]);
+        assert_eq!(loads([900, 400, 10]), [Load::Trifle, Load::Part, Load::Trifle, Load::Trifle]);
         assert_eq!(loads([900, 10, 10]), [Load::Whole, Load::Trifle, Load::Trifle, Load::Trifle]);
     }
 }

@@ -5,6 +5,7 @@
 //! | Part | Says |
 //! |---|---|
 //! | [`vitals`] | How long work waits and takes at a reactor, and how far to stretch its timeouts |
+//! | [`strain`] | How full a reactor is, and would be with one more group |
 //! | [`census`] | How many groups each node leads, and would inherit from this node's zone |
 //! | [`penalty`] | How lately the node has failed as a leader. All its reactors share this |
 //! | [`ranking`] | Who should lead next, and whether now |
@@ -14,11 +15,13 @@
 mod census;
 mod penalty;
 mod ranking;
+mod strain;
 mod vitals;
 
-pub(super) use census::{Census, Load};
+pub(super) use census::{Census, Load, is_reserved};
 pub(super) use penalty::{Failure, Penalty, Rest};
 pub(super) use ranking::{Candidate, Readiness, Reason, Term, View, heir, successor};
+pub(super) use strain::Strain;
 pub(super) use vitals::{Delay, LONG_QUEUE, Steal, Vitals};
 
 use penalty::Penalties;
@@ -35,6 +38,11 @@ impl Health {
     /// For another reactor of the same node.
     pub fn sibling(&self) -> Health {
         Health { penalties: self.penalties.clone(), ..Health::default() }
+    }
+
+    pub fn strain(&self, now: u64) -> Strain {
+        let is_explained = self.penalties.lock().unwrap().is_explained(now);
+        Strain { is_changing: now < self.census.measured_at, is_explained, ..self.vitals.strain() }
     }
 
     pub fn penalty(&self, now: u64) -> Penalty {

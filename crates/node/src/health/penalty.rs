@@ -75,6 +75,8 @@ pub(super) struct Penalties {
     last: Option<(u64, Failure)>,
     /// The longest that another outage makes it suspect.
     next_rest: u16,
+    /// Until then it is in doubt for a failure that was no slowness.
+    unexplained_until: u64,
     /// While its penalty may keep groups in a zone of a worse rank, where every call takes longer.
     exile: Range<u64>,
 }
@@ -82,6 +84,11 @@ pub(super) struct Penalties {
 impl Penalties {
     pub fn at(&self, now: u64) -> Penalty {
         Penalty(self.clear_at.saturating_sub(now).div_ceil(SECOND).min(MOST.into()) as u16)
+    }
+
+    /// Whatever doubt there is, it is for slowness, which its delay tells of.
+    pub fn is_explained(&self, now: u64) -> bool {
+        now >= self.unexplained_until
     }
 
     /// For a failure `since` then.
@@ -98,6 +105,9 @@ impl Penalties {
             let seconds = before.after(failure).0.min(most);
             self.next_rest = FIRST_REST.max(2 * (seconds - FORGIVEN));
             self.clear_at = now + u64::from(seconds) * SECOND;
+            if failure != Failure::Slow {
+                self.unexplained_until = self.clear_at - u64::from(FORGIVEN - DOUBT) * SECOND;
+            }
             let last = if before.0 > 0 { self.exile.end - self.exile.start } else { 0 };
             let next = (if counted.is_none() { 2 * last } else { last }).max(u64::from(FIRST_REST) * SECOND);
             self.exile = now..now + next.min(u64::from(seconds - FORGIVEN) * SECOND);

@@ -4,7 +4,8 @@
 //!
 //! A leader that works gives way only to a follower that is far ahead of it in some [`Term`], since that delays every caller.
 
-use super::{Delay, LONG_QUEUE, Load, Penalty};
+use super::strain::Fullness;
+use super::{Delay, LONG_QUEUE, Load, Penalty, Strain};
 use leasehold_proto::{NodeId, Rank};
 use std::cmp::Reverse;
 
@@ -15,7 +16,9 @@ pub enum Term {
     Zone,
     /// The delay of the leader's processor, disk and network.
     Delay,
-    /// The wait of the leader's calls, if the group may leave that behind.
+    /// Calls wait at the leader, and the follower would be less full with the group than the leader is.
+    Room,
+    /// A long queue that this does not explain, if the group may leave it behind.
     Queue,
     /// The groups that each leads, and then the map's order.
     Share,
@@ -44,6 +47,7 @@ impl Reason {
             Reason::Unanswered => "its heartbeats go unanswered",
             Reason::Outranked(Term::Zone) => "another zone should lead",
             Reason::Outranked(Term::Delay) => "its node is slow",
+            Reason::Outranked(Term::Room) => "a follower has more room",
             Reason::Outranked(Term::Queue) => "calls wait far longer here than at a follower",
             Reason::Outranked(Term::Share) => "its node or zone leads more than its share",
             Reason::Moving => "the replica is moving",
@@ -74,6 +78,11 @@ pub struct Candidate {
     pub could_win: bool,
     pub delay: Delay,
     pub penalty: Penalty,
+    pub strain: Strain,
+    /// As many as the average node has.
+    pub replicas: usize,
+    /// For the meta group.
+    pub is_reserved: bool,
     pub leads: usize,
     /// The other groups that it would get if the leader's zone were lost.
     pub inherits: usize,
@@ -87,6 +96,15 @@ impl Candidate {
     /// Beside a replica of this `rank`. Callers are taken to be where the leaders should be, so a worse zone adds its distance.
     fn delay_beside(&self, rank: Rank) -> Delay {
         Delay::of(self.delay.micros() + if self.rank > rank { self.distance } else { 0 })
+    }
+
+    /// The same, once it has the group.
+    fn outlook(&self, rank: Rank) -> Delay {
+        self.delay_beside(rank).max(self.strain.forecast())
+    }
+
+    fn fullness(&self) -> Fullness {
+        self.strain.fullness(self.leads + 1, self.replicas)
     }
 }
 
@@ -109,6 +127,9 @@ pub struct View {
     pub delay: Delay,
     pub queue: u64,
     pub load: Load,
+    pub strain: Strain,
+    /// The delay that it tells others.
+    pub present: Delay,
     pub leads: usize,
     /// Its node or zone leads more than its share.
     pub is_crowded: bool,
@@ -119,28 +140,33 @@ pub struct View {
 
 impl View {
     fn is_outranked(&self, by: &Candidate, term: Term) -> bool {
+        let fullness = self.strain.fullness(self.leads, by.replicas);
+        let has_more_room = fullness.exceeds(by.fullness());
+        let may_be_filled = !by.is_reserved && !by.strain.is_filling();
         match term {
-            Term::Zone => by.rank < self.rank && !by.penalty.is_suspect() && !self.waits_for_handoffs,
-            Term::Delay => self.delay.is_far_above(by.delay_beside(self.rank)),
+            Term::Delay => {
+                let can_bear_it = has_more_room || may_be_filled && self.delay.is_far_above(by.strain.forecast());
+                self.delay.is_far_above(by.delay_beside(self.rank)) && can_bear_it
+            }
+            _ if self.waits_for_handoffs => false,
+            Term::Zone => by.rank < self.rank && !by.penalty.is_suspect(),
+            Term::Room | Term::Share if by.rank > self.rank => false,
+            Term::Room => self.load == Load::Part && has_more_room && self.strain.is_pressed_beside(by.strain),
             Term::Queue => {
                 // A follower may look quick only because it lacks this group's load, and only a change of leader can tell.
                 let least = match self.load {
                     Load::Trifle => return false,
-                    Load::Part if by.rank > self.rank => LONG_QUEUE,
-                    Load::Part if by.leads + 1 < self.leads => LONG_QUEUE / 10,
-                    Load::Part => LONG_QUEUE / 2,
+                    Load::Part if by.rank <= self.rank => LONG_QUEUE / 2,
                     Load::Whole if by.delay.is_far_above(Delay::default()) => return false,
-                    Load::Whole => LONG_QUEUE,
+                    Load::Part | Load::Whole => LONG_QUEUE,
                 };
-                self.queue >= least
-                    && Delay::of(self.queue / 4) > by.delay_beside(self.rank)
-                    && !self.waits_for_handoffs
+                self.queue >= least && Delay::of(self.queue / 4) > by.outlook(self.rank) && may_be_filled
             }
-            Term::Share if by.rank > self.rank => false,
             Term::Share => {
                 let gains =
                     if by.is_preferred { by.leads < self.leads } else { self.is_steady && by.leads + 1 < self.leads };
-                gains && self.is_crowded && !by.penalty.is_suspect() && !self.waits_for_handoffs
+                let is_well = !by.penalty.is_suspect() && !by.delay.is_far_above(self.present);
+                gains && self.is_crowded && is_well && !by.fullness().exceeds(fullness)
             }
         }
     }
@@ -149,10 +175,13 @@ impl View {
 /// The first of the best.
 fn best(candidates: impl Iterator<Item = Candidate> + Clone) -> Option<Candidate> {
     let rank = candidates.clone().map(|it| it.rank).min()?;
-    let quickest = candidates.clone().map(|it| it.delay_beside(rank)).min()?;
+    let quickest = candidates.clone().map(|it| it.outlook(rank)).min()?;
+    // Where room is scarce, a node's past matters less.
+    let is_loaded = candidates.clone().any(|it| it.strain.is_loaded());
     candidates.min_by_key(|it| {
-        let health = (it.delay_beside(rank).is_far_above(quickest), it.penalty.is_suspect());
-        (health, it.rank, Reverse(it.readiness), it.leads, it.penalty.doubt(), !it.is_heir)
+        let health = (it.outlook(rank).is_far_above(quickest), it.penalty.is_suspect() && !is_loaded);
+        let fullness = Candidate { strain: it.strain.without_noise(), ..*it }.fullness();
+        (health, it.rank, Reverse(it.readiness), fullness, it.penalty.doubt(), !it.is_heir)
     })
 }
 
@@ -172,7 +201,8 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
     let ahead_in = |term| {
         let ahead = ready(Readiness::Proven).filter(move |it| view.is_at_leisure && view.is_outranked(it, term));
         // An outage may have been a link that filled at a stroke, and would again.
-        let ahead = ahead.filter(move |it| term != Term::Delay || !it.penalty.is_in_doubt() || is_last_follower);
+        let is_trusted = move |it: &Candidate| !it.penalty.is_in_doubt() || it.strain.is_explained || is_last_follower;
+        let ahead = ahead.filter(move |it| term != Term::Delay || is_trusted(it));
         let home = ahead.clone().find(|it| term == Term::Share && it.is_preferred);
         (Reason::Outranked(term), home.or(best(ahead)))
     };
@@ -186,6 +216,7 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
         (Reason::Unanswered, first.filter(|it| view.is_unanswered && !it.penalty.is_in_doubt())),
         ahead_in(Term::Zone),
         ahead_in(Term::Delay),
+        ahead_in(Term::Room),
         ahead_in(Term::Queue),
         ahead_in(Term::Share),
         (Reason::Moving, first.filter(|_| view.is_moving && view.is_at_leisure && !view.waits_for_handoffs)),
@@ -208,6 +239,9 @@ mod tests {
             could_win: true,
             delay: Delay::of(MS),
             penalty,
+            strain: Strain::default(),
+            replicas: 6,
+            is_reserved: false,
             leads: 0,
             inherits: 0,
             is_heir: false,

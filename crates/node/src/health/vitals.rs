@@ -8,7 +8,8 @@
 //!
 //! Its *sickness* is what has lasted of the first three, and so would meet any group that it led.
 
-use leasehold_machine::timing::{ELECTION_TIMEOUT, MS};
+use super::Strain;
+use leasehold_machine::timing::{ELECTION_TIMEOUT, FAILOVER, MS};
 use leasehold_proto::NodeId;
 
 const WINDOW: u64 = 250 * MS;
@@ -37,8 +38,8 @@ pub const LONG_QUEUE: u64 = 100 * MS;
 /// A node that was slow as a leader is taken to be so for this long.
 const MEMORY: u64 = 300_000 * MS;
 
-/// A node that has led nothing for so many windows is measured as a follower.
-const IDLE_WINDOWS: u8 = 3;
+/// What a node still loses this long after a group has left, it does not lose because of that group.
+const RELIEF: u64 = 3 * WINDOW;
 
 /// The most that hold-ups add to an election.
 const MAX_LOST: u64 = 5_000 * MS;
@@ -67,6 +68,11 @@ impl Recent {
         self.nth_lowest(WINDOWS / 2)
     }
 
+    /// It rises sooner than the median.
+    fn usual(&self) -> u64 {
+        self.median().max(self.least(2))
+    }
+
     /// Of the last so many windows.
     fn least(&self, windows: usize) -> u64 {
         self.0[..windows].iter().copied().min().unwrap_or(0)
@@ -76,6 +82,15 @@ impl Recent {
         let mut figures = self.0;
         *figures.select_nth_unstable(n).1
     }
+}
+
+/// Of the sickness for which a node last gave up a group. It ends if that shows without the group too.
+#[derive(Clone, Copy)]
+struct Memory {
+    sickness: Delay,
+    /// Of processor time, in percent.
+    loss: u64,
+    at: u64,
 }
 
 #[derive(Default)]
@@ -89,10 +104,10 @@ pub struct Vitals {
     /// In percent, as last sampled.
     steal: u64,
     leads: u16,
-    idle_windows: u8,
-    /// The sickness for which it last gave up a group, and when. Not if that has shown in it as a follower too.
-    as_leader: Option<(Delay, u64)>,
+    as_leader: Option<Memory>,
     shortest_queue: Option<u64>,
+    /// The sum of this window's samples, and their number.
+    waited: (u64, u64),
     wary_windows: u8,
     quickest_sync: Option<u64>,
     quickest_round_trip: Option<u64>,
@@ -105,6 +120,8 @@ pub struct Vitals {
     steals: Recent,
     /// The least that calls have waited for the reactor. So have its peers' messages.
     queues: Recent,
+    /// The mean.
+    waits: Recent,
     /// Of the windows that had any. An idle disk has got no better.
     syncs: Recent,
     round_trips: Recent,
@@ -144,13 +161,17 @@ impl Delay {
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Steal {
     percent: u8,
-    /// How many groups the reactor leads. Only a node of format 7 reads it.
+    /// How many groups the reactor leads.
     leads: u16,
 }
 
 impl Steal {
     pub fn delay(self) -> Delay {
         Delay::of(stretch(self.percent.into()))
+    }
+
+    pub fn leads(self) -> usize {
+        self.leads.into()
     }
 
     /// Enough to relay for `leader` only in need.
@@ -199,6 +220,23 @@ impl Vitals {
         self.queues.least(4)
     }
 
+    /// What it tells its leaders.
+    pub(super) fn strain(&self) -> Strain {
+        let loss = self.losses.usual().max(self.as_leader.map_or(0, |it| it.loss));
+        Strain { loss: loss.min(MOST_LOSS) as u8, wait: Delay::of(self.waits.usual()), ..Strain::default() }
+    }
+
+    /// What it goes by as a leader.
+    pub fn lasting_strain(&self, with_wait: bool) -> Strain {
+        let loss = self.losses.nth_lowest(2).min(MOST_LOSS) as u8;
+        Strain { loss, wait: Delay::of(if with_wait { self.waits.least(3) } else { 0 }), ..Strain::default() }
+    }
+
+    /// The delay that a follower is measured against. A leader with little room left cannot be choosy.
+    pub fn outlook(&self) -> Delay {
+        self.delay.max(self.strain().forecast())
+    }
+
     /// A backlog is being worked off.
     pub fn is_draining(&self) -> bool {
         10 * self.queues.0[0] < 9 * self.queues.0[1].max(self.queues.0[2])
@@ -207,16 +245,17 @@ impl Vitals {
     /// It gives a group to a node with this `delay`. Returns whether that is for a sickness which may hide once it is idle.
     pub fn gave_way(&mut self, now: u64, delay: Delay) -> bool {
         let hidden = Delay::of(self.hidden_sickness(true));
-        hidden.is_far_above(delay).then(|| self.remember(now, hidden)).is_some()
+        let memory = Memory { sickness: hidden, loss: self.losses.nth_lowest(1), at: now };
+        hidden.is_far_above(delay).then(|| self.as_leader = Some(memory)).is_some()
     }
 
-    pub fn remember(&mut self, now: u64, as_leader: Delay) {
-        self.as_leader = Some((as_leader, now));
+    pub fn was_congested(&mut self, now: u64) {
+        self.as_leader = Some(Memory { sickness: Delay::of(FAILOVER), loss: MOST_LOSS, at: now });
     }
 
     /// What it tells its leaders: the sickness that it has, or has lately had as a leader.
     pub fn expected_sickness(&self) -> Delay {
-        self.as_leader.map_or(Delay(0), |(had, _)| had).max(self.sickness(true))
+        self.as_leader.map_or(Delay(0), |it| it.sickness).max(self.sickness(true))
     }
 
     pub fn steal(&self) -> Steal {
@@ -307,6 +346,7 @@ impl Vitals {
             self.waking_until = now + WAKING;
         }
         lower(&mut self.shortest_queue, queue);
+        self.waited = (self.waited.0 + queue, self.waited.1 + 1);
         if now < self.window_ends_at {
             return false;
         }
@@ -314,6 +354,8 @@ impl Vitals {
         self.wary_windows = self.wary_windows.saturating_sub(1);
         self.hold_ups.push(std::mem::take(&mut self.longest_hold_up));
         self.queues.push(self.shortest_queue.take().unwrap_or(0));
+        let (waited, samples) = std::mem::take(&mut self.waited);
+        self.waits.push(waited / samples);
         let (held, worked) = (std::mem::take(&mut self.held), std::mem::take(&mut self.worked));
         self.losses.push(self.steal.max(if 100 * held > CONTENTION * worked { 100 * held / WINDOW } else { 0 }));
         self.steals.push(self.steal);
@@ -321,14 +363,12 @@ impl Vitals {
         self.round_trips.push(self.quickest_round_trip.take().unwrap_or(u64::MAX));
         let measured = || self.round_trips.0.into_iter().filter(|&took| took < u64::MAX);
         self.hold_up = self.hold_ups.median();
-        let loss = self.losses.median().max(self.losses.least(2));
-        let own = self.hold_up.max(stretch(loss)) + self.syncs.median() + self.queues.median();
+        let own = self.hold_up.max(stretch(self.losses.usual())) + self.syncs.median() + self.queues.median();
         let with = |network: Option<u64>| Delay::of(own + network.unwrap_or(0));
         (self.delay, self.advertised) = (with(measured().min()), with(measured().next()));
-        self.idle_windows = if self.leads == 0 { self.idle_windows.saturating_add(1) } else { 0 };
         let latest = Delay::of(stretch(self.losses.0[0]));
-        self.as_leader
-            .take_if(|(had, at)| now >= *at + MEMORY || self.idle_windows == IDLE_WINDOWS && !had.is_far_above(latest));
+        let shows_anyway = |had: Delay| latest.micros() > MARGIN && !had.is_far_above(latest);
+        self.as_leader.take_if(|it| now >= it.at + if shows_anyway(it.sickness) { RELIEF } else { MEMORY });
         std::mem::take(&mut self.has_distant_peer) || (NEARBY..u64::MAX).contains(&self.round_trips.0[0])
     }
 }

@@ -177,7 +177,7 @@ impl Consensus {
             Body::HeartbeatAck(ack) => {
                 self.read_index.confirm(from, ack.round);
                 (follower.last_ack, follower.acked_at) = (ack, io.now);
-                let prompt = !follower.delay(io).is_far_above(io.health.vitals.delay());
+                let prompt = !follower.delay(io).is_far_above(io.health.vitals.outlook());
                 follower.probation.observe(io.now, ack, prompt, committed, self.transfer.usual_lag());
                 let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
                 follower.catch_up.is_stuck = stuck;

@@ -11,6 +11,7 @@ use leasehold_machine::disk::Entry;
 use leasehold_machine::position::LogEnd;
 use leasehold_machine::position::MAX_NUMBER;
 use leasehold_proto::NodeId;
+use leasehold_proto::format::Since;
 use raft::eraftpb::{Message, MessageType};
 
 impl Consensus {
@@ -101,6 +102,7 @@ impl Consensus {
                     applied: self.execution.applied.unwrap_or(0),
                     needs_snapshot: self.execution.applied.is_none(),
                     members: self.members.durable_index(&io.wal),
+                    strain: Since(if io.map.has(8) { io.health.strain(io.now) } else { Default::default() }),
                 };
                 self.send(from, Body::HeartbeatAck(ack));
             }

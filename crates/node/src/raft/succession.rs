@@ -4,10 +4,11 @@ use super::Action;
 use super::Consensus;
 use super::followers::Follower;
 use crate::health::{
-    Candidate, Delay, Failure, LONG_QUEUE, Load, Penalty, Readiness, Reason, Rest, Term, View, heir, successor,
+    Candidate, Delay, Failure, LONG_QUEUE, Load, Penalty, Readiness, Reason, Rest, Strain, Term, View, heir,
+    is_reserved, successor,
 };
 use crate::io::Io;
-use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, FAILOVER, MS};
+use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, MS};
 use leasehold_proto::shed::Shed;
 use leasehold_proto::{META, NodeId, Notice};
 
@@ -115,14 +116,16 @@ impl Consensus {
         let transfer = self.transfer.end();
         let stood_still = self.election.silence(io.now) >= DOUBT || io.health.vitals.is_waking(io.now);
         let was_away = stood_still || !self.has_majority(|it| io.now < it.heard_at + DOUBT);
-        (self.succession.heir, io.health.census.measured_at) =
-            (0, io.health.census.measured_at.max(io.now + MEASURING.0));
+        // The calls that are served until then came before this.
+        let measured_at = io.now + MEASURING.0 + io.health.vitals.queue();
+        (self.succession.heir, io.health.census.measured_at) = (0, io.health.census.measured_at.max(measured_at));
         match transfer {
             Some((to, Reason::Outranked(Term::Delay)))
                 if io.health.vitals.gave_way(io.now, io.transport.delay_of(io.now, to)) =>
             {
                 io.health.penalize(io.now, Failure::Slow)
             }
+            Some((_, Reason::Outranked(Term::Room))) => self.succession.rest.begin(io.now, 0),
             Some((_, Reason::Outranked(Term::Queue))) => {
                 self.succession.rest.begin(io.now, io.health.vitals.queue());
                 // Its processor may be slower, which no other measure shows.
@@ -147,7 +150,7 @@ impl Consensus {
             return io.health.penalize(io.now, Failure::Outage);
         }
         io.health.penalize(io.now, Failure::Congested);
-        io.health.vitals.remember(io.now, Delay::of(FAILOVER));
+        io.health.vitals.was_congested(io.now);
     }
 
     fn view(&self, io: &Io) -> View {
@@ -176,14 +179,21 @@ impl Consensus {
             delay: if has_settled || self.succession.was_starved { vitals.sickness(is_free) } else { Delay::default() },
             queue: if minds_queue { vitals.queue() } else { 0 },
             load,
+            strain: self.heeded(vitals.lasting_strain(is_free && !is_draining)),
+            present: vitals.delay(),
             leads: census.leads(&io.map, io.id, self.group),
+            // The oracle pauses everybody as it moves, so shards make way for it instead.
             is_crowded: census.is_crowded
+                && self.group != META
                 && self.transfer.may_even_load(io.now, self.leader_since, self.execution.coordinators)
                 && self.followers.iter().all(|it| !it.is_live(io.now) || self.is_close_behind(it.id)),
-            // The oracle pauses everybody as it moves.
-            is_steady: self.group != META && io.now >= census.changed_at + STEADY,
+            is_steady: io.now >= census.changed_at + STEADY,
             rank: io.map.rank(io.id),
         }
+    }
+
+    fn heeded(&self, strain: Strain) -> Strain {
+        if self.group == META { strain.weightless() } else { strain }
     }
 
     /// The voters that could stand, the map's favourite first.
@@ -200,14 +210,19 @@ impl Consensus {
                 (true, false) => Readiness::Steady,
                 (true, true) => Readiness::Proven,
             };
+            let told = follower.last_ack.steal.map_or(0, |it| it.leads());
             Candidate {
                 id,
                 is_preferred: id == listed[0],
                 readiness: follower.probation.readiness(io.now).min(at_best),
                 could_win: self.could_win(follower),
                 delay: follower.delay(io),
+                strain: self.heeded(follower.last_ack.strain.0),
+                replicas: (listed.len() * io.map.shards.len()).div_ceil(io.map.nodes.len()),
+                is_reserved: self.group != META && is_reserved(&io.map, id),
                 penalty: follower.last_ack.penalty,
-                leads: io.health.census.leads(&io.map, id, self.group),
+                // The census may be a second old.
+                leads: io.health.census.leads(&io.map, id, self.group).max(told),
                 inherits: io.health.census.inherits(id, Some(self.group)),
                 is_heir: self.transfer.announced(io.now).or(io.health.census.heir(self.group)) == Some(id),
                 rank: io.map.rank(id),

@@ -2,7 +2,7 @@
 
 use super::links::Stamps;
 use crate::exec::Reading;
-use crate::health::{Delay, Penalty, Steal};
+use crate::health::{Delay, Penalty, Steal, Strain};
 use crate::map_history::MapDelta;
 use crate::mend;
 use crate::raft::Receipt;
@@ -353,6 +353,7 @@ pub(crate) struct HeartbeatAck {
     pub needs_snapshot: bool,
     /// The index of the members that it goes by.
     pub members: u64,
+    pub strain: format::Since<8, Strain>,
 }
 
 /// A coordinator's heartbeat that a replica got at `arrived`, and forwards.
