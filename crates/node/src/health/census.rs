@@ -167,6 +167,11 @@ impl Census {
             });
     }
 
+    /// It has too few calls to gain much from a better leader.
+    pub fn is_quiet(&self, group: GroupId) -> bool {
+        self.calls.get(&group).is_some_and(|&calls| calls < 2)
+    }
+
     pub fn load(&self, group: GroupId) -> Load {
         match self.busiest {
             None => Load::Whole,

@@ -32,6 +32,8 @@ pub enum Failure {
     /// It was cut off or stopped, or its disk was. As a follower it shows whether that is over.
     Outage,
     Slow,
+    /// Calls waited, and its delay does not show why.
+    Outrun,
     Congested,
 }
 
@@ -62,7 +64,7 @@ impl Penalty {
     pub(super) fn after(self, failure: Failure) -> Penalty {
         Penalty(match failure {
             Failure::Outage => (self.0 + FORGIVEN).min(SLOW).max(self.0),
-            Failure::Slow => self.0.max(SLOW),
+            Failure::Slow | Failure::Outrun => self.0.max(SLOW),
             Failure::Congested => (self.0.max(SLOW) + CONGESTION).min(MOST),
         })
     }
@@ -75,7 +77,7 @@ pub(super) struct Penalties {
     last: Option<(u64, Failure)>,
     /// The longest that another outage makes it suspect.
     next_rest: u16,
-    /// Until then it is in doubt for a failure that was no slowness.
+    /// Until then it is in doubt for a failure that its delay does not tell of.
     unexplained_until: u64,
     /// While its penalty may keep groups in a zone of a worse rank, where every call takes longer.
     exile: Range<u64>,

@@ -76,7 +76,9 @@ pub struct Candidate {
     pub readiness: Readiness,
     /// The other followers would elect it without the leader's help.
     pub could_win: bool,
+    /// With what it remembers of its time as a leader, and without.
     pub delay: Delay,
+    pub present: Delay,
     pub penalty: Penalty,
     pub strain: Strain,
     /// As many as the average node has.
@@ -157,7 +159,7 @@ impl View {
                 let least = match self.load {
                     Load::Trifle => return false,
                     Load::Part if by.rank <= self.rank => LONG_QUEUE / 2,
-                    Load::Whole if by.delay.is_far_above(Delay::default()) => return false,
+                    Load::Whole if by.present.is_far_above(Delay::default()) => return false,
                     Load::Part | Load::Whole => LONG_QUEUE,
                 };
                 self.queue >= least && Delay::of(self.queue / 4) > by.outlook(self.rank) && may_be_filled
@@ -238,6 +240,7 @@ mod tests {
             readiness,
             could_win: true,
             delay: Delay::of(MS),
+            present: Delay::of(MS),
             penalty,
             strain: Strain::default(),
             replicas: 6,
@@ -274,6 +277,81 @@ mod tests {
     fn a_follower_that_has_kept_up_comes_before_one_that_has_just_restarted() {
         let followers = [follower(1, Readiness::Steady, None), follower(2, Readiness::Proven, None)];
         assert_eq!(chosen(View { is_leaving: true, ..View::default() }, followers), Some(2));
+    }
+
+    fn strained(id: NodeId, leads: usize, loss: u8, wait_ms: u64) -> Candidate {
+        let strain = Strain { loss, wait: Delay::of(wait_ms * MS), ..Strain::default() };
+        Candidate { leads, strain, is_preferred: false, ..follower(id, Readiness::Proven, None) }
+    }
+
+    fn leader_like(it: Candidate) -> View {
+        let (Candidate { leads, strain, .. }, loss) = (it, u64::from(it.strain.loss));
+        let delay = Delay::of(40 * MS * loss / (100 - loss));
+        View { is_at_leisure: true, load: Load::Part, leads, strain, delay, present: delay, ..View::default() }
+    }
+
+    #[test]
+    fn a_follower_gets_no_more_groups_than_it_has_time_for() {
+        let moves = |(own, its, wait_ms)| {
+            chosen(leader_like(strained(9, own, 50, 0)), [1, 2].map(|id| strained(id, its, 0, wait_ms))).is_some()
+        };
+        assert_eq!([(1, 0, 3), (4, 4, 3), (3, 5, 3), (2, 5, 3)].map(moves), [true, true, true, false]);
+        assert!(moves((2, 5, 0)), "its calls do not wait, so it has room");
+    }
+
+    #[test]
+    fn a_node_that_is_reserved_for_the_meta_group_relieves_only_a_starved_leader() {
+        let reserved = [1, 2].map(|id| Candidate { is_reserved: true, ..strained(id, 8, 0, 0) });
+        assert_eq!([50, 80].map(|loss| chosen(leader_like(strained(9, 2, loss, 0)), reserved)), [None, Some(1)]);
+    }
+
+    #[test]
+    fn an_heir_is_not_the_follower_that_inherits_the_rest_of_the_zone() {
+        let followers = [Candidate { inherits: 2, ..strained(1, 1, 0, 0) }, strained(2, 2, 0, 0)];
+        assert_eq!(heir(followers.into_iter()), Some(2));
+    }
+
+    #[test]
+    fn under_load_an_idle_node_inherits_although_it_was_slow() {
+        let heir_at = |wait_ms| {
+            heir([follower(1, Readiness::Proven, Some(Failure::Slow)), strained(2, 3, 0, wait_ms)].into_iter())
+        };
+        assert_eq!([0, 1].map(heir_at), [Some(2), Some(1)]);
+    }
+
+    /// Calls wait as in a simple queue, and nobody rests, so only the ranking can end the moves.
+    #[test]
+    fn any_steady_load_comes_to_rest_with_no_node_full_beside_room() {
+        use rand::{Rng, SeedableRng, rngs::SmallRng, seq::index::sample};
+        for seed in 0..200 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let (nodes, shards) = (rng.random_range(3..10), rng.random_range(1..40));
+            let losses = Vec::from_iter((0..nodes).map(|_| rng.random_range(0..25)));
+            let mut groups = Vec::from_iter((0..shards).map(|_| sample(rng, nodes, 3).into_vec()));
+            let replicas = (3 * shards as usize).div_ceil(nodes);
+            let each = rng.random_range(0.2..0.7) / (4.0 * shards as f64 / nodes as f64 + replicas as f64);
+            let busy =
+                |leads: usize, id: usize| each * (4 * leads + replicas) as f64 / (1.0 - losses[id] as f64 / 100.0);
+            let node = |groups: &[Vec<usize>], id: usize| {
+                let leads = groups.iter().filter(|it| it[0] == id).count();
+                let wait_ms = 1.0 / (1.0 - busy(leads, id)).max(0.001);
+                Candidate { replicas, ..strained(id as NodeId, leads, losses[id], wait_ms as u64) }
+            };
+            let moves = (0..).take_while(|&moves| {
+                assert!(moves <= 2 * shards, "seed {seed} does not come to rest");
+                let next = (0..groups.len()).find_map(|at| {
+                    let [leader, followers @ ..] = [0, 1, 2].map(|place| node(&groups, groups[at][place]));
+                    Some((at, chosen(leader_like(leader), followers)?))
+                });
+                next.map(|(at, to)| groups[at].sort_by_key(|&id| id != to as usize)).is_some()
+            });
+            moves.count();
+            for group in &groups {
+                let [leader, one, other] =
+                    [0, 1, 2].map(|at| busy(node(&groups, group[at]).leads + at.min(1), group[at]));
+                assert!(leader < 0.9 || one.min(other) > 0.8, "seed {seed}: {leader} beside {one} and {other}");
+            }
+        }
     }
 
     #[test]

@@ -24,7 +24,7 @@ pub struct Strain {
     /// That does not yet show the last group that it gained or lost.
     pub(super) is_changing: bool,
     /// If its node has a penalty, that is for a slowness which it would show again.
-    pub(super) is_explained: bool,
+    pub is_explained: bool,
 }
 
 impl Strain {

@@ -44,6 +44,9 @@ const RELIEF: u64 = 3 * WINDOW;
 /// The most that hold-ups add to an election.
 const MAX_LOST: u64 = 5_000 * MS;
 
+/// Half of all spells of steal are over within so many.
+const SHORT_SPELL: u8 = 32;
+
 /// A stall is remembered for so many.
 const WARY_WINDOWS: u8 = 40;
 
@@ -109,6 +112,8 @@ pub struct Vitals {
     /// The sum of this window's samples, and their number.
     waited: (u64, u64),
     wary_windows: u8,
+    /// For how many its host has taken enough to matter.
+    stolen_windows: u8,
     quickest_sync: Option<u64>,
     quickest_round_trip: Option<u64>,
     has_distant_peer: bool,
@@ -213,6 +218,11 @@ impl Vitals {
     /// It usually loses so much processor time that it should lead nothing.
     pub fn is_starved(&self) -> bool {
         stretch(self.losses.median()) > MARGIN
+    }
+
+    /// Its host takes much of its time, in short slices, and may well stop soon.
+    pub fn may_soon_recover(&self) -> bool {
+        (1..SHORT_SPELL).contains(&self.stolen_windows) && self.hold_up < MARGIN
     }
 
     /// How long calls have waited, for about a second.
@@ -359,6 +369,8 @@ impl Vitals {
         let (held, worked) = (std::mem::take(&mut self.held), std::mem::take(&mut self.worked));
         self.losses.push(self.steal.max(if 100 * held > CONTENTION * worked { 100 * held / WINDOW } else { 0 }));
         self.steals.push(self.steal);
+        let is_stolen = stretch(self.steals.usual()) > MARGIN;
+        self.stolen_windows = if is_stolen { self.stolen_windows.saturating_add(1) } else { 0 };
         self.quickest_sync.take().into_iter().for_each(|took| self.syncs.push(took));
         self.round_trips.push(self.quickest_round_trip.take().unwrap_or(u64::MAX));
         let measured = || self.round_trips.0.into_iter().filter(|&took| took < u64::MAX);

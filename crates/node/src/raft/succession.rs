@@ -68,7 +68,10 @@ impl Consensus {
     }
 
     fn watch_load(&mut self, io: &mut Io) {
-        let has_been_tried = self.voting_followers().any(|it| it.last_ack.penalty.is_suspect());
+        let has_been_tried = self
+            .voting_followers()
+            .map(|it| it.last_ack)
+            .any(|it| it.penalty.is_suspect() && !it.strain.0.is_explained);
         self.succession.is_hot = has_been_tried || self.succession.is_hot && io.health.vitals.queue() >= LONG_QUEUE;
         let is_well = |it: &Candidate| !it.delay.is_far_above(io.health.vitals.delay());
         if self.candidates(io).filter(is_well).any(|it| it.readiness < Readiness::Proven) {
@@ -130,7 +133,7 @@ impl Consensus {
                 self.succession.rest.begin(io.now, io.health.vitals.queue());
                 // Its processor may be slower, which no other measure shows.
                 if io.health.census.load(self.group) == Load::Whole {
-                    io.health.penalize(io.now, Failure::Slow)
+                    io.health.penalize(io.now, Failure::Outrun)
                 }
             }
             Some((_, Reason::Outranked(Term::Delay) | Reason::Stalled | Reason::Unanswered)) => {
@@ -162,6 +165,8 @@ impl Consensus {
             self.succession.rest.is_over(io.now) && (load != Load::Whole || has_settled && !self.succession.is_hot);
         let is_draining = vitals.is_draining() && io.admission.shed([]) == Shed::NONE;
         let minds_queue = is_free && is_worth_trying && !is_draining && census.has_measured(io.now, self.group);
+        let can_wait = vitals.may_soon_recover() && census.is_quiet(self.group) && self.last_follower(io.now).is_none();
+        let is_judged = (has_settled || self.succession.was_starved) && !can_wait;
         View {
             is_leaving: io.leaving,
             is_damaged: self.execution.applied.is_none(),
@@ -176,7 +181,7 @@ impl Consensus {
                 && self.transfer.is_settled(io.now)
                 && !self.execution.sending_snapshot,
             waits_for_handoffs: self.transfer.waits_for_handoffs(io.now),
-            delay: if has_settled || self.succession.was_starved { vitals.sickness(is_free) } else { Delay::default() },
+            delay: if is_judged { vitals.sickness(is_free) } else { Delay::default() },
             queue: if minds_queue { vitals.queue() } else { 0 },
             load,
             strain: self.heeded(vitals.lasting_strain(is_free && !is_draining)),
@@ -217,6 +222,7 @@ impl Consensus {
                 readiness: follower.probation.readiness(io.now).min(at_best),
                 could_win: self.could_win(follower),
                 delay: follower.delay(io),
+                present: io.transport.delay_of(io.now, id),
                 strain: self.heeded(follower.last_ack.strain.0),
                 replicas: (listed.len() * io.map.shards.len()).div_ceil(io.map.nodes.len()),
                 is_reserved: self.group != META && is_reserved(&io.map, id),

@@ -1,8 +1,10 @@
 old builds
 upgrade seat
-advance 6s
+advance 3s
+30 times: ann: put seat/A1 ann; ann: commit; advance 100ms
 steal 60% of seat.leader
-advance 2s
+20 times: ann: put seat/A1 ann; ann: commit; advance 90ms
 leaders seat
 ---
+ann: committed [50 times]
 seat: led by seat1, then seat2, then seat1, then seat2
