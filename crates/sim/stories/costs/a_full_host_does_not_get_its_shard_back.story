@@ -1,4 +1,5 @@
-# Its successor's machine now leads two shards, so the load is uneven all the while.
+# Its successor's machine now leads two shards, so the load is uneven all the while. No other replica could take it.
+power off seat3
 steal 50% of seat1
 advance 12s
 leaders seat
