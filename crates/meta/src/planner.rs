@@ -39,13 +39,14 @@ struct Host {
     load: usize,
     arriving: usize,
     draining: bool,
+    is_reserved: bool,
     /// What is left once the replicas on their way have arrived.
     space: Space,
     /// Its disk is nearly full, and no replica is leaving it yet.
     needs_relief: bool,
 }
 
-/// Whether it is short of space, its load, its number and its zone.
+/// Whether it is short of space or kept for the meta group, its load, its number and its zone.
 type Order = (bool, usize, NodeId, usize);
 
 /// A replica needs its size, and as much again for compaction.
@@ -74,8 +75,8 @@ impl Hosts {
             // Until it has reported, it gets only the replicas that cannot wait.
             let space = usage.space(id).unwrap_or(Space { free: u64::MAX, spare: 0 });
             let needs_relief = usage.space(id).is_some_and(|space| space.spare == 0);
-            by_id
-                .insert(id, Host { id, zone, rank: map.rank(id), load: 0, arriving: 0, draining, space, needs_relief });
+            let (rank, is_reserved) = (map.rank(id), map.is_reserved(id));
+            by_id.insert(id, Host { id, zone, rank, load: 0, arriving: 0, draining, is_reserved, space, needs_relief });
         }
         for id in map.groups().flat_map(|group| staying_replicas(map, group)) {
             by_id.entry(id).and_modify(|host| host.load += 1);
@@ -120,7 +121,14 @@ impl Hosts {
         self.draw_up_shortlist();
     }
 
-    fn next_move(&self, replicas: &[NodeId], room: u64, health: &Health, repairing: bool) -> Option<(NodeId, NodeId)> {
+    fn next_move(
+        &self,
+        group: GroupId,
+        replicas: &[NodeId],
+        room: u64,
+        health: &Health,
+        repairing: bool,
+    ) -> Option<(NodeId, NodeId)> {
         if 2 * replicas.iter().filter(|id| !health.silent.contains(id)).count() <= replicas.len() {
             return None;
         }
@@ -128,7 +136,13 @@ impl Hosts {
         // Lower is better: first for clashes of zones, then for the disk, the zone's rank and the load.
         let rank = |from: &Host, host: &Host| {
             let clashes = hosts.iter().filter(|other| other.id != from.id && other.zone == host.zone && host.zone != 0);
-            let (clashes, load) = (clashes.count(), host.load + usize::from(host.id != from.id));
+            let load = match (group, from.is_reserved, host.is_reserved) {
+                // It stays, and the shards leave.
+                (META, true, _) => 0,
+                (_, _, true) => usize::MAX,
+                _ => host.load + usize::from(host.id != from.id),
+            };
+            let clashes = clashes.count();
             (clashes, host.needs_relief && room > 0, zone_cost(clashes, host.rank), load)
         };
         let fits =
@@ -148,7 +162,7 @@ impl Hosts {
 
 impl Host {
     fn order(&self, usual_room: u64) -> Order {
-        (self.space.spare <= usual_room, self.load, self.id, self.zone)
+        (self.space.spare <= usual_room || self.is_reserved, self.load, self.id, self.zone)
     }
 
     fn expect(&mut self, room: u64) {
@@ -177,7 +191,7 @@ pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage, arrived: &[Mov
             if map.moves.len() < most
                 && !moving.contains(&group)
                 && let Some((from, to)) =
-                    hosts.next_move(map.replicas(group), room_for(usage, group), health, repairing)
+                    hosts.next_move(group, map.replicas(group), room_for(usage, group), health, repairing)
             {
                 replicas_mut(map, group).push(to);
                 map.moves.push(Move { group, from, to, epoch });
@@ -348,6 +362,25 @@ mod tests {
             plan(&mut map, &Health::default());
             assert!(map == first, "{nodes} nodes and {shards} shards: {:?}", map.moves);
         }
+    }
+
+    #[test]
+    fn a_large_cluster_keeps_shards_off_the_meta_groups_nodes() {
+        let is_clear = |map: &ClusterMap| map.meta.iter().all(|&id| held(map, id) == 1);
+        let new = cluster(&["a", "b", "c"].repeat(61), 360);
+        let mut map = new.clone();
+        plan(&mut map, &Health::default());
+        assert!(is_clear(&new) && map == new, "{:?}", map.moves);
+
+        let mut map = cluster(&["a", "b", "c"].repeat(21), 126);
+        let meta = map.meta.clone();
+        assert!(!is_clear(&map));
+        ["a", "b", "c"].into_iter().for_each(|zone| add(&mut map, zone));
+        settle(&mut map, &Health::default());
+        assert!(is_clear(&map) && map.meta == meta);
+
+        settle(&mut map, &Health { silent: vec![meta[0]], dead: vec![meta[0]] });
+        assert!(is_clear(&map) && !map.meta.contains(&meta[0]));
     }
 
     #[test]

@@ -42,7 +42,7 @@ pub struct Tuning {
     pub snapshot_bytes_per_sec: u64,
     /// How long a node may be silent before its replicas are rebuilt elsewhere.
     pub dead_after_ms: u64,
-    /// If more nodes lead shards, this many of them ask the oracle for the rest.
+    /// If more nodes lead shards, some of them ask the oracle for the rest.
     pub oracle_askers: usize,
     /// Up to this many nodes can afford to be all connected to each other, and a new map for each move.
     pub mesh_nodes: usize,
@@ -69,7 +69,7 @@ impl Default for Tuning {
             snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_sec: 48 << 20,
             dead_after_ms: 300_000,
-            oracle_askers: 64,
+            oracle_askers: 256,
             mesh_nodes: 200,
             shuffles_coordinators: false,
             wall_clock: None,

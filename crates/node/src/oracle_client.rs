@@ -25,6 +25,8 @@ use std::ops::{Range, RangeInclusive};
 
 /// With up to this many nodes each may have two requests unanswered. With more, one, to spare the leader.
 pub const FEW_NODES: usize = 16;
+/// More would fill the oracle's machine, which delays the many that ask through them.
+const COMBINERS: usize = 64;
 /// A request is repeated after three of the usual round trips, within these bounds.
 const PATIENCE: RangeInclusive<u64> = 40 * MS..=150 * MS;
 /// Once every way has been tried, repeats come twice as far apart each time, up to this much for each shard. So all
@@ -160,10 +162,11 @@ impl OracleClient {
         let leaders = map.shards.iter().map(|replicas| replicas[0]).filter(|id| !map.meta.contains(id));
         let mut askers = Vec::from_iter(BTreeSet::from_iter(leaders));
         self.is_crowded = askers.len() > most_askers;
-        askers.truncate(most_askers);
+        askers.truncate(most_askers.min(COMBINERS));
         self.is_one_of_few = map.nodes.len() <= FEW_NODES;
         if self.is_crowded && !askers.contains(&own) && !map.meta.contains(&own) {
-            askers.rotate_left(own as usize % most_askers);
+            let first = own as usize % askers.len();
+            askers.rotate_left(first);
             let spare = askers[1..].iter().min_by_key(|&&id| map.zone_clashes(id, &askers[..1]));
             self.assigned = askers[..1].iter().chain(spare).copied().collect();
         }

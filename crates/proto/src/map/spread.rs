@@ -70,7 +70,8 @@ impl ClusterMap {
             for place in 0..replicas {
                 let free = self.nodes.iter().map(|node| node.id).zip(&mut held).filter(|(id, _)| !group.contains(id));
                 let leads = |id| [Site::Node(id), self.site(id)].map(|site| led.get(&site).copied().unwrap_or(0));
-                let rank = |id, held| (self.zone_fit(id, &group), (place == 0).then(|| leads(id)), held);
+                let rank =
+                    |id, held| (self.zone_fit(id, &group), self.is_reserved(id), (place == 0).then(|| leads(id)), held);
                 let (id, held) = free.min_by_key(|(id, held)| rank(*id, **held)).expect("there are enough nodes");
                 *held += 2;
                 group.push(id);
