@@ -63,3 +63,7 @@ Now only the repeat takes every way, and a request gets three of the usual round
 
 The two changes were not timed apart. The askers' closed loop still fills a one-core oracle, whose leader then looks slow and moves: up to seven times in those runs. Pacing the
 askers would need its capacity, and fewer of them would cost a second round trip. Neither was tried.
+
+## How many leaders ask directly
+
+**The question.** [At full size](where-the-time-goes.md) the second level seemed to cost every first lock 28 ms. Can a meta leader of four cores answer 180 leaders directly, and is that quicker? Only separate machines have the packets' cost.
