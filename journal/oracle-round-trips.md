@@ -67,3 +67,23 @@ askers would need its capacity, and fewer of them would cost a second round trip
 ## How many leaders ask directly
 
 **The question.** [At full size](where-the-time-goes.md) the second level seemed to cost every first lock 28 ms. Can a meta leader of four cores answer 180 leaders directly, and is that quicker? Only separate machines have the packets' cost.
+
+**It can, and it is.** 180 machines of one core had a shard each, and three of four cores had only the meta group. 24,000 transactions a second from 36 coordinators ran for 12 s, in this order. Times are in ms.
+
+| Leaders that ask | Checkout p50 / p99 | A typical lock, commit | Seat map's p50 | Refused | The meta leader: messages a second, cores |
+|---|---|---|---|---|---|
+| 64 | 86 / 780 | 48, 37 | 34 | None | 9,600, 1.4 |
+| All | 76 / 783 | 38, 37 | 27 | 77 | 14,400, 1.8 |
+| 64 | 93 / 772 | 50, 41 | 35 | 1,708 | 9,000, 1.5 |
+| All | 67 / 521 | 31, 35 | 20 | None | Not sampled |
+
+An earlier pair outlasted its time and was ended before its audit. With 64 it refused about 7,000, and with all 284. A run with two requests in flight never began, for the same reason.
+
+So up to 256 leaders ask directly. Beyond that 64 still ask for the rest: most would wait for a second trip anyway, and fewer askers keep the first one short. I did not time 256.
+A cluster of more than 64 nodes also keeps shards off the meta group's nodes. All four runs had that, so its own gain is not known.
+
+| Not built | Why |
+|---|---|
+| A node works out a timestamp from its clock and the last answer | A paused machine would then read stale rows |
+| The grant comes first, and its timestamp follows | A commit that began after the lock had returned could fall below that timestamp, which a program can tell. It costs a packet, and gains nothing without a hold |
+| Each node takes the way that it finds quicker | A combiner asks directly itself, so the direct way always looks quicker |
