@@ -2,33 +2,25 @@
 //!
 //! Invariant: a read gives the same with what has been looked up as without.
 //!
-//! Tables never change, and each [`Version`] of them has its own serial. The store uses a result only while that version is
+//! Tables never change, and each [version](super::version::Version) of them has its own serial. The store uses a result only while that version is
 //! its own, and only for a key that no memtable has. Whatever fails here is left to the reactor, which meets the fault again.
 //!
-//! The thread must not wait for the disk, so nothing is looked up while rows are coming from there.
+//! The thread must not wait for the disk, so nothing is looked up in a store whose rows are coming from there.
 
 use super::Schedulers;
-use super::disk_waits;
+use super::by_group::ByGroup;
 use super::part::Part;
 use super::read_ahead::{keys, newcomer};
-use super::scheduler::Scheduler;
-use super::version::Version;
 use bytes::Bytes;
 use leasehold_machine::prefetch::BATCH;
 use leasehold_machine::rows::{FoundRow, LookedUp, NEWEST, Space, verdict_key};
 use leasehold_proto::{GroupId, Request, Timestamp};
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Weak;
+use std::collections::VecDeque;
 
 /// A larger call would hold up the thread's other connections.
 const MAX_KEYS: usize = 16;
 /// What is found stays in memory while the call stands in line.
 const MAX_BYTES: usize = 8 << 10;
-
-/// After the node has waited this long for the disk within a period, nothing is looked up for so many periods.
-const COLD_MICROS: u64 = 2_000;
-const PERIOD_MICROS: u64 = 100_000;
-const COLD_PERIODS: u64 = 10;
 
 /// A shard gathers a batch of calls before it serves them. These are enough for a batch of checkouts.
 const KEPT_ROWS: usize = 8 * BATCH;
@@ -75,30 +67,27 @@ impl Offered {
 /// For one thread at a time.
 #[derive(Clone)]
 pub struct EarlyLookups {
-    schedulers: Schedulers,
-    /// Those that this period has needed.
-    stores: BTreeMap<GroupId, Weak<Scheduler>>,
-    period_ends_at: u64,
-    /// The total of all waits for the disk when the period began.
-    waited: u64,
-    cold_until: u64,
+    stores: ByGroup,
 }
 
 impl EarlyLookups {
     pub(super) fn new(schedulers: Schedulers) -> EarlyLookups {
-        EarlyLookups { schedulers, stores: BTreeMap::new(), period_ends_at: 0, waited: 0, cold_until: 0 }
+        EarlyLookups { stores: ByGroup::new(schedulers) }
     }
 
     /// `micros` is a monotonic clock. Any row may be left out.
     pub fn look_up(&mut self, micros: u64, group: GroupId, request: &Request) -> LookedUp {
         let (keys, verdict) = (keys(request), newcomer(request));
-        if keys.is_empty() && verdict.is_none() || keys.len() > MAX_KEYS || self.is_cold(micros) {
+        if keys.is_empty() && verdict.is_none() || keys.len() > MAX_KEYS {
             return LookedUp::default();
         }
-        let Some(version) = self.version(group) else { return LookedUp::default() };
+        let Some(store) = self.stores.get(micros, group).filter(|store| !store.disk_waits.is_cold()) else {
+            return LookedUp::default();
+        };
+        let version = store.tree.version();
         let verdict = verdict.map(|txn| (Space::Verdicts, Bytes::copy_from_slice(&verdict_key(txn))));
         let (mut rows, mut bytes) = (Vec::with_capacity(keys.len() + usize::from(verdict.is_some())), 0);
-        disk_waits::timed(|| {
+        store.disk_waits.timed(|| {
             for (space, key) in verdict.into_iter().chain(keys.into_iter().map(|key| (Space::Rows, key.clone()))) {
                 let Ok(value) = version.get(Part::of(space, &key), &key, NEWEST) else { break };
                 bytes += value.as_ref().map_or(0, Bytes::len);
@@ -109,27 +98,5 @@ impl EarlyLookups {
             }
         });
         LookedUp { tables: version.serial, rows }
-    }
-
-    fn is_cold(&mut self, now: u64) -> bool {
-        let waited = disk_waits::total_micros();
-        if waited >= self.waited + COLD_MICROS && now < self.period_ends_at + PERIOD_MICROS {
-            self.cold_until = now + COLD_PERIODS * PERIOD_MICROS;
-        }
-        if now >= self.period_ends_at {
-            (self.period_ends_at, self.waited) = (now + PERIOD_MICROS, waited);
-            self.stores.clear();
-        }
-        now < self.cold_until
-    }
-
-    /// A group has two stores only around a snapshot's arrival, when its calls are served elsewhere.
-    fn version(&mut self, group: GroupId) -> Option<std::sync::Arc<Version>> {
-        let find = || {
-            let stores = self.schedulers.lock().unwrap();
-            stores.iter().find(|(id, it)| id.group == group && it.strong_count() > 0).map(|(_, it)| it.clone())
-        };
-        let store = self.stores.entry(group).or_insert_with(|| find().unwrap_or_default());
-        Some(store.upgrade()?.tree.version())
     }
 }

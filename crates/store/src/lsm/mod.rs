@@ -1,6 +1,7 @@
 //! The replicas' state stores: log-structured merge trees with no WAL of their own.
 
 mod bad_sectors;
+mod by_group;
 mod compactor;
 mod cursor;
 mod deletions;
@@ -25,7 +26,6 @@ mod memtable;
 mod mend;
 mod meter;
 mod migrate;
-mod miss_detector;
 mod pacer;
 mod part;
 mod policy;

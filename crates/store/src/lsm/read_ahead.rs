@@ -2,20 +2,21 @@
 //!
 //! Invariant: it decides only whether a call's rows may be on the disk. The reactor's queue decides when it is served.
 //!
-//! While rows are coming from the disk, a call first goes to a thread that reads its rows and throws them away. Many calls
-//! thus wait for the disk at once, and the reactor then finds their blocks cached. While the rows are in memory, none is wanted.
+//! While a store's rows are coming from the disk, a call first goes to a thread that reads its rows and throws them away. Many
+//! calls thus wait for the disk at once, and the reactor then finds their blocks cached. Other stores' calls are not wanted.
 
+use super::Schedulers;
+use super::by_group::{self, ByGroup};
 use super::feed_ahead::FeedAhead;
-use super::miss_detector::MissDetector;
 use super::part::Part;
 use super::values::ValueReader;
+use super::version::Version;
 use super::workers::{Priority, Workers};
-use super::{Schedulers, disk_waits};
 use leasehold_machine::read_ahead::Read;
 use leasehold_machine::rows::{NEWEST, ROWS_PER_STEP, Space, verdict_key};
 use leasehold_proto::limits::CHUNK_BYTES;
 use leasehold_proto::{Commit, GroupId, Key, Lock, Prewrite, Request, TxnId};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, mpsc};
 
 const THREADS: usize = 16;
 
@@ -27,10 +28,9 @@ pub(super) type Finish = Arc<dyn Fn(Read) + Send + Sync>;
 
 /// Belongs to one reactor.
 pub struct ReadAhead {
-    schedulers: Schedulers,
+    stores: ByGroup,
     finish: Finish,
     done: mpsc::Receiver<Read>,
-    misses: MissDetector,
     workers: Arc<Workers>,
     feed: FeedAhead,
 }
@@ -43,7 +43,7 @@ impl ReadAhead {
 
     /// For another reactor. They share the threads, as they do the disk.
     pub fn sibling(&self, wake: impl Fn() + Send + Sync + 'static) -> ReadAhead {
-        ReadAhead::on([self.workers.clone(), self.feed.workers.clone()], self.schedulers.clone(), wake)
+        ReadAhead::on([self.workers.clone(), self.feed.workers.clone()], self.stores.schedulers.clone(), wake)
     }
 
     fn on(
@@ -57,7 +57,7 @@ impl ReadAhead {
             wake();
         });
         let feed = FeedAhead::new(for_feed, schedulers.clone());
-        ReadAhead { schedulers, finish, done, misses: MissDetector::default(), workers, feed }
+        ReadAhead { stores: ByGroup::new(schedulers), finish, done, workers, feed }
     }
 }
 
@@ -66,7 +66,7 @@ impl leasehold_machine::read_ahead::ReadAhead for ReadAhead {
         if let Request::Commit(_) | Request::Resolve { .. } = request {
             self.feed.share.note_commit();
         }
-        let is_cold = self.misses.is_cold(micros, disk_waits::total_micros());
+        let is_cold = self.stores.get(micros, group).is_none_or(|store| store.disk_waits.may_be_cold());
         let reads_rows = || matches!(request, Request::Scan(_)) || !keys(request).is_empty();
         (is_cold && reads_rows() && wire_bytes(request) <= MAX_CALL_BYTES)
             || (self.feed.wants(group, request) && wire_bytes(request) <= CHUNK_BYTES)
@@ -76,11 +76,14 @@ impl leasehold_machine::read_ahead::ReadAhead for ReadAhead {
         if call.is_of_feed() {
             return self.feed.begin(call, page_bytes, self.finish.clone());
         }
-        let (schedulers, finish, mut call) = (self.schedulers.clone(), self.finish.clone(), Some(call));
+        let (schedulers, finish, mut call) = (self.stores.schedulers.clone(), self.finish.clone(), Some(call));
         self.workers.queue.push(Box::new(move || {
             let call = call.take().expect("the task runs once");
-            // The reactor meets any fault again, and deals with it.
-            let _ = disk_waits::timed(|| read(&schedulers, call.group, &call.request));
+            if let Some(store) = by_group::find(&schedulers, call.group).upgrade() {
+                // The reactor meets any fault again, and deals with it.
+                let _ = store.disk_waits.timed(|| read(&store.tree.version(), &call.request));
+                store.disk_waits.note_detour();
+            }
             finish(call);
             false
         }));
@@ -90,8 +93,6 @@ impl leasehold_machine::read_ahead::ReadAhead for ReadAhead {
         let read = self.done.try_recv().ok()?;
         if read.is_of_feed() {
             self.feed.note_return()
-        } else {
-            self.misses.note_return()
         }
         Some(read)
     }
@@ -123,13 +124,7 @@ fn wire_bytes(request: &Request) -> usize {
     leasehold_proto::format::size(request)
 }
 
-fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::error::Result<()> {
-    // A group has two stores only around a snapshot's arrival, when its calls are served elsewhere.
-    let stores = schedulers.lock().unwrap();
-    let scheduler =
-        stores.iter().filter(|(id, _)| id.group == group).find_map(|(_, scheduler)| Weak::upgrade(scheduler));
-    drop(stores);
-    let Some(version) = scheduler.map(|scheduler| scheduler.tree.version()) else { return Ok(()) };
+fn read(version: &Version, request: &Request) -> crate::error::Result<()> {
     if let Some(txn) = newcomer(request) {
         version.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
     }
@@ -152,7 +147,9 @@ fn read(schedulers: &Schedulers, group: GroupId, request: &Request) -> crate::er
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{DataFolder, Options};
     use leasehold_machine::contract::Caller;
+    use leasehold_machine::disk::{Disk, StoreId};
     use leasehold_machine::read_ahead::ReadAhead as _;
     use leasehold_proto::{Get, Timestamp};
 
@@ -174,5 +171,31 @@ mod tests {
         let mut done = Vec::from_iter(std::iter::from_fn(|| ahead.next_done()).map(|it| (it.ticket, it.request)));
         done.sort_by_key(|&(ticket, _)| ticket);
         assert!(done.into_iter().eq((0..100).map(|ticket| (ticket, get(ticket as usize)))));
+    }
+
+    #[test]
+    fn a_cold_store_costs_only_its_own_calls_a_detour_and_their_early_lookups() {
+        let (dir, (wake, woken)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        let options = Options { markers: dir.path().into(), ..Options::default() };
+        let mut disk = DataFolder::open(&dir.path().join("data"), options, drop).unwrap();
+        let _stores = [0, 1].map(|group| disk.open(StoreId { group, generation: 1 }).unwrap());
+        let (mut ahead, mut lookups) = (disk.read_ahead(move || wake.send(()).unwrap()).unwrap(), disk.early_lookups());
+        let (caller, cold) = (Caller { node: 1, connection: 1 }, ahead.stores.get(0, 1).unwrap());
+        let mut detours_of = |group| {
+            let detours = (0..1_000).take_while(|&ticket| {
+                let is_wanted = ahead.wants(0, group, &get(1));
+                if is_wanted {
+                    ahead.begin(Read { caller, ticket, group, request: get(1) }, 0);
+                    woken.recv().unwrap();
+                }
+                is_wanted
+            });
+            detours.count()
+        };
+        assert!([0, 1].map(&mut detours_of).iter().all(|detours| (64..1_000).contains(detours)));
+
+        cold.disk_waits.note_wait(100_000);
+        assert_eq!([0, 1].map(detours_of), [0, 1_000]);
+        assert_eq!([0, 1].map(|group| lookups.look_up(0, group, &get(1)).rows.len()), [1, 0]);
     }
 }

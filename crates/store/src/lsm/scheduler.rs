@@ -4,6 +4,7 @@
 //! of its own, and they share only the writing of the manifest.
 
 use super::compactor::Compactor;
+use super::disk_waits::DiskWaits;
 use super::export::Reader;
 use super::flusher::{Flusher, Sealed};
 use super::fork::{self, Birth};
@@ -106,6 +107,7 @@ pub struct Scheduler {
     pub is_tied: AtomicBool,
     pub scrubbing: Scrubbing,
     pub reshaping: Reshaping,
+    pub disk_waits: DiskWaits,
 }
 
 impl Scheduler {
@@ -137,6 +139,7 @@ impl Scheduler {
             erased: AtomicU64::new(0),
             is_tied: AtomicBool::new(false),
             reshaping: Reshaping::default(),
+            disk_waits: DiskWaits::default(),
         }
     }
 

@@ -19,7 +19,7 @@ use super::shared::Shared;
 use super::table::Entry;
 use super::values::ValueReader;
 use super::version::{Stretch, Version};
-use super::{disk_waits, export, ingest, scrubber};
+use super::{export, ingest, scrubber};
 use crate::error::{Result, unless_damaged};
 use bytes::Bytes;
 use leasehold_machine::contract::Checkpoint;
@@ -238,7 +238,7 @@ impl TableStore {
             }
             visit(key, value)
         };
-        let scanned = disk_waits::timed(|| self.try_scan(Space::Rows, range, order, at, &mut count));
+        let scanned = self.scheduler.disk_waits.timed(|| self.try_scan(Space::Rows, range, order, at, &mut count));
         self.deletions.borrow_mut().stepped_over(&lowest, steps);
         self.scheduler.reporter.check(scanned)
     }
@@ -309,7 +309,7 @@ impl Rows for TableStore {
         if let Some(stored) = self.offered.get(self.scheduler.tree.serial.load(SeqCst), space, key, at) {
             return Ok(self.in_memtables(space, key, at).or_else(|| stored.clone()));
         }
-        let found = disk_waits::timed(|| self.try_get(space, key, at));
+        let found = self.scheduler.disk_waits.timed(|| self.try_get(space, key, at));
         self.scheduler.reporter.check(found.map_err(|error| self.in_hole(Part::of(space, key), key, error)))
     }
 
@@ -320,9 +320,11 @@ impl Rows for TableStore {
         end: Option<&[u8]>,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        self.scheduler
-            .reporter
-            .check(disk_waits::timed(|| self.try_scan(space, (start, end), Order::Ascending, Timestamp::NONE, visit)))
+        self.scheduler.reporter.check(
+            self.scheduler
+                .disk_waits
+                .timed(|| self.try_scan(space, (start, end), Order::Ascending, Timestamp::NONE, visit)),
+        )
     }
 
     fn scan_at(

@@ -11,10 +11,9 @@ use leasehold_machine::rows::{Hole, LookedUp, NEWEST, Part, Put, Space};
 use leasehold_proto::{Get, Request, SLOTS, Timestamp};
 use rand::prelude::*;
 
-/// From a new thread's point of view, so that other tests' waits for the disk do not count.
 fn look_up(node: &Node, store: StoreId, keys: &[Bytes]) -> LookedUp {
     let request = Request::Get(Get { at: Timestamp::NONE, keys: keys.to_vec() });
-    node.disk.early_lookups().look_up(u64::MAX / 2, store.group, &request)
+    node.disk.early_lookups().look_up(0, store.group, &request)
 }
 
 fn row(key: &'static str, at: u64) -> Put {
