@@ -1,9 +1,12 @@
-//! Decides when clients' sockets leave the first reactor for the I/O threads, and when they come back.
+//! Decides when clients' sockets leave the first reactor, for how many I/O threads, and when they come back.
 //!
 //! Invariant: a first reactor whose rounds are short, or that only stalls now and then, keeps them.
 //!
 //! How busy a reactor is says little, since spare time only becomes more and smaller rounds. But each round serves what came
 //! during the last, so long rounds are a queue. journal/io-threads.md has the figures.
+//!
+//! An I/O thread with time to spare sleeps after each round, and waking it costs as much as several calls do. So one takes all
+//! the sockets, and their number doubles only while they are full.
 
 const WINDOW_MICROS: u64 = 10_000;
 const LONG_ROUND_MICROS: u64 = 400;
@@ -15,15 +18,26 @@ const QUEUED_WINDOWS: u32 = 5;
 const CALM_MICROS: u64 = 1_000_000;
 const CALM_PERCENT: u64 = 125;
 
+/// The threads double after a stint in which they have worked for this much of the time.
+const STINT_MICROS: u64 = 100_000;
+const FULL_PERCENT: u64 = 85;
+/// They halve after so many in a row in which half of them would have worked for less than this much.
+const SPARE_STINTS: u32 = 10;
+const SPARE_PERCENT: u64 = 75;
+
 #[derive(Default)]
 pub struct Load {
-    needs_threads: bool,
+    threads: usize,
+    most_threads: usize,
     /// For the long rounds.
     window: Span,
     queued_windows: u32,
     /// For all rounds.
     calm: Span,
-    /// The threads' work before that began.
+    /// For the threads' rounds.
+    stint: Span,
+    spare_stints: u32,
+    /// All their work, as of the last window.
     io_micros: u64,
 }
 
@@ -34,24 +48,51 @@ struct Span {
     micros: u64,
 }
 
+impl Span {
+    /// Returns how much of its time they took, and begins the next.
+    fn end(&mut self, now: u64) -> u64 {
+        let Span { since, micros } = std::mem::replace(self, Span { since: now, micros: 0 });
+        100 * micros / (now - since)
+    }
+}
+
 impl Load {
-    /// Returns whether the threads are needed, at the end of each window. `io_micros` is all the time that they have worked.
-    pub fn after_round(&mut self, began: u64, now: u64, io_micros: impl FnOnce() -> u64) -> Option<bool> {
+    pub fn new(most_threads: usize) -> Load {
+        Load { most_threads, ..Load::default() }
+    }
+
+    /// Returns how many threads are needed, at the end of each window. `io_micros` is all the time that they have worked.
+    pub fn after_round(&mut self, began: u64, now: u64, io_micros: impl FnOnce() -> u64) -> Option<usize> {
         let took = now - began;
         self.calm.micros += took;
         self.window.micros += if took >= LONG_ROUND_MICROS { took } else { 0 };
         if now < self.window.since + WINDOW_MICROS {
             return None;
         }
-        let window = std::mem::replace(&mut self.window, Span { since: now, micros: 0 });
-        self.queued_windows = if 2 * window.micros > now - window.since { self.queued_windows + 1 } else { 0 };
-        let is_queued = self.queued_windows >= QUEUED_WINDOWS;
-        if is_queued || now >= self.calm.since + CALM_MICROS {
-            let (calm, io_micros) = (std::mem::replace(&mut self.calm, Span { since: now, micros: 0 }), io_micros());
-            let worked = calm.micros + io_micros - std::mem::replace(&mut self.io_micros, io_micros);
-            self.needs_threads = is_queued || self.needs_threads && worked * 100 > (now - calm.since) * CALM_PERCENT;
+        let io_micros = io_micros();
+        let io_worked = io_micros - std::mem::replace(&mut self.io_micros, io_micros);
+        (self.calm.micros, self.stint.micros) = (self.calm.micros + io_worked, self.stint.micros + io_worked);
+        self.queued_windows = if self.window.end(now) > 50 { self.queued_windows + 1 } else { 0 };
+        if self.queued_windows >= QUEUED_WINDOWS {
+            self.calm.end(now);
+            self.threads = self.threads.max(1);
+        } else if now >= self.calm.since + CALM_MICROS && self.calm.end(now) <= CALM_PERCENT {
+            self.threads = 0;
         }
-        Some(self.needs_threads)
+        if now >= self.stint.since + STINT_MICROS {
+            self.end_stint(now);
+        }
+        Some(self.threads)
+    }
+
+    fn end_stint(&mut self, now: u64) {
+        let (percent, threads) = (self.stint.end(now), self.threads as u64);
+        self.spare_stints = if percent < SPARE_PERCENT * (threads / 2) { self.spare_stints + 1 } else { 0 };
+        if percent >= FULL_PERCENT * threads {
+            self.threads = (2 * self.threads).min(self.most_threads);
+        } else if self.spare_stints >= SPARE_STINTS {
+            (self.threads, self.spare_stints) = (self.threads / 2, 0);
+        }
     }
 }
 
@@ -59,16 +100,25 @@ impl Load {
 mod tests {
     use super::*;
 
-    #[derive(Default)]
     struct Node {
         load: Load,
         now: u64,
         io_micros: u64,
     }
 
+    impl Default for Node {
+        fn default() -> Node {
+            Node { load: Load::new(4), now: 0, io_micros: 0 }
+        }
+    }
+
     impl Node {
-        /// Whether it needs the threads after so long, if in every `period` the reactor and the threads work for so long.
-        fn after(&mut self, millis: u64, period: u64, [reactor, io]: [u64; 2]) -> bool {
+        fn after(&mut self, millis: u64, period: u64, work: [u64; 2]) -> bool {
+            self.threads_after(millis, period, work) > 0
+        }
+
+        /// How many it needs after so long, if in every `period` the reactor and the threads work for so long.
+        fn threads_after(&mut self, millis: u64, period: u64, [reactor, io]: [u64; 2]) -> usize {
             let verdicts = (0..millis * 1_000 / period).filter_map(|_| {
                 (self.now, self.io_micros) = (self.now + period, self.io_micros + io);
                 self.load.after_round(self.now - reactor, self.now, || self.io_micros)
@@ -98,5 +148,15 @@ mod tests {
         assert!(node.after(5_000, 1_000, [1_000, 10]), "it has a queue although they do little");
         assert!(node.after(500, 250, [150, 100]));
         assert!(!node.after(1_000, 250, [150, 100]));
+    }
+
+    #[test]
+    fn the_threads_double_only_while_they_are_full_and_halve_once_half_would_do() {
+        let mut node = Node::default();
+        let mut after = |millis, io| node.threads_after(millis, 1_000, [1_000, io]);
+        assert_eq!([after(5_000, 800), after(200, 1_000), after(5_000, 1_000)], [1, 2, 2]);
+        assert_eq!([after(200, 2_000), after(5_000, 4_000)], [4, 4]);
+        assert_eq!([after(900, 500), after(100, 1_600), after(900, 500)], [4, 4, 4], "lulls");
+        assert_eq!([after(5_000, 800), after(5_000, 700), after(5_000, 0)], [2, 1, 1]);
     }
 }

@@ -116,7 +116,6 @@ impl Endpoints {
         leasehold_service::security::register_expiry(&registry, self.tls.as_ref())?;
 
         let (status, traffic) = (&report.status, report.status.traffic);
-        let io_threads = if self.shared.uses_io_threads() { self.shared.settings.io_threads } else { 0 };
         let mut whole = vec![
             ("uptime_seconds", "Time since the node started", status.uptime_ms / 1000),
             ("format", "The cluster's format, as far as this node has heard", status.format.into()),
@@ -139,9 +138,9 @@ impl Endpoints {
                 report.busy_micros / 1000,
             ),
             ("delay_microseconds", "How long work waits and takes on the slowest reactor", report.delay_micros),
-            ("io_threads", "I/O threads that serve clients' sockets now", io_threads as u64),
+            ("io_threads", "I/O threads that serve clients' sockets now", self.shared.io_threads_in_use() as u64),
             ("io_busy_milliseconds_total", "Time in which they worked", self.shared.io_micros.load(SeqCst) / 1000),
-            ("socket_moves_total", "Times that the sockets went to them or came back", self.shared.socket_moves()),
+            ("socket_moves_total", "Times that their number changed", self.shared.socket_moves()),
             ("calls_total", "Calls from clients", traffic.calls),
             ("heartbeats_total", "Heartbeat messages from coordinators", traffic.heartbeats),
             ("peer_messages_total", "Messages to other nodes", traffic.peer_messages_sent),

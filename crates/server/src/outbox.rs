@@ -21,7 +21,7 @@ pub enum ToClients {
 
 pub struct Outbox {
     queue: Mutex<Vec<ToClients>>,
-    /// That of the set's I/O thread.
+    /// That of the I/O thread with the set's number.
     pub doorbell: Doorbell,
     /// The clients' connections for work that the set has been given, and has not closed.
     pub working: AtomicUsize,

@@ -12,7 +12,7 @@ use leasehold_node::NodeInfo;
 use leasehold_store::Event;
 use mio::Poll;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 pub struct Settings {
@@ -73,7 +73,8 @@ pub struct Shared {
     /// Each reactor whose receipts have yet to reach their holders then.
     pub owes_receipts: Vec<AtomicBool>,
     pub work: Work,
-    /// How often clients' sockets have moved. The I/O threads have them while that is odd.
+    /// So many I/O threads have clients' sockets now, and they have moved so often.
+    io_threads_in_use: AtomicUsize,
     socket_moves: AtomicU64,
     /// All the time that those threads have worked.
     pub io_micros: AtomicU64,
@@ -99,6 +100,7 @@ impl Shared {
             leading: polls.iter().map(|_| true.into()).collect(),
             owes_receipts: polls.iter().map(|_| true.into()).collect(),
             work: polls.iter().map(|_| 0.into()).collect(),
+            io_threads_in_use: 0.into(),
             socket_moves: 0.into(),
             io_micros: 0.into(),
             has_ended: false.into(),
@@ -131,7 +133,10 @@ impl Shared {
     pub fn send(&self, set: usize, outgoing: &mut Vec<ToClients>) {
         if !outgoing.is_empty() {
             self.outboxes[set].put(outgoing);
-            if self.uses_io_threads() { self.outboxes[set].doorbell.ring() } else { self.mailboxes[0].wake() }
+            match self.thread_of(set) {
+                Some(thread) => self.outboxes[thread].doorbell.ring(),
+                None => self.mailboxes[0].wake(),
+            }
         }
     }
 
@@ -139,13 +144,22 @@ impl Shared {
         self.socket_moves.load(SeqCst)
     }
 
-    pub fn uses_io_threads(&self) -> bool {
-        self.socket_moves() % 2 == 1
+    pub fn io_threads_in_use(&self) -> usize {
+        self.io_threads_in_use.load(SeqCst)
     }
 
-    /// For the first reactor.
-    pub fn use_io_threads(&self, is_on: bool) {
-        self.socket_moves.fetch_add((is_on != self.uses_io_threads()).into(), SeqCst);
+    pub fn uses_io_threads(&self) -> bool {
+        self.io_threads_in_use() > 0
+    }
+
+    /// The I/O thread that serves the set, unless the first reactor does.
+    pub fn thread_of(&self, set: usize) -> Option<usize> {
+        set.checked_rem(self.io_threads_in_use())
+    }
+
+    /// For the first reactor. All threads look at their sets afresh, since a sender may just have woken the wrong one.
+    pub fn use_io_threads(&self, count: usize) {
+        self.socket_moves.fetch_add((self.io_threads_in_use.swap(count, SeqCst) != count).into(), SeqCst);
         self.wake_io_threads();
     }
 

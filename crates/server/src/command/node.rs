@@ -2,7 +2,7 @@
 
 use crate::callers::{Calls, Clients};
 use crate::cluster_file::ClusterFiles;
-use crate::io_threads::SocketSet;
+use crate::io_threads::{self, SocketSet};
 use crate::jobs::{Home, Jobs, Worker};
 use crate::metrics::Endpoints;
 use crate::reactor::Reactor;
@@ -185,16 +185,18 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
         node.read_ahead(Box::new(ahead));
         Reactor::new(shared.clone(), poll, sets.clone(), node)
     });
-    run_all(&shared, reactors.collect::<Result<_>>()?, sets.iter().zip(polls.io_threads));
+    run_all(&shared, reactors.collect::<Result<_>>()?, &sets, polls.io_threads);
     shared.check()?;
     tracing::info!("stopped");
     Ok(ExitCode::SUCCESS)
 }
 
 /// The first reactor stays on the main thread.
-fn run_all<'a>(shared: &Shared, mut reactors: Vec<Reactor>, sets: impl Iterator<Item = (&'a SocketSet, mio::Poll)>) {
+fn run_all(shared: &Shared, mut reactors: Vec<Reactor>, sets: &[SocketSet], io_polls: Vec<mio::Poll>) {
     std::thread::scope(|scope| {
-        sets.for_each(|(set, poll)| spawn(scope, shared, "io", move || set.run(shared, poll)));
+        for (number, poll) in io_polls.into_iter().enumerate() {
+            spawn(scope, shared, "io", move || io_threads::run(number, sets, shared, poll));
+        }
         std::thread::scope(|scope| {
             reactors.drain(1..).for_each(|reactor| spawn(scope, shared, "reactor", || reactor.run()));
             reactors.into_iter().for_each(|first| run_thread(shared, || first.run()));

@@ -1,8 +1,8 @@
-//! Which thread serves clients' sockets: the first reactor, or one I/O thread for each set of them.
+//! Which thread serves clients' sockets: the first reactor, or as many I/O threads as they need, up to one for each set of them.
 //!
 //! Invariant: no reactor runs on for long while a set is not served.
 //!
-//! Each hop between threads costs a wake-up, so the first reactor keeps all sets until [`Load`] says that the threads
+//! Each hop between threads costs a wake-up, so the first reactor keeps all sets until [`Load`] says that threads
 //! pay. A set stays where it is in memory, behind a lock. Only its poll moves, from one thread's poll into another's.
 //!
 //! A node that led and could not hear heartbeats would end live leases. So a reactor serves an overdue set itself, and
@@ -54,38 +54,6 @@ impl SocketSet {
         SocketSet { number, descriptor: clients.descriptor(), clients: clients.into(), served_at: Clock.now().into() }
     }
 
-    /// An I/O thread. It returns once the reactors have.
-    pub fn run(&self, shared: &Shared, mut poll: Poll) -> Result<()> {
-        let (doorbell, mut events) = (&shared.outboxes[self.number].doorbell, Events::with_capacity(2));
-        let mut is_watching = false;
-        loop {
-            doorbell.answer();
-            shared.check()?;
-            if shared.has_ended.load(SeqCst) {
-                return Ok(());
-            } else if shared.uses_io_threads() != is_watching {
-                is_watching = !is_watching;
-                self.watch(poll.registry(), is_watching)?;
-            }
-            if !is_watching {
-                doorbell.wait(&mut poll, &mut events, PARKED)?;
-                continue;
-            }
-            let began = Clock.now();
-            let mut clients = self.lock();
-            let (was_busy, has_work) = (round(&mut clients)?, clients.has_work());
-            drop(clients);
-            let now = Clock.now();
-            self.served_at.store(now, Relaxed);
-            shared.io_micros.fetch_add(now - began, Relaxed);
-            match (has_work, was_busy) {
-                (true, _) => {}
-                (false, true) => std::thread::sleep(Duration::from_micros(pause(began, now))),
-                _ => _ = doorbell.wait(&mut poll, &mut events, Duration::from_micros(ROUND_MICROS))?,
-            }
-        }
-    }
-
     fn watch(&self, registry: &Registry, is_on: bool) -> io::Result<()> {
         let (source, token) = (&mut SourceFd(&self.descriptor), Token(SET_TOKENS.start + self.number));
         if is_on { registry.register(source, token, Interest::READABLE) } else { registry.deregister(source) }
@@ -105,6 +73,43 @@ impl SocketSet {
             std::thread::sleep(STALL_STEP);
         }
         Ok(())
+    }
+}
+
+/// The I/O thread with this number. It returns once the reactors have.
+pub fn run(number: usize, sets: &[SocketSet], shared: &Shared, mut poll: Poll) -> Result<()> {
+    let (doorbell, mut events) = (&shared.outboxes[number].doorbell, Events::with_capacity(sets.len() + 1));
+    let mut own = vec![false; sets.len()];
+    loop {
+        doorbell.answer();
+        shared.check()?;
+        if shared.has_ended.load(SeqCst) {
+            return Ok(());
+        }
+        let (began, mut was_busy, mut has_work) = (Clock.now(), false, false);
+        for (set, is_own) in sets.iter().zip(&mut own) {
+            if (shared.thread_of(set.number) == Some(number)) != *is_own {
+                *is_own = !*is_own;
+                set.watch(poll.registry(), *is_own)?;
+            }
+            if *is_own {
+                let mut clients = set.lock();
+                was_busy |= round(&mut clients)?;
+                has_work |= clients.has_work();
+                set.served_at.store(Clock.now(), Relaxed);
+            }
+        }
+        if !own.contains(&true) {
+            doorbell.wait(&mut poll, &mut events, PARKED)?;
+            continue;
+        }
+        let now = Clock.now();
+        shared.io_micros.fetch_add(now - began, Relaxed);
+        match (has_work, was_busy) {
+            (true, _) => {}
+            (false, true) => std::thread::sleep(Duration::from_micros(pause(began, now))),
+            _ => _ = doorbell.wait(&mut poll, &mut events, Duration::from_micros(ROUND_MICROS))?,
+        }
     }
 }
 
@@ -148,7 +153,7 @@ pub struct Sockets {
 
 impl Sockets {
     pub fn new(shared: Arc<Shared>, sets: Arc<[SocketSet]>, reactor: usize, registry: Registry) -> io::Result<Sockets> {
-        let load = (reactor == 0 && shared.settings.io_threads > 0).then(Load::default);
+        let load = (reactor == 0 && shared.settings.io_threads > 0).then(|| Load::new(shared.settings.io_threads));
         let outgoing = sets.iter().map(|_| Vec::new()).collect();
         let mut sockets =
             Sockets { shared, sets, registry, load, is_host: false, news: 0, has_work: false, next_look: 0, outgoing };
@@ -206,20 +211,20 @@ impl Sockets {
     /// Moves the sets if the load has changed.
     pub fn after_round(&mut self, began: u64, now: u64) -> io::Result<()> {
         let shared = &self.shared;
-        let verdict = self.load.as_mut().and_then(|it| it.after_round(began, now, || shared.io_micros.load(Relaxed)));
-        let moves = |needed| {
-            if shared.settings.shuffles_sockets {
-                rand::random_ratio(1, 5)
-            } else {
-                (needed && threads_can_gain(shared)) == self.is_host
-            }
+        let Some(load) = &mut self.load else { return Ok(()) };
+        let threads = match load.after_round(began, now, || shared.io_micros.load(Relaxed)) {
+            None => return Ok(()),
+            Some(_) if shared.settings.shuffles_sockets && rand::random_ratio(3, 5) => return Ok(()),
+            Some(_) if shared.settings.shuffles_sockets => rand::random_range(0..=shared.settings.io_threads),
+            Some(needed) if threads_can_gain(shared) => needed,
+            Some(_) => 0,
         };
-        if verdict.is_some_and(moves) { self.move_sets(self.is_host) } else { Ok(()) }
+        if threads == shared.io_threads_in_use() { Ok(()) } else { self.move_sets(threads) }
     }
 
-    fn move_sets(&mut self, uses_threads: bool) -> io::Result<()> {
-        self.shared.use_io_threads(uses_threads);
-        self.set_host(!uses_threads)
+    fn move_sets(&mut self, threads: usize) -> io::Result<()> {
+        self.shared.use_io_threads(threads);
+        self.set_host(threads == 0)
     }
 
     fn set_host(&mut self, is_host: bool) -> io::Result<()> {

@@ -47,7 +47,7 @@ impl Rig {
         let sets: Arc<[SocketSet]> = [0, 1].map(set).into();
         let spawn = |(number, poll): (usize, Poll)| {
             let (shared, sets) = (shared.clone(), sets.clone());
-            std::thread::spawn(move || sets[number].run(&shared, poll).unwrap())
+            std::thread::spawn(move || run(number, &sets, &shared, poll).unwrap())
         };
         let (threads, poll) = (polls.io_threads.into_iter().enumerate().map(spawn).collect(), polls.reactors.remove(0));
         let sockets = Sockets::new(shared.clone(), sets, 0, poll.registry().try_clone().unwrap()).unwrap();
@@ -152,9 +152,7 @@ fn calls_replies_and_closes_keep_their_order_while_the_sockets_move() {
                 _ => panic!("only clients have called"),
             }
         }
-        if rand::random() {
-            rig.sockets.move_sets(!rig.shared.uses_io_threads()).unwrap();
-        }
+        rig.sockets.move_sets(rand::random_range(0..=2)).unwrap();
     }
     clients.into_iter().for_each(|client| client.join().unwrap());
     assert!(rig.shared.socket_moves() > 10 && rig.shared.io_micros.load(SeqCst) > 0);
@@ -162,9 +160,23 @@ fn calls_replies_and_closes_keep_their_order_while_the_sockets_move() {
 }
 
 #[test]
+fn a_thread_that_has_both_sets_is_the_one_that_is_woken_for_either() {
+    let (shared, mut polls) = Shared::new(Settings { io_threads: 2, ..Settings::for_tests() }).unwrap();
+    let woken = [0, 1, 2].map(|threads| {
+        shared.use_io_threads(threads);
+        let bells = [&shared.mailboxes[0].doorbell, &shared.outboxes[0].doorbell, &shared.outboxes[1].doorbell];
+        bells.iter().for_each(|bell| bell.answer());
+        shared.send(1, &mut vec![ToClients::Broadcast(Notice::Committed)]);
+        let (polls, mut events) = (polls.reactors.iter_mut().chain(&mut polls.io_threads), Events::with_capacity(1));
+        bells.iter().zip(polls).position(|(bell, poll)| bell.wait(poll, &mut events, Duration::ZERO).unwrap())
+    });
+    assert_eq!(woken, [0, 1, 2].map(Some));
+}
+
+#[test]
 fn a_reactor_stands_still_while_an_io_thread_has_stalled_in_a_round() {
     let mut rig = Rig::new();
-    rig.sockets.move_sets(true).unwrap();
+    rig.sockets.move_sets(2).unwrap();
     let (sets, (stalls, has_stalled)) = (rig.sockets.sets.clone(), std::sync::mpsc::channel());
     let stall = std::thread::spawn(move || {
         let _in_a_round = sets[1].lock();
@@ -182,7 +194,7 @@ fn a_reactor_stands_still_while_an_io_thread_has_stalled_in_a_round() {
 fn a_reactor_serves_the_sockets_of_an_io_thread_that_does_not_run() {
     let mut rig = Rig::new();
     rig.shared.has_ended.store(true, SeqCst);
-    rig.sockets.move_sets(true).unwrap();
+    rig.sockets.move_sets(2).unwrap();
     rig.threads.drain(..).for_each(|thread| thread.join().unwrap());
     let mut pulse = connect(rig.address, Lane::Pulse);
     pulse.write_all(&frames([7], &Request::Probe)).unwrap();
@@ -193,7 +205,7 @@ fn a_reactor_serves_the_sockets_of_an_io_thread_that_does_not_run() {
 fn a_reactor_that_takes_no_calls_stops_work_being_read_but_not_heartbeats_and_none_is_lost() {
     const CALLS: u64 = 100;
     let mut rig = Rig::new();
-    rig.sockets.move_sets(true).unwrap();
+    rig.sockets.move_sets(2).unwrap();
     let (mut work, mut pulse) = (connect(rig.address, Lane::Work), connect(rig.address, Lane::Pulse));
     let large = Request::Get(Get { at: Timestamp::NONE, keys: vec![vec![0; 1 << 20].into()] });
     let flood = std::thread::spawn(move || work.write_all(&frames(1..=CALLS, &large)).map(|()| work).unwrap());
