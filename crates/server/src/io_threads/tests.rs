@@ -144,6 +144,10 @@ fn calls_replies_and_closes_keep_their_order_while_the_sockets_move() {
                     let (issued, response) = (Default::default(), Response::Done);
                     let reply = Reply { id, group, term: 0, clock: 0, issued, recoveries, ways: None, response };
                     rig.sockets.notify(connection, Notice::Reply(reply));
+                    // So that several rounds' replies meet in an outbox.
+                    if id % 7 == 0 {
+                        rig.sockets.write(Clock.now()).unwrap();
+                    }
                 }
                 Letter::ClientClosed(connection) => {
                     assert_eq!(last[&connection], (BURSTS + 1) * BURST);
