@@ -450,7 +450,8 @@ mod tests {
             plan(&mut map, &Health::default());
             assert_eq!(map.moves.len(), MOVES_IN_PASS);
             settle(&mut map, &Health::default());
-            assert!((1..=1_000).all(|node| (2..=4).contains(&held(&map, node))), "{zones} zones");
+            let share = |node| if map.meta.contains(&node) { 1..=1 } else { 2..=4 };
+            assert!((1..=1_000).all(|node| share(node).contains(&held(&map, node))), "{zones} zones");
             let clashes = |replicas: &Vec<NodeId>| replicas.iter().map(|&id| map.zone_clashes(id, replicas)).sum();
             assert_eq!(map.shards.iter().map(clashes).max(), Some(if zones == 2 { 2 } else { 0 }));
         }

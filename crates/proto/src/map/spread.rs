@@ -81,6 +81,10 @@ impl ClusterMap {
             groups.push(group);
         }
         self.mix_followers(&mut groups);
+        // The pass has then compared each shard with only some others.
+        if groups.len() > SWAP_WINDOW {
+            self.mix_followers(&mut groups);
+        }
         self.choose_heirs(&mut groups);
         groups.iter_mut().for_each(|group| group.sort_by_key(|&id| self.rank(id)));
         self.shards = groups;
