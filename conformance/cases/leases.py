@@ -35,6 +35,19 @@ def a_holder_that_is_only_slow_keeps_its_lock(w: World) -> None:
     assert w.db.get(w.key) == "victim"
 
 
+@case(slow=True)
+def a_lease_does_not_count_from_before_a_slow_dial(w: World) -> None:
+    """A process that has just started can take seconds over its first connection."""
+    (way := w.proxy()).cut()
+    with w.client(way, lease_ms=5000, timeout_ms=LONG_MS).transaction() as txn:
+        locking = later(txn.lock, [w.key])
+        eventually(lambda: way.accepted > 0)
+        time.sleep(5.5)
+        way.heal()
+        assert locking.result() == [None]
+        assert not txn.lease_lost()
+
+
 @case()
 def a_paused_holder_loses_its_lock_to_the_next(w: World) -> None:
     with fails("expired", transient=True), holder(w) as txn:

@@ -53,6 +53,11 @@ export class Multiplex {
     this.#leg = this.#openLeg();
     this.#leg.call.on("metadata", () => this.#streams.forEach((stream) => stream.hear()));
     this.#name = this.#leg.name;
+    // A lease counts from when its first message was written, which must not be before the dial.
+    if (!connection.works) {
+      this.#isWriting = true;
+      void this.#name.then(() => this.#write());
+    }
     void this.#read();
   }
 

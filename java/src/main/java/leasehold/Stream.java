@@ -102,11 +102,11 @@ final class Stream extends ClientCall.Listener<Response> {
             call = at.newCall(GatewayGrpc.getTransactMethod());
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
-            depart(outbox.remove());
         }
         onReady();
     }
 
+    /** Even the first message waits for this, or the lease would count from before the dial. */
     @Override
     public void onReady() {
         while (last == null && !outbox.isEmpty() && call.isReady()) depart(outbox.remove());
