@@ -32,7 +32,8 @@ pub struct Args {
 
 pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
     let dialler = target.dialler()?;
-    let survey = Survey::take(&dialler)?;
+    let mut survey = Survey::take(&dialler)?;
+    check_request(&mut survey, "abandon-shard", None)?;
     check(&survey, shard)?;
     list_locks_in_doubt(&dialler, &survey, shard)?;
     let meanwhile = until_restored(shard);
@@ -56,7 +57,6 @@ pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
 }
 
 fn check(survey: &Survey, shard: GroupId) -> Result<()> {
-    check_request(survey, None)?;
     ensure!(survey.map.born().contains(&shard), "--shard: the cluster's shards are 0 to {}", survey.map.layout - 1);
     let replicas =
         || survey.map.replicas(shard).iter().map(|&node| (survey.address(node), survey.replica(node, shard)));

@@ -67,8 +67,8 @@ fn check_disks(survey: &Survey, parents: &BTreeSet<GroupId>) -> Result<()> {
 pub fn run(Args { to, tag, target }: Args) -> Result<ExitCode> {
     let (mut dialler, slot) = (target.dialler()?, tag.as_ref().map(|tag| slot(&[b"{", &tag[..], b"}"].concat())));
     let cut = slot.map_or(Cut::To(to.unwrap_or_default()), |slot| Cut::Slot(slot as u16));
-    let survey = Survey::take(&dialler)?;
-    check_request(&survey, None)?;
+    let mut survey = Survey::take(&dialler)?;
+    check_request(&mut survey, "split", None)?;
     check_disks(&survey, &halved(&survey.map, to.unwrap_or(0)))?;
     // The endpoints may restart meanwhile.
     dialler.endpoints.extend(survey.map.meta.iter().map(|&node| survey.address(node).to_owned()));

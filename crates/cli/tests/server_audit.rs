@@ -281,6 +281,34 @@ async fn nodes_and_gateways_record_every_kind_of_refusal() {
         assert!(reason(trail.has(line(Value::Null))).contains("Revoked"));
         assert!(!trail.text().contains(SECRET));
     }
+    assert_eq!(node.count(json!({"certificate": "gateway"})), 0);
+}
+
+#[test]
+fn what_a_command_or_the_rust_client_refuses_by_itself_has_its_line() {
+    let shop = Shop::open();
+    let (file, url) = (shop.path("backup"), format!("file://{}", shop.path("shared")));
+    shop.ok("ann", &["backup", &file]);
+    let commands: [(&[&str], _); 9] = [
+        (&["get", "account/ann"], "does not cover \"account/ann\""),
+        (&["put", "account/bob", SECRET], "does not cover \"account/bob\""),
+        (&["scan", "--prefix", "order/"], "range from \"order/\""),
+        (&["watch", "ledger/"], "range from \"ledger/\""),
+        (&["abort", "0000000000000001-1"], "may not change the whole cluster"),
+        (&["backup", &url], "a backup to a URL needs"),
+        (&["restore", &file], "a restore needs"),
+        (&["scrub"], "scrub needs"),
+        (&["split", "--to", "4"], "split needs"),
+    ];
+    for (args, why) in commands {
+        let said = String::from_utf8(shop.command("seats", args).stderr).unwrap();
+        assert!(said.contains(why), "{args:?}: {said}");
+        let has_it = |line: &Value| line["reason"].as_str().unwrap().contains(why);
+        eventually(why, || {
+            shop.node().matching(&json!({"certificate": "seats", "result": "forbidden"})).iter().any(has_it)
+        });
+    }
+    assert!(!shop.node().text().contains(SECRET));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::driver::{Driver, LINGER};
 use crate::pool::Pool;
+use crate::refusals::Reports;
 use crate::session::{Session, ask};
 use crate::watch::{Consumers, Hubs};
 use crate::{
@@ -28,6 +29,7 @@ struct Shared {
     hubs: Hubs,
     consumers: Consumers,
     retries: RetryBudget,
+    reports: Reports,
     settings: ClientBuilder,
 }
 
@@ -68,6 +70,7 @@ impl Client {
                 hubs: Hubs::default(),
                 consumers: Consumers::default(),
                 retries: RetryBudget::default(),
+                reports: Reports::default(),
                 settings,
             }),
         }
@@ -89,6 +92,10 @@ impl Client {
 
     pub(crate) fn consumers(&self) -> &Consumers {
         &self.shared.consumers
+    }
+
+    pub(crate) fn reports(&self) -> &Reports {
+        &self.shared.reports
     }
 
     /// With the permissions of the client's own certificate.
@@ -202,6 +209,7 @@ impl Client {
     pub async fn flush(&self) {
         let deadline = Instant::now() + LINGER;
         self.consumers().flush(None).await;
+        self.reports().flush().await;
         for driver in &self.pool().drivers {
             driver.flush(deadline).await;
         }

@@ -288,6 +288,7 @@ impl Transaction {
     pub fn try_add(&mut self, key: impl AsRef<[u8]>, amount: i64) -> Result<()> {
         let (handle, key) = (self.session.handle, owned(key));
         let result = self.session.update(|state, _| state.coordinator.add(handle, key, amount));
+        self.session.client.report_if_refused(&result);
         self.note(result)
     }
 
@@ -314,6 +315,7 @@ impl Transaction {
     fn try_write(&mut self, key: Key, value: Option<Value>, ttl: Option<Duration>) -> Result<()> {
         let handle = self.session.handle;
         let result = self.session.update(|state, _| state.coordinator.write_for(handle, key, value, ttl));
+        self.session.client.report_if_refused(&result);
         self.note(result)
     }
 

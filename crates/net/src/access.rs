@@ -108,6 +108,9 @@ impl Access {
 
     /// Every call from a client passes here. Says why not, if it must not be made.
     pub fn admit(&self, request: &mut Request) -> Result<(), String> {
+        if let Request::Refused(why) = request {
+            return Err(std::mem::take(&mut why.0));
+        }
         if request.needs_operator() && self.role < Role::Operator {
             return Err("this needs an operator's certificate".to_owned());
         }

@@ -166,6 +166,9 @@ pub enum Request {
     FindHold(format::New<8, Box<FindHold>>),
     /// To a counter's shard: [`Response::Available`], with what a new transaction could take from it.
     Available(format::New<8, Key>),
+    /// To any node, for its audit trail: the client has refused a call by itself, for this reason. The server answers
+    /// [`Response::Forbidden`], and the core never sees it.
+    Refused(format::New<8, String>),
     /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
     #[cfg(feature = "next-format")]
     Mark(format::New<{ format::NEXT }, u64>),

@@ -114,7 +114,7 @@ impl Permissions {
         }
         match request {
             Request::Map | Request::Timestamp | Request::OracleClock | Request::Probe | Request::Echo(_) => Ok(()),
-            Request::Check { .. } | Request::Reserve { .. } | Request::Unreserve { .. } => Ok(()),
+            Request::Check { .. } | Request::Reserve { .. } | Request::Unreserve { .. } | Request::Refused(_) => Ok(()),
             // `confine` deals with the first, and `redact` with the replies to the others.
             #[cfg(feature = "next-format")]
             Request::Mark(_) => Ok(()),

@@ -70,7 +70,7 @@ pub fn run(Args { location, key_file, rate_mib, follow, schedule, skip, common }
         Location::Url(_) => {}
     }
     common.target.with_threads(4, Client::builder().name(leasehold_service::audit::BACKUP_PROGRAM), async |db| {
-        expect_role(db, &location)?;
+        expect_role(db, &location).await?;
         let shards = db.map().layout;
         ensure!(skipped.iter().all(|it| it.shard < shards), "--skip: the cluster's shards are 0 to {}", shards - 1);
         let (mut interrupts, db, secret) = (Interrupts::catch()?, db.clone(), secret.as_ref());
@@ -110,11 +110,10 @@ pub fn run(Args { location, key_file, rate_mib, follow, schedule, skip, common }
 }
 
 /// The nodes would refuse too, but only once the backup has begun.
-pub fn expect_role(db: &Client, location: &Location) -> Result<()> {
-    ensure!(
-        db.is_operator() || !matches!(location, Location::Url(_)),
-        leasehold::Error::Forbidden("a URL needs an operator's certificate".into())
-    );
+pub async fn expect_role(db: &Client, location: &Location) -> Result<()> {
+    if let Location::Url(_) = location {
+        db.require_operator("a backup to a URL").await?;
+    }
     Ok(())
 }
 

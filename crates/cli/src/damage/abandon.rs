@@ -36,8 +36,8 @@ pub struct Args {
 
 pub fn run(Args { shard, key, yes, target }: Args) -> Result<ExitCode> {
     let dialler = target.dialler()?;
-    let survey = once_judged(&dialler, shard)?;
-    check_request(&survey, Some(shard))?;
+    let mut survey = once_judged(&dialler, shard)?;
+    check_request(&mut survey, "abandon-range", Some(shard))?;
     let (_, leader) =
         elected(&survey, shard).with_context(|| format!("shard {shard} has no leader: see `leasehold status`"))?;
     let mut chosen = leader.integrity.lost_ranges.clone();

@@ -6,8 +6,10 @@ pub mod scrub;
 
 use crate::inspect::survey::Survey;
 use crate::spelling::spell;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use leasehold_net::Role;
+use leasehold_proto::Request;
+use leasehold_proto::format::New;
 use leasehold_proto::{Contents, DamagedRange, GroupId, META};
 use serde::Serialize;
 use std::fmt;
@@ -62,9 +64,14 @@ impl fmt::Display for Lost {
 }
 
 /// Before anything is sent, so that a refusal is not taken for a replica's answer.
-pub fn check_request(survey: &Survey, shard: Option<GroupId>) -> Result<()> {
+pub fn check_request(survey: &mut Survey, command: &str, shard: Option<GroupId>) -> Result<()> {
     let role = survey.credential.as_ref().map_or(Role::Operator, |own| own.access.role);
-    ensure!(role >= Role::Operator, leasehold::Error::Forbidden("this needs an operator's certificate".into()));
+    if role < Role::Operator {
+        let why = format!("{command} needs an operator's certificate");
+        let audited_by = survey.nodes.iter().find(|(_, status)| status.is_ok()).filter(|_| survey.map.has(8));
+        survey.ask(Vec::from_iter(audited_by.map(|(&node, _)| (node, META, Request::Refused(New(why.clone()))))));
+        bail!(leasehold::Error::Forbidden(why));
+    }
     let shards = survey.map.layout;
     ensure!(shard.is_none_or(|it| it < shards || it == META), "--shard: the cluster's shards are 0 to {}", shards - 1);
     Ok(())

@@ -26,7 +26,7 @@ pub struct Args {
 
 pub fn run(Args { shard, yes, target }: Args) -> Result<ExitCode> {
     target.with_client(Client::builder().name("leasehold reopen"), async |db| {
-        ensure!(db.is_operator(), leasehold::Error::Forbidden("this needs an operator's certificate".into()));
+        db.require_operator("reopen").await?;
         let shards = db.map().layout;
         ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
         let portion = Portion { shard, layout: shards };

@@ -97,7 +97,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn scrub(args: &Args) -> Result<Report> {
     let mut dialler = args.target.dialler()?;
     let mut survey = Survey::take(&dialler)?;
-    check_request(&survey, args.shard)?;
+    check_request(&mut survey, "scrub", args.shard)?;
     let find = |address: &String| {
         let node = survey.map.nodes.iter().find(|node| node.address == *address).map(|node| node.id);
         node.with_context(|| format!("the cluster has no node {address}: see `leasehold status`"))

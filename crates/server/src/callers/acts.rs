@@ -77,6 +77,7 @@ fn of_request(request: &Request) -> Option<Act> {
         Request::SkipPast(_) | Request::Replay(_) | Request::Lost(_) | Request::Restores(New(Some(_))) => {
             Act::new("restore")
         }
+        Request::Refused(_) => Act::new("reported"),
         Request::Reopen(_) => Act::new("reopen"),
         #[cfg(feature = "next-format")]
         Request::Mark(_) => Act::new("mark"),

@@ -72,7 +72,7 @@ pub fn run(Common { target, json }: Common, settings: Settings) -> Result<()> {
         let mut following = pin!(async {
             let place = Place::take(&settings).await?;
             let db = target.connect_when_up(Client::builder().name(leasehold_service::audit::BACKUP_PROGRAM)).await?;
-            super::save::expect_role(&db, &settings.location)?;
+            super::save::expect_role(&db, &settings.location).await?;
             let opened = Outage::Wait.repeat(|| place.open(&db)).await?;
             let archive = opened.archive.clone();
             match follow(&db, &place, opened, &settings, json, &stop).await {

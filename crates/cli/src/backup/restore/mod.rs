@@ -194,7 +194,7 @@ impl Args {
 
     async fn restore(&self, db: &Client, source: &mut Source, scope: Scope<'_>) -> Result<Outcome> {
         // The nodes would refuse too, but only once the backup has been checked.
-        ensure!(db.is_operator(), leasehold::Error::Forbidden("a restore needs an operator's certificate".into()));
+        db.require_operator("a restore").await?;
         let (live, cluster, shards) = (&Live::new(db), ReadOnly::new(db), db.map().layout);
         if let Scope::Shard(shard) = scope {
             ensure!(shard < shards, "--shard: the cluster's shards are 0 to {}", shards - 1);
