@@ -277,6 +277,45 @@ pub enum Event {
         consumer: String,
         writes: Vec<(String, Option<String>)>,
     },
+    /// A step on a counter that no transaction of the history uses.
+    Stock {
+        t: Micros,
+        key: String,
+        step: StockStep,
+    },
+}
+
+/// A request that fails has no answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum StockStep {
+    /// The counter is about to be created. No other step follows unless that succeeds.
+    Fill {
+        amount: u64,
+    },
+    /// A hold is about to begin or resume, to take until it has `most`, and to detach with `net`.
+    Reserve {
+        basket: u32,
+        most: u64,
+        net: u64,
+        ttl_ms: u32,
+    },
+    Reserved {
+        basket: u32,
+    },
+    /// It is about to commit, or to be rolled back.
+    End {
+        basket: u32,
+        sale: bool,
+    },
+    Ended {
+        basket: u32,
+    },
+    /// What `available` gave.
+    Available {
+        asked: Micros,
+        left: u64,
+    },
 }
 
 /// A request that fails has no answer.

@@ -371,7 +371,7 @@ fn the_store_does_not_recover() {
 
 #[test]
 fn an_empty_check_says_so() {
-    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 20);
+    assert_eq!(Story::new().passes().to_string().matches("NOT JUDGED").count(), 21);
     let text = held().at(20_000).commit_is("ann", "expired").text;
     let unvouched: String = text.split_inclusive('\n').filter(|line| !line.contains("cluster")).collect();
     let report = check_text(&unvouched).unwrap();
@@ -758,4 +758,46 @@ fn a_seat_map_shows_a_wrong_step() {
     let rival = || published().at(11_000).publish("bob", json!({"seat": "b"}));
     rival().shown(json!([["seat", null]])).shown(json!([["seat", "b"]])).passes();
     rival().shown(json!([["seat", "b"]])).shows(&[Kind::WrongBasket]);
+}
+
+impl Story {
+    fn stock(self, step: Value) -> Self {
+        self.timed(json!({"type": "stock", "key": "left", "step": step}))
+    }
+
+    fn reserve(self, most: u64, net: u64) -> Self {
+        self.stock(json!({"reserve": {"basket": 0, "most": most, "net": net, "ttl_ms": 9_000}}))
+    }
+
+    fn reserved(self) -> Self {
+        self.stock(json!({"reserved": {"basket": 0}}))
+    }
+
+    fn available(self, left: u64) -> Self {
+        let asked = self.ms * 1000 + 1;
+        self.stock(json!({"available": {"asked": asked, "left": left}}))
+    }
+}
+
+#[test]
+fn available_counts_more_or_less_than_a_basket_has() {
+    let asked = || Story::new().stock(json!({"fill": {"amount": 10}})).reserve(8, 5);
+    let held = || asked().reserved();
+    let shrinking = || held().reserve(5, 2);
+    let ended = |sale| held().stock(json!({"end": {"basket": 0, "sale": sale}})).stock(json!({"ended": {"basket": 0}}));
+    let cases: [(&dyn Fn() -> Story, _); 8] = [
+        (&asked, 2..=10),
+        (&held, 5..=5),
+        (&shrinking, 5..=8),
+        (&|| shrinking().reserved(), 8..=8),
+        (&|| held().at(10_000), 5..=10),
+        (&|| held().at(13_000), 10..=10),
+        (&|| ended(true).at(13_000), 5..=5),
+        (&|| ended(false), 5..=10),
+    ];
+    for (story, right) in cases {
+        story().available(*right.start()).available(*right.end()).passes();
+        story().available(right.start() - 1).shows(&[Kind::WrongCount]);
+        story().available(right.end() + 1).shows(&[Kind::WrongCount]);
+    }
 }

@@ -115,7 +115,7 @@ async fn load(
     let (stop, stopped) = watch::channel(false);
     let (mut tasks, handles) = (JoinSet::new(), Arc::new(handles));
     let last = HOLDERS + args.tasks;
-    for task in 0..=last + SHOPPERS {
+    for task in 0..=last + SHOPPERS + 1 {
         let (session, stopped, think, rng) = (session.clone(), stopped.clone(), args.think, rng(seed, (name, task)));
         let handles = handles.clone();
         tasks.spawn(async move {
@@ -124,6 +124,7 @@ async fn load(
                 match task {
                     ..HOLDERS => workload.long().await?,
                     _ if task < last => workload.short().await?,
+                    _ if task > last + SHOPPERS => workload.stock().await?,
                     _ if task > last => workload.publish().await?,
                     _ => {
                         workload.rare().await?;

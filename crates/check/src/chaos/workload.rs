@@ -6,6 +6,7 @@
 
 pub mod baskets;
 mod shows;
+mod stocks;
 
 use std::time::Duration;
 

@@ -13,7 +13,7 @@ use super::model::{
     TxnId, Unlock, Value, Write,
 };
 use super::published::Look;
-use crate::history::{self, Event, Fault, FaultKind, Micros, Outcome, VERSION};
+use crate::history::{self, Event, Fault, FaultKind, Micros, Outcome, StockStep, VERSION};
 
 /// The longest line, which bounds the memory spent on a file that is no history.
 const MAX_LINE: u64 = 1 << 30;
@@ -258,6 +258,12 @@ impl Loader {
                 feed.through = feed.through.max(Some((through, line)));
             }
             Event::Basket { t, basket, step } => self.history.published.step(basket, at(t)?, step)?,
+            Event::Stock { t, key, step } => {
+                if let StockStep::Available { asked, .. } = step {
+                    in_range(asked)?;
+                }
+                self.history.stocks.step(key, at(t)?, step)?
+            }
             Event::Look { t, asked, key, value, search: is_search } => {
                 self.history.published.looks.push(Look { asked: in_range(asked)?, at: at(t)?, key, value, is_search });
             }

@@ -20,6 +20,7 @@ mod reads;
 mod refusals;
 mod report;
 mod serial;
+mod stocks;
 mod versions;
 mod writes;
 
@@ -53,5 +54,6 @@ pub fn check(paths: &[PathBuf]) -> anyhow::Result<Report> {
     owners::check(&history, &conditions, &mut findings);
     handoff::check(&history, &conditions, &mut findings);
     published::check(&history, &conditions, &mut findings);
+    stocks::check(&history, &conditions, &mut findings);
     findings.into_report(&history)
 }

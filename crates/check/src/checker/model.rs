@@ -41,6 +41,7 @@ pub struct History {
     pub txns: Vec<Txn>,
     pub feeds: Vec<Feed>,
     pub published: super::published::Published,
+    pub stocks: super::stocks::Stocks,
     /// Each is also among the transactions, as a snapshot.
     pub restores: u64,
     pub notes: Vec<String>,

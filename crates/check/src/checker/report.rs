@@ -82,6 +82,9 @@ pub struct Judged {
     pub expired: u64,
     /// Reads, searches and fed writes of keys that holds publish.
     pub published: u64,
+    /// Answers of `available`, and those of them that had only one right value, beside a basket.
+    pub available: u64,
+    pub exact_available: u64,
     /// Serializable transactions that committed.
     pub serializable: u64,
     /// Restored backups whose rows were compared with the committed state.
@@ -215,6 +218,11 @@ impl fmt::Display for Report {
             ("P6 No zombies", judged.p6_zombies, "late commits".to_owned()),
             ("One resumer", judged.resumes, "transactions resumed".to_owned()),
             ("Counters", judged.counts, format!("sums read, and {} takes committed", judged.takes)),
+            (
+                "Available",
+                judged.available,
+                format!("answers, {} of them exact beside a basket", judged.exact_available),
+            ),
             ("Abort", judged.aborts, "holds ended on purpose".to_owned()),
             ("Feed", judged.fed, "commits consumed".to_owned()),
             ("Ttl", judged.expired, "rows expired".to_owned()),
