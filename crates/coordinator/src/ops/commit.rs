@@ -144,6 +144,10 @@ impl Committing {
             (Stage::Checking(_), Response::TooOld) => {
                 self.reading.failure = Some(Error::RolledBack(AbortReason::Expired))
             }
+            // The primary has refused an earlier copy of the opening request, and that answer was lost.
+            (Stage::Prewriting, Response::LockLost) if !txn.identity().opened => {
+                self.reading.failure = Some(Error::RolledBack(AbortReason::NeverOpened))
+            }
             (Stage::Prewriting, Response::Granted(_)) => {}
             (Stage::Prewriting, Response::Prewritten { min_commit }) => self.prewrites.prewritten(reply.id, min_commit),
             (stage @ (Stage::Prewriting | Stage::Committing), Response::Blocked { key, holder }) => {

@@ -5,6 +5,7 @@ use crate::history::History;
 use crate::time::{At, Micros, SECOND};
 use crate::trouble::{Timeline, Trouble};
 use leasehold_coordinator::Error;
+use leasehold_proto::{AbortReason, Verdict};
 
 /// Enough to find a way round several nodes that failed earlier. No lease is shorter.
 const PROMPT: Micros = 2 * SECOND;
@@ -57,6 +58,14 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                 Error::TooOld => !txn.historic && history.verdict(txn).is_none_or(|it| it.1 > *when) && undisturbed(),
                 // Calls alone never deadlock: it takes a lock from an earlier one, or a commit's staged writes.
                 Error::Deadlock => txn.first_grant().into_iter().chain(txn.let_go).all(|held| held >= *when),
+                // It never had a lease.
+                Error::RolledBack(AbortReason::Expired) => {
+                    let is_unopened = |it| matches!(it, Verdict::RolledBack { reason: AbortReason::NeverOpened, .. });
+                    txn.first_grant().is_none()
+                        && txn.resumed.is_none()
+                        && history.unsafe_recoveries.is_empty()
+                        && history.verdict(txn).is_some_and(|it| is_unopened(it.0))
+                }
                 _ => false,
             };
             if groundless {
