@@ -16,4 +16,7 @@ and would not stop a read at an old timestamp.
 **Cost.** Other clusters compare one number. One from 0.4.0 that is not finalized needs the marker's shard and the oracle once after each start of a node.
 0.4.1's `restore` can no longer be relied on to finish such a restore, since the shards may take it for a program. The ways out are a new cluster, or deleting the marker.
 
-**Test.** `nor_does_one_that_0_4_0_left_unfinished`, on three nodes, of which the one with the marker starts last.
+**After 0.4.1's `finalize`.** That release went ahead while the marker's shard was down, and format 7 then ended the reads, so the partial rows were served again. Both releases write the same marker.
+So the reads now go on until format 8, which is refused while the row is there. Only a node that founded its cluster in format 7 is spared them, since no other can tell that 0.4.0 never ran.
+
+**Tests.** `nor_does_one_that_0_4_0_left_unfinished`, on three nodes, of which the one with the marker starts last, and `nor_does_one_that_0_4_1_has_finalized_since`.

@@ -113,6 +113,25 @@ fn nor_does_one_that_0_4_0_left_unfinished() {
     target.ok(&["put", elsewhere, "bob"]);
 }
 
+/// 0.4.1's `finalize` went ahead while the marker's shard was down.
+#[test]
+fn nor_does_one_that_0_4_1_has_finalized_since() {
+    let mut target = unfinalized_with(1, 4, 1);
+    import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER }).to_string());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let db = runtime.block_on(leasehold::Client::connect(target.cluster.endpoints())).unwrap();
+    runtime.block_on(db.call_leader(META, Request::Command(Command::Finalize(7).into()))).unwrap();
+    target.cluster.kill(0);
+    target.cluster.restart(0).unwrap();
+    for seat in 0..12 {
+        let read = target.report(&["get", &format!("seat/{seat}")]);
+        assert!(read["kind"] == "damaged", "a row that the restore has yet to write is called absent: {read}");
+    }
+    assert!(target.refused(&["finalize", "--ignore-silent-clients"]).contains("`leasehold delete --prefix"));
+    target.ok(&["delete", "--prefix", MARKER]);
+    eventually(|| target.run(&["put", "seat/1", "bob"]), |ran| ran.code == 0);
+}
+
 /// Each sign of one is put there by hand. 0.4.0 left only the marker, and 0.4.1's `--shard` only a name.
 #[test]
 fn no_cluster_is_finalized_with_a_restore_of_an_earlier_release_which_this_one_does_not_go_on_with() {

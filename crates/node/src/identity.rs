@@ -77,6 +77,7 @@ impl Node {
         orphans.iter().for_each(|&store| stores.note(store, 0));
         reactors.iter_mut().for_each(|reactor| reactor.io.stores = stores.clone());
         let marker = reactors[0].io.restore_marker.clone();
+        founding.iter().for_each(|founding| marker.hear_of_founding(&founding.map));
         reactors.iter_mut().for_each(|Node { io, .. }| io.restore_marker = marker.clone());
         let (dead, health) = (reactors[0].io.dead.clone(), reactors[0].io.health.sibling());
         reactors.iter_mut().for_each(|Node { io, .. }| (io.dead, io.health) = (dead.clone(), health.sibling()));
@@ -177,6 +178,7 @@ impl Node {
         let own = founding.map.nodes.iter().zip(&founding.starts).find(|(_, start)| **start == self.io.start);
         let (own, _) = own.ok_or("this node is not one of the founders, or has restarted since it was asked")?;
         let (id, map) = (own.id, founding.map.clone());
+        self.io.restore_marker.hear_of_founding(&map);
         (self.io.id, self.io.map, self.io.founding) = (id, map.clone().into(), Some(founding));
         let mut replicas = Vec::new();
         for group in map.groups().filter(|&group| map.replicas(group).contains(&id)) {

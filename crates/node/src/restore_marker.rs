@@ -1,9 +1,10 @@
 //! Finds out whether 0.4.0 has left a restore unfinished.
 //!
-//! Invariant: until a cluster from before format 7 is finalized, no shard here serves programs unless a read has found no marker.
+//! Invariant: until a cluster that may have run 0.4.0 has format 8, no shard here serves programs unless a read has found no marker.
 //!
 //! That release closed no shard. It left only a row, which one shard has. So each node reads that row, as a client would, and logs
-//! nothing. Once it is gone it stays gone, since no later release begins a restore before `finalize`.
+//! nothing. Once it is gone it does not matter again, since a later restore closes the shards itself. Format 7 is not enough, since
+//! 0.4.1's `finalize` went ahead while the row's shard was down.
 
 use super::io::Io;
 use super::oracle_client::Asker;
@@ -21,8 +22,14 @@ pub(super) struct RestoreMarker(Arc<Mutex<OldRestore>>);
 
 impl RestoreMarker {
     pub fn old_restore(&self, map: &ClusterMap) -> OldRestore {
+        if map.has(8) { OldRestore::None } else { *self.0.lock().unwrap() }
+    }
+
+    pub fn hear_of_founding(&self, first: &ClusterMap) {
         // `has` says what the nodes may write, and this is about what an earlier release may have left.
-        if map.format >= CLOSES_SHARDS { OldRestore::None } else { *self.0.lock().unwrap() }
+        if first.format >= CLOSES_SHARDS {
+            *self.0.lock().unwrap() = OldRestore::None;
+        }
     }
 
     pub fn hear(&self, response: &Response) {
