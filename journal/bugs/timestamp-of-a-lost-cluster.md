@@ -28,7 +28,27 @@ The leap takes timestamps past 2^53 at once. Every cluster gets there in 26 days
 | `--prefix` and `--shard` | They leap too, since a cluster can be rebuilt from those. No name is lost. Before `finalize` they only pass the backup |
 | The cluster's own backup | No leap |
 
-**Limits.** A cluster is ahead of the line if it has leapt twice within days. One that is restored from an earlier backup of it then refuses its timestamps as the future, but reaches them within a week or two. A consumer that stays away until just that history window is not told. A clock that is behind has the same effect. This is open: `a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_never_issued_again` shows it, and is expected to fail.
+## Without a clock
+
+The leap alone left a wrong answer. A cluster is ahead of the line if it has leapt twice within days. One that is restored from an earlier backup reaches its timestamps within a week or two, and then took them. A clock that is behind did the same.
+
+No choice of numbers can end that. Two restores of one backup have the same input, so only a clock or chance can part them, and of 63 bits a cluster's life takes 48 and its steps 12. So the cluster must refuse what it cannot show to be its own.
+
+| Option | Verdict |
+|---|---|
+| Land at a random place within a year | The window of history is hit once in 50,000, and a consumer that keeps retrying is sure to hit it. A chain of 140 restores uses up the ticks |
+| Note each restore in the backup | Backups are copied and read-only, and the old cluster may come from another one |
+| Give commits a check too | Commits step up by one on the shards. A check of 6 bits there leaves 1,000 steps for an outage of the meta group, or an oracle that answers once a millisecond |
+| Take only the timestamps of open snapshots | The meta group hears only of old ones, and a gateway's watch may go to another gateway |
+| The client picks a step of each snapshot's timestamp by a hash | Built first. An idle client has missed the restore, and its first snapshot was refused |
+| **The oracle issues that step, and an operator's word ends the check** | Chosen. No client changes, and nothing is remembered or sent. Forgetting the word gives a refusal |
+
+The check is one of the 32,768 steps from 1,024 on. So the timestamps of an ordinary cluster, whose commits take a few steps, never pass. Those of another cluster that is still in doubt pass once in 32,768, if the two have also met on the line.
+It costs up to half of the steps that commits can take without the meta group, until the word. After the word only the leap protects, as before.
+
+**An unsafe recovery forgot the restore,** if its disk was from before that. The old cluster's timestamps passed again. The restore is now in the map, which the recovery takes from whoever has the newest, and the oracle goes on above it.
+
 Before the restore a new cluster knows of no other, and takes any number that it has issued itself for its own.
 
-**Tests.** `a_timestamp_of_the_old_cluster_is_refused_after_a_restore` and the two after it, and those in `meta/src/foreign.rs`.
+**Tests.** `a_timestamp_of_the_old_cluster_is_refused_after_a_restore` and the three after it, `an_unsafe_recovery_forgets_no_restore`, and those in `meta/src/foreign.rs`.
+`a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_refused_when_the_new_one_reaches_it` replaces a test that asked for a higher leap, which no design without a clock can give.

@@ -50,6 +50,9 @@ async fn open_at(db: &Client, at: Option<Until>) -> Result<Snapshot> {
     };
     let window = time(db.map().history_ms);
     db.snapshot_at(at).await.map_err(|error| match error {
+        Error::TooOld if db.map().restored.0.is_in_doubt => anyhow!(error).context(format!(
+            "cannot read as of {said}, with a history window of {window}, or after a restore until `leasehold trust-timestamps`"
+        )),
         Error::TooOld => anyhow!(error)
             .context(format!("cannot read as of {said}, with a history window of {window}, or from before a restore")),
         error => error.into(),

@@ -4,6 +4,7 @@ mod cli_support;
 
 use cli_support::Site;
 use leasehold::{At, Client, Error, Range, Since, Timestamp, Watch, WatchOptions};
+use leasehold_proto::{META, Request};
 use std::time::{Duration, SystemTime};
 
 /// In ticks.
@@ -136,6 +137,44 @@ async fn so_is_one_of_a_cluster_that_was_restored_earlier_from_the_same_backup_o
         assert!(db.timestamp().await.unwrap() > saved);
         expect_refused(&db, &[saved]).await;
     }
+}
+
+/// It had been restored twice. The new cluster reaches its timestamps after a week, and with a clock that is behind at any time.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_refused_when_the_new_one_reaches_it() {
+    let [first, second, old, new] = [(); 4].map(|()| Site::start(1, 1));
+    let (backup, db) = (back_up(&first), connect(&new).await);
+    second.ok(&["restore", &backup]);
+    old.ok(&["restore", &back_up(&second)]);
+    let source = connect(&old).await;
+    let checked = [commit(&source, "outbox/2").await, source.timestamp().await.unwrap()];
+    old.ok(&["trust-timestamps"]);
+    let saved = [commit(&source, "outbox/2").await, source.timestamp().await.unwrap()];
+
+    assert!(new.run(&["restore", &backup]).err.contains("`leasehold trust-timestamps`"));
+    let ahead = saved[1].tick() - db.timestamp().await.unwrap().tick();
+    assert!(ahead > 6 * DAY);
+    db.call_leader(META, Request::SkipPast(saved[1])).await.unwrap();
+    let is_refused = async |at| db.snapshot_at(at).await.err() == Some(Error::TooOld);
+    expect_refused(&db, &saved).await;
+    // Each of these has the new cluster's check with a chance of 1 in 32,768.
+    assert!(is_refused(checked[0]).await || is_refused(checked[1]).await);
+
+    let snapshot = db.snapshot().await.unwrap().timestamp();
+    let own = commit(&db, "outbox/3").await;
+    let mut watch = open(&connect(&new).await, WatchOptions::default().since(snapshot)).await.unwrap();
+    assert_eq!(watch.next().await.unwrap().commit_ts, own);
+    expect_refused(&db, &[own]).await;
+    assert!(new.ok(&["status"]).contains("trust-timestamps"));
+    new.ok(&["trust-timestamps"]);
+    assert!(db.snapshot_at(own).await.unwrap().get("outbox/3").await.unwrap().is_some());
+    assert!(!new.ok(&["status"]).contains("trust-timestamps"));
+}
+
+async fn commit(db: &Client, key: &str) -> Timestamp {
+    let mut txn = db.begin().await.unwrap();
+    txn.put(key, "refund");
+    txn.commit().await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]

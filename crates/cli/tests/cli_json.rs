@@ -23,6 +23,7 @@ fn an_old_clusters_timestamps_and_large_amounts_are_strings() {
     let site = Site::start(1, 2);
     std::fs::write(site.folder.path().join("aged"), AGED).unwrap();
     let mut printed = vec![site.report(&["restore", "aged"])];
+    site.ok(&["trust-timestamps"]);
     let mut follower = Talk::start(site.command(&["backup", "--follow", "kept", "--json"]));
     printed.push(follower.answer());
     let put = site.report(&["put", "left", &i64::MAX.to_string()]);

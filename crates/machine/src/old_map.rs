@@ -37,6 +37,7 @@ impl From<MapV2> for ClusterMap {
             format,
             recoveries,
             lead_from,
+            restored: Default::default(),
         }
     }
 }

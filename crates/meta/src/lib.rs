@@ -78,8 +78,6 @@ struct MetaState {
     named: Named,
     calendar: Calendar,
     restores: Since<8, Restores>,
-    /// When a restore from another cluster last began, or none. An earlier timestamp may be that cluster's.
-    own_since: Since<8, Timestamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,7 +95,6 @@ enum Effect<Map = ClusterMap> {
     /// With the timestamp below which no history is left.
     Calendar(calendar::Reading, Timestamp),
     Restores(New<8, Box<Restores>>),
-    OwnSince(New<8, Timestamp>),
 }
 
 impl MetaState {
@@ -119,7 +116,6 @@ impl MetaState {
                 Effect::Named(update) => self.named.apply(update),
                 Effect::Calendar(reading, floor) => self.calendar.add(reading, floor),
                 Effect::Restores(restores) => self.restores = Since(*restores.0),
-                Effect::OwnSince(at) => self.own_since = Since(at.0),
             }
         }
         Ok(())
@@ -154,7 +150,6 @@ struct Leader {
     consumers: Consumers,
     splits: Splits,
     restores: Restores,
-    own_since: Timestamp,
     witness: Witness,
     effects: Vec<Effect>,
     batch: Batch,
@@ -183,7 +178,6 @@ impl Meta {
                 named,
                 calendar,
                 restores: Since::default(),
-                own_since: Since::default(),
             },
             leader: None,
             wall_clock,
@@ -286,10 +280,15 @@ impl Leader {
         if self.is_outdated {
             return None;
         }
-        let (at, bound) = self.unsafe_recovery.is_none().then(|| self.oracle.issue(cx.micros))?;
-        self.effects.extend(bound.map(Effect::Bound));
+        let at = self.unsafe_recovery.is_none().then(|| self.issue(cx.micros))?;
         self.timeline.advance(cx.micros / 1000, at);
         Some(at)
+    }
+
+    fn issue(&mut self, micros: u64) -> Timestamp {
+        let (at, bound) = self.oracle.issue(micros, |at| foreign::checked(&self.map, at));
+        self.effects.extend(bound.map(Effect::Bound));
+        at
     }
 
     /// Moves the oracle's clock forward, durably.
@@ -298,7 +297,7 @@ impl Leader {
         self.timeline.advance(cx.micros / 1000, self.oracle.reading(cx.micros));
         self.effects.extend(self.timeline.mark().map(Effect::Mark));
         self.oracle.set_forward(past, cx.micros);
-        self.effects.extend(self.oracle.issue(cx.micros).1.map(Effect::Bound));
+        self.issue(cx.micros);
     }
 
     fn notice_unsafe_recovery(&mut self, cx: &Context) {
@@ -343,7 +342,7 @@ impl Machine for Meta {
         }
         if !body.rest.is_empty() {
             (self.applied.witness, self.applied.named, self.applied.calendar) = body.take()?;
-            (self.applied.restores, self.applied.own_since) = body.take()?;
+            self.applied.restores = body.take()?;
         }
         Ok(())
     }
@@ -404,7 +403,6 @@ impl Machine for Meta {
             consumers: Consumers::new(self.applied.bookmarks.clone(), self.applied.map.history_ms, cx.now),
             splits: Splits::default(),
             restores: self.applied.restores.0.clone(),
-            own_since: self.applied.own_since.0,
             witness: self.applied.witness.clone(),
             effects: Vec::new(),
             batch: Batch::default(),
@@ -520,6 +518,7 @@ impl Machine for Meta {
             GroupMessage::AdvanceOracle(past) => leader.oracle.advance(past),
             // A newer map is on its way from that shard's leader, who is then asked again.
             GroupMessage::Highest { from, unsafe_recovery, at, epoch, layout } if epoch <= leader.map.epoch => {
+                let at = at.max(leader.map.restored.0.at);
                 if let Some(past) =
                     leader.unsafe_recovery.as_mut().and_then(|it| it.answered(from, unsafe_recovery, at, layout))
                 {

@@ -29,6 +29,7 @@ pub(crate) struct MapDelta {
     /// If they have changed.
     recoveries: format::Since<8, Option<Recoveries>>,
     lead_from: format::Since<8, Option<LeadFrom>>,
+    restored: format::Since<8, Restored>,
 }
 
 fn checksum(map: &ClusterMap) -> u64 {
@@ -53,6 +54,7 @@ impl MapDelta {
             splits: children.filter_map(|child| Some((new.parent(child)?, new.slots_of(child, child + 1)))).collect(),
             recoveries: format::Since((new.recoveries != old.recoveries).then(|| new.recoveries.0.clone())),
             lead_from: format::Since((new.lead_from != old.lead_from).then(|| new.lead_from.0.clone())),
+            restored: new.restored,
         }
     }
 
@@ -67,6 +69,7 @@ impl MapDelta {
             format,
             ..map.clone()
         })?;
+        map.restored = self.restored;
         map.recoveries.0 = self.recoveries.0.unwrap_or(map.recoveries.0);
         map.lead_from.0 = self.lead_from.0.unwrap_or(map.lead_from.0);
         for (parent, slots) in self.splits {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 /// Answered with [`crate::Response::Done`] once it is durable, or with [`crate::Response::Invalid`].
 /// Each is harmless when repeated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a request boxes it")]
 pub enum Command {
     /// To each node of a new cluster, whatever the group.
     Init(Founding),
@@ -43,6 +44,8 @@ pub enum Command {
     Admit(crate::format::New<8, crate::ClusterName>),
     /// To [`crate::META`]: the zones that should lead, the best first. With none, any may.
     LeadFrom(crate::format::New<8, Vec<String>>),
+    /// To [`crate::META`]: no application has another cluster's timestamp from before the restore that began at this one.
+    TrustTimestamps(crate::format::New<8, crate::Timestamp>),
 }
 
 /// Bulk work for a node's background threads. It may hold credentials.

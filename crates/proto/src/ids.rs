@@ -43,6 +43,11 @@ impl Timestamp {
         self.0 >> Self::TICK_SHIFT
     }
 
+    /// The lowest timestamp from which steps can reach this one.
+    pub const fn first_step(self) -> Timestamp {
+        Timestamp(self.0 & !Self::STEPS)
+    }
+
     /// The highest timestamp that steps from this one can reach.
     pub const fn last_step(self) -> Timestamp {
         Timestamp(self.0 | Self::STEPS)

@@ -21,7 +21,7 @@ pub struct Health {
     /// It serves, and there is no problem.
     pub healthy: bool,
     pub problems: Vec<Problem>,
-    /// Splits that would help. They do not make it unhealthy.
+    /// Splits and other steps that would help. They do not make it unhealthy.
     pub hints: Vec<Problem>,
     pub nodes: Vec<Node>,
     pub zones: Vec<zones::Zone>,
@@ -285,7 +285,10 @@ impl Health {
             serving,
             healthy: problems.is_empty(),
             problems,
-            hints: super::hints::of(&survey.map, &shards),
+            hints: super::hints::of(&survey.map, &shards)
+                .into_iter()
+                .chain(survey.map.restored.0.is_in_doubt.then(super::restore::doubt))
+                .collect(),
             zones: zones::list(survey, &nodes),
             lead_from: survey.map.lead_zones().iter().map(spell).collect(),
             nodes,

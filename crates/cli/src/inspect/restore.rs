@@ -71,6 +71,14 @@ fn names(survey: &Survey) -> impl Iterator<Item = &str> {
     survey.leader(META).into_iter().flat_map(|(_, it)| &it.activity.snapshots).map(|kept| &*kept.name)
 }
 
+/// Of a cluster that has restored another's backup.
+pub fn doubt() -> Problem {
+    Problem {
+        what: "After the restore, a watch or snapshot at a commit's timestamp is too old, since it may be the old cluster's.".into(),
+        advice: "Once no application has a timestamp of that cluster left, run `leasehold trust-timestamps`.".into(),
+    }
+}
+
 /// For `finalize`. A restore of 0.4.1 or earlier has no record, so this release could not go on with it.
 pub fn without_record(survey: &mut Survey) -> Vec<String> {
     if survey.map.has(8) {
@@ -79,15 +87,14 @@ pub fn without_record(survey: &mut Survey) -> Vec<String> {
     let (mut steps, finish) = (Vec::new(), "Finish it with the `leasehold restore` of 0.4.1");
     let (marker, shard) = (read_marker(survey), survey.map.shard_of(marker::KEY));
     let is_marked = matches!(&marker, Some(Response::Values { values, .. }) if values[0].is_some());
-    // Only the marker keeps the shards of such a cluster closed, and only until it is finalized.
-    let is_of_0_4_0 = survey.map.format < 7;
-    if is_of_0_4_0 && is_marked {
+    // Only the marker keeps the shards closed after a restore of 0.4.0, and only until this command.
+    if survey.map.format < 7 && is_marked {
         steps.push(format!(
             "A restore of 0.4.0 is unfinished, so rows are missing or old. Restore into a new cluster. To keep the rows as they \
              are, run `leasehold delete --prefix '{}'`.",
             spell(marker::KEY)
         ));
-    } else if is_of_0_4_0 && !matches!(marker, Some(Response::Values { .. } | Response::Damaged { .. })) {
+    } else if !matches!(marker, Some(Response::Values { .. } | Response::Damaged { .. })) {
         steps.push(format!(
             "Shard {shard} did not answer a read, so it is not known whether a restore is unfinished. See `leasehold status`."
         ));

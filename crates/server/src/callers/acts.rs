@@ -122,6 +122,7 @@ fn of_command(command: &Command) -> Act {
         Command::Finalize(format) => Act::new("finalize").target(format_args!("format {format}")),
         Command::Restored(_) => Act::new("restore"),
         Command::LeadFrom(New(zones)) => Act::new("lead_from").target(zones.join(",")),
+        Command::TrustTimestamps(_) => Act::new("trust_timestamps"),
         Command::Job(_) => Act::new("job"),
     }
 }

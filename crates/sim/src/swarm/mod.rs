@@ -29,7 +29,7 @@ use crate::trouble::Trouble;
 use crate::world::{Fault, Habits, Happening, TxnIndex, Upgrade, World};
 use leasehold_coordinator::{Answer, Error, FEED_PAUSE, Op, Options};
 use leasehold_node::Event;
-use leasehold_proto::{GroupId, Key, META, NodeId, Request, Timestamp, prefix_end};
+use leasehold_proto::{Command, GroupId, Key, META, NodeId, Request, Timestamp, format, prefix_end, restore};
 use mix::Mix;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -239,7 +239,11 @@ impl Run {
                 return answer;
             }
         };
-        ask(self, Op::Raw { group: META, layout: 0, request: Request::SkipPast(Timestamp(1 << 53)) });
+        // After a restore the oracle issues other steps than the first.
+        let (last, is_restored) = (Timestamp(1 << 53), self.world.map.has(8) && self.mix.keys.len() % 2 == 1);
+        let restore = Command::Restored(format::New(restore::ForeignBackup { last, is_whole: false }));
+        let request = if is_restored { Request::Command(restore.into()) } else { Request::SkipPast(last) };
+        ask(self, Op::Raw { group: META, layout: 0, request });
         self.run_until(self.world.now + 9 * SECOND);
         let Answer::Timestamp(now) = ask(self, Op::StartTs) else { unreachable!("it asked for one") };
         self.world.kill_app(app, true);

@@ -351,6 +351,37 @@ fn no_timestamp_is_used_again_however_old_the_good_disk_is() {
     assert!(matches!(cluster.call(1, META, Request::Timestamp), Some(Response::Timestamp(at)) if at > month_later));
 }
 
+/// The good disk is older than the leap, which took the cluster far ahead of the calendar. Only node 4 has heard of it.
+#[test]
+fn an_unsafe_recovery_forgets_no_restore() {
+    let mut cluster = Cluster::with_nodes(7, 4, 1);
+    let meta = cluster.node(1).map().unwrap().meta.clone();
+    let [good, second, third] = meta[..] else { panic!("{meta:?}") };
+    cluster.pass(1_000);
+    let foreign = now(&mut cluster);
+    cluster.kill(good);
+    cluster.wait_for(5_000, |cluster| cluster.leader(META).is_some());
+    let last = Timestamp::from_tick(3_000 * 86_400_000_000);
+    let restore = Command::Restored(format::New(restore::ForeignBackup { last, is_whole: true }));
+    assert_eq!(cluster.command(second, restore), Some(Response::Done));
+    cluster.pass(1_500);
+    [second, third].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.issued = Issued::default();
+    cluster.start(good);
+    cluster.pass(2_000);
+    [second, third].into_iter().for_each(|id| accept_risk(&mut cluster, id, RIGHT));
+    await_leader(&mut cluster);
+    cluster.pass(2_000);
+
+    let Some(Response::Timestamp(new)) = cluster.call(good, META, Request::Timestamp) else { panic!("no timestamp") };
+    assert!(new > last);
+    let vouch = |at| cluster.call(good, META, Request::Snapshot(0, SnapshotCall::Vouch(format::New(at)).into()));
+    assert_eq!(
+        [foreign, new.first_step(), new].map(vouch),
+        [Response::TooOld, Response::TooOld, Response::Done].map(Some)
+    );
+}
+
 #[test]
 fn a_map_that_was_given_up_replaces_no_later_one() {
     let add = |cluster: &mut Cluster, via, name: &str| {

@@ -228,6 +228,10 @@ impl Args {
         let is_own = source.plan().is_some_and(|(_, plan)| plan.base.cluster == db.map().cluster);
         let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to(), is_own, scope)).await;
         skip.context("cannot move the cluster's timestamps past the backup's")?;
+        if !is_own && db.map().has(8) {
+            let doubt = crate::inspect::restore::doubt();
+            output::note(format_args!("{} {}", doubt.what, doubt.advice));
+        }
 
         let (source, rate) = (&*source, crate::bulk::rate(db, self.rate_mib, is_empty));
         let (mut interrupts, again) = (Interrupts::catch()?, self.again(source.open_end(), is_empty));
